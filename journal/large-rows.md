@@ -42,5 +42,7 @@ With the same 4.3 GB of padding, three servers now peak at 417 to 469 MiB each, 
 - I first listed versions by scanning their values. A scan passes over deleted values too, and reads them from disk, so each version has a small entry for listing.
 - Rights are not spilled, and I thought that a bound on each was enough. One group that sold from 1,024 scattered rights took a turn of 1.2 s. The bound is now on the group too.
 
+The bounds on what is shown and replaced have [since been raised](cuts-4-hidden-versions.md), and a row now says what it hides.
+
 **Left open.** After a restore, the notes of versions replaced before they came are now small rows, but one group may still have to remove all of its writer's. They cannot be left for later:
 which ones a host has would then depend on the order of arrival. So they are charged dearly instead.

@@ -59,6 +59,9 @@ pub fn row_as_text(entry: &Entry) -> Value {
             row["others"] = list(entry.values().skip(1), bytes);
         }
     }
+    if entry.hidden() > 0 {
+        row["hidden"] = entry.hidden().into();
+    }
     if entry.count() != 0 {
         row["count"] = entry.count().into();
     }
@@ -281,4 +284,19 @@ pub fn offer_again(over: Shortage) -> Value {
     let mut event = shortage(over);
     event["event"] = "offer_again".into();
     event
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::{Hidden, Row};
+
+    use super::*;
+
+    #[test]
+    fn a_row_says_how_many_writes_it_does_not_show() {
+        let hidden = Some(Hidden { dots: Vec::new(), unnamed: 3, rank: Default::default() }.into());
+        let entry =
+            Entry { scope: "north".parse().unwrap(), key: "x".into(), row: Row { hidden, ..Row::default() } };
+        assert_eq!(row(&entry), json!({ "scope": "north", "key": "x", "hidden": 3 }));
+    }
 }

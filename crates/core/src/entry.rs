@@ -50,7 +50,12 @@ impl Entry {
         self.value().map(serde_json::from_slice).transpose().map_err(wrong)
     }
 
-    /// As a register, all its concurrent writes, the winner first.
+    /// How many concurrent writes [`Self::values`] lacks, since the key has too many to be shown. Nearly always 0.
+    pub fn hidden(&self) -> u64 {
+        self.row.hidden_count()
+    }
+
+    /// As a register, all its concurrent writes, the winner first, but for those that [`Self::hidden`] counts.
     pub fn values(&self) -> impl Iterator<Item = &[u8]> {
         self.row.versions.iter().map(|version| register::value_under(&self.key, &version.value))
     }

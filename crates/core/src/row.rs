@@ -4,8 +4,10 @@
 //! and after its causes. Given those, concurrent edits commute. A write or a removal touches only versions
 //! that its author had seen, and the other edits are sums and unions. Merging cannot fail.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Dot, Op, Units, fail_point};
 
@@ -13,15 +15,67 @@ use crate::{Dot, Op, Units, fail_point};
 ///
 /// Two offline devices can give one key two types, and neither may be refused. So the parts merge side
 /// by side, and it is the device library that keeps an app from mixing them knowingly.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Row {
-    /// As a register: every write that nothing has replaced, the winner first. A server shows only the greatest,
-    /// if they are past [`crate::limits::ROW_VERSIONS_SHOWN_MAX`] or [`crate::limits::ROW_BYTES_SHOWN_MAX`].
+    /// As a register: every write that nothing has replaced, the winner first, but for any that are `hidden`.
     pub versions: Vec<Version>,
     /// As a counter: the sum of all additions. It wraps, since saturating would depend on the order.
     pub count: i64,
     /// As a right: what its holder has done with it.
     pub usage: Option<Box<Usage>>,
+    /// The lesser writes, if there are too many to be shown. Servers keep them all.
+    pub hidden: Option<Box<Hidden>>,
+}
+
+/// The versions of a row that are past [`crate::limits::ROW_BYTES_SHOWN_MAX`] or
+/// [`crate::limits::ROW_VERSIONS_SHOWN_MAX`]. There is at least one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hidden {
+    /// Those that lack only their values. A write or a removal replaces them like any others.
+    pub dots: Vec<Dot>,
+    /// How many more there are. They are named as edits replace the rest.
+    pub unnamed: u64,
+    /// The greatest of all their ranks.
+    pub rank: Rank,
+}
+
+/// The first bytes of a value, by which a server picks the versions to show.
+pub type Rank = [u8; 32];
+
+/// The rank of a value as it is stored.
+pub fn rank_of(value: &[u8]) -> Rank {
+    std::array::from_fn(|index| value.get(index).copied().unwrap_or(0))
+}
+
+/// The end of an encoded row. Nearly all rows have neither of its parts, so one byte says that for both.
+#[derive(Serialize, Deserialize)]
+enum Rest<U, H> {
+    Neither,
+    Usage(U),
+    Hidden(Option<U>, H),
+}
+
+impl Serialize for Row {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let rest = match (self.usage.as_ref(), &self.hidden) {
+            (None, None) => Rest::Neither,
+            (Some(usage), None) => Rest::Usage(usage),
+            (usage, Some(hidden)) => Rest::Hidden(usage, hidden),
+        };
+        (&self.versions, self.count, rest).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Row {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (versions, count, rest) = Deserialize::deserialize(deserializer)?;
+        let (usage, hidden) = match rest {
+            Rest::Neither => (None, None),
+            Rest::Usage(usage) => (Some(usage), None),
+            Rest::Hidden(usage, hidden) => (usage, Some(hidden)),
+        };
+        Ok(Self { versions, count, usage, hidden })
+    }
 }
 
 /// One write to a register.
@@ -56,14 +110,35 @@ impl Row {
         self.versions.iter().max_by_key(|version| version.dot.sequence)
     }
 
-    /// The dots that a write or removal must name to replace all that this row shows.
+    /// The dots that a write or removal must name to replace all that this row shows, with a value or without.
     pub fn dots(&self) -> Vec<Dot> {
-        self.versions.iter().map(|version| version.dot).collect()
+        let hidden = self.hidden.iter().flat_map(|hidden| &hidden.dots);
+        self.versions.iter().map(|version| &version.dot).chain(hidden).copied().collect()
+    }
+
+    /// Whether it has any version, shown or not.
+    pub fn is_written(&self) -> bool {
+        !self.versions.is_empty() || self.hidden.is_some()
+    }
+
+    /// How many of its versions are not shown.
+    pub fn hidden_count(&self) -> u64 {
+        self.hidden.as_ref().map_or(0, |hidden| hidden.unnamed.saturating_add(hidden.dots.len() as u64))
+    }
+
+    /// Whether a version that is not shown may beat [`Self::value`]. A value that ends within its rank has no more to compare.
+    pub fn may_hide_winner(&self) -> bool {
+        self.hidden.as_ref().is_some_and(|hidden| {
+            self.value().is_none_or(|value| match value.len() < hidden.rank.len() {
+                true => rank_of(value) < hidden.rank,
+                false => rank_of(value) <= hidden.rank,
+            })
+        })
     }
 
     /// Whether nothing is left of the row.
     pub fn is_empty(&self) -> bool {
-        self.versions.is_empty() && self.count == 0 && self.usage.is_none()
+        !self.is_written() && self.count == 0 && self.usage.is_none()
     }
 
     /// Merges one edit of the group named `dot`.
@@ -117,7 +192,18 @@ impl Row {
 
     /// A writer has always seen its own earlier writes, even to a key that it doesn't watch.
     fn forget(&mut self, by: Dot, seen: &[Dot]) {
-        self.versions.retain(|version| version.dot.writer != by.writer && !seen.contains(&version.dot));
+        /// With more versions than this, searching the list for each would be slow.
+        const FEW: usize = 16;
+
+        let is_crowded = self.versions.len() > FEW || self.hidden.is_some();
+        let sorted = is_crowded.then(|| BTreeSet::from_iter(seen));
+        let is_seen = |dot: &Dot| sorted.as_ref().map_or_else(|| seen.contains(dot), |it| it.contains(dot));
+        let stays = |dot: &Dot| dot.writer != by.writer && !is_seen(dot);
+        self.versions.retain(|version| stays(&version.dot));
+        self.hidden.take_if(|hidden| {
+            hidden.dots.retain(stays);
+            hidden.dots.is_empty() && hidden.unnamed == 0
+        });
     }
 
     fn use_up(&mut self, units: &Units) -> &mut Usage {

@@ -27,6 +27,11 @@ pub enum Error {
     WrongType { key: String, is: Kind, wanted: Kind },
     #[error("{0:?} is a counter, and counters cannot be removed: add the opposite of its count")]
     CounterRemoved(String),
+    #[error(
+        "{0:?} has too many concurrent writes to be shown, and the winner may be among the rest: \
+         read its entry for those that are shown, or write over it"
+    )]
+    Crowded(String),
     #[error(transparent)]
     WrongJson(#[from] WrongJson),
     #[error(transparent)]

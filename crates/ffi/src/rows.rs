@@ -25,6 +25,8 @@ pub struct Entry {
     pub value: Option<Vec<u8>>,
     /// The concurrent writes that lost.
     pub conflicts: Vec<Vec<u8>>,
+    /// How many more there are, if the key has too many to be shown. Nearly always 0.
+    pub hidden: i64,
     /// As a counter, its sum.
     pub count: i64,
     /// Whether nothing is left of it. Only a live query reports such rows.
@@ -85,6 +87,7 @@ impl From<seamline_device::Entry> for Entry {
         Self {
             value: entry.value().map(|value| value.to_vec()),
             conflicts: entry.values().skip(1).map(|value| value.to_vec()).collect(),
+            hidden: signed(entry.hidden()),
             count: entry.count(),
             is_removed: entry.is_removed(),
             version: codec::encode(&entry.row.dots()),

@@ -33,6 +33,7 @@ scoped_thread_local!(static mut LOAN: for<'a> &'a mut (dyn Loan + 'a));
 #[serde(tag = "call", rename_all = "snake_case", deny_unknown_fields)]
 enum Call {
     Holds { scope: Scope, key: String },
+    Get { scope: Scope, key: String },
     Entry { scope: Scope, key: String },
     Count { scope: Scope, key: String },
     Contains { scope: Scope, key: String, member: String },
@@ -112,6 +113,10 @@ pub fn row(entry: &Entry) -> Value {
 fn read(view: &View<'_>, call: Call) -> Reply {
     Ok(match call {
         Call::Holds { scope, key } => view.holds(scope, &key).into(),
+        Call::Get { scope, key } => {
+            view.get(scope, &key)?;
+            read(view, Call::Entry { scope, key })?
+        }
         Call::Entry { scope, key } => view.entry(scope, &key)?.as_ref().map(row).into(),
         Call::Count { scope, key } => view.count(scope, &key)?.into(),
         Call::Contains { scope, key, member } => view.contains(scope, &key, &member)?.into(),

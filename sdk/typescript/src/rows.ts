@@ -20,6 +20,7 @@ export interface RawRow {
   version: string;
   value?: RawValue;
   others?: RawValue[];
+  hidden?: number;
   member?: string;
   count?: number;
   gone?: true;
@@ -31,6 +32,8 @@ export class Row<T = Json> {
   readonly key: string;
   /** If the row says that the set under `key` has a member, that member. */
   readonly member: string | undefined;
+  /** How many concurrent writes `others` lacks, if the key has too many to be shown. Nearly always 0. */
+  readonly hidden: number;
   /** As a counter, its sum. */
   readonly count: number;
   /** Whether nothing is left of it. Only a live query reports such rows. */
@@ -42,6 +45,7 @@ export class Row<T = Json> {
     this.scope = raw.scope;
     this.key = raw.key;
     this.member = raw.member;
+    this.hidden = raw.hidden ?? 0;
     this.count = raw.count ?? 0;
     this.gone = raw.gone ?? false;
     this.#raw = raw;

@@ -20,7 +20,8 @@ export class View<Rows = AnyRows> {
 
   /** A register's value. `row` has its concurrent writes too. */
   get<K extends Key<Rows>>(scope: string, key: K): Rows[K] | undefined {
-    return this.row(scope, key)?.value as Rows[K] | undefined;
+    const raw = this.loan<RawRow | null>("get", { scope, key });
+    return raw ? new Row<Rows[K]>(raw).value : undefined;
   }
 
   /** A counter's sum, which starts at 0. */

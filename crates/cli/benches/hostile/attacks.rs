@@ -16,7 +16,7 @@ const RUN: RunId = RunId(1);
 /// Rows of as many bytes as are shown. There are far more than a step reads.
 const HUGE_ROWS: u64 = 32;
 /// The versions of the row `crowd`.
-const CROWD: u64 = 8 * GROUP_DOTS_MAX as u64;
+const CROWD: u64 = 2 * GROUP_DOTS_MAX as u64;
 /// How many rights are sold in as many separate runs of units as may be.
 const SCATTERED_RIGHTS: usize = 128;
 

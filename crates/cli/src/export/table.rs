@@ -101,6 +101,10 @@ fn flat_row(mut row: Value) -> Vec<Value> {
     if row["value"].is_object() {
         row["value_hex"] = row["value"].take()["hex"].take();
     }
+    if let Some(hidden) = row.get("hidden").cloned() {
+        let others = row["others"].as_array().into_iter().flatten().cloned();
+        row["others"] = others.chain([json!({ "hidden": hidden })]).collect();
+    }
     vec![row]
 }
 

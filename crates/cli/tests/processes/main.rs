@@ -7,6 +7,7 @@ mod bad_input;
 mod commands;
 mod console;
 mod console_trade;
+mod crowded_rows;
 mod dealing;
 mod delivery;
 mod device_limits;

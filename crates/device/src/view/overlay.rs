@@ -4,7 +4,7 @@
 //! with each sale made offline. So edits are folded in as they are committed, and folded out again, oldest
 //! first, as cuts cover them. Both take constant time, and so does a read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use seamline_core::{Dot, Edit, Op, Row, Scope, Units, WriterId};
@@ -53,6 +53,7 @@ impl Overlay {
             Op::Write { replaces, .. } | Op::Remove { replaces } => {
                 delta.writes.retain(|(last, _)| *last != dot);
                 if let Some((_, later)) = delta.writes.first_mut() {
+                    let replaces = BTreeSet::from_iter(replaces);
                     replaced(later).retain(|named| !replaces.contains(named));
                 }
             }

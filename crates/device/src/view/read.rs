@@ -38,14 +38,16 @@ impl<'a> View<'a> {
         self.shapes.holding(scope, key).is_some()
     }
 
-    /// A register's value. [`Self::entry`] has its concurrent writes too.
+    /// A register's value. [`Self::entry`] has its concurrent writes too. If those are too many to be shown, and the winner
+    /// may be among the rest, this is [`Error::Crowded`].
     pub fn get(&self, scope: Scope, key: &str) -> Result<Option<Bytes>, Error> {
-        Ok(self.row(scope, key)?.value().map(|stored| stored.slice_ref(register::value_under(key, stored))))
+        let row = self.row_with_winner(scope, key)?;
+        Ok(row.value().map(|stored| stored.slice_ref(register::value_under(key, stored))))
     }
 
     /// A register's value, read as JSON.
     pub fn get_json<T: DeserializeOwned>(&self, scope: Scope, key: &str) -> Result<Option<T>, Error> {
-        self.entry(scope, key)?.map_or(Ok(None), |entry| Ok(entry.json()?))
+        Ok(Entry { scope, key: key.to_owned(), row: self.row_with_winner(scope, key)? }.json()?)
     }
 
     /// A counter's sum, which starts at 0.
@@ -55,7 +57,7 @@ impl<'a> View<'a> {
 
     /// Whether a set has a member.
     pub fn contains(&self, scope: Scope, set: &str, member: &str) -> Result<bool, Error> {
-        Ok(self.get(scope, &key::of_member(set, member))?.is_some())
+        Ok(self.row(scope, &key::of_member(set, member))?.is_written())
     }
 
     /// A set's members, in order.
@@ -120,6 +122,11 @@ impl<'a> View<'a> {
     pub(crate) fn row(&self, scope: Scope, key: &str) -> Result<Row, Error> {
         let row = self.stack(scope, key)?.row(self.storage, key)?;
         Ok(self.with_own_edits(scope, key, row))
+    }
+
+    fn row_with_winner(&self, scope: Scope, key: &str) -> Result<Row, Error> {
+        let row = self.row(scope, key)?;
+        if row.may_hide_winner() { Err(Error::Crowded(key.to_owned())) } else { Ok(row) }
     }
 
     /// What the device can tell of a row, held or not.

@@ -230,7 +230,7 @@ fn check_not_system(key: &str) -> Result<(), InvalidGroup> {
 
 /// A row that two devices concurrently gave two kinds can be edited as either.
 fn check_kind(key: &str, row: &Row, wanted: Kind) -> Result<(), Error> {
-    let is = match (row.value().is_some(), row.count != 0) {
+    let is = match (row.is_written(), row.count != 0) {
         (true, false) => Kind::Register,
         (false, true) => Kind::Counter,
         _ => wanted,

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail by panicking too")]
 
 mod bench;
+mod crowded_rows;
 mod delivery;
 mod detached;
 mod failover;

@@ -6,24 +6,23 @@
 //! | entry | found by | used to |
 //! | --- | --- | --- |
 //! | its [`Stub`] | writer | remove the version without reading it |
-//! | its place | the first bytes of its value, greatest first | list the versions without reading them |
-//! | its value | writer | read it |
+//! | its place | the first bytes of its value, greatest first | list the versions without reading them. A short value is here whole |
+//! | its value, unless that is short | writer | read it |
 //!
 //! A row has at most one version by each writer, so an edit costs one lookup for its own writer and one for each dot
 //! that it names, whatever the row holds. Copies and backups take the entries a page at a time, like any others.
 //!
 //! Nothing is dropped, so merging is just that of [`Row::merge`], and commutes as that does. Whether a row is spilled
 //! depends only on the versions that it has now, so hosts that have merged the same groups store the same bytes.
-//! The bound is on what is *shown*: the first versions by place, up to [`ROW_VERSIONS_SHOWN_MAX`] and
-//! [`ROW_BYTES_SHOWN_MAX`]. That too depends only on the versions. Removing some brings the next into view.
+//! The bound is on what is *shown*: the first versions by place, up to [`ROW_VERSIONS_SHOWN_MAX`], with their values up to
+//! [`ROW_BYTES_SHOWN_MAX`]. The row says what is [`Hidden`]. That too depends only on the versions.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use seamline_core::limits::{ROW_BYTES_SHOWN_MAX, ROW_VERSIONS_SHOWN_MAX};
 use seamline_core::rights::RETURN_PREFIX;
-use seamline_core::{Dot, Op, Row, Scope, Version, WriterId, codec, key};
+use seamline_core::{Bytes, Dot, Hidden, Op, Rank, Row, Scope, Version, WriterId, codec, key, rank_of};
 use serde::{Deserialize, Serialize};
 
 use super::digest::Sum;
@@ -36,8 +35,12 @@ const INLINE_BYTES_MAX: u64 = 2 << 10;
 const INLINE_VERSIONS_MAX: u64 = 4;
 /// Reading a spilled version takes a lookup, which costs about as much as copying this many bytes.
 const LOOKUP_BYTES: usize = 1 << 10;
-/// How much of a value decides its place.
-const RANK_BYTES: usize = 32;
+/// Reading only its place costs about this much.
+const PLACE_BYTES: usize = 256;
+/// A value up to this size lies in its place, so that a crowd of them is read by one scan.
+const SHORT_BYTES_MAX: usize = 256;
+/// A seam reads a return in every step that changes it. It takes so many versions and bytes at a time, and removes those.
+const RETURNS_SHOWN_MAX: (usize, usize) = (1024, 1 << 20);
 
 /// How many versions a row has, and the size of their values.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -50,10 +53,19 @@ pub(super) struct Tally {
 #[derive(Serialize, Deserialize)]
 struct Stub {
     sequence: u64,
-    rank: [u8; RANK_BYTES],
+    rank: Rank,
     value_bytes: u64,
-    /// What the value's entry counts for in the digest.
-    value_sum: Sum,
+    /// What its other entries count for in the digest.
+    sum: Sum,
+}
+
+/// A version as its place has it.
+pub(super) struct Place<'a> {
+    pub dot: Dot,
+    rank: Rank,
+    value_bytes: usize,
+    /// Its value, if that is short.
+    short: Option<&'a [u8]>,
 }
 
 /// The spilled versions of one row on one disk.
@@ -95,32 +107,61 @@ impl Tally {
     }
 
     /// About what it costs to read the versions that are shown.
-    pub fn shown_bytes(self) -> usize {
-        let lookups = self.versions.min(ROW_VERSIONS_SHOWN_MAX as u64) as usize;
-        self.bytes.min(ROW_BYTES_SHOWN_MAX as u64) as usize + lookups * LOOKUP_BYTES
+    pub fn shown_bytes(self, key: &str) -> usize {
+        let (versions_max, bytes_max) = shown_max(key);
+        let places = self.versions.min(versions_max as u64) as usize;
+        let bytes = self.bytes.min(bytes_max as u64) as usize;
+        let lookups = places.min(bytes / SHORT_BYTES_MAX);
+        bytes + lookups * LOOKUP_BYTES + (places - lookups) * PLACE_BYTES
     }
 }
 
+/// How many of a key's versions are shown, and how much of their values.
+fn shown_max(key: &str) -> (usize, usize) {
+    if key::is_system(key) { RETURNS_SHOWN_MAX } else { (ROW_VERSIONS_SHOWN_MAX, ROW_BYTES_SHOWN_MAX) }
+}
+
 impl Shelf<'_> {
-    /// The versions that are shown, the winner first.
-    pub fn shown(self) -> Result<Vec<Version>> {
-        let (mut dots, mut bytes) = (Vec::new(), 0);
-        self.list(|dot, value_bytes| {
-            dots.push(dot);
-            bytes += value_bytes;
-            dots.len() < ROW_VERSIONS_SHOWN_MAX && bytes < ROW_BYTES_SHOWN_MAX as u64
+    /// Gives a row the versions that are shown, the winner first, and says what is hidden.
+    pub fn show(self, tally: Tally, row: &mut Row) -> Result<()> {
+        let (versions_max, bytes_max) = shown_max(self.key);
+        let (mut shown, mut bytes, mut hidden) = (Vec::new(), 0, None::<Hidden>);
+        self.list(|Place { dot, rank, value_bytes, short }| {
+            let has_room = shown.len() + hidden.as_ref().map_or(0, |it| it.dots.len()) < versions_max;
+            if has_room && bytes < bytes_max {
+                shown.push((dot, short.map(Bytes::copy_from_slice)));
+                bytes += value_bytes;
+                return true;
+            } else if key::is_system(self.key) {
+                // A seam must not remove a return that it has not read.
+                return false;
+            }
+            let hidden = hidden.get_or_insert(Hidden { dots: Vec::new(), unnamed: 0, rank });
+            hidden.dots.extend(has_room.then_some(dot));
+            has_room
         })?;
-        let mut versions = dots.into_iter().map(|dot| self.version(dot)).collect::<Result<Vec<_>>>()?;
-        put_in_order(&mut versions);
-        Ok(versions)
+        if let Some(hidden) = &mut hidden {
+            hidden.unnamed = tally.versions.saturating_sub((shown.len() + hidden.dots.len()) as u64);
+        }
+        row.hidden = hidden.map(Box::new);
+        // In the order of their keys, which is the quickest to look up.
+        shown.sort_by_key(|(dot, short)| short.is_none().then_some(dot.writer));
+        row.versions =
+            shown.into_iter().map(|(dot, short)| self.version(dot, short)).collect::<Result<_>>()?;
+        put_in_order(&mut row.versions);
+        Ok(())
     }
 
-    /// Visits each version's dot and size, by place, for as long as `wants_more`.
-    pub fn list(self, mut wants_more: impl FnMut(Dot, u64) -> bool) -> Result<()> {
+    /// Visits the versions by place, for as long as `wants_more`.
+    pub fn list(self, mut wants_more: impl FnMut(Place) -> bool) -> Result<()> {
         let (from, to) = layout::places(self.scope, self.key);
         let mut outcome = Ok(true);
-        self.store.scan(&from, &to, &mut |_, value| {
-            outcome = codec::decode(value).map(|(dot, value_bytes)| wants_more(dot, value_bytes));
+        self.store.scan(&from, &to, &mut |key, entry| {
+            let descending = &key[key.len().saturating_sub(size_of::<(Rank, WriterId)>())..];
+            let rank = rank_of(descending).map(|byte| !byte);
+            outcome = codec::decode_front(entry).map(|((dot, value_bytes), rest)| {
+                wants_more(Place { dot, rank, value_bytes, short: is_short(value_bytes).then_some(rest) })
+            });
             if outcome == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         outcome.map(drop).map_err(Volume::State.damaged())
@@ -135,7 +176,10 @@ impl Shelf<'_> {
         layout::load(self.store, &self.entry(Part::Stub, &writer.0))
     }
 
-    fn version(self, dot: Dot) -> Result<Version> {
+    fn version(self, dot: Dot, short: Option<Bytes>) -> Result<Version> {
+        if let Some(value) = short {
+            return Ok(Version { dot, value });
+        }
         let value = self.store.get(&self.entry(Part::Value, &dot.writer.0))?;
         Ok(Version { dot, value: value.ok_or_else(|| self.lacks(dot))?.into() })
     }
@@ -148,37 +192,45 @@ impl Shelf<'_> {
         layout::part(self.scope, part, self.key, name)
     }
 
-    /// The two small entries of a version: its stub and its place.
-    fn small_entries(self, writer: WriterId, stub: &Stub) -> [(Vec<u8>, Vec<u8>); 2] {
-        let descending: Vec<u8> = stub.rank.iter().chain(&writer.0).map(|byte| !byte).collect();
-        let dot = Dot { writer, sequence: stub.sequence };
-        [
-            (self.entry(Part::Stub, &writer.0), codec::encode(stub)),
-            (self.entry(Part::Place, &descending), codec::encode(&(dot, stub.value_bytes))),
-        ]
+    fn place(self, writer: WriterId, rank: &Rank) -> Vec<u8> {
+        let descending: Vec<u8> = rank.iter().chain(&writer.0).map(|byte| !byte).collect();
+        self.entry(Part::Place, &descending)
     }
 
     fn put(self, Version { dot, value }: Version, sum: &mut Sum, changes: &mut Changes) {
-        let (value_key, mut value_sum) = (self.entry(Part::Value, &dot.writer.0), Sum::default());
-        value_sum.add(&value_key, &value);
-        let rank = std::array::from_fn(|index| value.get(index).copied().unwrap_or(0));
-        let stub = Stub { sequence: dot.sequence, rank, value_bytes: value.len() as u64, value_sum };
-        for (key, entry) in self.small_entries(dot.writer, &stub) {
-            sum.add(&key, &entry);
+        let (rank, value_bytes) = (rank_of(&value), value.len() as u64);
+        let mut stub = Stub { sequence: dot.sequence, rank, value_bytes, sum: Sum::default() };
+        let mut place = codec::encode(&(dot, value.len()));
+        let long = if is_short(value.len()) {
+            place.extend_from_slice(&value);
+            None
+        } else {
+            Some((self.entry(Part::Value, &dot.writer.0), value.into()))
+        };
+        for (key, entry) in long.into_iter().chain([(self.place(dot.writer, &rank), place)]) {
+            stub.sum.add(&key, &entry);
             changes.push((key, Some(entry)));
         }
-        sum.add_sum(value_sum);
-        changes.push((value_key, Some(value.into())));
+        let (key, entry) = (self.entry(Part::Stub, &dot.writer.0), codec::encode(&stub));
+        sum.add(&key, &entry);
+        sum.add_sum(stub.sum);
+        changes.push((key, Some(entry)));
     }
 
     fn delete(self, writer: WriterId, stub: &Stub, sum: &mut Sum, changes: &mut Changes) {
-        for (key, entry) in self.small_entries(writer, stub) {
-            sum.subtract(&key, &entry);
-            changes.push((key, None));
+        let key = self.entry(Part::Stub, &writer.0);
+        sum.subtract(&key, &codec::encode(stub));
+        sum.subtract_sum(stub.sum);
+        changes.push((key, None));
+        changes.push((self.place(writer, &stub.rank), None));
+        if !is_short(stub.value_bytes as usize) {
+            changes.push((self.entry(Part::Value, &writer.0), None));
         }
-        sum.subtract_sum(stub.value_sum);
-        changes.push((self.entry(Part::Value, &writer.0), None));
     }
+}
+
+fn is_short(value_bytes: usize) -> bool {
+    value_bytes <= SHORT_BYTES_MAX
 }
 
 impl Spill {
@@ -191,6 +243,8 @@ impl Spill {
     pub fn merge(&mut self, by: Dot, op: &Op, shelf: Shelf) -> Result<()> {
         let (Op::Write { replaces, .. } | Op::Remove { replaces }) = op else { return Ok(()) };
         self.forget(by.writer, |_| true, shelf)?;
+        // In the order of their keys, which is the quickest to look up.
+        let replaces = BTreeSet::from_iter(replaces);
         replaces.iter().try_for_each(|dot| self.forget(dot.writer, |it| it == dot.sequence, shelf))
     }
 
@@ -236,12 +290,14 @@ impl Spill {
         let fits_inline = self.tally.fits_inline();
         if fits_inline && self.tally.versions > self.added.len() as u64 {
             let mut left = Vec::new();
-            shelf.list(|dot, _| {
-                left.extend(Some(dot).filter(|dot| !self.dropped.contains_key(&dot.writer)));
+            shelf.list(|Place { dot, short, .. }| {
+                if !self.dropped.contains_key(&dot.writer) {
+                    left.push((dot, short.map(Bytes::copy_from_slice)));
+                }
                 ((left.len() + self.added.len()) as u64) < self.tally.versions
             })?;
-            for dot in left {
-                row.versions.push(shelf.version(dot)?);
+            for (dot, short) in left {
+                row.versions.push(shelf.version(dot, short)?);
                 self.dropped.insert(dot.writer, shelf.stub(dot.writer)?.ok_or_else(|| shelf.lacks(dot))?);
             }
         }
@@ -258,5 +314,5 @@ impl Spill {
 
 /// The order that [`Row::merge`] keeps.
 fn put_in_order(versions: &mut [Version]) {
-    versions.sort_by_cached_key(|version| Reverse((version.value.clone(), version.dot)));
+    versions.sort_by(|one, other| (&other.value, other.dot).cmp(&(&one.value, one.dot)));
 }

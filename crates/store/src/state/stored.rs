@@ -32,8 +32,8 @@ impl<'a> StoredRow<'a> {
     /// The row as it is shown.
     pub fn decode(&self) -> Result<Row> {
         let (mut row, tally) = self.head()?;
-        if tally.is_some() {
-            row.versions = self.shelf.shown()?;
+        if let Some(tally) = tally {
+            self.shelf.show(tally, &mut row)?;
         }
         Ok(row)
     }
@@ -53,6 +53,6 @@ impl<'a> StoredRow<'a> {
     pub fn bytes(&self) -> usize {
         // An encoded row begins with the number of its versions, and one that has spilled has none of its own.
         let tally = (self.encoded.first() == Some(&0)).then(|| self.head().ok()?.1).flatten();
-        self.key.len() + self.encoded.len() + tally.map_or(0, Tally::shown_bytes)
+        self.key.len() + self.encoded.len() + tally.map_or(0, |tally| tally.shown_bytes(self.key))
     }
 }

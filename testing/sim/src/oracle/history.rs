@@ -233,7 +233,7 @@ impl Key {
         surviving.sort_by_key(|&write| (write.style, &write.version.value, write.version.dot));
         let versions = surviving.iter().rev().map(|write| write.version.clone()).collect();
         let added = self.additions.iter().filter(|(group, _)| past.includes(*group));
-        Row { versions, count: added.map(|(_, amount)| amount).sum(), usage: None }
+        Row { versions, count: added.map(|(_, amount)| amount).sum(), ..Row::default() }
     }
 }
 

@@ -111,6 +111,7 @@ fn row(row: &Value) -> String {
     let templates = [
         ("gone", "{scope}:{key} {member} is gone"),
         ("member", "{scope}:{key} has {member}"),
+        ("hidden", "{scope}:{key} = {value} (concurrently: {others}, and {hidden} more that are not shown)"),
         ("others", "{scope}:{key} = {value} (concurrently: {others})"),
         ("value", "{scope}:{key} = {value}"),
     ];

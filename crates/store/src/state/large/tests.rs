@@ -3,7 +3,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use seamline_core::limits::{GROUP_DOTS_MAX, ROW_VERSIONS_SHOWN_MAX, VALUE_BYTES_MAX};
+use seamline_core::limits::{ROW_BYTES_SHOWN_MAX, ROW_VERSIONS_SHOWN_MAX, VALUE_BYTES_MAX};
 use seamline_core::{Edit, Group, LaneId, Position, ServerId};
 use tempfile::TempDir;
 
@@ -217,7 +217,8 @@ fn a_crowded_row_shows_its_greatest_versions_and_then_the_next() -> Result<()> {
             (row.versions.len(), row.value()),
             (ROW_VERSIONS_SHOWN_MAX, Some(&value(left - 1).into()))
         );
-        assert_eq!(host.state.dots(scope(), "x", GROUP_DOTS_MAX)?.len(), left);
+        assert_eq!(row.hidden_count() as usize, left - ROW_VERSIONS_SHOWN_MAX);
+        assert_eq!(host.state.dots(scope(), "x", usize::MAX)?.len(), left);
         host.step(vec![group(dot(count, sequence), [("x".into(), Op::Remove { replaces: row.dots() })])])?;
     }
     assert_eq!(host.state.digest(scope()).unwrap().rows, Default::default());
@@ -233,6 +234,8 @@ fn a_row_of_any_size_is_shown_and_copied_in_bounded_pieces() -> Result<()> {
     let row = source.state.row(scope(), "x")?;
     assert!(codec::encoded_len(&row) < ROW_BYTES_SHOWN_MAX + VALUE_BYTES_MAX);
     assert_eq!(row.value().unwrap()[0], 39);
+    assert_eq!((row.dots().len(), row.versions.len() + row.hidden_count() as usize), (40, 40));
+    assert!(!row.may_hide_winner() && codec::decode(&codec::encode(&row)).as_ref() == Ok(&row));
 
     let (snapshot, mut next) = (source.state.snapshot(scope()).unwrap(), Some(Bytes::new()));
     while let Some(after) = next {

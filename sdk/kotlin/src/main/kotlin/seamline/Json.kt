@@ -16,7 +16,8 @@ inline fun <reified T> Transaction.putJson(scope: Scope, key: String, value: T) 
     put(scope, key, ROW_JSON.encodeToString(value))
 
 /** A register's value, read as JSON. It throws [SerializationException] if that is not a [T]. */
-inline fun <reified T> View.getJson(scope: Scope, key: String): T? = entry(scope, key)?.json<T>()
+inline fun <reified T> View.getJson(scope: Scope, key: String): T? =
+    get(scope, key)?.let { ROW_JSON.decodeFromString<T>(it.decodeToString()) }
 
 /** As a register, its value, read as JSON. It throws [SerializationException] if that is not a [T]. */
 inline fun <reified T> Entry.json(): T? = value?.let { ROW_JSON.decodeFromString<T>(it.decodeToString()) }
