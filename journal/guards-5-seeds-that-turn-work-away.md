@@ -5,6 +5,6 @@ A fail point that few seeds catch can likewise survive a change. That has since 
 
 **Fix.** The four causes of those nine failures are fixed: seeds-1 to seeds-4. The scene of `backup-of-any-cut` tries 64 seeds where it tried 8, and the new ones have a longer delay.
 
-**What is left.** The rate of failures has not been measured again over as many seeds. `upload-before-causes` is still guarded by seeds alone: if it survives, give it a scene.
+**What is left.** The rate of failures has not been measured again over as many seeds. `upload-before-causes` now has a scene, the trace `upload-waits-for-its-causes`.
 
 **Test.** `scripts/test` itself. All of this is exact for one commit, so it cannot fail there by chance.

@@ -13,7 +13,7 @@ A late spend of a missing right raises `DoubleSpend`. It is also kept in a row o
 We rejected uploading the outbox under a new run, which merges it twice if the cut comes, and filling the gap with stand-ins, which gives a dot two meanings.
 
 **Cost.** The format changes: one more message to devices, and more in a status. The device's rights are stranded until an operator releases them. What it had seen in the lost cut stayed lost, until [lostcut-4](lostcut-4-sold-in-a-lost-cut.md).
-The units of a lost grant that its outbox sold [come off sale](lostcut-2-lost-grant.md). A write and its replacement that come from two outboxes in the wrong order [both show](lostcut-5-removal-before-its-version.md), as if concurrent.
+The units of a lost grant that its outbox sold [come off sale](lostcut-2-lost-grant.md). A replacement counts [even if it comes before its version](lostcut-5-removal-before-its-version.md).
 A second copy of the device that has not started over may count a late group's additions twice until it has uploaded that group.
 
 **Tests.** The traces `lost-cut-is-given-up` and `lost-cut-comes-after-all`; `a_cut_that_was_given_up_and_comes_after_all_merges_once_and_alike` in the store; and on real processes, `no_group_is_late_in_a_cluster_that_was_never_restored_without_an_alarm_that_names_its_device`.

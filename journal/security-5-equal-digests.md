@@ -8,6 +8,9 @@
 
 The digest is not keyed. Servers share no secret that also outlasts a restore, and a backup must add up without one. A forger who splits thousands of chosen pairs between hosts just as it likes can search for a sum of zero more cheaply. It is named all the same.
 
+Would a key buy more? Since [lostcut-1](lostcut-1-unchecked-versions.md), hosts that have merged the same groups have the same rows, whatever a device names. So the only difference that a device can cause is in *which* groups were merged, and that is in
+the sum of SHA-256, not only in the quick sums. The alarm and the naming come from the fingerprints as each namesake is skipped, and not from any digest. So such a search could keep hosts from mending, but never from saying so.
+
 **Cost.** The format changes: each digest in gossip is about 20 bytes longer.
 
 **Tests.** `hosts_that_merged_different_groups_have_different_digests_even_if_their_rows_sum_alike`, in the store.

@@ -4,9 +4,9 @@
 
 **Cause.** Replacing a version that had not arrived left a note, and any version with a note was dropped when it came. Another run's next dots are easy to guess.
 
-**Fix.** A note drops only a *late* write, and only in a restored cluster, since only such a write can honestly come after its replacement. A late group with a note from a revoked device yields to no note: the server that takes it says so.
-Before its revocation, a thief could remove that row anyway. Notes are now marks, so they are never swept up in one dear turn. In a cluster that was never restored there are no notes, also for the late groups of a lost cut.
+**Fix.** At first, a note dropped only a late write, in a restored cluster, unless its device was revoked. Now a version's name [cannot be guessed](lostcut-1-unchecked-versions.md), so no note is left against a write that is yet to be made.
+Notes are marks, so they are never swept up in one dear turn.
 
-**Cost.** The format changes. A note stays for good, at about 30 bytes, and is charged to its device as before. A server cannot see the notes in a scope that it does not host, so there a revoked device's note still counts: see [lostcut-1](lostcut-1-unchecked-versions.md).
+**Cost.** The format changes. A note stays for good, at about 20 bytes, and a guess is charged to its device as before.
 
 **Tests.** `no_device_cancels_anothers_future_write_after_a_restore` and `a_revoked_devices_notes_cancel_no_late_write`, on real processes, and `an_early_removal_neither_cancels_a_write_that_is_on_time_nor_makes_hosts_differ` in the store.

@@ -16,6 +16,7 @@ pub struct ServerId(pub u16);
 pub struct DeviceId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// Drawn at random each time a device is opened, so that a restored disk never reuses a [`Dot`].
+/// No other device may learn it: see [`Salt`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -98,6 +99,39 @@ pub struct Dot {
     pub writer: WriterId,
     /// How many groups that writer had committed, this one included.
     pub sequence: u64,
+}
+
+/// What makes the name of a group's versions impossible to guess. See [`Dot::salted`].
+///
+/// It comes of the run's id, which only the device and the servers that it uploads to know.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salt([u8; Self::BYTES]);
+
+impl Salt {
+    /// How many bytes it takes.
+    pub const BYTES: usize = 5;
+    const BITS: usize = 8 * Self::BYTES;
+
+    /// The salt of one of a run's groups.
+    pub fn of(run: RunId, sequence: u64) -> Self {
+        let secret = fingerprint(&[b"salt", &run.0.to_le_bytes(), &sequence.to_le_bytes()]);
+        Self(std::array::from_fn(|index| secret[index]))
+    }
+}
+
+impl Dot {
+    /// The name of the versions that this group of a device writes: the same writer, and a number that ends in the salt.
+    ///
+    /// An edit replaces a version by that name, so it can replace only what its device was shown.
+    pub fn salted(self, Salt(salt): Salt) -> Self {
+        let sequence = salt.iter().fold(self.sequence, |number, &byte| number << 8 | u64::from(byte));
+        Self { sequence, ..self }
+    }
+
+    /// The group that wrote a device's version of this name, if it was among the first 16 million of its run.
+    pub fn unsalted(self) -> Self {
+        Self { sequence: self.sequence >> Salt::BITS, ..self }
+    }
 }
 
 /// The log that one server appends to between a start and a stop.

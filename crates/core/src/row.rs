@@ -81,7 +81,7 @@ impl<'de> Deserialize<'de> for Row {
 /// One write to a register.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
-    /// The group that wrote it.
+    /// Its name: that of the group that wrote it, [salted](Dot::salted) if that was a device's.
     pub dot: Dot,
     /// What it wrote, as that is [stored](crate::register).
     pub value: Bytes,
@@ -141,7 +141,7 @@ impl Row {
         !self.is_written() && self.count == 0 && self.usage.is_none()
     }
 
-    /// Merges one edit of the group named `dot`.
+    /// Merges one edit of the group whose versions are named `dot`.
     pub fn merge(&mut self, dot: Dot, op: &Op) {
         match op {
             Op::Write { replaces, value } => self.write(dot, replaces, value),

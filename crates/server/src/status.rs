@@ -1,7 +1,7 @@
 //! A server's account of itself, for operators.
 
 use seamline_cluster::Counters;
-use seamline_core::{DeviceId, Identity, ServerId};
+use seamline_core::{Identity, ServerId};
 use seamline_log::{Condition, PeerStatus};
 use seamline_seam::SeamStatus;
 use seamline_store::ScopeStatus;
@@ -46,9 +46,6 @@ pub struct Status {
     pub seams: Vec<SeamStatus>,
     /// The devices that it has caught giving one dot to two groups, since it started.
     pub forgers: Vec<Identity>,
-    /// The devices that replaced a version which had not arrived, in a scope that their own server does not host. If hosts
-    /// have differed, one of these may be why.
-    pub suspects: Vec<DeviceId>,
     /// The devices that have seen a cut which no server has any more, since it started.
     pub bereft: Vec<Identity>,
     /// Totals since it started.
@@ -76,7 +73,6 @@ impl Status {
             peers: Vec::new(),
             seams: Vec::new(),
             forgers: Vec::new(),
-            suspects: Vec::new(),
             bereft: Vec::new(),
             counters: Counters::default(),
         }

@@ -22,5 +22,5 @@ pub use records::{Place, Records, Spot, Unchecked};
 pub use state::{
     Applied, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Readiness, Recount, Remarks,
     ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, UNWATCHABLE_PREFIXES, Unread,
-    late_marker, may_be_lost, named_versions, with_late_sales,
+    late_marker, may_be_lost, with_late_sales,
 };

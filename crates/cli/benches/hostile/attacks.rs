@@ -7,7 +7,7 @@ use seamline_core::protocol::*;
 use seamline_core::rights::{
     Claim, ClaimId, Return, Right, SeatMap, StockChange, StockRequest, Supply, Want,
 };
-use seamline_core::{Dot, Edit, Op, RunId, Shape, Units, WriterId};
+use seamline_core::{Dot, Edit, Op, RunId, Salt, Shape, Units, WriterId};
 use seamline_device::Device;
 
 use crate::harness::*;
@@ -194,7 +194,10 @@ impl Rows {
         let refunded = refunder.splintered_right(cluster, operator, splintered.len() as u64).await;
         let sale = |_| vec![spend(&refunded.grant.right_key(), refunded.units.clone())];
         refunder.upload_from_runs(cluster, 0..1, sale).await;
-        let dot = |run| Dot { writer: WriterId::of_run(crowd.id, RunId(run)), sequence: 1 };
+        let dot = |run| {
+            Dot { writer: WriterId::of_run(crowd.id, RunId(run)), sequence: 1 }
+                .salted(Salt::of(RunId(run), 1))
+        };
         Self {
             first_cut: cut.bookmark,
             crowd: (0..CROWD).map(dot).collect(),

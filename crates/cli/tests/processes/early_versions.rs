@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use seamline_core::protocol::{Hello, Read, RequestId, ToDevice, ToServer, Upload};
 use seamline_core::rights::{ClaimId, Grant, Return};
-use seamline_core::{Dot, Edit, HolderId, Incarnation, LifeId, Op, Scope, WriterId};
+use seamline_core::{Dot, Edit, HolderId, Incarnation, LifeId, Op, Salt, Scope, WriterId};
 use serde_json::json;
 
 use crate::harness::*;
@@ -92,6 +92,28 @@ async fn a_removal_that_races_with_its_version_makes_no_host_differ() {
     eventually("the removal", async || has_row(&cluster, &writer, 1, (north(), "removals")).await).await;
     assert!(has_row(&cluster, &writer, 1, (north(), "hat")).await, "the host that had it first removed it");
     eventually("the write", async || has_row(&cluster, &writer, 2, (north(), "hat")).await).await;
+}
+
+/// The remover knows the version's name, as a thief does that has both devices. Server 1 does not host the south.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_through_a_server_that_does_not_host_its_scope_counts_before_its_version_comes() {
+    let cluster = Cluster::start(4).await;
+    let (writer, thief) =
+        (RawDevice::join(&cluster, south()).await, RawDevice::join(&cluster, north()).await);
+    let dot = Dot { writer: WriterId::of_run(writer.id, RUN), sequence: 1 };
+    let remove =
+        |key: &str, name| Edit { scope: south(), key: key.into(), op: Op::Remove { replaces: vec![name] } };
+    let edits =
+        vec![remove("hat", dot.salted(Salt::of(RUN, 1))), remove("scarf", dot), add(south(), "removals")];
+    thief.upload(&cluster, 1, edits).await.unwrap();
+    eventually("the removal", async || has_row(&cluster, &writer, 4, (south(), "removals")).await).await;
+    let writes = ["hat", "scarf"].map(|key| blind_write(south(), key, b"2".into()));
+    writer.upload(&cluster, 4, writes.into()).await.unwrap();
+    assert!(has_row(&cluster, &writer, 4, (south(), "scarf")).await, "a guess has cancelled a write");
+    assert!(
+        !has_row(&cluster, &writer, 4, (south(), "hat")).await,
+        "the order decides whether a version stays"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -304,8 +304,8 @@ impl<S: Storage> Replica<S> {
         now: Moment,
         run: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<Draft<T>, E> {
-        let mut transaction =
-            Transaction::new(view, &self.topology, self.outbox.next_dot(), self.outbox.unix_ms(now));
+        let names = (self.outbox.next_dot(), self.outbox.next_version());
+        let mut transaction = Transaction::new(view, &self.topology, names, self.outbox.unix_ms(now));
         let value = run(&mut transaction)?;
         let (edits, batch) = transaction.into_parts();
         Ok(Draft { value, edits, batch })

@@ -19,6 +19,8 @@ pub struct Transaction<'a> {
     view: View<'a>,
     topology: &'a Topology,
     dot: Dot,
+    /// The name of the versions that it writes.
+    version: Dot,
     /// The device's wall clock, since 1970.
     unix_ms: u64,
     edits: Vec<Edit>,
@@ -35,8 +37,13 @@ impl<'a> Deref for Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    pub(crate) fn new(view: View<'a>, topology: &'a Topology, dot: Dot, unix_ms: u64) -> Self {
-        Self { view, topology, dot, unix_ms, edits: Vec::new(), local: WriteBatch::default() }
+    pub(crate) fn new(
+        view: View<'a>,
+        topology: &'a Topology,
+        (dot, version): (Dot, Dot),
+        unix_ms: u64,
+    ) -> Self {
+        Self { view, topology, dot, version, unix_ms, edits: Vec::new(), local: WriteBatch::default() }
     }
 
     /// The name that the group will have. If this commits an edit, no other group anywhere ever has it, so
@@ -151,7 +158,7 @@ impl<'a> Transaction<'a> {
     }
 
     pub(crate) fn push(&mut self, edit: Edit) {
-        self.view.draft.fold(self.dot, &edit);
+        self.view.draft.fold(self.version, &edit);
         self.edits.push(edit);
     }
 
@@ -191,7 +198,7 @@ impl<'a> Transaction<'a> {
         replaces
             .extend(own.filter(|own| !replaces.contains(own) && !fail_point!("own-write-outlives-restart")));
         if value.is_some() {
-            self.local.put(record_key, &self.dot);
+            self.local.put(record_key, &self.version);
         } else {
             self.local.delete(record_key);
         }

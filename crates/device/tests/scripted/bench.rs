@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use seamline_core::protocol::{Bookmark, Cut, Hello, KeyedRow, Progress, ShapeId, Stage, ToDevice, ToServer};
 use seamline_core::rights::{Claim, Right, TopUp};
-use seamline_core::{Edit, Incarnation, LaneId, Moment, Op, Position, ServerInfo, Topology, codec};
+use seamline_core::{
+    Edit, Incarnation, LaneId, Moment, Op, Position, RunId, Salt, ServerInfo, Topology, codec,
+};
 use seamline_device::*;
 
 pub const WAIT: Duration = Duration::from_secs(4);
@@ -73,6 +75,8 @@ pub struct Bench {
     pub holds_syncs: bool,
     pub held_sync: Option<Option<Witness>>,
     runs: u64,
+    /// The run of each writer that has uploaded.
+    uploaded_runs: BTreeMap<WriterId, RunId>,
     grants: u64,
 }
 
@@ -151,6 +155,7 @@ impl Bench {
             holds_syncs: false,
             held_sync: None,
             runs: 0,
+            uploaded_runs: BTreeMap::new(),
             grants: 0,
         };
         bench.poll();
@@ -303,9 +308,15 @@ impl Bench {
         for message in self.sent.extract_if(.., |message| matches!(message, ToServer::Upload(_))) {
             let ToServer::Upload(upload) = message else { unreachable!() };
             let writer = WriterId::of_run(DeviceId(7), upload.run);
+            self.uploaded_runs.insert(writer, upload.run);
             groups.extend((upload.first..).map(|sequence| Dot { writer, sequence }).zip(upload.groups));
         }
         groups
+    }
+
+    /// The name that a server gives to the versions of an uploaded group.
+    pub fn version_of(&self, dot: Dot) -> Dot {
+        dot.salted(Salt::of(self.uploaded_runs[&dot.writer], dot.sequence))
     }
 
     /// Takes the uploaded groups and gives a receipt for them. Returns their edits.

@@ -46,6 +46,8 @@ struct Model {
     marks: BTreeMap<WriterId, u64>,
     cut: Rows,
     outbox: VecDeque<(Dot, Vec<Edit>)>,
+    /// The name of each group's versions.
+    versions: BTreeMap<Dot, Dot>,
     applied: usize,
     remote_groups: u64,
     consumer: Rows,
@@ -64,7 +66,7 @@ impl Model {
     fn view(&self) -> Rows {
         let mut rows = self.cut.clone();
         for (dot, edits) in &self.outbox {
-            edits.iter().for_each(|edit| merge(&mut rows, *dot, &edit.key, &edit.op));
+            edits.iter().for_each(|edit| merge(&mut rows, self.versions[dot], &edit.key, &edit.op));
         }
         rows
     }
@@ -88,7 +90,7 @@ impl Model {
 
     fn apply(&mut self) {
         let Some((dot, edits)) = self.outbox.get(self.applied) else { return };
-        edits.iter().for_each(|edit| merge(&mut self.server, *dot, &edit.key, &edit.op));
+        edits.iter().for_each(|edit| merge(&mut self.server, self.versions[dot], &edit.key, &edit.op));
         self.unsent_keys.extend(edits.iter().map(|edit| edit.key.clone()));
         self.marks.insert(dot.writer, dot.sequence);
         self.applied += 1;
@@ -146,6 +148,7 @@ fn run(steps: Vec<Step>) {
             Step::Commit(changes) => {
                 commit(&mut bench, &changes);
                 model.outbox.extend(bench.uploads());
+                model.versions.extend(model.outbox.iter().map(|&(dot, _)| (dot, bench.version_of(dot))));
             }
             Step::Remote(key, change) => model.remote(key_for(key, &change), &change),
             Step::Apply => model.apply(),

@@ -187,8 +187,9 @@ fn a_write_replaces_the_devices_own_from_an_earlier_run_even_where_it_holds_noth
             None => tx.remove(york, "van"),
         };
         let dot = bench.commit(edit).unwrap();
-        row.merge(dot, &bench.receipt()[0].op);
-        assert_eq!(row.dots(), Vec::from_iter(state.map(|_| dot)));
+        let edits = bench.receipt();
+        row.merge(bench.version_of(dot), &edits[0].op);
+        assert_eq!(row.dots(), Vec::from_iter(state.map(|_| bench.version_of(dot))));
         bench.cut(&[dot], Vec::new());
         bench.restart();
         bench.connect();

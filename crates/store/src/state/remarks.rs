@@ -1,12 +1,9 @@
 //! What the server that takes a device's group tells the hosts that will merge it.
 //!
-//! Only that server knows whose the group is, what its role allows, and what had arrived when it came. It says so in one
-//! more edit, after the device's own and before any [late marker](super::late). That edit is never merged. A group that
-//! is uploaded twice may have other remarks each time.
+//! Only that server knows whose the group is, what its role allows, and its salt. It says so in one more edit, after the
+//! device's own and before any [late marker](super::late). That edit is never merged. A group with no write needs none.
 
-use std::collections::BTreeSet;
-
-use seamline_core::{DeviceId, Dot, Edit, Group, Op, Scope, codec};
+use seamline_core::{DeviceId, Edit, Group, Op, Salt, Scope, codec};
 use serde::{Deserialize, Serialize};
 
 use super::late::LATE_KEY;
@@ -19,12 +16,8 @@ pub struct Remarks {
     pub device: DeviceId,
     /// The edits that its role allows only as creations, by their places among those of keys that are not Seamline's.
     pub creations: Vec<usize>,
-    /// The versions that it replaces and that had not arrived. See [`super::orphans`].
-    pub early: BTreeSet<(Scope, Dot)>,
-    /// Those that it replaces in scopes which the server does not host.
-    pub unchecked: BTreeSet<(Scope, Dot)>,
-    /// Whether it is late, and a device that is revoked has left a note against it. Then it yields to no note.
-    pub defies_notes: bool,
+    /// For the name of the versions that it writes. See [`super::orphans`].
+    pub salt: Salt,
 }
 
 impl Remarks {

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use seamline_core::rights::{ClaimId, Grant, RIGHT_PREFIX};
-use seamline_core::{DeviceId, Dot, Edit, HolderId, Op, Units};
+use seamline_core::{DeviceId, Dot, Edit, HolderId, Op, RunId, Salt, Units};
 
 use super::*;
 use crate::storage::Database;
@@ -30,26 +30,37 @@ fn group(dot: Dot, edits: impl IntoIterator<Item = (impl Into<String>, Op)>) -> 
     Group { dot, home: north(), edits: edits.into_iter().map(edit).collect() }
 }
 
+fn salt(dot: Dot) -> Salt {
+    Salt::of(RunId(dot.writer.0[0].into()), dot.sequence)
+}
+
+/// The names of these groups' versions, as a device has them that was shown those.
+fn seen(groups: &[Dot]) -> Vec<Dot> {
+    groups.iter().map(|&dot| dot.salted(salt(dot))).collect()
+}
+
+/// The best that a device can make of a group's dot, and of the version before it.
+fn guessed(group: Dot) -> Vec<Dot> {
+    vec![group, group.salted(salt(Dot { sequence: group.sequence - 1, ..group }))]
+}
+
 fn write(dot: Dot, replaces: &[Dot]) -> Group {
-    group(dot, [(KEY, Op::Write { replaces: replaces.to_vec(), value: dot.to_string().into() })])
+    taken(group(dot, [(KEY, Op::Write { replaces: seen(replaces), value: dot.to_string().into() })]))
 }
 
-fn remarked(mut group: Group, fill: impl FnOnce(&mut Remarks)) -> Group {
-    let mut remarks = Remarks {
-        device: THIEF,
-        creations: Vec::new(),
-        early: [].into(),
-        unchecked: [].into(),
-        defies_notes: false,
-    };
-    fill(&mut remarks);
-    group.edits.push(remarks.edit(north()));
+fn removal(dot: Dot, replaces: Vec<Dot>) -> Group {
+    group(dot, [(KEY, Op::Remove { replaces })])
+}
+
+/// As a server puts it into its lane.
+fn taken(group: Group) -> Group {
+    taken_as(group, Vec::new())
+}
+
+fn taken_as(mut group: Group, creations: Vec<usize>) -> Group {
+    Remarks::take(&mut group);
+    group.edits.push(Remarks { device: THIEF, creations, salt: salt(group.dot) }.edit(north()));
     group
-}
-
-/// As a server takes it that has none of these versions.
-fn early(group: Group, versions: &[Dot]) -> Group {
-    remarked(group, |remarks| remarks.early.extend(versions.iter().map(|&version| (north(), version))))
 }
 
 fn late(mut group: Group) -> Group {
@@ -82,7 +93,8 @@ impl Host {
     }
 }
 
-/// Merges the groups in each order, in one step and in many, and returns the row that all must then have.
+/// Merges the groups in each order, in one step and in many, and returns the row that all must then have, with its
+/// versions under their groups' dots.
 fn row_in_orders<const N: usize>(
     incarnation: Incarnation,
     groups: &[Group; N],
@@ -97,7 +109,9 @@ fn row_in_orders<const N: usize>(
         ends.push((host.row(KEY), host.digest()));
     }
     assert!(ends.iter().all(|end| *end == ends[0]), "hosts differ: {ends:?}");
-    ends.swap_remove(0).0
+    let mut row = ends.swap_remove(0).0;
+    row.versions.iter_mut().for_each(|version| version.dot = version.dot.unsalted());
+    row
 }
 
 const ORDERS_OF_THREE: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
@@ -105,7 +119,7 @@ const ORDERS_OF_THREE: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2
 /// Writer 1's write is in its outbox, 2 replaced it, and 3 replaced that and also a write of 1's that is lost.
 #[test]
 fn writes_and_their_replacements_merge_alike_in_any_order() {
-    let taken = |dot, replaces: &[Dot]| late(early(write(dot, replaces), replaces));
+    let taken = |dot, replaces: &[Dot]| late(write(dot, replaces));
     let groups = [
         late(write(dot(1, 5), &[])),
         taken(dot(2, 1), &[dot(1, 5)]),
@@ -116,78 +130,75 @@ fn writes_and_their_replacements_merge_alike_in_any_order() {
 
 #[test]
 fn an_early_removal_neither_cancels_a_write_that_is_on_time_nor_makes_hosts_differ() {
-    let removal = early(group(dot(2, 1), [(KEY, Op::Remove { replaces: vec![dot(1, 1)] })]), &[dot(1, 1)]);
+    let removal = removal(dot(2, 1), guessed(dot(1, 1)));
     for incarnation in [Incarnation::FIRST, RESTORED] {
         for removal in [removal.clone(), late(removal.clone())] {
             let row = row_in_orders(incarnation, &[write(dot(1, 1), &[]), removal], &[[0, 1], [1, 0]]);
             assert_eq!(row.dots(), [dot(1, 1)]);
         }
     }
-    // Nor one that is late for a lost cut.
-    let groups = [late(write(dot(1, 1), &[])), removal];
-    assert_eq!(row_in_orders(Incarnation::FIRST, &groups, &[[0, 1], [1, 0]]).dots(), [dot(1, 1)]);
+    // Nor one that is late, for a lost cut or for a restore.
+    for incarnation in [Incarnation::FIRST, RESTORED] {
+        for removal in [removal.clone(), late(removal.clone())] {
+            let groups = [late(write(dot(1, 1), &[])), removal];
+            assert_eq!(row_in_orders(incarnation, &groups, &[[0, 1], [1, 0]]).dots(), [dot(1, 1)]);
+        }
+    }
 }
 
 #[test]
 fn a_removal_that_is_early_at_one_server_and_not_at_another_counts_everywhere() {
     let (version, replacement) = (write(dot(1, 1), &[]), write(dot(2, 1), &[dot(1, 1)]));
-    let groups = [version, early(replacement.clone(), &[]), late(early(replacement, &[dot(1, 1)]))];
-    let row = row_in_orders(Incarnation::FIRST, &groups, &[[0, 1, 2], [0, 2, 1], [2, 0, 1]]);
-    assert_eq!(row.dots(), [dot(2, 1)]);
+    let groups = [version, replacement.clone(), late(replacement)];
+    assert_eq!(row_in_orders(Incarnation::FIRST, &groups, &ORDERS_OF_THREE).dots(), [dot(2, 1)]);
 }
 
 #[test]
 fn a_noted_version_that_comes_both_late_and_on_time_ends_alike() {
     let version = write(dot(1, 1), &[]);
-    let groups = [version.clone(), late(version), early(write(dot(2, 1), &[dot(1, 1)]), &[dot(1, 1)])];
+    let groups = [version.clone(), late(version), write(dot(2, 1), &[dot(1, 1)])];
     assert_eq!(row_in_orders(RESTORED, &groups, &ORDERS_OF_THREE).dots(), [dot(2, 1)]);
-}
-
-#[test]
-fn a_late_version_is_kept_only_if_every_copy_of_it_defies_notes() {
-    let (version, removal) = (write(dot(1, 1), &[]), early(write(dot(2, 1), &[dot(1, 1)]), &[dot(1, 1)]));
-    let defiant = late(remarked(version.clone(), |remarks| remarks.defies_notes = true));
-    let row = row_in_orders(RESTORED, &[defiant.clone(), removal.clone()], &[[0, 1], [1, 0]]);
-    assert_eq!(row.versions.len(), 2);
-    let row = row_in_orders(RESTORED, &[defiant, late(version), removal], &ORDERS_OF_THREE);
-    assert_eq!(row.dots(), [dot(2, 1)]);
 }
 
 #[test]
 fn notes_make_no_rows_and_are_charged_for() {
     let (mut host, versions) = (Host::new(RESTORED), Vec::from_iter((1..=1000).map(|it| dot(1, it))));
-    let removal = group(dot(2, 1), [("k".repeat(500), Op::Remove { replaces: versions.clone() })]);
-    let applied = host.merge(&[early(removal, &versions)]);
+    let removal = group(dot(2, 1), [("k".repeat(500), Op::Remove { replaces: seen(&versions) })]);
+    let applied = host.merge(&[removal]);
     assert!(applied.surcharges[0].entries >= 1000 && host.digest().bytes() < 1001 * 100);
     assert_eq!(host.digest().rows, Default::default());
     // The writer that they are about pays nothing, and takes no time over them.
     let applied = host.merge(&[write(dot(1, 1000), &[])]);
     assert_eq!((applied.surcharges.len(), applied.rows.len()), (0, 1));
+    // Nor does a device that replaces what has arrived.
+    assert!(host.merge(&[write(dot(3, 1), &[dot(1, 1000)])]).surcharges.is_empty());
 }
 
+/// No server says anything of the removal. Its device may know the version's name, if it wrote that too.
 #[test]
-#[should_panic(expected = "hosts differ")]
 fn an_early_removal_in_a_scope_that_its_server_does_not_host_merges_alike() {
-    let removal = remarked(write(dot(2, 1), &[dot(1, 1)]), |it| it.unchecked = [(north(), dot(1, 1))].into());
+    let removal = write(dot(2, 1), &[dot(1, 1)]);
     row_in_orders(Incarnation::FIRST, &[write(dot(1, 1), &[]), removal], &[[0, 1], [1, 0]]);
 }
 
 #[test]
-#[should_panic(expected = "the removal is ignored")]
 fn a_removal_counts_although_its_version_was_in_a_lost_cut_and_comes_after_it() {
-    let removal =
-        late(early(group(dot(2, 1), [(KEY, Op::Remove { replaces: vec![dot(1, 1)] })]), &[dot(1, 1)]));
-    let row = row_in_orders(Incarnation::FIRST, &[removal, late(write(dot(1, 1), &[]))], &[[0, 1]]);
-    assert!(row.is_empty(), "the removal is ignored");
+    let (removal, version) = (late(removal(dot(2, 1), seen(&[dot(1, 1)]))), write(dot(1, 1), &[]));
+    // From its writer's outbox, or with the servers that had the cut.
+    for version in [late(version.clone()), version] {
+        let row = row_in_orders(Incarnation::FIRST, &[removal.clone(), version], &[[0, 1]]);
+        assert!(row.is_empty(), "the removal is ignored");
+    }
 }
 
+/// Marks that differed would keep the hosts from ever comparing their rows.
 #[test]
-fn hosts_that_differ_for_such_a_removal_can_mend_and_know_whom_to_blame() {
-    let removal = remarked(write(dot(2, 1), &[dot(1, 1)]), |it| it.unchecked = [(north(), dot(1, 1))].into());
+fn hosts_that_merged_different_removals_under_one_dot_have_the_same_marks() {
+    let [first, second] = [1, 3].map(|writer| removal(dot(2, 1), seen(&[dot(writer, 1)])));
     let (mut one, mut other) = (Host::new(RESTORED), Host::new(RESTORED));
-    assert_eq!(one.merge(&[write(dot(1, 1), &[]), removal.clone()]).suspects, [].into());
-    assert_eq!(other.merge(&[removal, write(dot(1, 1), &[])]).suspects, [THIEF].into());
-    assert_eq!(one.digest().marks, other.digest().marks);
+    one.merge(&[first.clone(), second.clone()]);
+    other.merge(&[second, first]);
+    assert!(one.digest().marks == other.digest().marks && one.digest() != other.digest());
 }
 
 #[test]
@@ -202,7 +213,7 @@ fn a_forgery_is_noticed_however_long_after_and_at_a_host_that_only_copied_the_sc
         assert!(
             host.state.has_namesake(&add(1, 2)).unwrap() && !host.state.has_namesake(&add(1, 1)).unwrap()
         );
-        assert_eq!(host.merge(&[add(1, 1), late(early(add(2, 1), &[]))]).forged, []);
+        assert_eq!(host.merge(&[add(1, 1), late(taken(add(2, 1)))]).forged, []);
         assert_eq!(host.merge(&[add(1, 2)]).forged, [(north(), dot(1, 1))]);
     }
 }
@@ -239,7 +250,7 @@ fn a_stand_in_accuses_no_copy_of_its_device_that_still_has_the_group() {
 
 #[test]
 fn a_creation_that_replaces_its_own_runs_row_is_noticed_by_the_merge() {
-    let create = |sequence| remarked(write(dot(1, sequence), &[]), |remarks| remarks.creations = vec![0]);
+    let create = |sequence| taken_as(write(dot(1, sequence), &[]), vec![0]);
     let mut host = Host::new(Incarnation::FIRST);
     assert_eq!(host.merge(&[create(1), create(1)]).recreated, []);
     assert_eq!(host.merge(&[create(2)]).recreated, [(THIEF, north(), KEY.to_owned())]);
@@ -302,38 +313,30 @@ impl Dice {
     }
 }
 
-/// Copies of three writers' groups, each with the earlier copies that its server had. Any group may be lost, or come
-/// several times: late or on time, and with its versions early or not.
+/// Copies of three writers' groups, each with the copy that it must follow, which is only its run's last on time. Any group
+/// may be lost, or come several times, late or on time. It may name any versions, also its own and those yet to be written.
 fn copies(case: u32, dice: &mut Dice) -> Vec<(Group, Vec<usize>)> {
     let (key, mut copies) = (case.to_string(), Vec::<(Group, Vec<usize>)>::new());
     let (mut dots, mut last_on_time) = (Vec::<Dot>::new(), [Some(None); 3]);
+    let writer_of = |run: usize| WriterId([run as u8; 10]).derive("case", &case.to_le_bytes());
     for _ in 0..7 {
         let run = dice.below(3);
-        let writer = WriterId([run as u8; 10]).derive("case", &case.to_le_bytes());
+        let writer = writer_of(run);
         let dot = Dot { writer, sequence: dots.iter().filter(|it| it.writer == writer).count() as u64 + 1 };
-        let replaces =
-            Vec::from_iter(dots.iter().copied().filter(|it| it.writer != writer && dice.below(2) == 0));
+        let named = |_| Dot { writer: writer_of(dice.below(3)), sequence: 1 + dice.below(3) as u64 };
+        let mut replaces = Vec::from_iter((0..2).map(named));
+        replaces.extend(dots.iter().copied().filter(|it| it.writer != writer && dice.below(2) == 0));
+        let replaces = seen(&replaces);
         let op = match dice.below(4) {
-            0 => Op::Remove { replaces: replaces.clone() },
-            _ => Op::Write { replaces: replaces.clone(), value: dot.to_string().into() },
+            0 => Op::Remove { replaces },
+            _ => Op::Write { replaces, value: dot.to_string().into() },
         };
         let original = group(dot, [(key.as_str(), op), ("count", Op::Add(1))]);
         // Once one of a run's groups has not come on time, no later one can.
         let earlier = last_on_time[run].take();
         for _ in 0..dice.below(4) {
-            let (mut causes, mut missing) = (Vec::new(), Vec::new());
-            for &version in &replaces {
-                let others = Vec::from_iter((0..copies.len()).filter(|&it| copies[it].0.dot == version));
-                match others.get(dice.below(others.len() + 1)) {
-                    Some(&cause) => causes.push(cause),
-                    None => missing.push((north(), version)),
-                }
-            }
+            let (copy, mut causes) = (taken(original.clone()), Vec::new());
             let on_time_after = earlier.filter(|_| dice.below(3) > 0);
-            let defies_notes = on_time_after.is_none() && dice.below(4) == 0;
-            let copy = remarked(original.clone(), |it| {
-                (it.early, it.defies_notes) = (missing.into_iter().collect(), defies_notes)
-            });
             if let Some(previous) = on_time_after {
                 causes.extend(previous);
                 last_on_time[run] = Some(Some(copies.len()));
@@ -346,7 +349,7 @@ fn copies(case: u32, dice: &mut Dice) -> Vec<(Group, Vec<usize>)> {
 }
 
 #[test]
-fn copies_with_different_remarks_merge_alike_in_any_order_that_lanes_allow() {
+fn copies_of_groups_merge_alike_in_any_order_that_lanes_allow() {
     for incarnation in [Incarnation::FIRST, RESTORED] {
         let (mut hosts, mut dice) = ([(); 2].map(|()| Host::new(incarnation)), Dice(0));
         for case in 0..3000 {

@@ -3,7 +3,7 @@
 //! A dot is a hash, so only a server that took the upload knows whose it is. That server hosts the device's home, and
 //! so meets both groups.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use seamline_core::{DeviceId, Dot, Identity, WriterId};
 use seamline_store::Applied;
@@ -22,8 +22,6 @@ pub(super) struct Forgers {
     /// Those runs, oldest first.
     runs: VecDeque<WriterId>,
     caught: BTreeMap<DeviceId, Identity>,
-    /// See [`Applied::suspects`].
-    suspects: BTreeSet<DeviceId>,
 }
 
 impl Forgers {
@@ -47,11 +45,6 @@ impl Forgers {
             tracing::error!(%device, %scope, ?key, "alarm: a device has created a key that exists");
             outbox.counts.second_creations += 1;
         }
-        for &device in &applied.suspects {
-            if self.suspects.len() < CAUGHT_MAX && self.suspects.insert(device) {
-                tracing::warn!(%device, "a device has replaced a version that has not arrived");
-            }
-        }
         for same_dot in applied.forged.chunk_by(|one, other| one.1 == other.1) {
             self.catch(same_dot[0].1, outbox);
         }
@@ -66,10 +59,6 @@ impl Forgers {
         if self.caught.len() < CAUGHT_MAX {
             self.caught.insert(*device, identity.clone());
         }
-    }
-
-    pub fn suspects(&self) -> Vec<DeviceId> {
-        self.suspects.iter().copied().collect()
     }
 
     pub fn caught(&self) -> Vec<Identity> {

@@ -93,8 +93,6 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("outvoted-host-drops-rows-first", Forgery, &[Progress]),
     // After that, devices are sent their shapes afresh, whichever host they use.
     Guard::seeds("devices-keep-mended-rows", Forgery, &[Convergence]),
-    // A version that came earlier on the same connection is not early, although no cut has it yet.
-    Guard::seeds("own-upload-taken-for-early", General, &[Exactness, Convergence]),
 
     // == Lost cuts ==
     // A device gives up a cut that no server has.
@@ -103,6 +101,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("cut-of-absent-server-is-lost", lost_cuts::a_till_gives_up_just_the_cut_that_is_lost, &[Durability]),
     // A group that has come late is skipped if it then comes on time.
     Guard::scene("late-group-merged-again", lost_cuts::a_cut_that_comes_after_all_counts_once, &[Exactness]),
+    // A version that was replaced before it came is dropped.
+    Guard::scene("replaced-version-comes-back", lost_cuts::a_row_that_was_removed_does_not_come_back_with_its_lost_cut, &[Exactness]),
     // The server that takes a sale on a lost grant tells its lender.
     Guard::scene("lost-cut-loses-its-sales", lost_cuts::a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again, &[NoOversell]),
     Guard::scene("lost-grant-stays-on-sale", lost_cuts::a_seat_that_an_outbox_sold_on_a_lost_grant_is_not_sold_again, &[NoOversell]),
@@ -110,7 +110,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // == Sessions and cuts ==
     // A server takes uploads only once it has applied all that the device has seen. (The device gets no cut, so that
     // only its uploads can do harm.)
-    Guard::seeds("upload-before-causes", General, &[Causality, Exactness]),
+    Guard::scene("upload-before-causes", lost_cuts::a_server_that_is_behind_takes_no_upload, &[Causality]),
     // A device drops the shapes that a new role forbids as soon as it hears of that role.
     Guard::scene("forbidden-shape-announced", devices::a_device_announces_no_shape_that_its_new_role_forbids, &[Soundness]),
     // A salvaged device uploads only where all that any host of its home has is merged.

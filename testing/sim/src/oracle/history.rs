@@ -178,7 +178,7 @@ impl History {
             let is_traced =
                 keys.get(&key).is_some_and(|it| it.writes.iter().any(|write| write.version.dot == dot));
             let shown = scopes[&bucket.scope].get(&key).map(Row::dots).unwrap_or_default();
-            !is_traced || shown.iter().any(|shown| shown.sequence >= dot.sequence)
+            !is_traced || shown.iter().any(|shown| shown.unsalted().sequence >= dot.sequence)
         })
     }
 
@@ -201,7 +201,9 @@ impl History {
     /// Adds to `past` the groups that a reading shows, of the writers that `counts`, with all their causes.
     pub fn learn(&self, reading: &Reading, past: &mut Past, counts: impl Fn(WriterId) -> bool) -> Verdict {
         for (key, row) in &reading.rows {
-            for dot in row.versions.iter().map(|version| version.dot).filter(|dot| counts(dot.writer)) {
+            for dot in
+                row.versions.iter().map(|version| version.dot.unsalted()).filter(|dot| counts(dot.writer))
+            {
                 let unknown =
                     || Rule::Exactness.broken(format!("{key:?} shows {dot}, which nobody committed"));
                 past.join(self.pasts.get(&dot).ok_or_else(unknown)?);
@@ -220,7 +222,7 @@ impl History {
             let row = shown.next_if(|(other, _)| other == key).map_or(&empty, |(_, row)| row);
             let due = edits.merged(past);
             if as_read(row) != due {
-                return Err(mismatch(reader, reading.bucket, key, row, &due));
+                return Err(mismatch(reader, reading.bucket, key, &as_read(row), &due));
             }
         }
         shown.next().map_or(Ok(()), |(key, row)| Err(mismatch(reader, reading.bucket, key, row, &empty)))
@@ -247,15 +249,16 @@ impl Seen {
     fn includes(&self, dot: Dot) -> bool {
         match self {
             Self::Everything => true,
-            Self::Only(dots) => dots.contains(&dot),
+            Self::Only(dots) => dots.iter().any(|seen| seen.unsalted() == dot),
         }
     }
 }
 
-/// A row with its values as an app gets them.
+/// A row with its values as an app gets them, each under the name of its group.
 fn as_read(row: &Row) -> Row {
     let mut row = row.clone();
-    for Version { value, .. } in &mut row.versions {
+    for Version { dot, value } in &mut row.versions {
+        *dot = dot.unsalted();
         *value = value.slice_ref(register::value_of(value));
     }
     row

@@ -20,6 +20,17 @@ pub(crate) fn a_cut_that_comes_after_all_counts_once() -> Verdict {
 }
 
 #[cfg_attr(test, test)]
+pub(crate) fn a_row_that_was_removed_does_not_come_back_with_its_lost_cut() -> Verdict {
+    play(include_str!("../../traces/replication/removal-outruns-its-version.txt"), Rule::Exactness)
+}
+
+/// The cut is not lost, but only this server's peers have it.
+#[cfg_attr(test, test)]
+pub(crate) fn a_server_that_is_behind_takes_no_upload() -> Verdict {
+    play(include_str!("../../traces/replication/upload-waits-for-its-causes.txt"), Rule::Causality)
+}
+
+#[cfg_attr(test, test)]
 pub(crate) fn a_seat_that_an_outbox_sold_on_a_lost_grant_is_not_sold_again() -> Verdict {
     play(include_str!("../../traces/claims/lost-grant.txt"), Rule::NoOversell)
 }

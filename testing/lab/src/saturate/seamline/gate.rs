@@ -44,7 +44,7 @@ fn admit(changes: &Changes, shift: &Shift, lags: &mut Vec<Lag>) -> Result<()> {
             .try_into()
             .ok()
             .with_context(|| format!("{} does not have one version", entry.key))?;
-        match unseen.remove(&dot) {
+        match unseen.remove(&dot.unsalted()) {
             Some(due) => lags.push(Lag {
                 due_s: (due - shift.start).as_secs_f32(),
                 lag_ms: due.elapsed().as_secs_f32() * 1e3,
