@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use seamline_cluster::Edition;
 use seamline_core::{LaneId, Position, Scope, ServerId, codec, fail_point};
-use seamline_store::Frontier;
 use seamline_store::disk::Result;
+use seamline_store::{Frontier, Touches};
 use serde::{Deserialize, Serialize};
 
 use super::cause_credit::weight;
 use super::gossip::Gossip;
 use super::peers::PullId;
+use super::spare::Needs;
 use super::{Batch, Lanes, NEAR_ACK_PATIENCE};
 use crate::Context;
 use crate::status::Condition;
@@ -41,8 +42,8 @@ pub enum LaneMessage {
     /// Answers a pull from further back than the sender's log, and from below this floor.
     Pruned(PullId, Frontier),
     /// Answers one from above the floor, if the sender's log has only what is beyond `base`. Its state has `applied`,
-    /// and hosts `scopes` at that cut.
-    Lost { pull: PullId, base: Frontier, applied: Frontier, scopes: Vec<Scope> },
+    /// and hosts `scopes` at that cut. `touches` has what the asker would skip, and its past.
+    Lost { pull: PullId, base: Frontier, applied: Frontier, scopes: Vec<Scope>, touches: Touches },
     /// The server that has opened this lane asks what the receiver holds, synced or not.
     Ask(LaneId),
     /// The answer, from the server that writes `lane`, with the edition of its cluster map.
@@ -120,13 +121,12 @@ impl Lanes {
                 self.peers.on_supplied(from, pull, more, self.log.held(), context);
             }
             LaneMessage::Pruned(pull, floor) => {
-                self.skip_if_safe((from, pull), &floor, floor.covers(&self.forgotten()), context)?;
+                let spared = floor.covers(&self.forgotten()).then(Needs::default);
+                self.skip_if_safe((from, pull), &floor, spared, context)?;
             }
-            LaneMessage::Lost { pull, base, applied, scopes } => {
-                // A peer whose log has skipped past its state is about to give its scopes up. Its gossip may be older still.
-                let its_scopes = if applied.covers(&base) { scopes } else { Vec::new() };
-                let is_state_spare = self.can_stand_in(from, &applied, &its_scopes, context);
-                self.skip_if_safe((from, pull), &base, is_state_spare, context)?;
+            LaneMessage::Lost { pull, base, applied, scopes, touches } => {
+                let spared = self.may_skip_for(from, &base, (&applied, &scopes, &touches), context);
+                self.skip_if_safe((from, pull), &base, spared, context)?;
             }
             LaneMessage::Ask(asker) if self.condition == Condition::Serving => {
                 let (lane, held, edition) =
@@ -145,23 +145,30 @@ impl Lanes {
 
     /// Ends a pull that the peer's log cannot answer, by skipping to `base`.
     ///
-    /// If that is beyond the state, every scope here is set aside, so it must be known that others have all that they do.
-    /// If not, the pull times out, and some other peer may do better.
+    /// If that is beyond the state, every scope here but the `spared` is set aside, so it must be known that others have all
+    /// that they do. If not, there is no such list: the pull times out, and some other peer may do better.
     fn skip_if_safe(
         &mut self,
         (from, pull): (ServerId, PullId),
         base: &Frontier,
-        is_state_spare: bool,
+        spared: Option<Needs>,
         context: &mut Context,
     ) -> Result<()> {
         self.recover_tail_before(base, context)?;
         let is_at_hand = |last| context.state.frontier().includes(last) || self.log.held().includes(last);
-        if !is_state_spare && !base.positions().all(is_at_hand) {
+        if spared.is_none() && !base.positions().all(is_at_hand) {
             tracing::warn!(peer = %from, "a peer's log lacks batches that this server needs, and its state will not do");
             self.note_dead_end(base, context);
             return Ok(());
         }
-        self.skip_to(base)?;
+        let met = spared.unwrap_or_default();
+        if let scopes @ [_, ..] = &met.scopes()[..] {
+            tracing::warn!(?base, ?scopes, "no log has some batches, but those left these scopes alone");
+            let held = self.log.held();
+            let counts = base.beyond(held).map(|last| last.number - held.number(last.lane));
+            context.output.counters.lost_batches += counts.sum::<u64>();
+        }
+        self.skip_sparing(base, met)?;
         self.append_early(context)?;
         self.peers.on_supplied(from, pull, true, self.log.held(), context);
         Ok(())
@@ -213,7 +220,9 @@ impl Lanes {
             // The log's own start would not do. It moves on as files are deleted, and a far peer might never catch it.
             let answer = if have.covers(&self.floor) {
                 let (applied, scopes) = (context.state.frontier().clone(), context.state.scopes().collect());
-                LaneMessage::Lost { pull, base: self.forgotten(), applied, scopes }
+                let base = self.forgotten();
+                let touches = self.touches_before(&base, have, context);
+                LaneMessage::Lost { pull, base, applied, scopes, touches }
             } else {
                 LaneMessage::Pruned(pull, self.floor.clone())
             };

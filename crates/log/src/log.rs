@@ -15,6 +15,7 @@ use seamline_store::{Frontier, Place, Records, Spot};
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
+use super::spare::Needs;
 use super::stranded::Stranded;
 
 #[derive(Serialize, Deserialize)]
@@ -23,7 +24,7 @@ pub(super) enum Entry {
     Base(Frontier),
     Batch(Arc<Batch>),
     /// Stands for history that this log does without, because it is below the floor or lost.
-    Skip(Frontier),
+    Skip(Frontier, Needs),
     /// The gaps that have been reported.
     Noted(Vec<Spot>),
 }
@@ -62,7 +63,7 @@ impl LaneLog {
                 // It would pass over what was lost, which a peer may well have.
                 Entry::Base(base) if has_loss && !index.held.covers(base) => return Ok(()),
                 Entry::Base(base) => index.rebase(base, record.place),
-                Entry::Skip(base) => index.skip_to(base),
+                Entry::Skip(base, _) => index.skip_to(base),
                 Entry::Batch(batch) if batch.follows(&index.held) => index.add(batch.position, record.place),
                 Entry::Batch(batch) => {
                     stranded.add(batch.position, record.place);
@@ -142,8 +143,8 @@ impl LaneLog {
     }
 
     /// Goes on as if it held `base` too.
-    pub fn skip_to(&mut self, base: &Frontier) -> Result<()> {
-        self.records.append(&codec::encode(&Entry::Skip(base.clone())))?;
+    pub fn skip_to(&mut self, base: &Frontier, needs: Needs) -> Result<()> {
+        self.records.append(&codec::encode(&Entry::Skip(base.clone(), needs)))?;
         self.index.skip_to(base);
         Ok(())
     }

@@ -4,12 +4,16 @@
 //! more, a server whose state includes it has no need of it: its log skips that batch, and it serves again.
 //!
 //! A server whose state lacks the batch must then copy its scopes, as if it were below the floor. But here no majority
-//! has made sure that others have them, so it checks that itself before it gives them up.
+//! has made sure that others have them, so it checks that itself before it gives them up. It [keeps](super::spare) those
+//! that the batch left alone, if they have no source.
+
+use std::collections::BTreeMap;
 
 use seamline_core::{Moment, Position, Scope, ServerId, codec, fail_point};
-use seamline_store::Frontier;
 use seamline_store::disk::{DiskError, Result, Volume};
+use seamline_store::{Frontier, Touches};
 
+use super::spare::{Loss, Needs};
 use super::{Lanes, StoreSummary};
 use crate::Context;
 
@@ -18,6 +22,12 @@ const LOSS_TIMEOUTS: u32 = 3;
 
 /// How much of the state the log has, and since when.
 pub(super) type Refill = (Frontier, Moment);
+
+/// For how many timeouts a peer's offer counts. Each peer is asked again after one.
+const OFFER_TIMEOUTS: u32 = 3;
+
+/// For each scope, the state of the last peer that could supply it and not all the rest, and when that peer said so.
+pub(super) type Offers = BTreeMap<Scope, (Frontier, Moment)>;
 
 /// For how many timeouts no peer must have been of use, before that is an alarm.
 const DEAD_END_TIMEOUTS: u32 = 10;
@@ -80,37 +90,64 @@ impl Lanes {
         };
         // All go at once, since each would take its own wait. While a peer is away, only those below the floor do.
         let mut lost = self.log.last_missing(applied);
-        if !context.peers().into_iter().all(is_of_no_help) {
+        let is_all = context.peers().into_iter().all(is_of_no_help);
+        if !is_all {
             lost = lost.meet(&self.floor).beyond(held).collect();
         }
         if lost != Frontier::default() && !fail_point!("lost-batch-never-skipped") {
             tracing::error!(?lost, "no log has these batches, so this server goes on from its state");
             let counts = lost.positions().map(|last| last.number - held.number(last.lane));
-            context.output.counters.lost_batches += counts.sum::<u64>();
+            let count: u64 = counts.sum();
+            context.output.counters.lost_batches += count;
+            let only = lost.positions().next().filter(|_| is_all && count == 1);
+            self.loss = only.map(|batch| Loss { batch, held: held.clone() });
             self.recover_tail_before(&lost, context)?;
             self.skip_to(&lost)?;
         }
         Ok(())
     }
 
-    /// Whether a peer's state can stand in for this server's, which would go if its log skipped batches that it lacks.
-    pub(super) fn can_stand_in(
-        &self,
+    /// The scopes to keep, if the log may skip to `base` on the word of a peer's state. The rest must each have a source.
+    pub(super) fn may_skip_for(
+        &mut self,
         peer: ServerId,
-        its_state: &Frontier,
-        its_scopes: &[Scope],
+        base: &Frontier,
+        (its_state, its_scopes, touches): (&Frontier, &[Scope], &Touches),
         context: &Context,
-    ) -> bool {
+    ) -> Option<Needs> {
+        // A peer whose log has skipped past its state is about to give its scopes up. Its gossip may be older still.
+        let (is_whole, now) = (its_state.covers(base), context.now);
+        let its_scopes = if is_whole { its_scopes } else { &[] };
         let is_there = |scope| {
             its_scopes.contains(&scope)
                 || (fail_point!("gossip-vouches-for-scopes")
-                    && self.peers.hosts_of(scope, context.now).contains(&peer))
+                    && self.peers.hosts_of(scope, now).contains(&peer))
         };
+        if self.is_within(its_state, context) {
+            if context.state.scopes().all(is_there) {
+                return Some(Needs::default());
+            }
+            self.offers.extend(its_scopes.iter().map(|&scope| (scope, (its_state.clone(), now))));
+        }
+        if !is_whole || context.state.scopes().next().is_none() {
+            return None;
+        }
+        let is_offered = |scope| {
+            let offer = self.offers.get(&scope);
+            let offer = offer.filter(|(_, at)| now - *at < OFFER_TIMEOUTS * self.peers.timeout());
+            offer.is_some_and(|(state, _)| state.covers(base) && self.is_within(state, context))
+        };
+        let met = self.spare(base, touches, context);
+        let spared = met.scopes();
+        context.state.scopes().all(|scope| spared.contains(&scope) || is_offered(scope)).then_some(met)
+    }
+
+    /// Whether a peer's state has all that would go with this server's, if its log skipped batches that it lacks.
+    fn is_within(&self, its_state: &Frontier, context: &Context) -> bool {
         // What this log lacks may be in no state but this one. If the peer's has it, waiting for the log would be in vain:
         // a peer that has skipped a batch claims to hold it, and supplies nothing.
         context.state.frontier().beyond(self.log.held()).all(|last| its_state.includes(last))
             && its_state.covers(&self.forgotten())
-            && context.state.scopes().all(is_there)
     }
 
     /// The history that this server has forgotten, or may.

@@ -16,6 +16,7 @@ mod records;
 mod state;
 #[cfg(feature = "rocksdb")]
 pub mod storage;
+mod touches;
 
 pub use frontier::Frontier;
 pub use records::{Place, Records, Spot, Unchecked};
@@ -24,3 +25,4 @@ pub use state::{
     ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, UNWATCHABLE_PREFIXES, Unread,
     late_marker, may_be_lost, with_late_sales,
 };
+pub use touches::Touches;

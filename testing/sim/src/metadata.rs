@@ -131,14 +131,17 @@ struct LogBytes {
     total: u64,
 }
 
-/// A record is a length, a checksum and an entry. A batch's entry opens with its position and its causes.
+/// A file is a header and then records. A record is a length, two checksums and an entry. A batch's entry opens with its
+/// position and its causes.
 fn log_bytes(world: &World) -> LogBytes {
+    const HEADER_BYTES: usize = 20;
     const BATCH_TAG: u8 = 1;
     let mut bytes = LogBytes::default();
     for host in world.hosts.values() {
-        for mut file in host.volumes.lanes.borrow().contents() {
+        for file in host.volumes.lanes.borrow().contents() {
             bytes.total += file.len() as u64;
-            while let Some((&[a, b, c, d, ..], rest)) = file.split_first_chunk::<8>() {
+            let mut file = &file[HEADER_BYTES..];
+            while let Some((&[a, b, c, d, ..], rest)) = file.split_first_chunk::<12>() {
                 let entry;
                 (entry, file) = rest.split_at(u32::from_le_bytes([a, b, c, d]) as usize);
                 if let Ok(((BATCH_TAG, header), _)) = decode_front::<(u8, (Position, Vec<Position>))>(entry) {
@@ -174,4 +177,19 @@ fn state_bytes(world: &World) -> StateBytes {
         }
     }
     bytes
+}
+
+#[test]
+fn the_disks_of_a_cluster_can_be_measured() -> Verdict {
+    let mut world = World::new(Plan::calm(1), Dice::new(0));
+    story::found(&mut world)?;
+    world.with_app(0, |app| {
+        let committed = app.run.replica.commit(app.now, |tx| sell(tx, crate::plan::scope("north"), 0));
+        committed.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
+    })?;
+    assert!(newest_outbox_metadata_bytes(&world, 0) > 0);
+    world.run_for(Duration::from_secs(1))?;
+    let (log, state) = (log_bytes(&world), state_bytes(&world));
+    assert!((1..log.total).contains(&log.positions) && state.rows > 0 && state.marks > 0);
+    Ok(())
 }

@@ -3,8 +3,8 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bulk, catching_up, devices, disks, last_copies, last_units, latecomers, leads, legacies,
-    lost_cuts, orders, outboxes, plenty, pruning, rebuilding, restocks, schisms, slow_sites, slowness,
-    standstills, voters,
+    lost_batches, lost_cuts, orders, outboxes, plenty, pruning, rebuilding, restocks, schisms, slow_sites,
+    slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -42,7 +42,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A server whose state has a batch that no log has any more goes on without it.
     Guard::seeds("lost-batch-never-skipped", Outage, &[Progress]),
     // A checkpoint keeps the empty batches that end the log.
-    Guard::scene("tail-only-in-logs", disks::a_device_gets_in_although_its_cut_was_on_a_lost_disk_and_in_rotten_logs, &[Progress]),
+    Guard::scene("tail-only-in-logs", disks::a_device_gets_in_although_its_cut_was_on_a_lost_disk_and_in_rotten_logs, &[Progress, Durability]),
     // And a quiet server stores a step's batches ahead of the step.
     Guard::scene("tail-has-no-groups", disks::a_batch_that_is_left_in_one_state_reaches_the_hosts_of_other_scopes, &[Progress]),
     // A server gives its scopes up only for a peer that had them at the cut that it names.
@@ -101,6 +101,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("cut-of-absent-server-is-lost", lost_cuts::a_till_gives_up_just_the_cut_that_is_lost, &[Durability]),
     // A group that has come late is skipped if it then comes on time.
     Guard::scene("late-group-merged-again", lost_cuts::a_cut_that_comes_after_all_counts_once, &[Exactness]),
+    // The alarm outlasts a restart.
+    Guard::scene("restart-drops-lost-history", lost_cuts::the_alarm_for_lost_history_outlasts_a_power_cut, &[Alarm]),
     // A version that was replaced before it came is dropped.
     Guard::scene("replaced-version-comes-back", lost_cuts::a_row_that_was_removed_does_not_come_back_with_its_lost_cut, &[Exactness]),
     // The server that takes a sale on a lost grant tells its lender.
@@ -289,6 +291,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("stuck-seam-is-repaired", voters::a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced, &[Alarm]),
     // A server that can neither replay nor copy what it lacks raises an alarm.
     Guard::scene("dead-end-is-silent", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
+    // It does not go on as if lost batches had left its scope alone.
+    Guard::scene("lost-edits-are-passed-over", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
+    // But it does if they have.
+    Guard::scene("untouched-scope-is-stranded", lost_batches::a_busy_site_goes_on_without_another_sites_lost_batch, &[Progress]),
     // A force first emits the decisions that the present voters have in their logs.
     Guard::scene("force-forgets-the-logs", voters::a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted, &[NoOversell]),
     // But not what a leader proposed in vain.

@@ -24,6 +24,11 @@ pub(crate) fn a_row_that_was_removed_does_not_come_back_with_its_lost_cut() -> V
     play(include_str!("../../traces/replication/removal-outruns-its-version.txt"), Rule::Exactness)
 }
 
+#[cfg_attr(test, test)]
+pub(crate) fn the_alarm_for_lost_history_outlasts_a_power_cut() -> Verdict {
+    play(include_str!("../../traces/replication/lost-history-outlasts-a-restart.txt"), Rule::Alarm)
+}
+
 /// The cut is not lost, but only this server's peers have it.
 #[cfg_attr(test, test)]
 pub(crate) fn a_server_that_is_behind_takes_no_upload() -> Verdict {

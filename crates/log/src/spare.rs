@@ -1,0 +1,77 @@
+//! Keeping a scope although the log skips batches that its state never had.
+//!
+//! If no log has a batch, the servers whose states lack it must copy their scopes, and a scope whose hosts all lack it has
+//! no source. But a state that includes the batch knows what it [touched](Touches). A scope is *spared* if:
+//!
+//! 1. Its host has merged every batch that touched it in the lanes that are skipped, so no edit is left out.
+//! 2. Its host's log has every other that touched it and may be in the lost batches' past. The log cannot tell what those
+//!    came after, so whatever follows them could otherwise be merged before its causes.
+//!
+//! The first goes by the checkpoint, and the log keeps the grounds with its skip, so a crash takes nothing back.
+
+use std::collections::BTreeMap;
+
+use seamline_core::{Position, Scope, fail_point};
+use seamline_store::{Frontier, Touches};
+use serde::{Deserialize, Serialize};
+
+use super::Lanes;
+use crate::Context;
+
+/// For some scopes, a frontier with all the batches that each needs before a skip.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Needs(BTreeMap<Scope, Frontier>);
+
+/// A batch that was the only one that this log lacked of its state, and what the log had then. That is all its past.
+pub(super) struct Loss {
+    pub batch: Position,
+    pub held: Frontier,
+}
+
+impl Needs {
+    /// Those that are met, if a log that has `held` skips to `base`. It forgets all that it had of the lanes that it skips.
+    pub fn met(&self, base: &Frontier, held: &Frontier, applied: &Frontier) -> Self {
+        let stays_in_log =
+            |last: Position| held.includes(last) && held.number(last.lane) >= base.number(last.lane);
+        let is_met = |needed: &Frontier| {
+            needed.beyond(applied).all(stays_in_log) || fail_point!("lost-edits-are-passed-over")
+        };
+        Self(
+            self.0
+                .iter()
+                .filter(|(_, needed)| is_met(needed))
+                .map(|(&scope, it)| (scope, it.clone()))
+                .collect(),
+        )
+    }
+
+    pub fn scopes(&self) -> Vec<Scope> {
+        self.0.keys().copied().collect()
+    }
+}
+
+impl Lanes {
+    /// What was touched by the batches that a peer would skip to get from `have` to `base`, and by their past.
+    pub(super) fn touches_before(&self, base: &Frontier, have: &Frontier, context: &Context) -> Touches {
+        let is_all_it_lacks = |loss: &&Loss| {
+            base.beyond(have).eq([loss.batch]) && have.number(loss.batch.lane) + 1 == loss.batch.number
+        };
+        match self.loss.as_ref().filter(is_all_it_lacks) {
+            Some(Loss { batch, held }) => {
+                context.state.touches.within(&held.positions().chain([*batch]).collect())
+            }
+            None => context.state.touches.clone(),
+        }
+    }
+
+    /// The scopes here that can do without a skip to `base`, going by the word of a state that includes it.
+    pub(super) fn spare(&self, base: &Frontier, touches: &Touches, context: &Context) -> Needs {
+        let checkpoint = &context.state.checkpoint;
+        let scopes = context
+            .state
+            .scopes()
+            .filter(|scope| checkpoint.scopes.contains(scope) && !fail_point!("untouched-scope-is-stranded"));
+        let needs = Needs(scopes.map(|scope| (scope, touches.of(scope))).collect());
+        needs.met(base, self.log.held(), &checkpoint.frontier)
+    }
+}

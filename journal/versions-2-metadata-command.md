@@ -1,0 +1,9 @@
+# versions-2: the simulator could no longer measure metadata
+
+**How it showed.** `seamline-sim metadata --writers 1000` panicked. It is the only measure of the promise that metadata does not grow with the writers.
+
+**Cause.** It reads the logs' bytes, by a layout from before a record's frame got a checksum of its own. No test ran it.
+
+**Fix.** It steps over a file's header, and reads frames of 12 bytes. That costs nothing.
+
+**Test.** `metadata::the_disks_of_a_cluster_can_be_measured`.

@@ -1,0 +1,103 @@
+//! One batch of a busy cluster is bad in every log, and only in the states of one site.
+
+use std::time::Duration;
+
+use seamline_core::ServerId;
+
+use super::{catch_moment, edit, ids, ms, put_value, stage};
+use crate::oracle::Bucket;
+use crate::plan::{Plan, scope};
+use crate::steps::{FOR_GOOD, audit, heal};
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+/// Both sites trade, and all servers crash. Servers 4 to 6 are then from before a batch that edits only north.
+/// North's device edits `edited_last` in the end.
+fn lose_a_batch_of_north(plan: Plan, seed: u64, edited_last: &str) -> Verdict<World> {
+    let mut world = stage(plan, seed)?;
+    world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))?;
+    let old_states = ids(&[4, 5, 6]).into_iter().map(|server| (server, world.snapshot(server).state));
+    let mut states: Vec<_> = old_states.collect();
+    // Being away keeps the floor where it is.
+    world.stop_server(ServerId(6), FOR_GOOD);
+    // It does not compress, so it shows in the logs.
+    let marker: Vec<_> = (0..1000).map(|_| world.dice.number() as u8).collect();
+    let [[south, _], [last, _]] = ["south", edited_last].map(|name| Bucket::all_in(scope(name)));
+    for step in 0..400 {
+        if step == 150 {
+            put_value(&mut world, 0, "marker", marker.clone())?;
+        }
+        edit(&mut world, 0)?;
+        world.with_app(1, |app| app.leave_mark(south))?;
+        world.run_for(ms(20))?;
+    }
+    world.with_app(0, |app| app.leave_mark(last))?;
+    world.run_for(ms(500))?;
+    states.extend(
+        ids(&[1, 2, 3]).into_iter().map(|server| (server, world.hosts[&server].volumes.copy().state)),
+    );
+    for (server, state) in states {
+        world.stop_server(server, Duration::ZERO);
+        let volumes = &mut world.hosts.get_mut(&server).expect("the server exists").volumes;
+        volumes.state = state;
+        let bytes = volumes.lanes.borrow().contents().collect::<Vec<_>>().concat();
+        match bytes.windows(16).position(|window| *window == marker[500..516]) {
+            Some(offset) => volumes.lanes.borrow_mut().flip_bit_at(offset),
+            None => assert_eq!(
+                server,
+                ServerId(6),
+                "every log has the batch, but that of the server that was away"
+            ),
+        }
+    }
+    Ok(world)
+}
+
+fn until_south_goes_on(world: &mut World) -> Verdict {
+    catch_moment(world, "a host of south goes on", |world| {
+        let statuses = ids(&[4, 5, 6]).into_iter().filter_map(|host| world.hosts[&host].status(world.now));
+        statuses.map(|status| status.counters.lost_batches).sum::<u64>() > 0
+    })
+}
+
+/// South's edits from after the batch are stranded in the logs, and must all be merged, in order. If the batch may have
+/// touched the root, its hosts copy that.
+#[cfg_attr(test, test)]
+pub(crate) fn a_busy_site_goes_on_without_another_sites_lost_batch() -> Verdict {
+    let cases = [None, Some(0), Some(30), Some(300)].into_iter().flat_map(|it| [(it, "north"), (it, "root")]);
+    for (seed, (power_cut_ms, edited_last)) in (0..).zip(cases) {
+        let (mut world, hosts) = (lose_a_batch_of_north(Plan::calm(2), seed, edited_last)?, ids(&[4, 5, 6]));
+        until_south_goes_on(&mut world)?;
+        if let Some(delay) = power_cut_ms {
+            world.run_for(ms(delay))?;
+            hosts.iter().for_each(|&host| world.cut_server_power(host, Duration::ZERO));
+        }
+        require_all_whole(&mut world)?;
+    }
+    Ok(())
+}
+
+/// Servers 4 and 5 host both sites, and no server that has the batch does.
+#[test]
+fn hosts_that_lack_a_lost_batch_copy_each_scope_from_another_peer() -> Verdict {
+    let mut plan = Plan::calm(2);
+    for (site, hosts) in [("north", [1, 4, 5]), ("south", [2, 4, 5])] {
+        plan.topology.scopes.insert(scope(site), ids(&hosts));
+    }
+    require_all_whole(&mut lose_a_batch_of_north(plan, 0, "south")?)
+}
+
+fn require_all_whole(world: &mut World) -> Verdict {
+    heal(world)?;
+    audit(world, false)?;
+    let is_whole = world.hosts.values().all(|host| host.is_whole(world.now));
+    Rule::Progress.require(is_whole, || "a server stays behind".into())
+}
+
+/// A known bug: limits-4. A state knows only the last batch of each lane that touched a scope.
+#[test]
+#[should_panic(expected = "it never comes about that a host of south goes on")]
+fn a_site_goes_on_without_a_lost_batch_although_a_later_one_of_that_lane_edits_it() {
+    let mut world = lose_a_batch_of_north(Plan::calm(2), 0, "south").expect("the scene can be set");
+    until_south_goes_on(&mut world).unwrap();
+}
