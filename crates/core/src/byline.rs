@@ -29,7 +29,7 @@ impl Byline {
 
     /// The byline of a version, if it has one that a server has checked or that this device has written.
     pub fn of(version: &Version) -> Option<Self> {
-        let has_mark = version.value.starts_with(&mark(version.dot));
+        let has_mark = version.value.starts_with(&mark(version.dot.unsalted()));
         has_mark.then(|| codec::decode_front(&version.value).ok()).flatten().map(|(byline, _)| byline)
     }
 }
@@ -52,11 +52,11 @@ pub fn correct(edits: &mut [Edit], dot: Dot, writer: &Identity) -> bool {
     was_false
 }
 
-/// As it is encoded: its length, and seven bytes.
+/// As it is encoded: its length, and seven bytes. It goes by as much of the group's number as a version's name has.
 fn mark(Dot { writer, sequence }: Dot) -> [u8; 8] {
     const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
     let writer = u64::from_le_bytes(std::array::from_fn(|index| writer.0[index]));
-    let mut mark = (writer ^ sequence).wrapping_mul(ODD).to_be_bytes();
+    let mut mark = (writer ^ u64::from(sequence as u32)).wrapping_mul(ODD).to_be_bytes();
     mark[0] = 7;
     mark
 }
@@ -64,7 +64,7 @@ fn mark(Dot { writer, sequence }: Dot) -> [u8; 8] {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{DeviceId, Role, RunId, WriterId};
+    use crate::{DeviceId, Role, RunId, Salt, WriterId};
 
     #[test]
     fn a_byline_names_its_writer_or_nobody() {
@@ -78,12 +78,17 @@ mod tests {
             let mut edits = [Edit { scope: home, key: "key".into(), op }];
             let was_false = correct(&mut edits, dot(1), &thief);
             let Op::Write { value, .. } = edits[0].op.clone() else { unreachable!("it is still a write") };
-            (was_false, Byline::of(&Version { dot: dot(1), value: value.clone() }), value.to_vec())
+            (
+                was_false,
+                Byline::of(&Version { dot: dot(1).salted(Salt::of(RunId(1), 1)), value: value.clone() }),
+                value.to_vec(),
+            )
         };
         let (honest, byline) = (value(dot(1), &thief), Some(Byline::new(dot(1), &thief)));
         assert_eq!(merged(honest.clone()), (false, byline.clone(), honest.clone()));
         assert_eq!(merged(value(dot(1), &alias)), (true, byline.clone(), honest));
         assert_eq!(merged(value(dot(1), &alias)[..10].to_vec()).1, byline, "one that is cut short");
         assert_eq!(merged(value(dot(2), &alias)), (false, None, value(dot(2), &alias)), "a copy");
+        assert_eq!(mark(dot(1 + (1 << 32))), mark(dot(1)), "a reader cannot tell these groups apart");
     }
 }

@@ -75,7 +75,7 @@ impl WriterId {
 
 impl HolderId {
     /// All the lives of one device begin alike, so that its rights lie together whichever life it claims to be.
-    pub(crate) const DEVICE_BYTES: usize = 5;
+    pub(crate) const DEVICE_BYTES: usize = 4;
 
     /// The holder for one life of a device.
     pub fn of_life(device: DeviceId, life: LifeId) -> Self {
@@ -128,7 +128,7 @@ impl Dot {
         Self { sequence, ..self }
     }
 
-    /// The group that wrote a device's version of this name, if it was among the first 16 million of its run.
+    /// The group that wrote a device's version of this name, if its number fits 32 bits, as an honest run's do.
     pub fn unsalted(self) -> Self {
         Self { sequence: self.sequence >> Salt::BITS, ..self }
     }

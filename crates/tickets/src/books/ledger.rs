@@ -152,7 +152,7 @@ impl Account {
             let (version, site) = (page.version(&slot), site.unwrap_or(page.sale.site));
             let tag = slot.id().unwrap_or(&page.sale.id).device_tag();
             Payment {
-                group: version.dot,
+                group: version.dot.unsalted(),
                 amount,
                 till: till_name(version, site, tag),
                 tag: tag.to_owned(),

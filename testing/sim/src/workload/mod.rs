@@ -173,8 +173,8 @@ impl App<'_> {
             return Ok(());
         }
         let readings = self.read(&self.run.replica.view())?;
-        let shown =
-            BTreeSet::from_iter(readings.iter().flat_map(|it| &it.rows).flat_map(|(_, row)| row.dots()));
+        let shown = readings.iter().flat_map(|it| &it.rows).flat_map(|(_, row)| row.dots());
+        let shown = BTreeSet::from_iter(shown.map(|version| version.unsalted()));
         if let Some(&(number, _)) = self.run.unsaved.iter().rfind(|(_, dot)| shown.contains(dot)) {
             self.take_for_saved(number);
         }
