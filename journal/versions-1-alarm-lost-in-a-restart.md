@@ -2,7 +2,7 @@
 
 **How it showed.** Found by reading, and then in a trace. A server told a till to start over, and restarted before anybody had looked. `seamline status alarms` named nobody, although sales were lost.
 
-**Cause.** The list was in memory. A till whose outbox is empty shows no other server any sign of having started over.
+**Cause.** The list was in memory. A device shows other servers that it has started over only while it has late groups to upload.
 
 **Fix.** The server stores the list in its state, and tells the device only once a checkpoint has it. Each start raises the alarm again, and counts it. There is no command to dismiss an alarm, so a device leaves the stored list
 once a server has shown it for a day on end, and the next restart then ends it as before.
