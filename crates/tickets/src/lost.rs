@@ -35,7 +35,7 @@ pub async fn lost_sales(device: &Device, entries: &[Entry]) -> Result<BTreeSet<S
                 heads.keys.into_iter().partition(|key| view.holds(heads.scope, key));
             let mut is_there = false;
             for key in held {
-                is_there |= view.get(heads.scope, &key)?.is_some();
+                is_there |= view.entry(heads.scope, &key)?.is_some();
             }
             if !is_there {
                 unheld
