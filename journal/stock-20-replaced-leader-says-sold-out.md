@@ -16,6 +16,7 @@ If nobody can vouch, the customer hears `none_now` or `unavailable`. A pending s
 
 **Cost.** "Sold out" and "seat taken" now take a round trip from the router to the leader and one among the voters, and up to 20 ms more, where a router's took none. Nothing is written to a disk for it.
 A seam gets at most 50 checks a second from each router, whatever the crowd. A router that is cut off, or a seam with no majority, says neither. A restock is no longer answered 2 s late. Servers have four new messages.
+So a loser of a flash sale at a far site can miss the target of 100 ms. That was not measured.
 
 **Test.** In `seam/src/tests/final_answers.rs`: `a_leader_that_can_commit_nothing_tells_no_customer_sold_out` and the five after it. The scenes in `restocks.rs`, with the fail points `replaced-leader-says-sold-out` and `router-says-sold-out-unchecked`.
 The simulator's oracle used to ask only that an item might have been sold out at some time. Now it fails a refusal if a unit was unsold throughout the call. Added stock counts from when its operator was answered, and a refund

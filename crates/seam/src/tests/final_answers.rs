@@ -132,6 +132,7 @@ fn no_router_says_sold_out_once_an_operator_has_heard_that_stock_was_added() {
         fleet.run(1);
     }
     fleet.claim(Want::Count(1));
+    fleet.run(6000);
     assert_eq!(fleet.told(fleet.customers.len() - 1), None);
 }
 
