@@ -62,7 +62,10 @@ impl Draft<'_> {
     fn is_whole(&self, name: &str, item: &Item) -> bool {
         let loans =
             [Loan::open_prefix(name), Loan::closed_prefix(name)].map(|prefix| self.read_all::<Loan>(&prefix));
-        let lent: Vec<_> = loans.into_iter().flatten().map(|loan| loan.out).collect();
+        let lent: Vec<_> = loans.iter().flatten().map(Loan::places_out).collect();
+        if loans.iter().flatten().zip(&lent).any(|(loan, places)| loan.out.len() != places.len()) {
+            return false;
+        }
         let lent_units: i128 = lent.iter().map(|units| i128::from(units.len())).sum();
         let mut ranges = all_places(item);
         ranges.extend(lent.iter().flat_map(Units::ranges));

@@ -120,7 +120,7 @@ impl Draft<'_> {
         };
         let earlier =
             loans.iter().filter(|loan| loan.terms == Terms::ForNow && loan.grant.claim < claim.basket);
-        let lent: Units = earlier.flat_map(|loan| loan.out.ranges()).collect();
+        let lent = places_out(earlier);
         self.item(&claim.item).is_some_and(|item| wanted.among(&(&item.free | &lent)).is_some())
     }
 
@@ -158,7 +158,7 @@ impl Draft<'_> {
         let (lender, incarnation) = (self.scope(), self.cut.incarnation());
         let (scope, item) = Slice::parse_name(name).unwrap_or((lender, name));
         let grant = Grant { scope, item: item.to_owned(), lender, number, holder, claim, incarnation };
-        let loan = Loan { grant, device, home, granted: units.clone(), out: units, terms };
+        let loan = Loan { grant, device, home, granted: units.clone(), out: units, terms, moved: [].into() };
 
         let item = self.item_mut(name);
         invariant!(loan.out.is_subset(&item.free), "only free units are granted");
@@ -176,7 +176,10 @@ impl Draft<'_> {
             grant: loan.grant.clone(),
             device: loan.device,
             units: loan.granted.clone(),
-            seats: self.seating(item).map(|seating| seating.seats(&loan.granted)).unwrap_or_default(),
+            seats: self
+                .seating(item)
+                .map(|seating| seating.seats(loan.granted.iter().map(|unit| loan.place(unit))))
+                .unwrap_or_default(),
             for_later: loan.terms != Terms::ForNow,
             recalled: loan.terms == Terms::Recalled,
             firm: loan.terms == Terms::Firm,
@@ -190,10 +193,16 @@ impl Draft<'_> {
     }
 }
 
+/// The item's numbers for all that is out on some loans.
+pub(super) fn places_out<'a>(loans: impl IntoIterator<Item = &'a Loan>) -> Units {
+    let places = Vec::from_iter(loans.into_iter().map(Loan::places_out));
+    places.iter().flat_map(Units::ranges).collect()
+}
+
 /// Adds an open loan to its item's totals.
 pub(super) fn count_in(item: &mut Item, loan: &Loan) {
     item.open_loans += 1;
-    let seats = if item.seated { loan.out.clone() } else { Units::default() };
+    let seats = if item.seated { loan.places_out() } else { Units::default() };
     for lent in totals(item, loan.terms) {
         lent.count = lent.count.saturating_add(loan.out.len());
         lent.seats = &lent.seats | &seats;
@@ -203,9 +212,10 @@ pub(super) fn count_in(item: &mut Item, loan: &Loan) {
 /// Takes an open loan out of its item's totals. None if it was not in them.
 pub(super) fn count_out(item: &mut Item, loan: &Loan) -> Option<()> {
     item.open_loans = item.open_loans.checked_sub(1)?;
+    let places = loan.places_out();
     for lent in totals(item, loan.terms) {
         lent.count = lent.count.checked_sub(loan.out.len())?;
-        lent.seats = &lent.seats - &loan.out;
+        lent.seats = &lent.seats - &places;
     }
     Some(())
 }

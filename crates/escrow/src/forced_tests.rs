@@ -445,11 +445,55 @@ fn seats_that_the_old_voters_added_are_frozen_if_their_numbers_are_taken() {
     assert!(sells(&mut side, "Y") && sells(&mut side, "Z"));
 }
 
-/// A known bug. The loan of X has the number that B has in the merged map.
+/// The loan of X has the number that B has in the merged map.
 #[test]
-#[should_panic(expected = "B is off sale")]
 fn a_seat_is_on_sale_although_the_old_voters_sold_another_under_its_number() {
     assert!(sells(&mut add_seats_on_both_sides("B C", "X Y Z", Some("C")), "B"), "B is off sale");
+}
+
+/// Both epochs add a row, and lend its first two seats. Returns the healed side, and the old and the forced right.
+fn lend_different_seats_under_one_number() -> (Side, [Right; 2]) {
+    let mut old = Side::with(row("A"));
+    let mut forced = old.divide();
+    assert!(old.change(StockChange::Add(row("X Y Z"))) && forced.change(StockChange::Add(row("B C D"))));
+    let ours = forced.sell(root(), Want::Seats(seats("B C"))).unwrap();
+    // The old voters' map turns up before their loan does.
+    old.log.drain(..).for_each(|group| forced.merge(group));
+    forced.settle();
+    let theirs = old.claim(root(), Want::Seats(seats("X Y"))).unwrap();
+    assert!(old.change(StockChange::Withdraw(Want::Seats(seats("Z")))));
+    forced.heal(old);
+    assert_eq!((&theirs.units, forced.rows[&root()].scan(TWICE_PREFIX)), (&ours.units, Vec::new()));
+    (forced, [theirs, ours])
+}
+
+fn on_sale(side: &mut Side) -> String {
+    assert!(side.change(StockChange::ReleaseAll));
+    seats("A B C D X Y Z").into_iter().filter(|seat| sells(side, seat)).collect()
+}
+
+#[test]
+fn two_seats_that_were_lent_under_one_number_each_come_back_by_their_own_return() {
+    let (mut side, [theirs, ours]) = lend_different_seats_under_one_number();
+    side.refund(&ours.grant, (1..2).into());
+    side.upload(vec![Edit {
+        scope: scopes()[1],
+        key: theirs.grant.right_key(),
+        op: Op::Spend((1..2).into()),
+    }]);
+    side.use_up(&theirs.grant, (2..3).into(), false);
+    assert_eq!(on_sale(&mut side), "ABDY");
+    side.refund(&theirs.grant, (1..2).into());
+    assert_eq!(on_sale(&mut side), "X");
+}
+
+#[test]
+fn a_late_sale_under_an_old_number_is_of_the_seat_that_was_lent() {
+    let (mut side, [theirs, ours]) = lend_different_seats_under_one_number();
+    side.refund(&ours.grant, (1..2).into());
+    side.restore();
+    side.upload(late_sale(&theirs.grant, (1..2).into()));
+    assert_eq!(on_sale(&mut side), "ABDY");
 }
 
 /// B is out twice, and each epoch of the second force takes it back from another loan.
@@ -746,12 +790,14 @@ proptest! {
         turns in prop::collection::vec(0..2usize, 0..24),
     ) {
         let (labels, mut sold) = (seats("A B C D E"), Vec::new());
+        let mut added = std::collections::BTreeSet::new();
         let mut old = Side::with(row("A"));
         let mut middle = old.divide();
         let mut side = middle.divide();
         for (epoch, steps) in [&mut old, &mut middle, &mut side].into_iter().zip(play) {
             for (seat, is_sold) in steps {
                 epoch.change(StockChange::Add(row(&labels[seat])));
+                added.insert(&labels[seat]);
                 if is_sold && sells(epoch, &labels[seat]) {
                     sold.push(&labels[seat]);
                 }
@@ -764,8 +810,12 @@ proptest! {
         }
         side.heal(old);
         side.heal(middle);
-        for seat in sold {
+        for seat in &sold {
             prop_assert!(!sells(&mut side, seat), "{} is sold again", seat);
+        }
+        prop_assert!(side.change(StockChange::ReleaseAll));
+        for seat in added {
+            prop_assert_eq!(sells(&mut side, seat), !sold.contains(&seat), "{} after the release", seat);
         }
     }
 }

@@ -86,12 +86,13 @@ impl Draft<'_> {
                 granted: Units::default(),
                 out: Units::default(),
                 terms: Terms::Lost,
+                moved: [].into(),
             },
         };
         let sold = &(sold - &loan.granted);
-        let (taken, twice) = match unlent {
+        let (taken, twice) = match unlent.map(|unlent| loan.units_at(&unlent)) {
             Some(unlent) if sold.is_subset(&unlent) => (sold.clone(), Units::default()),
-            Some(unlent) => (sold & &unlent, &(sold - &unlent) & &self.units_out(name)),
+            Some(unlent) => (sold & &unlent, &(sold - &unlent) & &loan.units_at(&self.units_out(name))),
             None => Default::default(),
         };
         let booked = &taken | &twice;
@@ -101,7 +102,7 @@ impl Draft<'_> {
                 return;
             }
             self.balances.waive();
-            let item = self.item_mut(name);
+            let (item, taken) = (self.item_mut(name), loan.places(&taken));
             (item.frozen, item.free) = (&item.frozen - &taken, &item.free - &taken);
             (loan.granted, loan.out) = (&loan.granted | &booked, &loan.out | &booked);
             self.write(Loan::closed_key_in(self.scope(), grant), &loan);

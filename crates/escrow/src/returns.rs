@@ -143,7 +143,8 @@ impl Draft<'_> {
         let may_have_been_frozen = loan.terms == Terms::Lost && self.cut.incarnation().is_restored();
         let is_whole = self.item(name).is_some_and(|item| item.slice.is_none());
         let is_frozen = is_from_before_a_restore || (may_have_been_frozen && is_whole);
-        if is_frozen && !self.has_room_among_frozen(name, |frozen| frozen | &freed) {
+        let places = loan.places(&freed);
+        if is_frozen && !self.has_room_among_frozen(name, |frozen| frozen | &places) {
             return None;
         }
         let item = self.item_mut(name);
@@ -154,7 +155,7 @@ impl Draft<'_> {
         let units_before = loan.out.len();
         loan.out = &loan.out - &freed;
         let unlent = if is_frozen { &mut item.frozen } else { &mut item.free };
-        *unlent = &*unlent | &freed;
+        *unlent = &*unlent | &places;
         withhold(item);
         let is_open = was_open && !returned.closes && !loan.out.is_empty();
         if is_open {
@@ -180,7 +181,7 @@ impl Draft<'_> {
             self.retire(&loan);
         }
         if !fail_point!("unit-out-twice-freed") {
-            self.audit_if_out_twice(name, &freed);
+            self.audit_if_out_twice(name, &places);
         }
         (!freed.is_empty() && !may_lack_right).then_some((loan.home, freed))
     }

@@ -4,41 +4,112 @@
 //! withdrawn. A loan outweighs a withdrawal, since its holder may have sold the unit.
 //!
 //! A seat's number is its place in the map, so the epochs may have given one number to different seats. The seats of
-//! one must then move to the map's end, and its loans cannot follow. So the forced epoch's move if it has lent none of
-//! them. Otherwise the old voters' do, and are frozen, since they may have been sold under their old numbers.
+//! one must then move to the map's end. The forced epoch's move if it has lent none of them. Otherwise the old voters' do,
+//! and are frozen, since they may have been sold under their old numbers in decisions that are yet to come.
+//!
+//! Rights, tickets and returns keep those old numbers. So each overruled epoch's map is kept, and a loan of that epoch
+//! is given the [places](Loan::moved) that its seats have now.
 //!
 //! After two forces, the map may already have seats of one overruled epoch when another's turn up. Those cannot move
 //! either, since their loans may be yet to come.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::Units;
-use seamline_core::rights::{Item, SeatMap};
+use seamline_core::rights::{Item, Loan, SeatMap};
+use seamline_core::{Units, WriterId};
 
-use super::Draft;
+use super::{Booked, Draft};
+
+/// For each overruled epoch whose map is known, the seats that have another number in the merged map.
+#[derive(Default)]
+pub(super) struct Numberings(BTreeMap<WriterId, BTreeMap<u64, u64>>);
+
+impl Numberings {
+    /// One epoch's version of a loan, with its seats' places in the merged map.
+    pub fn renumber(&self, writer: WriterId, mut loan: Loan) -> Loan {
+        if let Some(moves) = self.0.get(&writer).filter(|moves| !moves.is_empty()) {
+            let moved_now =
+                moves.iter().filter(|(unit, _)| loan.granted.contains(**unit)).map(|(a, b)| (*a, *b));
+            let moved_before =
+                loan.moved.iter().map(|(&unit, place)| (unit, *moves.get(place).unwrap_or(place)));
+            loan.moved = BTreeMap::from_iter(moved_now).into_iter().chain(moved_before).collect();
+        }
+        loan
+    }
+}
+
+/// Takes in what overruled voters have added or frozen. Returns what they have withdrawn.
+pub(super) fn take_rival_stock(item: &mut Item, others: &[Item]) -> Units {
+    let mut withdrawn = Units::default();
+    for other in others.iter().filter(|_| item.slice.is_none()) {
+        withdrawn = &withdrawn | &other.withdrawn;
+        item.frozen = &item.frozen | &(&(&other.frozen - &item.free) - &item.withheld);
+        if !item.seated && !other.seated {
+            item.next_unit = item.next_unit.max(other.next_unit);
+            item.added = item.added.max(other.added);
+        }
+    }
+    withdrawn
+}
 
 impl Draft<'_> {
-    /// Takes in what overruled voters have added or frozen. Returns what they have withdrawn.
-    pub(super) fn take_rival_stock(&mut self, name: &str, item: &mut Item, others: &[Item]) -> Units {
-        let mut withdrawn = Units::default();
-        if item.slice.is_some() || others.is_empty() {
-            return withdrawn;
+    /// Takes in the seats that overruled voters have added, and puts their versions of the item in the merged map's numbers.
+    pub(super) fn merge_seat_maps(
+        &mut self,
+        name: &str,
+        item: &mut Item,
+        others: &mut [(WriterId, Item)],
+    ) -> Numberings {
+        let Some(map) = (item.seated && self.was_forced()).then(|| self.seat_map(name)).flatten() else {
+            return Numberings::default();
+        };
+        let (key, prefix) = (SeatMap::key(name), SeatMap::overruled_prefix(name));
+        let versions = self.standing_overruled_versions(&key).into_iter().filter(|_| !others.is_empty());
+        let rivals =
+            versions.filter_map(|it| Some((it.dot.writer, SeatMap::decode_in(self.cut, &key, &it.value)?)));
+        let rivals = Vec::from_iter(rivals);
+        for rival @ (writer, _) in &rivals {
+            self.write(format!("{prefix}{writer}"), rival);
         }
-        for other in others {
-            withdrawn = &withdrawn | &other.withdrawn;
-            item.frozen = &item.frozen | &(&(&other.frozen - &item.free) - &item.withheld);
-            if !item.seated && !other.seated {
-                item.next_unit = item.next_unit.max(other.next_unit);
-                item.added = item.added.max(other.added);
+        let map = self.take_rival_seats(name, item, map, rivals.into_iter().map(|(_, map)| map).collect());
+
+        let places: BTreeMap<_, _> = labels(&map).zip(0..).collect();
+        let mut numberings = Numberings::default();
+        for key in self.keys(&prefix) {
+            // Two forced epochs may each have kept one. A map only grows.
+            let kept = self.overruled_values::<(WriterId, SeatMap)>(&key).into_iter().chain(self.read(&key));
+            if let Some((writer, rival)) = kept.max_by_key(|(_, rival)| labels(rival).count()) {
+                let moves =
+                    labels(&rival).zip(0..).filter_map(|(label, old)| Some((old, *places.get(label)?)));
+                numberings.0.insert(writer, moves.filter(|(old, new)| old != new).collect());
             }
         }
-        if item.seated { &withdrawn - &self.merge_seat_maps(name, item) } else { withdrawn }
+        let in_doubt: Units = numberings.0.values().flat_map(BTreeMap::keys).copied().collect();
+        for (writer, other) in others {
+            let Some(moves) = numberings.0.get(writer) else {
+                // It has added no seats, and whose map it went by is not known.
+                other.withdrawn = &other.withdrawn - &in_doubt;
+                continue;
+            };
+            for set in [&mut other.free, &mut other.frozen, &mut other.withdrawn] {
+                let new = moves.iter().filter(|(old, _)| set.contains(**old)).map(|(_, new)| *new).collect();
+                *set = &(&*set - &moves.keys().copied().collect()) | &new;
+            }
+        }
+        numberings
     }
 
-    /// Returns the numbers by which the old voters meant other seats.
-    fn merge_seat_maps(&mut self, name: &str, item: &mut Item) -> Units {
-        let Some(mut map) = self.seat_map(name) else { return Units::default() };
-        let mut rivals = self.overruled_values::<SeatMap>(&SeatMap::key(name));
+    /// Returns the merged map.
+    fn take_rival_seats(
+        &mut self,
+        name: &str,
+        item: &mut Item,
+        mut map: SeatMap,
+        mut rivals: Vec<SeatMap>,
+    ) -> SeatMap {
+        if rivals.is_empty() && labels(&map).count() as u64 == item.next_unit {
+            return map;
+        }
         // A map that came from another epoch must be taken first, so that its seats are pinned.
         rivals.sort_by_key(|rival| *rival != map);
         let mut mistaken = Units::default();
@@ -68,7 +139,7 @@ impl Draft<'_> {
         if !rivals.is_empty() {
             self.write(SeatMap::key(name), &map);
         }
-        mistaken
+        map
     }
 }
 

@@ -68,9 +68,10 @@ fn span(units: &Units) -> std::ops::Range<u64> {
 impl Draft<'_> {
     /// Whether a late sale may put these units on its loan. If not, it is to be postponed.
     pub(super) fn has_room_for_sale(&mut self, name: &str, loan: &Loan, booked: &Units) -> bool {
-        let is_free = self.item(name).is_some_and(|item| !(&item.free & booked).is_empty());
+        let places = &loan.places(booked);
+        let is_free = self.item(name).is_some_and(|item| !(&item.free & places).is_empty());
         !(is_free && self.must_postpone(name))
-            && self.has_room_among_frozen(name, |frozen| frozen - booked)
+            && self.has_room_among_frozen(name, |frozen| frozen - places)
             && self.make_room(&loan.grant, &loan.out, &(&loan.out | booked))
     }
 

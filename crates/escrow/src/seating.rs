@@ -80,9 +80,8 @@ impl Seating {
     }
 
     /// The label and the row of each unit. It stops short at seats that only an overruled epoch added.
-    pub(super) fn seats(&self, units: &Units) -> Vec<(String, u32)> {
+    pub(super) fn seats(&self, units: impl Iterator<Item = u64>) -> Vec<(String, u32)> {
         units
-            .iter()
             .map_while(|unit| Some((self.labels.get(unit as usize)?.clone(), self.row(unit) as u32)))
             .collect()
     }

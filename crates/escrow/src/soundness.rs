@@ -8,7 +8,7 @@ use seamline_core::rights::{
     ClaimId, Enrolment, FirstDeal, Head, Item, Loan, Notice, Page, Return, SeatMap, Slice, StockOutcome,
     Totals,
 };
-use seamline_core::{Bytes, Units, codec};
+use seamline_core::{Bytes, Units, WriterId, codec};
 use serde::de::DeserializeOwned;
 
 use super::Rows;
@@ -59,7 +59,9 @@ impl Booked for Notice {
 
 impl Booked for Loan {
     fn is_sound(&self) -> bool {
-        self.granted.len() <= COUNT_MAX && self.out.is_subset(&self.granted)
+        self.granted.len() <= COUNT_MAX
+            && self.out.is_subset(&self.granted)
+            && self.moved.iter().all(|(unit, place)| *unit.max(place) <= COUNT_MAX)
     }
 }
 
@@ -70,6 +72,7 @@ impl Booked for Head {}
 impl Booked for Page {}
 impl Booked for Return {}
 impl Booked for SeatMap {}
+impl Booked for (WriterId, SeatMap) {}
 impl Booked for Units {}
 impl Booked for StockOutcome {}
 

@@ -119,9 +119,16 @@ impl Auditor<'_> {
         if self.is_from_before_a_restore(&spend.grant) {
             let places = self.seat_map_places(&spend.grant);
             let SeatMap(map) = places.iter().find_map(|place| values(rows.get(place)).next())?;
-            let seats = Vec::from_iter((0..).zip(map.iter().flatten()));
+            let mut seats = Vec::from_iter((0..).zip(map.iter().flatten()));
             let named = BTreeSet::from_iter(&spend.seats);
             let is_lost = !named.is_empty() && !seats.iter().any(|(_, label)| named.contains(label));
+            for (&unit, &place) in loans.iter().flat_map(|loan| &loan.moved) {
+                if let Some((seat, label)) =
+                    seats.get_mut(unit as usize).zip(map.iter().flatten().nth(place as usize))
+                {
+                    seat.1 = label;
+                }
+            }
             return if is_lost {
                 None
             } else if !has_its_seats(spend, seats) {

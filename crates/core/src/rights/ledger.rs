@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::{ClaimId, Deal, Grant, RIGHT_PREFIX, Right, Slice, Totals};
@@ -89,6 +91,9 @@ pub struct Loan {
     pub out: Units,
     /// What its holder is to do with those that it has not sold.
     pub terms: Terms,
+    /// Those of its seats that overruled voters knew by another number, each with its place in the item's map. The right,
+    /// the tickets and the returns all keep the old numbers, and so does the rest of the loan.
+    pub moved: BTreeMap<u64, u64>,
 }
 
 /// What a holder is to do with a loan's unsold units.
@@ -156,10 +161,41 @@ impl SeatMap {
     pub fn key(item: &str) -> String {
         format!("$seats/{item}")
     }
+
+    /// The prefix of the maps that an item had in overruled epochs. The writer of each follows.
+    pub fn overruled_prefix(item: &str) -> String {
+        format!("$overruled-seats/{item} ")
+    }
 }
 
 /// An item's name has no spaces, so a space ends it.
 impl Loan {
+    /// The item's number for one of this loan's units.
+    pub fn place(&self, unit: u64) -> u64 {
+        self.moved.get(&unit).copied().unwrap_or(unit)
+    }
+
+    /// The item's numbers for some of this loan's units.
+    pub fn places(&self, units: &Units) -> Units {
+        if self.moved.is_empty() {
+            return units.clone();
+        }
+        let moved = self.moved.iter().filter(|(unit, _)| units.contains(**unit));
+        let (old, new): (Vec<u64>, Vec<u64>) = moved.unzip();
+        &(units - &old.into_iter().collect()) | &new.into_iter().collect()
+    }
+
+    /// The item's numbers for the units that are out.
+    pub fn places_out(&self) -> Units {
+        self.places(&self.out)
+    }
+
+    /// This loan's numbers for some of the item's units.
+    pub fn units_at(&self, places: &Units) -> Units {
+        let moved_here = self.moved.iter().filter(|(_, place)| places.contains(**place));
+        &(places - &self.moved.keys().copied().collect()) | &moved_here.map(|(unit, _)| *unit).collect()
+    }
+
     /// The prefix of an item's open loans.
     pub fn open_prefix(item: &str) -> String {
         format!("{OPEN_PREFIX}{item} ")

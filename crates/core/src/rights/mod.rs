@@ -7,6 +7,7 @@
 //! | `$item/<item>` | the item | the seam | [`Head`]: the [`Item`], but for its pages |
 //! | `$page/<item> <part>` | the item | the seam | [`Page`]: a site's slice, or some runs of a large set |
 //! | `$seats/<item>` | the item | the seam | [`SeatMap`] |
+//! | `$overruled-seats/<item> <writer>` | the item | a forced seam | the [`SeatMap`] by which another epoch numbered its loans |
 //! | `$open/<item> <holder>/<claim>` | the item | the seam | [`Loan`]: its holder may still sell |
 //! | `$closed/<item> <number>/<incarnation>/<holder>/<claim>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$twice/<item>` | the item | the seam | the units that are out in two places, while there are any |
