@@ -6,10 +6,14 @@
 
 **Fix.** Such a return is postponed, as one is while an item's free units are too scattered. Its row stays, and it is tried again whenever its loan changes, or a new leader begins. A return that adds no run is always taken.
 
-**Still open.** The bound itself. The units stay off sale for as long as the loan would be in more runs than that. With no bound, one device could make a row too large for any frame.
-A full fix is to keep a large loan in pages, as an item is. That has not been tried: the merging of two epochs' loans, the restore, the reports and the audit of the books all take a loan to be one row.
-`tests::every_other_unit_of_a_huge_grant_can_be_refunded_and_sold_again` is expected to fail.
+A loan now also encodes each run by its distance from the last, so returns cannot add more bytes to it than its grant has units. They may add 1 MiB, which is about what 65,536 runs could take before. So no refund of a grant of up to 1,048,576 units waits for its loan.
 
-**Cost.** The waiting rows, which are retried within the budget for large loans.
+**Still open.** The bound itself, for a larger grant. `tests::every_other_unit_of_a_still_larger_grant_can_be_refunded_and_sold_again` is expected to fail.
 
-**Test.** `tests::refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them` in `escrow`. It used to require that the refund was gone. It now requires that it is kept, and acted on.
+- No encoding removes it. A refund must free a unit once, so the seam must remember which units are back, and that takes a bit for each.
+- Nor does a cap on grants. A claim is all or nothing and has one right, so a cap would refuse a large sale, which is worse.
+- A full fix is to keep a large loan in pages, and to read only those that a return names. That has not been tried: the merging of two epochs' loans, the restore, the reports and the audit of the books all take a loan to be one row.
+
+**Cost.** The waiting rows, which are retried within the budget for large loans. The format of a loan changes. The largest loan has eight times the runs, so one return of it holds its leader up for about as much longer.
+
+**Tests.** In `escrow`: `tests::every_other_unit_of_a_huge_grant_can_be_refunded_and_sold_again`, `every_other_unit_of_a_grant_of_a_million_can_be_refunded_and_sold_again`, and `refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them`, which now begins at the new bound.

@@ -17,6 +17,17 @@ The simulator never forced a seam with items of its own during a partition. Its 
 
 **Tests.** `forced_tests` in `escrow`, one of which plays random trade on both sides, and the fail point `overruled-refund-lost`.
 
-**Still open.** Suppose that both sides added different seats, and both lent some. The old voters' loan keeps its number, which in the merged map is a seat of the forced seam's. That seat stays off sale until the loan's own is refunded.
-A loan cannot be renumbered, since the right, the ticket and any refund all carry its numbers. Swapping single seats would break rows, and could leave the map's length, which is its version, unchanged. A full fix is to number seats apart from their places in the map.
-`a_seat_is_on_sale_although_the_old_voters_sold_another_under_its_number` is expected to fail.
+## Different seats under one number
+
+Both sides added different seats, and both lent some. The old voters' loan kept its number, which in the merged map was a seat of the forced seam's. That seat stayed off sale, or was listed as out twice.
+A later withdrawal by the old voters took the wrong seat too.
+
+A loan cannot be renumbered, since the right, the ticket and any refund all carry its numbers. So it keeps them, and has beside them the place that each moved seat has in the merged map (`Loan::moved`). Whatever compares a loan with its item goes by those.
+The audit works them out by label, from the map of the epoch that wrote the loan. It keeps each such map, since loans can turn up long after it.
+
+The old voters' unsold seats are still frozen until an operator releases them. That also covers an epoch which added no seats but lent another overruled epoch's, since its map is not known. Such a loan keeps its numbers, as before.
+
+**Cost.** The format changes: one more byte in every loan. A forced seam keeps a copy of each overruled epoch's map of an item, until a restore, and reads them in each audit of that item.
+
+**Tests.** `a_seat_is_on_sale_although_the_old_voters_sold_another_under_its_number`, `two_seats_that_were_lent_under_one_number_each_come_back_by_their_own_return` and `a_late_sale_under_an_old_number_is_of_the_seat_that_was_lent`.
+The random test of three epochs now also requires that just the unsold seats are on sale after a release.

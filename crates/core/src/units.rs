@@ -57,6 +57,17 @@ impl Units {
         self.set.boundaries().as_chunks().0
     }
 
+    /// The same, each as its distance from the one before and its length.
+    fn steps(&self) -> impl ExactSizeIterator<Item = (u64, u64)> + '_ {
+        let mut end = 0;
+        self.ranges().map(move |run| (run.start - std::mem::replace(&mut end, run.end), run.end - run.start))
+    }
+
+    /// How many bytes its runs take in a loan.
+    pub fn dense_bytes(&self) -> usize {
+        self.steps().map(|step| crate::codec::encoded_len(&step)).sum()
+    }
+
     /// Those that `earlier` lacks. It is `self - earlier`, but many times quicker when both are large and nearly the same.
     pub fn gained_since(&self, earlier: &Self) -> Self {
         if self == earlier {
@@ -167,6 +178,30 @@ impl Serialize for Units {
 impl<'de> Deserialize<'de> for Units {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_seq(RunsVisitor)
+    }
+}
+
+/// For a field that may be in very many runs. Each is encoded as its distance from the last and its length, so a set
+/// takes no more bytes than it spans units, wherever those lie.
+pub(crate) mod dense {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    use super::Units;
+
+    pub fn serialize<S: Serializer>(units: &Units, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(units.steps())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Units, D::Error> {
+        let mut end = 0u64;
+        let run = |(gap, count)| {
+            let first = end.checked_add(gap)?;
+            end = first.checked_add(count)?;
+            Some(first..end)
+        };
+        let runs: Option<Units> =
+            Vec::<(u64, u64)>::deserialize(deserializer)?.into_iter().map(run).collect();
+        runs.ok_or_else(|| de::Error::custom("unit out of range"))
     }
 }
 

@@ -819,3 +819,73 @@ proptest! {
         }
     }
 }
+
+/// Adds a seat, sells it, or refunds a sale of it that this side knows of.
+type SeatStep = (usize, u8);
+
+#[derive(Default)]
+struct BoxOffice {
+    added: std::collections::BTreeSet<String>,
+    unrefunded: Vec<Right>,
+}
+
+impl BoxOffice {
+    fn play(&mut self, side: &mut Side, steps: Vec<SeatStep>) {
+        for (seat, step) in steps {
+            let label = &seats("A B C D E")[seat];
+            let known = side.rights();
+            let is_known =
+                |sale: &Right| known.iter().any(|(it, left)| it.grant == sale.grant && left.is_empty());
+            if step == 0 {
+                if let Some(at) =
+                    self.unrefunded.iter().position(|it| it.seats[0].0 == *label && is_known(it))
+                {
+                    let sale = self.unrefunded.remove(at);
+                    side.refund(&sale.grant, sale.units);
+                }
+                continue;
+            }
+            side.change(StockChange::Add(row(label)));
+            self.added.insert(label.clone());
+            if step > 1 {
+                self.unrefunded.extend(side.sell(root(), Want::Seats(seats(label))));
+            }
+        }
+    }
+}
+
+proptest! {
+    /// The second force may come after some of the first overruled decisions have turned up.
+    #[test]
+    fn after_two_forces_just_the_seats_with_no_ticket_can_be_released_and_sold(
+        play in prop::array::uniform7(prop::collection::vec((0..5usize, 0..4u8), 0..4)),
+        early in 0..12usize,
+        turns in prop::collection::vec(0..2usize, 0..24),
+    ) {
+        let (mut office, mut play) = (BoxOffice::default(), play.into_iter());
+        let mut play = |side: &mut Side| office.play(side, play.next().unwrap());
+        let mut old = Side::with(row("A"));
+        play(&mut old);
+        let mut middle = old.divide();
+        play(&mut old);
+        play(&mut middle);
+        old.log.drain(..old.log.len().min(early)).for_each(|group| middle.merge(group));
+        play(&mut middle);
+        let mut side = middle.divide();
+        play(&mut middle);
+        play(&mut side);
+        for turn in turns {
+            let log = if turn == 0 { &mut old.log } else { &mut middle.log };
+            log.drain(..log.len().min(1)).for_each(|group| side.merge(group));
+            side.settle();
+        }
+        side.heal(old);
+        side.heal(middle);
+        play(&mut side);
+        prop_assert!(side.change(StockChange::ReleaseAll));
+        for seat in &office.added {
+            let has_ticket = office.unrefunded.iter().any(|sale| sale.seats[0].0 == *seat);
+            prop_assert_eq!(sells(&mut side, seat), !has_ticket, "{}", seat);
+        }
+    }
+}

@@ -135,7 +135,7 @@ impl Draft<'_> {
         if !freed.is_empty() && self.must_postpone(name) {
             return None;
         }
-        if !self.make_room(&loan.grant, &loan.out, &(&loan.out - &freed)) {
+        if !self.make_room_in_loan(&loan, &(&loan.out - &freed)) {
             return None;
         }
 

@@ -23,8 +23,10 @@ use super::Draft;
 
 /// More than a recall from a whole fleet leaves.
 pub(super) const FREE_RUNS_MAX: usize = 1 << 15;
-/// No return may split its loan into more runs than this. It takes a grant of twice as many units.
+/// The most runs that late sales may put on a loan, or that the refunds which wait for one grant's sales may be in.
 pub(super) const LOAN_RUNS_MAX: usize = 2 * FREE_RUNS_MAX;
+/// How many bytes returns may add to a loan. They cannot add more than its grant has units.
+pub(super) const LOAN_GROWTH_BYTES_MAX: usize = 1 << 20;
 /// Nothing but a restore splits an item's frozen units into more runs than this.
 pub(super) const FROZEN_RUNS_MAX: usize = 2 * FREE_RUNS_MAX;
 /// A set that may be wider than need be has at most so many runs.
@@ -108,7 +110,16 @@ impl Draft<'_> {
 
     /// Whether a set of one grant's units may change so. If not, the return in hand is to be postponed.
     pub(super) fn make_room(&mut self, grant: &Grant, before: &Units, after: &Units) -> bool {
-        let fits = after.ranges().len() <= LOAN_RUNS_MAX.max(before.ranges().len());
+        self.note_room(grant, after.ranges().len() <= LOAN_RUNS_MAX.max(before.ranges().len()))
+    }
+
+    /// The same for a return that would leave these units out on its loan.
+    pub(super) fn make_room_in_loan(&mut self, loan: &Loan, left: &Units) -> bool {
+        let bytes_max = || loan.out.dense_bytes().max(loan.granted.dense_bytes() + LOAN_GROWTH_BYTES_MAX);
+        self.note_room(&loan.grant, left.ranges().len() <= LOAN_RUNS_MAX || left.dense_bytes() <= bytes_max())
+    }
+
+    fn note_room(&mut self, grant: &Grant, fits: bool) -> bool {
         if !fits {
             self.obstacle = Some(Obstacle::Grant(grant.clone()));
         } else if !self.book.postponed.is_empty() {

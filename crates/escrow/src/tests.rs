@@ -410,18 +410,33 @@ fn a_refund_frees_only_what_was_sold() {
     seam.audit();
 }
 
-#[test]
-fn refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them() {
-    const RUNS: u64 = crate::scatter::FREE_RUNS_MAX as u64;
-    let mut seam = Seam::with(Supply::Count(8 * RUNS));
-    seam.claim(1, &claim(1, Want::Count(8 * RUNS)));
+const RUNS: u64 = crate::scatter::FREE_RUNS_MAX as u64;
+/// A *part* is twice that many units. A loan has room for every other unit of so many to be refunded.
+const LOAN_PARTS: u64 = crate::scatter::LOAN_GROWTH_BYTES_MAX as u64 / (2 * RUNS);
+
+fn refund_of_every_other(grant: &Grant, part: u64) -> Edit {
+    let units = (2 * part * RUNS..).step_by(2).take(RUNS as usize).collect();
+    Return::new(grant.clone(), units, false).refund_edit()
+}
+
+/// Sells so many parts on one grant. Then, in some of them, refunds every other unit and lends it again.
+fn with_every_other_unit_resold(parts: u64, resold_parts: u64) -> (Seam, Grant) {
+    let mut seam = Seam::with(Supply::Count(2 * RUNS * parts));
+    seam.claim(1, &claim(1, Want::Count(2 * RUNS * parts)));
     let Right { grant, units, .. } = seam.right(1);
     seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units) });
-    let refund = |part: u64| {
-        let units = (2 * part * RUNS..).step_by(2).take(RUNS as usize).collect();
-        Return::new(grant.clone(), units, false).refund_edit()
-    };
-    (0..3).for_each(|part| seam.upload(refund(part)));
+    for part in 0..resold_parts {
+        seam.upload(refund_of_every_other(&grant, part));
+        assert_eq!(seam.item().free.len(), RUNS, "refunded units are off sale, in part {part}");
+        seam.claim(100 + part, &claim(1, Want::Count(RUNS)));
+    }
+    (seam, grant)
+}
+
+#[test]
+fn refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them() {
+    let (mut seam, grant) = with_every_other_unit_resold(2 * LOAN_PARTS, LOAN_PARTS - 2);
+    (LOAN_PARTS - 2..=LOAN_PARTS).for_each(|part| seam.upload(refund_of_every_other(&grant, part)));
     assert_eq!(seam.item().free.len(), RUNS);
 
     // The first fits once there is room. The second would leave the loan itself in too many runs.
@@ -449,11 +464,20 @@ fn refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them() {
     seam.audit();
 }
 
-/// A known bug. The last refund would leave the loan in more runs than its row may have.
 #[test]
-#[should_panic(expected = "refunded units are off sale")]
+fn every_other_unit_of_a_grant_of_a_million_can_be_refunded_and_sold_again() {
+    with_every_other_unit_resold(16, 16);
+}
+
+/// What is left of limits-6. The last refund would make the loan larger than its row may be.
+#[test]
+#[should_panic(expected = "refunded units are off sale, in part 16")]
+fn every_other_unit_of_a_still_larger_grant_can_be_refunded_and_sold_again() {
+    with_every_other_unit_resold(18, 17);
+}
+
+#[test]
 fn every_other_unit_of_a_huge_grant_can_be_refunded_and_sold_again() {
-    const RUNS: u64 = crate::scatter::FREE_RUNS_MAX as u64;
     let mut seam = Seam::with(Supply::Count(8 * RUNS));
     seam.claim(1, &claim(1, Want::Count(8 * RUNS)));
     let Right { grant, units, .. } = seam.right(1);

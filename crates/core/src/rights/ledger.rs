@@ -88,6 +88,7 @@ pub struct Loan {
     /// All that was granted. A recall writes the right again, in a scope that the seam may not host.
     pub granted: Units,
     /// The units that have not been returned.
+    #[serde(with = "crate::units::dense")]
     pub out: Units,
     /// What its holder is to do with those that it has not sold.
     pub terms: Terms,
