@@ -30,4 +30,4 @@ The old voters' unsold seats are still frozen until an operator releases them. T
 **Cost.** The format changes: one more byte in every loan. A forced seam keeps a copy of each overruled epoch's map of an item, until a restore, and reads them in each audit of that item.
 
 **Tests.** `a_seat_is_on_sale_although_the_old_voters_sold_another_under_its_number`, `two_seats_that_were_lent_under_one_number_each_come_back_by_their_own_return` and `a_late_sale_under_an_old_number_is_of_the_seat_that_was_lent`.
-The random test of three epochs now also requires that just the unsold seats are on sale after a release.
+The random test of three epochs now also requires that just the unsold seats are on sale after a release. `after_two_forces_just_the_seats_with_no_ticket_can_be_released_and_sold` adds refunds.
