@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::join_all;
-use seamline_core::{Distrust, Position, ServerId, ServerInfo};
+use seamline_core::{Distrust, KeyPrint, Position, Scope, ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Finding, Inquiry, Order};
 use tokio::time::sleep;
@@ -61,15 +61,11 @@ pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Res
     let mut unheard = Vec::from_iter(operator.overview().placement.topology.scopes.keys().copied());
     loop {
         for home in unheard.clone() {
-            let overview = operator.overview();
-            if overview.present.keys().any(|&host| overview.serves(host, home))
-                && let Ok(DeviceAnswer::Roll(keys)) = operator.ask_home(home, DeviceCall::Roll(server)).await
-            {
+            for keys in rolls_of(operator, server, home).await {
                 more.roll.extend(keys);
                 unheard.retain(|&other| other != home);
             }
         }
-        operator.turn_to_host_of(operator.overview().placement.topology.root);
         if unheard.is_empty() || began_at.elapsed() > PATIENCE {
             break;
         }
@@ -93,6 +89,20 @@ pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Res
         );
     }
     Ok(unheard.is_empty() && is_on_it(operator))
+}
+
+/// Asks every host, since any one may be behind.
+async fn rolls_of(operator: &Operator<'_>, server: ServerId, home: Scope) -> Vec<Vec<KeyPrint>> {
+    let (overview, call) = (operator.overview(), OperatorCall::Devices(home, DeviceCall::Roll(server)));
+    let ask = async |(&host, info): (&ServerId, &ServerInfo)| match operator
+        .ask_once(host, &info.address, &call)
+        .await
+    {
+        Ok(OperatorAnswer::Devices(DeviceAnswer::Roll(keys))) => Some(keys),
+        _ => None,
+    };
+    let hosts = overview.placement.topology.servers.iter().filter(|(id, _)| overview.serves(**id, home));
+    join_all(hosts.map(ask)).await.into_iter().flatten().collect()
 }
 
 async fn has_left_nothing(operator: &Operator<'_>, server: ServerId) -> bool {

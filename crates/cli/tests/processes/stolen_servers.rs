@@ -264,6 +264,7 @@ async fn only_a_key_that_has_enrolled_is_renewed_and_then_by_a_member() {
     let renewal = async |cluster: &Cluster, credentials: &Credentials| {
         let (mut session, _) = RawDevice::with(credentials).greeted(cluster, 1).await;
         for _ in 0..2 {
+            session.sender.send(&ToServer::Heartbeat).await.ok()?;
             let answer = session.answer(|it| matches!(it, ToDevice::Certificate(_) | ToDevice::Heartbeat));
             if let ToDevice::Certificate(certificate) = answer.await.ok()? {
                 return credentials.renewed(&certificate);
