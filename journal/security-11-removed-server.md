@@ -12,7 +12,7 @@ Refusing every removed server at once would lose those sales.
 
 - Each server has its own issuer, and the topology says which are shut out. Consoles of those are refused.
 - A token has a *warrant*: the authority's signature of the device's identity. It goes into every certificate. So no server can make up a device or a role, and a stolen key cannot fill the quarantine under endless ids.
-- A shut-out issuer's certificate counts if the device's enrolment has its key. If there is no enrolment, the device uploads into quarantine. No certificate is renewed without a matching enrolment, or a forgery could be laundered before the shut-out.
+- A shut-out issuer's certificate counts if the device's enrolment has its key and its edition. An enrolment is asked for again if the topology changes while it is under way. If there is no enrolment, the device uploads into quarantine. No certificate is renewed without a matching enrolment, or a forgery could be laundered before the shut-out.
 - A gate cannot look enrolments up. So the topology has a *roll* of the devices that enrolled at a shut-out server, and a badge stays the same for life. Refusing all its badges would have turned away honest customers after every replacement.
 - A gate must check the badge of a server that is newer than all it knows, so a code carries the root's signature of the issuer. To keep it small, both public keys are worked out from the signatures. That takes the `p256` crate.
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::id::fingerprint;
-use crate::{DeviceId, Incarnation, Role, Scope, ServerId, codec};
+use crate::{DeviceId, EditionId, Incarnation, Role, Scope, ServerId, codec};
 
 /// Every device is sent the roll, so it must stay small. This is more than a whole fleet.
 const ROLL_MAX: usize = 24_000;
@@ -22,7 +22,7 @@ pub struct Issuer {
     pub incarnation: Incarnation,
 }
 
-/// Stands for a device with its home, its role and its key.
+/// Stands for a device with its home, its role, the edition that it enrolled under, and its key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyPrint(pub [u8; 10]);
 
@@ -37,8 +37,8 @@ pub struct Distrust {
 
 impl KeyPrint {
     /// `key_hash` is that of an [enrolment](crate::rights::Enrolment).
-    pub fn new(device: DeviceId, home: Scope, role: Role, key_hash: &[u8; 32]) -> Self {
-        Self(fingerprint(&[b"key", &codec::encode(&(device, home, role, key_hash))]))
+    pub fn new(holder: (DeviceId, Scope, Role, EditionId), key_hash: &[u8; 32]) -> Self {
+        Self(fingerprint(&[b"key", &codec::encode(&(holder, key_hash))]))
     }
 }
 

@@ -292,7 +292,12 @@ fn a_token_belongs_to_the_first_key_and_a_decree_needs_its_guard() {
     let identity = Identity { device: DeviceId(1), name: "till".into(), home: scope(), role: Role::Member };
     let mut enrol = |key| {
         seam.decide(|draft| {
-            draft.enrol(&Enrolment { identity: identity.clone(), key_hash: [key; 32], issuers: [].into() })
+            draft.enrol(&Enrolment {
+                identity: identity.clone(),
+                key_hash: [key; 32],
+                issuers: [].into(),
+                terms: [].into(),
+            })
         })
     };
     assert_eq!([enrol(1), enrol(2), enrol(1)], [true, false, true]);

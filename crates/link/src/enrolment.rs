@@ -192,5 +192,10 @@ fn examine(
     }
     let key = SubjectPublicKeyInfo::from_der(public_key).map_err(|_| EnrolRefusal::Malformed)?;
     let (identity, key_hash) = (token.identity().clone(), Sha256::digest(public_key).into());
-    Ok((Enrolment { identity, key_hash, issuers: [server.issuer()].into() }, key, token.warrant()))
+    // Only the server's store knows the terms.
+    Ok((
+        Enrolment { identity, key_hash, issuers: [server.issuer()].into(), terms: [].into() },
+        key,
+        token.warrant(),
+    ))
 }

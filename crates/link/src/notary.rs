@@ -103,7 +103,7 @@ impl Notary {
             return Err(Unproven::Foreign);
         }
         let (device, home, role, edition) = badge.holder;
-        let key = KeyPrint::new(device, home, role, &key.hash());
+        let key = KeyPrint::new(badge.holder, &key.hash());
         Ok((Signatory { device, home, role, edition, issuer, key }, statement))
     }
 }

@@ -137,7 +137,7 @@ async fn outboxes_that_need_a_lost_scope_are_delivered_with_no_operator() {
     restore_with(&mut cluster, &config).await;
 
     // Another cluster's seal makes no scope.
-    let forged = Authority::generate().seal_scope("aaa".parse().unwrap(), false);
+    let forged = Authority::generate().seal_scope("a-forgery".parse().unwrap(), false);
     let mut session = RawDevice::join(&cluster, north()).await.connect(&cluster, 1).await;
     session.sender.send(&ToServer::Lost(Lost { editions: Vec::new(), scopes: vec![forged] })).await.unwrap();
 
@@ -146,7 +146,7 @@ async fn outboxes_that_need_a_lost_scope_are_delivered_with_no_operator() {
         eventually("the outbox to be delivered", async || device.status().unwrap().is_synced()).await;
         until_stored(&cluster, scope, key).await;
     }
-    assert!(!cluster.order("show").await.contains("aaa"));
+    assert!(!cluster.order("show").await.contains("a-forgery"));
 }
 
 /// The sale tells its item's stock scope, which is lost with the item.

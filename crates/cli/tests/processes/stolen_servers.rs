@@ -15,6 +15,7 @@ use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
+use crate::delivery::set_clerk;
 use crate::harness::*;
 use crate::removed_servers::identity_of;
 use crate::restoring::{back_up, found, restore};
@@ -47,9 +48,18 @@ async fn enrol(token: &Token) -> Enrolled {
 /// Certifies a new key for the device of a token that the server has seen, without asking any seam. The
 /// certificate is old enough to be renewed.
 async fn impersonate(stolen: &ServerIdentity, token: &Token, topology: &Topology) -> Credentials {
+    certify(stolen, token, &DeviceKey::generate(), topology).await
+}
+
+/// The same for any key.
+async fn certify(
+    stolen: &ServerIdentity,
+    token: &Token,
+    key: &DeviceKey,
+    topology: &Topology,
+) -> Credentials {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (private, public): (Vec<u8>, Vec<u8>) =
-        codec::decode(&codec::encode(&DeviceKey::generate())).unwrap();
+    let (private, public): (Vec<u8>, Vec<u8>) = codec::decode(&codec::encode(key)).unwrap();
     let serve = async {
         let (_, link) =
             Acceptor::new(stolen).unwrap().accept(listener.accept().await.unwrap().0).await.unwrap();
@@ -127,6 +137,19 @@ async fn opens_a_console(cluster: &Cluster, identity: &ServerIdentity) -> bool {
         dialer.connect(ServerId(1), &cluster.address(1).to_string()).await.unwrap();
     calls.send(&OperatorCall::Health).await.ok();
     matches!(in_time("an answer, or the end", answers.receive()).await, Ok(OperatorAnswer::Health(..)))
+}
+
+async fn enrol_at_3(cluster: &Cluster, token: &Token) -> Enrolled {
+    let name = &token.identity().name;
+    cluster.let_name_reach(name, &[3]);
+    let (key, proxy) = (DeviceKey::generate(), cluster.proxy_for(name).parse().unwrap());
+    let mut enrolled = None;
+    eventually("an enrolment", async || {
+        enrolled = seamline_link::enrol(token, &key, Some(&proxy)).await.ok();
+        enrolled.is_some()
+    })
+    .await;
+    enrolled.unwrap()
 }
 
 /// Enrols a till at server 3.
@@ -251,15 +274,7 @@ async fn a_till_that_it_enrolled_still_delivers_and_its_codes_admit_but_no_forge
 async fn only_a_key_that_has_enrolled_is_renewed_and_then_by_a_member() {
     let mut cluster = Cluster::start(4).await;
     let token = cluster.token("victim", north()).await;
-    cluster.let_name_reach("victim", &[3]);
-    let (key, proxy) = (DeviceKey::generate(), cluster.proxy_for("victim").parse().unwrap());
-    let mut enrolled = None;
-    eventually("an enrolment", async || {
-        enrolled = seamline_link::enrol(&token, &key, Some(&proxy)).await.ok();
-        enrolled.is_some()
-    })
-    .await;
-    let Enrolled { credentials, topology } = enrolled.unwrap();
+    let Enrolled { credentials, topology } = enrol_at_3(&cluster, &token).await;
     // A renewal that is due comes before the second heartbeat.
     let renewal = async |cluster: &Cluster, credentials: &Credentials| {
         let (mut session, _) = RawDevice::with(credentials).greeted(cluster, 1).await;
@@ -366,4 +381,27 @@ async fn a_key_that_is_refused_can_deliver_into_quarantine_once_its_device_is_re
     RawDevice::with(&other).upload(&cluster, 1, vec![add(north(), "sold")]).await.unwrap();
     eventually("its group", async || cluster.order("quarantine").await.contains("twice")).await;
     assert!(!can_read(&cluster, &other).await);
+}
+
+#[tokio::test]
+async fn it_gives_a_stolen_device_no_edition_from_before_its_enrolment() {
+    let mut cluster =
+        Cluster::start_with(4, "[role.clerk]\nread = [\"@home:\"]\nwrite = [\"@home:\"]\n").await;
+    let founding = enrol(&cluster.token("first", north()).await).await.topology;
+    set_clerk(&cluster, "read = [\"@home:\"]").await;
+    until_known(&cluster, &[3]).await;
+    let token = cluster.token_as("clerk", north(), "clerk").await;
+    let Enrolled { credentials, .. } = enrol_at_3(&cluster, &token).await;
+    let stolen = shut_out(&mut cluster).await;
+    let backdated = certify(&stolen, &token, &credentials.key().unwrap(), &founding).await;
+    assert!(can_read(&cluster, &credentials).await);
+    assert!(!can_read(&cluster, &backdated).await, "a certificate with an earlier edition is served");
+
+    let gate = enrol(&cluster.token("gate", north()).await).await;
+    let is_believed = |credentials| {
+        let signed = Notary::new(credentials).unwrap().sign("ticket", b"");
+        let (signer, _) = Notary::new(&gate.credentials).unwrap().verify("ticket", &signed).unwrap();
+        gate.topology.distrust.believes(signer.issuer, signer.key)
+    };
+    assert!(is_believed(&credentials) && !is_believed(&backdated));
 }

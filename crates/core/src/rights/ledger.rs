@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{ClaimId, Deal, Grant, RIGHT_PREFIX, Right, Slice, Totals};
-use crate::{DeviceId, HolderId, Identity, Issuer, KeyPrint, Scope, Units};
+use crate::{DeviceId, EditionId, HolderId, Identity, Issuer, KeyPrint, Scope, Units};
 
 /// What the key of every [`Item`] starts with.
 pub const ITEM_PREFIX: &str = "$item/";
@@ -121,6 +121,8 @@ pub struct Enrolment {
     pub key_hash: [u8; 32],
     /// Who may have signed its badge. There are several if it had to ask again.
     pub issuers: BTreeSet<Issuer>,
+    /// Likewise the `edition` and `next_edition` that its certificate [may have](crate::Issuance).
+    pub terms: BTreeSet<(EditionId, EditionId)>,
 }
 
 impl Item {
@@ -251,8 +253,10 @@ impl Enrolment {
     }
 
     /// What stands for the device and its key on the [roll](crate::Distrust::roll).
-    pub fn print(&self) -> KeyPrint {
+    pub fn prints(&self) -> impl Iterator<Item = KeyPrint> {
         let Identity { device, home, role, .. } = self.identity;
-        KeyPrint::new(device, home, role, &self.key_hash)
+        self.terms
+            .iter()
+            .map(move |&(edition, _)| KeyPrint::new((device, home, role, edition), &self.key_hash))
     }
 }

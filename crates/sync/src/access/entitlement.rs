@@ -90,7 +90,8 @@ impl Entitlement {
         current: &Current,
     ) -> disk::Result<Option<Enrolment>> {
         let Some(provenance) = self.presented.provenance else { return Ok(None) };
-        Ok((provenance.prove(identity, current)? == Proof::Unlisted).then(|| provenance.enrolment(identity)))
+        Ok((provenance.prove(identity, self.presented.issuance, current)? == Proof::Unlisted)
+            .then(|| provenance.enrolment(identity, self.presented.issuance)))
     }
 
     /// Whether to renew the device's certificate now. If so, it counts as renewed.
@@ -103,7 +104,7 @@ impl Entitlement {
             return Ok(false);
         }
         if let Some(provenance) = self.presented.provenance
-            && provenance.prove(identity, current)? != Proof::Enrolled
+            && provenance.prove(identity, self.presented.issuance, current)? != Proof::Enrolled
         {
             return Ok(false);
         }
@@ -161,13 +162,16 @@ fn bar(
     current: &Current,
 ) -> disk::Result<Result<Option<Bar>, Goodbye>> {
     let rulings = &current.cluster_map.placement.rulings;
-    let proof = presented.distrusted(current).map(|it| it.prove(identity, current)).transpose()?;
+    let proof = presented
+        .distrusted(current)
+        .map(|it| it.prove(identity, presented.issuance, current))
+        .transpose()?;
     let vouched_unix_s = match (rulings.on(identity.device), proof) {
         (Some(Ruling::Discarded), _) => return Ok(Err(Goodbye::Discarded)),
         (Some(Ruling::Revoked), _) => return Ok(Ok(Some(Bar::Revoked))),
         // Only a revocation opens the quarantine to it, or it could plant groups under the name of any device.
         (_, Some(Proof::Forged)) => {
-            let reason = "this certificate's server is shut out, and another key has enrolled as this device: \
+            let reason = "this certificate's server is shut out, and the device did not enrol as it says: \
                 to deliver the outbox into quarantine, ask an operator to revoke the device";
             return Ok(Err(Goodbye::Rejected(reason.into())));
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use seamline_cluster::{Current, Ruling};
 use seamline_core::rights::Enrolment;
-use seamline_core::{DeviceId, Identity, Issuer, Moment, codec};
+use seamline_core::{DeviceId, Identity, Issuance, Issuer, Moment, codec};
 use seamline_store::disk::Result;
 
 /// How long a seam is given before an enrolment is submitted again.
@@ -34,7 +34,7 @@ pub struct Provenance {
 /// What a certificate is worth.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Proof {
-    /// Its key is the one that enrolled.
+    /// Its key is the one that enrolled, under those terms.
     Enrolled,
     /// There is no enrolment here, but somebody who is trusted vouches for the key.
     Unlisted,
@@ -42,7 +42,7 @@ pub(crate) enum Proof {
     Namesake,
     /// Its issuer is shut out, and there is no enrolment here. It may be honest, and have sales.
     Unproven,
-    /// Its issuer is shut out, and another key has enrolled.
+    /// Its issuer is shut out, and the device enrolled with another key or under other terms.
     Forged,
 }
 
@@ -61,11 +61,15 @@ pub(crate) fn enrolment_of(identity: &Identity, current: &Current) -> Result<Opt
 }
 
 impl Provenance {
-    pub(crate) fn prove(self, identity: &Identity, current: &Current) -> Result<Proof> {
-        let is_believed = current.topology.distrust.believes(self.issuer, self.enrolment(identity).print());
+    pub(crate) fn prove(self, identity: &Identity, issuance: Issuance, current: &Current) -> Result<Proof> {
+        let (claimed, distrust) = (self.enrolment(identity, issuance), &current.topology.distrust);
+        let is_believed = claimed.prints().all(|print| distrust.believes(self.issuer, print));
         let ruling = current.cluster_map.placement.rulings.on(identity.device);
+        let is_its_key = |enrolment: &Enrolment| enrolment.key_hash == self.key_hash;
         Ok(match enrolment_of(identity, current)? {
-            Some(enrolment) if enrolment.key_hash == self.key_hash => Proof::Enrolled,
+            Some(it) if is_its_key(&it) && it.terms.is_superset(&claimed.terms) => Proof::Enrolled,
+            // The roll knows less than the enrolment does.
+            Some(it) if is_its_key(&it) && distrust.covers(self.issuer) => Proof::Forged,
             Some(_) if is_believed => Proof::Namesake,
             Some(_) => Proof::Forged,
             None if is_believed || matches!(ruling, Some(Ruling::Reinstated(_))) => Proof::Unlisted,
@@ -73,8 +77,10 @@ impl Provenance {
         })
     }
 
-    pub(crate) fn enrolment(self, identity: &Identity) -> Enrolment {
-        Enrolment { identity: identity.clone(), key_hash: self.key_hash, issuers: [self.first_issuer].into() }
+    pub(crate) fn enrolment(self, identity: &Identity, issuance: Issuance) -> Enrolment {
+        let (issuers, terms) =
+            ([self.first_issuer].into(), [(issuance.edition, issuance.next_edition)].into());
+        Enrolment { identity: identity.clone(), key_hash: self.key_hash, issuers, terms }
     }
 }
 
