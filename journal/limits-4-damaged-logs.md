@@ -21,6 +21,8 @@ Hosts that lacked such a batch stayed behind for good, with only a warning in th
 
 - If the batch edited a scope whose hosts all lack it, those edits are in no log and no state, and no fix is possible. We weighed an order to go on without them, and did not build it. The batch may have had a spend or a seam's decision.
   Its till would be let in with its rights unspent, or the seam would lend the units again, and the cut would have half of a group. To be safe, the order would have to freeze the stock and have every device start over, which is a restore.
+  If only one server has the batch, and it is no scope's only host, the operator can empty that server instead. The batch is then a [lost cut](recovery-8-lost-cut.md), with its alarms, and the tills upload their sales again.
+  That was run once on real processes, and has no test of its own.
 - The hosts also wait when nothing can show that they need not: a later batch of the same lane has edited their scope, or several batches are lost and the scope was edited meanwhile. For the first, each batch could name the last of its lane that touched
   each of its scopes. For the second, the order of the stranded batches would have to be kept outside the logs. Neither was built.
   `a_site_goes_on_without_a_lost_batch_although_a_later_one_of_that_lane_edits_it` is expected to fail.

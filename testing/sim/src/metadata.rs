@@ -103,9 +103,10 @@ fn sell(transaction: &mut Transaction<'_>, home: Scope, number: usize) -> Result
     transaction.add(home, "sold/day-pass", 1)
 }
 
+/// A device that moves to its site's lead host may upload a group twice. Both uploads count towards that group's bytes.
 fn require_all_uploaded(uploaded: u64) -> Verdict {
     Rule::Progress
-        .require(uploaded == GROUPS as u64, || format!("{uploaded} of {GROUPS} groups were uploaded"))
+        .require(uploaded >= GROUPS as u64, || format!("{uploaded} of {GROUPS} groups were uploaded"))
 }
 
 fn per(bytes: u64, count: usize) -> f64 {
