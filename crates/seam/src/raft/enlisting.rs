@@ -56,7 +56,7 @@ enum Step {
 impl State {
     fn answer(&self, voter: usize) -> Recollection {
         let Voter { memory, is_emptied, .. } = self.voters[voter].clone();
-        Recollection { memory, founding: self.decisions == 0, is_unemptied: !is_emptied }
+        Recollection { memory, founding: self.decisions == 0, is_unemptied: !is_emptied, is_leading: false }
     }
 
     fn restart(&self, me: usize, heard: impl IntoIterator<Item = usize>) -> Restart {

@@ -45,7 +45,7 @@ pub struct Memory {
     pub term: u64,
     /// Its log.
     pub log: Log,
-    /// The index up to which another voter is known to have had the same log. No leader emits a decision until any two of
+    /// The index up to which it and another voter have had the same log, in the term of the last of those entries. No leader emits a decision until any two of
     /// three voters would show it to be within this, so a force may leave out all that follows.
     pub shared: u64,
     /// Whether it was read from a damaged disk, and may lack something. The restart rule gives one that is whole again.
@@ -65,10 +65,10 @@ pub enum Change {
     Term(u64),
     /// Notes that another voter has a memory on its disk.
     Met(ServerId),
-    /// Notes that a leader's entries are committed up to this index.
+    /// Raises [`Memory::shared`].
     Shared(u64),
-    /// Replaces the entries from index `first` on, and drops those up to index `compacted`. `is_shared` if another voter sent them.
-    Append { compacted: u64, first: u64, entries: Vec<Entry>, is_shared: bool },
+    /// Replaces the entries from index `first` on, and drops those up to index `compacted`. Then raises [`Memory::shared`].
+    Append { compacted: u64, first: u64, entries: Vec<Entry>, shared: u64 },
 }
 
 impl Entry {
@@ -89,7 +89,8 @@ impl Log {
         (self.entries.back().map_or(self.base.term, |entry| entry.term), self.last_index())
     }
 
-    fn term_at(&self, index: u64) -> Option<u64> {
+    /// The term of the entry at an index, if it has that.
+    pub fn term_at(&self, index: u64) -> Option<u64> {
         match index.checked_sub(self.base.index)? {
             0 => Some(self.base.term),
             place => self.entries.get(place as usize - 1).map(|entry| entry.term),
@@ -156,14 +157,14 @@ impl Memory {
             Change::Term(term) => self.term = term,
             Change::Met(voter) => self.unmet.retain(|&unmet| unmet != voter),
             Change::Shared(index) => self.shared = index,
-            Change::Append { compacted, first, entries, is_shared } => {
+            Change::Append { compacted, first, entries, shared } => {
                 self.log.compact(compacted, u64::MAX);
                 if first <= self.log.base.index || first > self.log.last_index() + 1 {
                     return false;
                 }
                 self.log.entries.truncate((first - self.log.base.index - 1) as usize);
                 self.log.entries.extend(entries);
-                self.shared = if is_shared { self.log.last_index() } else { self.shared.min(first - 1) };
+                self.shared = self.shared.min(first - 1).max(shared);
             }
         }
         true
@@ -175,12 +176,7 @@ mod tests {
     use super::*;
 
     fn append(first: u64, term: u64) -> Change {
-        Change::Append {
-            compacted: 0,
-            first,
-            entries: vec![Entry { term, data: Bytes::new() }],
-            is_shared: true,
-        }
+        Change::Append { compacted: 0, first, entries: vec![Entry { term, data: Bytes::new() }], shared: 0 }
     }
 
     #[test]

@@ -35,6 +35,8 @@ struct Seam {
 #[derive(Clone, Copy, PartialEq)]
 enum Forcing {
     Whole,
+    /// The same, but a voter that has led may lose its disk only in the last crash.
+    WholeWhileLeadersRemember,
     KeepTheWholeLog,
     NoteNoCommit,
     PromiseNothing,
@@ -89,10 +91,12 @@ struct Voter {
     has_voted: bool,
     log: EntryTerms,
     role: Role,
-    /// These three only if the seam may be forced. What matters then is which logs a voter has really had.
+    /// These four only if the seam may be forced. What matters then is which logs a voter has really had.
     shared: u8,
     old_disk: (u8, EntryTerms, u8),
     has_promised: bool,
+    /// One bit for each term that any of its lives has led. Nobody sends entries to itself.
+    led: u8,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -101,11 +105,19 @@ enum Role {
     Follower,
     Candidate,
     Leader,
-    /// With the first of its two answers: who gave it, and their term and log at the time.
+    /// With the first of its two answers: who gave it, and how that voter stood at the time.
     Starting {
-        heard: Option<(u8, u8, EntryTerms)>,
+        heard: Option<(u8, Answer)>,
         is_forgetful: bool,
     },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Answer {
+    term: u8,
+    log: EntryTerms,
+    shared: u8,
+    is_leading: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -171,7 +183,10 @@ impl Model for Seam {
             if state.crashes < self.crashes {
                 add(Step::Crash);
                 let forgetful = state.voters.iter().filter(|voter| voter.is_forgetful()).count();
-                if forgetful - usize::from(voter.is_forgetful()) < self.forgetful_at_once {
+                let is_spared = self.forcing == Some(Forcing::WholeWhileLeadersRemember)
+                    && voter.led != 0
+                    && state.crashes + 1 < self.crashes;
+                if forgetful - usize::from(voter.is_forgetful()) < self.forgetful_at_once && !is_spared {
                     let has_had = |step: &Step| matches!(*step, Step::LoseDisk { term, log } if term == 0 || (term, log) == (voter.old_disk.0, voter.old_disk.1));
                     state
                         .old_disks(voter)
@@ -205,6 +220,7 @@ impl Model for Seam {
                 state.send(Message::Campaign { term, candidate: me, life, log });
             }
             Step::Propose => state.propose(&mut voter)?,
+            Step::Receive(Message::Append { term, .. }) if voter.led & (1 << term) != 0 => return None,
             Step::Receive(message) => {
                 state
                     .receive(me, &mut voter, message)
@@ -227,24 +243,24 @@ impl Model for Seam {
             }
             Step::GiveUp => {
                 let mut restart = voter.restart(me, VOTERS);
-                if let Role::Starting { heard: Some((other, term, log)), .. } = voter.role {
-                    restart.hear(ServerId(other.into()), recollection(term, log));
+                if let Role::Starting { heard: Some((other, answer)), .. } = voter.role {
+                    restart.hear(ServerId(other.into()), answer.recollection());
                 }
                 restart.is_founder = voter.life == 0 || self.founders == Founders::AllStarts;
                 restart.are_the_unheard_gone = true;
                 voter.take_part(restart.outcome()?);
             }
             Step::Hear(other) => {
-                let Voter { term, log, has_promised: false, .. } = state.voters[usize::from(other)] else {
-                    return None;
-                };
+                let answer = Some(&state.voters[usize::from(other)]).filter(|it| !it.has_promised)?.answer();
+                // The rule is safe without waiting for a leader whose term is over. Only a force needs that.
+                let answer = Answer { is_leading: answer.is_leading && self.forcing.is_some(), ..answer };
                 match &mut voter.role {
                     Role::Starting { heard: Some(first), .. } => {
-                        let answers = [*first, (other, term, log)];
-                        voter.resume(me, &answers);
+                        let answers = [*first, (other, answer)];
+                        voter.resume(me, &answers)?;
                     }
-                    _ if self.rule == Rule::AskOnlyOne => voter.resume(me, &[(other, term, log)]),
-                    Role::Starting { heard, .. } => *heard = Some((other, term, log)),
+                    _ if self.rule == Rule::AskOnlyOne => voter.resume(me, &[(other, answer)])?,
+                    Role::Starting { heard, .. } => *heard = Some((other, answer)),
                     _ => return None,
                 }
             }
@@ -264,8 +280,9 @@ impl Seam {
     fn follow_force(&self, state: &mut State, (before, voter): (&Voter, &mut Voter), step: Step) {
         match step {
             _ if self.forcing.is_none() => voter.shared = 0,
-            Step::Receive(Message::Append { .. }) if voter.log != before.log => {
-                voter.shared = voter.log.entries().len() as u8
+            Step::Receive(Message::Append { log, .. }) => {
+                let kept = if voter.log == before.log { voter.shared } else { 0 };
+                voter.shared = kept.max(log.entries().len() as u8);
             }
             Step::Receive(Message::Acknowledge { log, .. })
                 if self.forcing != Some(Forcing::NoteNoCommit) =>
@@ -275,6 +292,7 @@ impl Seam {
             _ => {}
         }
         if self.forcing.is_some() && voter.log != before.log {
+            voter.led |= u8::from(voter.role == Role::Leader) << voter.term;
             let may_go_back = state.crashes < self.crashes && self.forgetful_at_once > 0;
             let disk = (before.log.recency().0.unwrap_or(0), before.log, before.shared);
             voter.old_disk = if may_go_back { disk } else { Default::default() };
@@ -370,21 +388,24 @@ impl Voter {
 
     fn restart(&self, me: u8, voters: impl IntoIterator<Item = u8>) -> Restart {
         let voters = voters.into_iter().map(|voter| ServerId(voter.into()));
-        let own = Recollection { memory: Some(self.memory()), ..recollection(self.term, self.log) };
-        Restart::new(ServerId(me.into()), own, voters)
+        Restart::new(ServerId(me.into()), self.answer().recollection(), voters)
     }
 
     fn memory(&self) -> Memory {
-        Memory { shared: self.shared.into(), ..recollection(self.term, self.log).memory.expect("it has one") }
+        self.answer().recollection().memory.expect("it has one")
+    }
+
+    fn answer(&self) -> Answer {
+        Answer { term: self.term, log: self.log, shared: self.shared, is_leading: self.role == Role::Leader }
     }
 
     /// Applies the production rule.
-    fn resume(&mut self, me: u8, answers: &[(u8, u8, EntryTerms)]) {
+    fn resume(&mut self, me: u8, answers: &[(u8, Answer)]) -> Option<()> {
         let mut restart = self.restart(me, answers.iter().map(|&(other, ..)| other));
-        for &(other, term, log) in answers {
-            restart.hear(ServerId(other.into()), recollection(term, log));
+        for &(other, answer) in answers {
+            restart.hear(ServerId(other.into()), answer.recollection());
         }
-        self.take_part(restart.outcome().expect("all have answered"));
+        restart.unheard().is_empty().then(|| self.take_part(restart.outcome().expect("all have answered")))
     }
 
     fn take_part(&mut self, Memory { term, log, shared, .. }: Memory) {
@@ -412,16 +433,17 @@ impl EntryTerms {
     }
 }
 
-fn recollection(term: u8, log: EntryTerms) -> Recollection {
-    let entries = log.entries().iter().map(|&term| Entry { term: term.into(), data: Bytes::new() }).collect();
-    Recollection {
-        memory: Some(Memory {
-            term: term.into(),
-            log: Log { entries, ..Log::default() },
-            ..Memory::default()
-        }),
-        founding: false,
-        is_unemptied: false,
+impl Answer {
+    fn recollection(self) -> Recollection {
+        let entries = self.log.entries().iter().map(|&term| Entry { term: term.into(), data: Bytes::new() });
+        let log = Log { entries: entries.collect(), ..Log::default() };
+        let memory = Memory { term: self.term.into(), log, shared: self.shared.into(), ..Memory::default() };
+        Recollection {
+            memory: Some(memory),
+            founding: false,
+            is_unemptied: false,
+            is_leading: self.is_leading,
+        }
     }
 }
 
@@ -513,6 +535,19 @@ const FORCED: Seam = Seam { forcing: Some(Forcing::Whole), vouches: Vouches::Int
 fn a_force_overrules_nothing_with_sound_disks_and_gives_no_dot_to_two_decisions_with_a_lost_one() {
     assert!(is_safe(FORCED));
     assert!(is_safe(Seam { terms: 1, crashes: 2, ..FORCED }));
+    assert!(is_safe(Seam {
+        entries: 1,
+        crashes: 2,
+        forcing: Some(Forcing::WholeWhileLeadersRemember),
+        ..FORCED
+    }));
+}
+
+/// What is left of forcing-2.
+#[test]
+#[should_panic(expected = "one dot names two decisions")]
+fn a_force_gives_no_dot_to_two_decisions_although_a_leader_has_forgotten_one() {
+    assert!(is_safe(Seam { entries: 1, crashes: 2, ..FORCED }), "one dot names two decisions");
 }
 
 #[test]

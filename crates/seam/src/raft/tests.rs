@@ -125,7 +125,7 @@ impl Cluster {
 }
 
 fn found(memory: Option<Memory>) -> Recollection {
-    Recollection { memory, founding: false, is_unemptied: false }
+    Recollection { memory, founding: false, is_unemptied: false, is_leading: false }
 }
 
 fn storm_then_calm(seed: u64) -> Cluster {

@@ -301,6 +301,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("force-keeps-a-failed-proposal", legacies::a_force_leaves_out_what_a_restarted_leader_could_not_commit, &[Convergence]),
     // So a leader emits nothing that a force could take for that.
     Guard::scene("emits-before-its-commit-is-noted", legacies::a_force_keeps_what_a_restarted_leader_had_emitted, &[NoOversell]),
+    // A starting voter waits for a leader whose term is over, and so tells it.
+    Guard::scene("outdated-leader-is-not-told", legacies::a_starting_voter_tells_a_leader_of_a_later_term, &[Progress]),
     // A force waits for its cut to have the decisions that the logs have dropped.
     Guard::scene("force-outruns-its-cut", legacies::a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs, &[NoOversell]),
     // A takeover raises no alarm while a member is away, which may have what it waits for.

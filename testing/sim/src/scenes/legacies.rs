@@ -68,11 +68,16 @@ pub(crate) fn a_force_leaves_out_what_a_restarted_leader_could_not_commit() -> V
         let mut world =
             force_after_a_replaced_proposal(seed, |world| world.stop_server(FIRST, Duration::ZERO))?;
         require_one_group_for_each_dot(&world)?;
-        let rows = world.inspect(FIRST, scope("north"))?;
-        for host in [SECOND, THIRD] {
-            let is_same = world.inspect(host, scope("north"))? == rows;
-            Rule::Convergence.require(is_same, || format!("server {host} has other rows"))?;
-        }
+        require_same_rows(&mut world)?;
+    }
+    Ok(())
+}
+
+fn require_same_rows(world: &mut World) -> Verdict {
+    let rows = world.inspect(FIRST, scope("north"))?;
+    for host in [SECOND, THIRD] {
+        let is_same = world.inspect(host, scope("north"))? == rows;
+        Rule::Convergence.require(is_same, || format!("server {host} has other rows"))?;
     }
     Ok(())
 }
@@ -114,6 +119,83 @@ pub(crate) fn a_force_keeps_what_a_restarted_leader_had_emitted() -> Verdict {
         require_nothing_overruled(&mut world)?;
     }
     Ok(())
+}
+
+/// The leader loses power as it proposes a grant, which only the second voter could get. It is vouched for, and commits
+/// another with the third. The second has been cut off all the while, and forces the seam.
+#[cfg(test)]
+fn force_after_a_forgotten_proposal() -> Verdict<World> {
+    use super::leads::gather;
+    use super::one_site;
+    use crate::ousting::insist;
+
+    let (site, stock) = (scope("north"), vec![Stock::new(0, scope("north"), false, 4)]);
+    let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(4, 2) }, 0)?;
+    gather(&mut world)?;
+    come_to_rest(&mut world)?;
+    let (before, entries) = (world.snapshot(FIRST), seam(&world, FIRST, site).entries);
+    machine(&mut world, FIRST).seam_sync_delay = ms(400);
+    world.links.cut(FIRST, THIRD, FOR_GOOD);
+    world.with_app(0, |app| app.insist(0, 1))?;
+    catch_moment(&mut world, "the leader proposes", |world| seam(world, FIRST, site).entries > entries)?;
+    world.run_for(ms(100))?;
+    world.take_offline(0, FOR_GOOD);
+    world.cut_server_power(FIRST, Duration::ZERO);
+    let host = world.hosts.get_mut(&FIRST).expect("the server exists");
+    (host.volumes.seams, host.machine.seam_sync_delay) = (before.seams, Duration::ZERO);
+    world.links.rejoin();
+    world.links.divide(&[FIRST, THIRD], &ids(&[2, 4]), false, FOR_GOOD);
+    world.handhelds[1].confined_to = Some(THIRD);
+    world.run_for(ms(10_000))?;
+    let vouch = Order::Vouch(FIRST, show(&mut world, FIRST).present[&FIRST].start);
+    insist(&mut world, FIRST, &vouch, |overview| overview.leader(site).is_some())?;
+    world.with_app(1, |app| app.insist(0, 2))?;
+    world.run_for(ms(5000))?;
+    force(&mut world, SECOND)?;
+    world.mend_servers();
+    world.run_for(ms(30_000)).map(|()| world)
+}
+
+/// What is left of forcing-2.
+#[test]
+#[should_panic(expected = "one dot names two groups")]
+fn a_force_leaves_out_a_proposal_that_its_author_has_forgotten() {
+    let world = force_after_a_forgotten_proposal().expect("the scene can be set");
+    require_one_group_for_each_dot(&world).expect("the sides merge");
+}
+
+#[test]
+fn hosts_raise_an_alarm_and_agree_again_if_a_force_has_kept_a_replaced_proposal() -> Verdict {
+    let mut world = force_after_a_forgotten_proposal()?;
+    let counters = [1, 2, 3].map(|server| status(&world, server).counters);
+    let is_alarmed = counters.iter().all(|it| it.digests_differed + it.overruled_decisions > 0);
+    Rule::Alarm.require(is_alarmed, || "the hosts have differed in silence".into())?;
+    require_same_rows(&mut world)
+}
+
+/// The third voter's disk has a term that nobody else has heard of, while the other two go on in theirs.
+#[cfg_attr(test, test)]
+pub(crate) fn a_starting_voter_tells_a_leader_of_a_later_term() -> Verdict {
+    let (mut world, site) = (site_with_stock(0)?, scope("north"));
+    let (term, disks) = (seam(&world, FIRST, site).term, [FIRST, SECOND].map(|it| (it, world.snapshot(it))));
+    while seam(&world, THIRD, site).term < term + 3 {
+        let leader = show(&mut world, THIRD).leader(site).expect("the seam is led");
+        world.links.divide(&[leader], &all_but(&world, leader), false, world.now + ms(4000));
+        world.run_for(ms(10_000))?;
+    }
+    world.stop_server(THIRD, FOR_GOOD);
+    for (voter, disk) in disks {
+        world.stop_server(voter, Duration::ZERO);
+        world.hosts.get_mut(&voter).expect("the server exists").volumes.seams = disk.seams;
+    }
+    world.run_for(ms(10_000))?;
+    for voter in [FIRST, SECOND] {
+        let vouch = Order::Vouch(voter, show(&mut world, voter).present[&voter].start);
+        world.give_order(voter, &vouch);
+    }
+    world.run_for(ms(10_000))?;
+    assert!(show(&mut world, FIRST).leader(site).is_some() && seam(&world, FIRST, site).term < term + 3);
+    heal(&mut world)
 }
 
 /// A decision is in the other voters' cuts, so every log has dropped it. But the third server's link is thin, and it forces.
