@@ -11,4 +11,6 @@ An honest sale may wait behind a thief's, so a release passes over the range of 
 **Cost.** A release of everything can leave some units frozen, and has to be repeated. Only a leader's memory has the waiting sales, so a release in the moment that it takes them up again can free such a unit.
 The sale then takes it off sale again, or raises the alarm, as one that comes after a release does.
 
-**Tests.** `forced_tests::made_up_late_sales_cannot_scatter_frozen_units_without_end_and_none_that_waits_is_released` and `nor_can_their_refunds`, in `escrow`.
+A thief's waiting sale can span the whole item. Nothing is then released until `release --unordered` has taken that device's units back.
+
+**Tests.** `forced_tests::made_up_late_sales_cannot_scatter_frozen_units_without_end_and_none_that_waits_is_released`, `nor_can_their_refunds` and `a_release_gets_further_however_many_sales_wait`, in `escrow`.

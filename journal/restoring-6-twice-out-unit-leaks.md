@@ -6,7 +6,7 @@ The other epoch emptied that second loan. After the healing the unit counted as 
 **Cause.** An emptied loan leaves no version, so the other epoch's stands. The audit [asked the holder's home](recovery-4-forced-keeper-leaks.md) only about loans with a unit that was also somewhere else. This unit was free in neither epoch,
 and each had cleared its list of units that are out twice.
 
-**Fix.** A seam also keeps the units that ever were out twice, under `$once-twice/<item>`, and asks about their loans too. Past 4,096 runs it keeps just the range that they lie in, and so asks about more.
+**Fix.** A seam also keeps the units that ever were out twice, under `$once-twice/<item>`, and asks about their loans too. Past 4,096 runs it keeps just the range that the rest lie in, and so asks about more.
 
 **Cost.** One row for each item that has had a unit out twice, and a question for each loan of such a unit whenever an overruled decision turns up.
 

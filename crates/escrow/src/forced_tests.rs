@@ -738,11 +738,24 @@ fn made_up_late_sales_cannot_scatter_frozen_units_without_end_and_none_that_wait
 
     let honest = Units::from(900_000..900_001);
     side.upload(late_sale(&grant, honest.clone()));
-    assert!(side.change(StockChange::ReleaseAll));
+    let (id, changes) = (RequestId(0), vec![(ITEM.into(), StockChange::ReleaseAll)]);
+    let release = StockRequest { id, scope: root(), changes, dry_run: false, key: None };
+    let resumed = side.decide(root(), |draft| {
+        draft.change_stock(DeviceId(0), &release).unwrap();
+        draft.resume_returns()
+    });
+    assert_eq!(resumed.len(), 3);
     side.settle();
     let item = side.item(root());
     assert_eq!(&item.free & &(&honest | &every_other(0, 2 * runs)), Units::default(), "sold, and released");
     assert!(item.free.contains(900_001) && !item.frozen.contains(900_000));
+}
+
+#[test]
+fn a_release_gets_further_however_many_sales_wait() {
+    let awaited = crate::scatter::outline(every_other(0, 10_000));
+    assert!(every_other(0, 10_000).is_subset(&awaited) && awaited.ranges().len() < 5000);
+    assert!(!awaited.contains(1), "no unit among the waiting sales can be released");
 }
 
 #[test]

@@ -58,9 +58,11 @@ pub(super) fn fit_for_slice(units: Units, set: &Units, units_max: u64) -> Units 
     units.ranges().filter(|run| run.end - run.start >= units_max / SLICE_RUNS_MAX as u64).collect()
 }
 
-/// Some units, and if they are in many runs, all between them too.
+/// Some units, and if they are in many runs, all between the later ones too. The first stay exact, so that each
+/// release lets some waiting sales through.
 pub(super) fn outline(units: Units) -> Units {
-    if units.ranges().len() <= OUTLINE_RUNS_MAX { units } else { span(&units).into() }
+    let exact: Units = units.ranges().take(OUTLINE_RUNS_MAX - 1).collect();
+    &exact | &span(&(&units - &exact)).into()
 }
 
 fn span(units: &Units) -> std::ops::Range<u64> {
@@ -151,10 +153,11 @@ impl Draft<'_> {
         eased.iter().filter_map(|obstacle| self.book.postponed.remove(obstacle)).flatten().collect()
     }
 
-    /// Whether this decision, which changes an item, leaves its frozen units in fewer runs.
+    /// Whether this decision, which changes an item, releases frozen units or leaves them in fewer runs.
     fn has_thawed(&mut self, name: &str) -> bool {
         let (item, opening) = self.item_and_opening(name);
         item.frozen.ranges().len() < opening.frozen.ranges().len()
+            || (item.frozen.len() < opening.frozen.len() && item.free.len() > opening.free.len())
     }
 
     fn free_runs(&mut self, name: &str) -> usize {
