@@ -9,6 +9,8 @@
 Once the changes that a device lacks fill a quarter of their room, they are staged, and count as delivered. In a pass, that is those to the keys that it has passed. The same goes for a shape that waits for another's pass, or that small pieces do not keep up with.
 Such changes never take the window's last place twice running, so hot rows cannot stop a pass.
 
+A server may be told to keep next to nothing. A shape whose pass is spoilt by that gets twice the room for the next, up to 1 MiB.
+
 Keeping only the changed keys would have moved the limit by a factor. A snapshot would have sent rows as they were, which a device that changes hosts must never get.
 
 A device still gets no cut while a shape changes faster than its link, or by more than `recent_bytes` (16 MiB) in a round trip.
@@ -16,5 +18,6 @@ A device still gets no cut while a shape changes faster than its link, or by mor
 **Cost.** Up to 16 MiB for a shape, during a catch-up. A row may be staged more than once, and a till may have to store 4 MiB at a time. No message changed its form.
 
 **Test.** In `testing/sim/src/scenes/standstills.rs`: `a_long_first_sync_ends_although_rows_are_removed_meanwhile`, `a_gate_that_missed_scattered_changes_gets_them_in_few_round_trips` and
-`a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept`, with the fail points `changes-age-during-a-pass`, `pass-sends-every-page` and `changes-overflow-a-pass`.
+`a_first_sync_ends_although_its_shape_is_rewritten_meanwhile`, with the fail points `changes-age-during-a-pass`, `pass-sends-every-page` and `changes-overflow-a-pass`.
+`a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept` was the expected failure. `a_first_sync_ends_at_a_server_that_is_to_keep_no_changes` has the fail point `room-never-widens`.
 `a_gate_catches_up_on_several_shapes_that_change_by_more_than_is_kept` also compares every row, and `a_few_hot_rows_do_not_hold_up_a_pass` guards the fix.

@@ -146,7 +146,9 @@ pub(super) const GUARDS: &[Guard] = &[
     // A shape's changes are kept while a device is catching up on it.
     Guard::scene("changes-age-during-a-pass", standstills::a_long_first_sync_ends_although_rows_are_removed_meanwhile, &[Progress]),
     // Changes that a device's catch-up would outlast are staged before they overflow.
-    Guard::scene("changes-overflow-a-pass", standstills::a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept, &[Progress]),
+    Guard::scene("changes-overflow-a-pass", standstills::a_first_sync_ends_although_its_shape_is_rewritten_meanwhile, &[Progress]),
+    // A shape whose passes are spoilt for lack of room gets more.
+    Guard::scene("room-never-widens", standstills::a_first_sync_ends_at_a_server_that_is_to_keep_no_changes, &[Progress]),
     // A lane's backlog does not wait for the beat.
     Guard::scene("backlog-waits-for-the-beat", standstills::the_smallest_and_rarest_batches_still_carry_what_devices_write, &[Progress]),
     // A pass gathers rows over several pages before it sends them.

@@ -92,8 +92,8 @@ pub(crate) fn a_long_first_sync_ends_although_rows_are_removed_meanwhile() -> Ve
 }
 
 /// The same writes, which the gate's link can carry, with room for a pass's changes and without.
-#[cfg_attr(test, test)]
-pub(crate) fn a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept() -> Verdict {
+#[test]
+fn a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept() -> Verdict {
     let sync_with = |recent_bytes| {
         let mut plan = one_site(1, 2);
         plan.tuning.page_bytes = 4096;
@@ -111,6 +111,39 @@ pub(crate) fn a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept(
     };
     assert!(sync_with(16 << 20).is_ok(), "the gate is served if the changes fit");
     sync_with(4096)
+}
+
+/// The whole list is rewritten many times during a pass, and is larger than any room that its changes will get.
+#[cfg_attr(test, test)]
+pub(crate) fn a_first_sync_ends_although_its_shape_is_rewritten_meanwhile() -> Verdict {
+    let mut plan = one_site(1, 2);
+    plan.tuning.page_bytes = 4096;
+    plan.tuning.recent_bytes = 1 << 20;
+    let mut world = stage(plan, 0)?;
+    let rewrite = |world: &mut World, turn: usize| {
+        write(world, WRITER, [format!("list/{:05}", turn * 37 % 700)].into_iter(), 2000)
+    };
+    (0..700).try_for_each(|turn| rewrite(&mut world, turn))?;
+    world.run_for(ms(5000))?;
+    world.plan.device_delay = ms(300);
+    watch(&mut world, "list/")?;
+    require_cuts(&mut world, 125, ms(120_000), rewrite)
+}
+
+/// No pass could end while the shape is written, if the server really kept none of its changes.
+#[cfg_attr(test, test)]
+pub(crate) fn a_first_sync_ends_at_a_server_that_is_to_keep_no_changes() -> Verdict {
+    let mut plan = one_site(1, 2);
+    plan.tuning.page_bytes = 4096;
+    plan.tuning.recent_bytes = 0;
+    let mut world = stage(plan, 0)?;
+    write(&mut world, WRITER, (0..1000).map(|row| format!("list/{row:05}")), 1)?;
+    world.run_for(ms(5000))?;
+    world.plan.device_delay = ms(300);
+    watch(&mut world, "list/")?;
+    require_cuts(&mut world, 65, ms(60_000), |world, turn| {
+        write(world, WRITER, [format!("list/{:05}", turn * 37 % 1000)].into_iter(), 20)
+    })
 }
 
 /// Each shape's changes would overflow during the other's pass, and so would the tombstones.
