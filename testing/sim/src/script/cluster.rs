@@ -29,8 +29,8 @@ pub(super) struct Cluster {
     pub sales: Sales,
     /// What the script has said must not come true.
     pub forbidden: Vec<Condition>,
-    /// The words of all that the script has awaited or expected.
-    pub expected: Vec<String>,
+    /// What the script has awaited or expected of a subject in one word, such as `s1 double_spend`.
+    pub expected: Vec<[String; 2]>,
     pub hosts: BTreeMap<ServerId, Host>,
     handhelds: BTreeMap<String, Handheld>,
 }
@@ -177,15 +177,15 @@ impl Cluster {
         condition.require(self)
     }
 
-    /// No script has a dishonest device, so no server may have raised an alarm, unless the script has expected it.
+    /// No script has a dishonest device, so no server may have raised an alarm, unless the script has expected it of that one.
     pub fn check_alarms(&self) -> Result {
         for status in self.hosts.values().filter_map(|host| host.status(self.network.now)) {
             let counters = &status.counters;
             let alarms = [("double_spend", counters.double_spends), ("lost_history", counters.lost_cuts)];
+            let is_expected =
+                |alarm: &str| self.expected.contains(&[format!("s{}", status.id), alarm.into()]);
             if counters.digests_differed + counters.forged_groups > 0
-                || alarms
-                    .iter()
-                    .any(|&(alarm, count)| count > 0 && !self.expected.iter().any(|word| word == alarm))
+                || alarms.iter().any(|&(alarm, count)| count > 0 && !is_expected(alarm))
             {
                 return Err(format!("s{} raised an alarm: {:?}", status.id, status.counters).into());
             }

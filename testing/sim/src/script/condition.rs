@@ -26,6 +26,11 @@ impl Condition {
         Self(text.split(' ').map(str::to_owned).collect())
     }
 
+    /// The subject and the word of each clause that has just those, and so no `not`.
+    pub fn asserted(&self) -> Vec<[String; 2]> {
+        self.0.split(|word| word == "and").filter_map(|clause| clause.to_vec().try_into().ok()).collect()
+    }
+
     pub fn require(&self, cluster: &mut Cluster) -> Result {
         if self.holds(cluster)? { Ok(()) } else { Err(format!("\"{self}\" is not true").into()) }
     }

@@ -95,7 +95,7 @@ impl Runner for Script {
         self.expectations += usize::from(matches!(command, Command::Await(_) | Command::Expect(_)));
         let cluster = self.cluster.as_mut().ok_or("a script begins with `cluster`")?;
         if let Command::Await(words) | Command::Expect(words) = command {
-            cluster.expected.extend_from_slice(words);
+            cluster.expected.extend(Condition::new(words).asserted());
         }
         match carry_out(command, cluster) {
             Ok(()) => Ok(String::new()),
