@@ -3,8 +3,8 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bulk, catching_up, devices, disks, last_copies, last_units, latecomers, leads, legacies,
-    lost_batches, lost_cuts, orders, outboxes, plenty, pruning, rebuilding, restocks, schisms, slow_sites,
-    slowness, standstills, voters,
+    lost_batches, lost_cuts, orders, outboxes, plenty, pruning, rates, rebuilding, restocks, schisms,
+    slow_sites, slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -211,6 +211,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("refund-wakes-nobody", General, &[OfferedAgain]),
     // An item is "sold out" only when it has no unit left, whatever the size of the order.
     Guard::seeds("large-order-told-sold-out", General, &[TrueRefusal]),
+    // A basket may overdraw its device's rate of claims.
+    Guard::scene("basket-paid-line-by-line", rates::a_basket_is_sold_although_it_has_more_lines_than_its_role_may_claim_in_a_second, &[Progress]),
     // A pending sale waits for a site that may have its units.
     Guard::scene("silent-site-declines-pending-sale", plenty::a_pending_sale_waits_for_a_site_that_is_cut_off, &[TrueDecline]),
     // A customer waits for the sites' replies, also for longer than a recall lasts.
