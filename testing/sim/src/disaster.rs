@@ -1,8 +1,10 @@
 //! The last phase of some runs: every server is destroyed, and the cluster is restored from a backup.
 //!
-//! The devices have seen a future that is now lost, so their views are no longer held to its causes. What must hold:
+//! The devices have mostly seen a future that is now lost, so their views are no longer held to that. What must hold:
 //!
 //! - The backup is one cut: exactly the merge of some groups with all their causes.
+//! - Views show groups whole, and with every cause that cannot be lost. If nothing is lost, they are judged as ever.
+//! - Each unit is in just one place, and refusals and declines give true reasons.
 //! - No unit is sold again. The oracle remembers the lost sales, and goes on checking each new one against them.
 //! - Selling a right that the restore lost raises no alarm.
 //! - No unit of a sale that the cluster has is left frozen, where an operator would release it.
@@ -12,7 +14,7 @@
 use std::time::Duration;
 
 use crate::oracle::Past;
-use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, copies, heal, unfit_server, wait};
+use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, copies, finish_changes, heal, unfit_server, wait};
 use crate::theme::Theme;
 use crate::violation::{Rule, Verdict};
 use crate::workload::Action;
@@ -25,7 +27,10 @@ const DOWN_TIME: Duration = Duration::from_secs(7);
 pub(crate) fn disaster(world: &mut World) -> Verdict {
     // One act of the disaster has about as much traffic as a quarter of the turmoil.
     let act_time = world.plan.turmoil_time / 4;
-    world.plan.changes.clear();
+    let is_upheaval = world.plan.theme == Theme::Upheaval;
+    if !is_upheaval {
+        world.plan.changes.clear();
+    }
     restock(world)?;
     world.begin_backup();
     world.begin_turmoil();
@@ -33,7 +38,10 @@ pub(crate) fn disaster(world: &mut World) -> Verdict {
     (world.has_faults, world.has_traffic) = (false, false);
     world.mend_servers();
     world.clear_weather();
-    wait(world, RECOVERY_TIME_MAX, |world| world.backup.is_none().then(|| "no backup is ever whole".into()))?;
+    if is_upheaval {
+        finish_changes(world)?;
+    }
+    wait_for_backup(world)?;
 
     if world.plan.theme == Theme::Afterlife && world.dice.percent(50) {
         afterlife::force_some_seam(world)?;
@@ -42,12 +50,18 @@ pub(crate) fn disaster(world: &mut World) -> Verdict {
     if has_twins {
         twins::copy_devices(world, act_time)?;
     }
-    let seen = lose_a_future(world, act_time)?;
-    let backup = world.backup.take().expect("it was waited for");
-    world.restore_cluster(backup)?;
-    wait(world, RECOVERY_TIME_MAX, unfit_server)?;
-    let restored = copies(world)?;
-    world.oracle.on_restored(restored)?;
+    let is_lossless = is_upheaval && world.dice.percent(50);
+    let seen = if is_lossless {
+        world.begin_traffic();
+        world.run_for(act_time)?;
+        lose_nothing(world).map(|()| Vec::new())?
+    } else {
+        lose_a_future(world, act_time)?
+    };
+    if is_upheaval {
+        place_afresh(world);
+    }
+    restore(world, is_lossless)?;
 
     tracing::warn!("the devices come back");
     if has_twins {
@@ -61,12 +75,46 @@ pub(crate) fn disaster(world: &mut World) -> Verdict {
     restock(world)?;
     world.run_for(act_time)?;
     world.has_faults = false;
+    if is_upheaval {
+        finish_changes(world)?;
+    }
     heal(world)?;
     audit(world, &seen)
 }
 
+/// Founds the cluster again from its backup, and judges that before any device has reached it.
+pub(crate) fn restore(world: &mut World, is_lossless: bool) -> Verdict {
+    let backup = world.backup.take().expect("it was waited for");
+    world.restore_cluster(backup)?;
+    wait(world, RECOVERY_TIME_MAX, unfit_server)?;
+    let restored = copies(world)?;
+    world.oracle.on_restored(restored, is_lossless)
+}
+
+/// The devices go offline in mid-traffic, and then the backup is taken. So each group is in that, in an outbox, or in both.
+pub(crate) fn lose_nothing(world: &mut World) -> Verdict {
+    (0..world.handhelds.len()).for_each(|device| world.take_offline(device, FOR_GOOD));
+    world.backup = None;
+    world.begin_backup();
+    wait_for_backup(world)?;
+    world.coverage.note("backup: lost nothing");
+    destroy_servers(world)
+}
+
+fn wait_for_backup(world: &mut World) -> Verdict {
+    wait(world, RECOVERY_TIME_MAX, |world| world.backup.is_none().then(|| "no backup is ever whole".into()))
+}
+
+/// The restored cluster has its scopes on other servers than the backup says, and than the devices expect.
+fn place_afresh(world: &mut World) {
+    let topology = &mut world.plan.topology;
+    for hosts in topology.scopes.values_mut() {
+        *hosts = world.dice.shuffled(topology.servers.keys().copied()).into_iter().take(3).collect();
+    }
+}
+
 /// The shift has ended with everything sold, so there must be more.
-fn restock(world: &mut World) -> Verdict {
+pub(crate) fn restock(world: &mut World) -> Verdict {
     let (Some(&device), items) = (world.running_devices().first(), world.plan.stock.len()) else {
         return Ok(());
     };
@@ -87,14 +135,18 @@ fn lose_a_future(world: &mut World, act_time: Duration) -> Verdict<Vec<Past>> {
             }
         }
     }
+    destroy_servers(world)?;
+    Ok(seen.into_iter().flatten().collect())
+}
+
+fn destroy_servers(world: &mut World) -> Verdict {
     tracing::warn!("disaster");
     world.servers().into_iter().for_each(|server| world.cut_server_power(server, FOR_GOOD));
     for device in world.running_devices() {
         world.with_app(device, |app| app.act(Action::Edit))?;
     }
     world.has_traffic = false;
-    world.run_for(DOWN_TIME)?;
-    Ok(seen.into_iter().flatten().collect())
+    world.run_for(DOWN_TIME)
 }
 
 fn audit(world: &mut World, seen: &[Past]) -> Verdict {
@@ -103,11 +155,13 @@ fn audit(world: &mut World, seen: &[Past]) -> Verdict {
         let is_calm = row.usage.as_ref().is_none_or(|usage| usage.twice.is_empty());
         Rule::Alarm.require(is_calm, || format!("{key} raises an alarm, and was used only once"))?;
     }
-    crate::oracle::require_booked(&scopes, &world.oracle.sales)?;
+    let survivors = world.running_devices().into_iter().map(|device| &world.handhelds[device]);
+    let saved = Vec::from_iter(survivors.flat_map(|handheld| handheld.memory.saved.clone()));
+    world.oracle.audit_restored(&scopes, &saved)?;
     for device in world.running_devices() {
         let history = &world.oracle.history;
-        let mut due =
-            world.handhelds[device].memory.saved.iter().filter(|&&dot| !history.is_in(dot, &seen[device]));
+        let was_seen = |dot| seen.get(device).is_some_and(|seen| history.is_in(dot, seen));
+        let mut due = world.handhelds[device].memory.saved.iter().filter(|&&dot| !was_seen(dot));
         if let Some(dot) = due.find(|&&dot| !history.has_arrived(dot, &scopes)) {
             return Err(
                 Rule::Durability.broken(format!("{dot} was in an outbox at the restore, and is gone"))

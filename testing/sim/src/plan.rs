@@ -30,6 +30,8 @@ pub(crate) struct Plan {
     pub theme: Theme,
     /// The first, and then the latest that the operator has seen.
     pub topology: Topology,
+    /// The server that the operator turns to, and never loses or removes.
+    pub steward: ServerId,
     pub tuning: Tuning,
     pub tidy_step_rows: NonZeroUsize,
     /// The home of each device.
@@ -74,6 +76,7 @@ impl Plan {
         let action_gap = if dice.percent(20) { dice.millis(500..=4000) } else { dice.millis(8..=250) };
         let mut plan = Self {
             theme: Theme::General,
+            steward: ServerId(1),
             tuning: draw_tuning(dice),
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
             faults: some_of(&Fault::ALL, dice),
@@ -139,6 +142,7 @@ impl Plan {
                 scopes,
             },
             theme: Theme::General,
+            steward: ServerId(1),
             tuning: Tuning::default(),
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
             homes: (0..devices).map(|device| scope(SITES[device % 2])).collect(),
@@ -164,7 +168,7 @@ impl Plan {
 }
 
 /// About half of the kinds, some of them several times.
-fn some_of<T: Copy>(kinds: &[T], dice: &mut Dice) -> Vec<T> {
+pub(crate) fn some_of<T: Copy>(kinds: &[T], dice: &mut Dice) -> Vec<T> {
     kinds.iter().flat_map(|&kind| std::iter::repeat_n(kind, dice.one_of([0, 0, 0, 1, 1, 3]))).collect()
 }
 

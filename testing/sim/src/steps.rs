@@ -6,6 +6,7 @@ use std::time::Duration;
 use seamline_core::{Dot, Scope, ServerId, Shape};
 
 use crate::oracle::{Bucket, Copies, Holders};
+use crate::theme::Theme;
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
@@ -76,7 +77,8 @@ pub(crate) fn finish_changes(world: &mut World) -> Verdict {
     while world.now - tidy_since < QUIET_TIME {
         world.run_for(CHECK_INTERVAL)?;
         let obstacle = world.tidy_cluster(world.now - started > SPREAD_TIME_MAX);
-        if let Some(obstacle) = obstacle.or_else(|| world.restore_access()) {
+        let keeps_limits = world.plan.theme == Theme::Sundry;
+        if let Some(obstacle) = obstacle.or_else(|| (!keeps_limits).then(|| world.restore_access())?) {
             tidy_since = world.now;
             Rule::Progress.require(world.now - started < RECOVERY_TIME_MAX, || obstacle)?;
         }

@@ -46,6 +46,7 @@ const STOCKING_TIME_MAX: Duration = Duration::from_secs(70);
 /// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
 const FAMINE_TRAFFIC_TIME: Duration = Duration::from_secs(3);
+const FAIR_WEATHER_TIME: Duration = Duration::from_secs(3);
 
 /// How a run went.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -84,8 +85,16 @@ pub(crate) fn survive(story: impl FnOnce() -> Verdict) -> Verdict {
 fn tell(world: &mut World) -> Verdict {
     found(world)?;
     match world.plan.theme {
-        Theme::Revival => return revival::revive(world),
-        Theme::Tickets => return box_office::trade(world),
+        Theme::Revival => revival::revive(world),
+        Theme::Tickets | Theme::Festival => box_office::trade(world),
+        _ => live(world),
+    }?;
+    require_no_false_alarm(world)
+}
+
+/// All the phases after the founding.
+fn live(world: &mut World) -> Verdict {
+    match world.plan.theme {
         Theme::Ousting => ousting::oust(world)?,
         Theme::Usurping => usurping::usurp(world)?,
         Theme::Forgery if world.plan.has_desertion => forgery::desertion(world)?,
@@ -113,6 +122,13 @@ fn tell(world: &mut World) -> Verdict {
         _ => {}
     }
     audit(world, false)?;
+    if matches!(world.plan.theme, Theme::Siege | Theme::Crowd | Theme::Sundry) {
+        fair_weather(world)?;
+    }
+    if world.plan.theme == Theme::Sundry {
+        stranding::insist(world, World::restore_access)?;
+        come_to_rest(world)?;
+    }
     require_stocked(world)?;
     if world.plan.famine.is_some() {
         famine(world)?;
@@ -127,6 +143,8 @@ fn tell(world: &mut World) -> Verdict {
         if world.plan.theme == Theme::Afterlife {
             afterlife::afterlife(world)?;
         }
+        close(world)?;
+        sell_off(world)?;
     } else if world.dice.percent(25) {
         relapse(world)?;
     } else if world.dice.percent(25) {
@@ -136,7 +154,13 @@ fn tell(world: &mut World) -> Verdict {
         swindle::swindle(world)?;
     }
     world.coverage.add("sale: twice, by a forced seam", world.oracle.sales.disputes() as u64);
+    Ok(())
+}
+
+fn require_no_false_alarm(world: &mut World) -> Verdict {
     world.servers().into_iter().for_each(|server| world.note_counters(server));
+    let is_true = world.plan.theme != Theme::Sundry || world.coverage.times("access: quarantined") == 0;
+    Rule::Soundness.require(is_true, || "a group was quarantined although its role allows it".into())?;
     let is_true = world.plan.theme == Theme::Forgery || world.coverage.times(DEVICE_NAMED) == 0;
     Rule::Soundness.require(is_true, || "an honest device was named for a forgery or a lost cut".into())?;
     // Hosts mend a difference by themselves, which must not hide one that no forger made.
@@ -223,19 +247,34 @@ fn famine(world: &mut World) -> Verdict {
     Ok(())
 }
 
+/// With traffic and no fault, every request must be answered.
+fn fair_weather(world: &mut World) -> Verdict {
+    tracing::warn!("fair weather");
+    let failed_before = failed_requests(world);
+    world.begin_traffic();
+    world.run_for(FAIR_WEATHER_TIME)?;
+    heal(world)?;
+    Rule::Progress.require(failed_requests(world) == failed_before, || {
+        "a cluster with no fault failed a request".into()
+    })?;
+    audit(world, false)
+}
+
+fn failed_requests(world: &World) -> u64 {
+    world.handhelds.iter().filter_map(|handheld| Some(handheld.run.as_ref()?.failed_requests)).sum()
+}
+
 /// In a quiet cluster each server's last cut is one that the others have no reason to name, unless someone waits.
 fn close(world: &mut World) -> Verdict {
     tracing::warn!("closing");
-    let failures = |world: &World| -> u64 {
-        world.handhelds.iter().filter_map(|handheld| Some(handheld.run.as_ref()?.failed_requests)).sum()
-    };
-    let failed_before = failures(world);
+    let failed_before = failed_requests(world);
     for device in world.running_devices() {
         world.with_app(device, |app| app.act(Action::Fetch))?;
     }
     wait(world, SPREAD_TIME_MAX, unrest)?;
-    Rule::Progress
-        .require(failures(world) == failed_before, || "a healthy cluster failed a detached read".into())?;
+    Rule::Progress.require(failed_requests(world) == failed_before, || {
+        "a healthy cluster failed a detached read".into()
+    })?;
     for device in world.running_devices() {
         world.with_app(device, |app| app.end_shift())?;
     }
@@ -256,7 +295,8 @@ pub(crate) fn sell_off(world: &mut World) -> Verdict {
             &stock.item,
             &account.free.values().fold(Units::default(), |all, free| &all | free),
         )?;
-        let none_left = if account.is_held { Refusal::NoneNow } else { Refusal::SoldOut };
+        let none_left =
+            if account.is_held || !account.frozen.is_empty() { Refusal::NoneNow } else { Refusal::SoldOut };
         for (count, due) in [(free, Ok(())), (1, Err(none_left))] {
             let Some(device) = world.dice.pick(&devices).filter(|_| count > 0) else { continue };
             world.with_app(device, |app| app.insist(index, count))?;

@@ -66,7 +66,7 @@ pub(crate) fn stranding(world: &mut World) -> Verdict {
 }
 
 /// Repeats an operator's step until it says that nothing is left to do.
-fn insist(world: &mut World, step: impl Fn(&mut World) -> Option<String>) -> Verdict {
+pub(crate) fn insist(world: &mut World, step: impl Fn(&mut World) -> Option<String>) -> Verdict {
     let deadline = world.now + RECOVERY_TIME_MAX;
     while let Some(left) = step(world) {
         Rule::Progress.require(world.now < deadline, || left)?;

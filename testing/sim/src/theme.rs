@@ -4,13 +4,14 @@
 
 use std::num::NonZeroUsize;
 
+use seamline_core::{ServerId, ServerInfo};
 use seamline_server::Tuning;
 
 use crate::dice::Dice;
 use crate::oracle::Stock;
-use crate::plan::{Plan, STOCK_SCOPES, scope};
+use crate::plan::{Plan, STOCK_SCOPES, scope, some_of};
 use crate::workload::Action;
-use crate::world::{AccessChange, Change, Fault};
+use crate::world::{AccessChange, Change, Fault, Siege};
 
 const SEEDS_PER_THEME: u64 = 1_000_000_000;
 
@@ -43,10 +44,20 @@ pub enum Theme {
     Usurping,
     /// A restored cluster is changed, forced and restored again. Its script is `afterlife`.
     Afterlife,
+    /// Faults that outlast every timeout, many of them one-way, under bursts of load.
+    Siege,
+    /// So many servers that batches go to the far ones in bundles, under such faults too.
+    Crowd,
+    /// The library's rarer calls, by devices whose role is limited as the shipped ones are. Some are salvaged.
+    Sundry,
+    /// The cluster is changed while it is backed up, restored onto other hosts, and changed again.
+    Upheaval,
+    /// As for tickets, while the cluster is changed, and restored with nothing lost.
+    Festival,
 }
 
 impl Theme {
-    const ALL: [Self; 13] = [
+    const ALL: [Self; 18] = [
         Self::General,
         Self::Access,
         Self::Chase,
@@ -60,6 +71,11 @@ impl Theme {
         Self::Tickets,
         Self::Usurping,
         Self::Afterlife,
+        Self::Siege,
+        Self::Crowd,
+        Self::Sundry,
+        Self::Upheaval,
+        Self::Festival,
     ];
 
     /// The first of its seeds.
@@ -88,9 +104,94 @@ impl Theme {
             Self::Tickets => plan = for_tickets(plan, dice),
             Self::Usurping => plan = Plan { has_disaster: false, ..with_keepers(plan, dice) },
             Self::Afterlife => plan = Plan { has_disaster: true, ..with_keepers(plan, dice) },
+            Self::Siege => plan = with_sieges(plan, dice),
+            Self::Crowd => plan = for_crowd(with_sieges(plan, dice), dice),
+            Self::Sundry => plan = with_sundries(plan, dice),
+            Self::Upheaval => plan = with_upheaval(plan, dice),
+            Self::Festival => plan = for_festival(plan, dice),
         }
         plan
     }
+}
+
+/// Any server may be the one that stays, and one run in four has the tuning that is shipped.
+fn widened(plan: Plan, dice: &mut Dice) -> Plan {
+    let mut plan = if plan.topology.servers.len() < 3 { plan.in_two_regions() } else { plan };
+    plan.steward = ServerId(dice.within(1..=plan.topology.servers.len() as u16));
+    if dice.percent(25) {
+        plan.tuning = Tuning::default();
+    }
+    plan
+}
+
+/// The floor rises quickly, so that it passes whoever is cut off.
+fn with_sieges(plan: Plan, dice: &mut Dice) -> Plan {
+    let mut plan = widened(plan, dice);
+    plan.faults = dice.shuffled(plan.faults).into_iter().take(dice.one_of([0, 2, 8])).collect();
+    plan.faults.extend(Siege::ALL.map(Fault::Siege));
+    plan.fault_gap = dice.millis(2000..=10_000);
+    plan.turmoil_time = dice.millis(15_000..=45_000);
+    plan.action_gap = dice.millis(100..=1000);
+    if dice.percent(70) {
+        plan.tuning.checkpoint_interval = dice.millis(200..=2000);
+        plan.tuning.segment_bytes = dice.scale(512..=4096);
+        plan.tuning.log_bytes_min = dice.scale(1..=2048);
+        plan.tuning.log_bytes_max = dice.scale(4096..=32_768);
+        plan.tuning.seal_interval = dice.millis(1..=10);
+    }
+    plan
+}
+
+/// Five regions of three. The scopes stay where they were.
+fn for_crowd(mut plan: Plan, dice: &mut Dice) -> Plan {
+    let info =
+        |id: u16| ServerInfo { address: format!("server-{id}"), region: format!("region-{}", (id - 1) / 3) };
+    plan.topology.servers = (1..=15).map(|id| (ServerId(id), info(id))).collect();
+    plan.fault_gap = dice.millis(500..=4000);
+    Plan { turmoil_time: dice.millis(6000..=15_000), famine: None, has_disaster: false, ..plan }
+}
+
+fn with_sundries(plan: Plan, dice: &mut Dice) -> Plan {
+    use Action::*;
+    let mut plan = widened(plan, dice);
+    plan.topology.roles = AccessChange::limited_roles(dice);
+    plan.stock.push(Stock::draw(plan.stock.len(), &[plan.topology.root, plan.homes[0]], dice));
+    plan.actions.extend([
+        Create,
+        Create,
+        Rehearse,
+        ForecastByRate,
+        RestockTwice,
+        Abandon,
+        Defer,
+        Defer,
+        StockUp,
+    ]);
+    plan.actions.extend([Sell; 3]);
+    plan.faults.extend(some_of(&[Fault::DeviceSalvaged, Fault::Siege(Siege::Confined)].repeat(2), dice));
+    // That may undo the root's latest changes, and with them an edition that devices have committed under.
+    plan.changes.retain(|&change| change != Change::ForceRashly);
+    // A salvaged device's uploads wait until all hosts of its home are in touch.
+    plan.has_standoff &= !plan.faults.contains(&Fault::DeviceSalvaged);
+    plan
+}
+
+fn with_upheaval(plan: Plan, dice: &mut Dice) -> Plan {
+    let mut plan = widened(plan, dice);
+    plan.changes = some_of(&Change::ALL, dice);
+    plan.changes.retain(|&change| change != Change::ForceRashly);
+    plan.changes.extend([Change::Move; 2]);
+    if dice.percent(30) {
+        add_stock_scopes(&mut plan, dice);
+    }
+    Plan { has_disaster: true, ..plan }
+}
+
+/// A new site would bring a device that is no till of this one.
+fn for_festival(plan: Plan, dice: &mut Dice) -> Plan {
+    let mut changes = some_of(&Change::ALL, dice);
+    changes.retain(|change| !matches!(change, Change::ForceRashly | Change::AddScope));
+    Plan { changes, has_disaster: dice.percent(70), ..for_tickets(widened(plan, dice), dice) }
 }
 
 fn add_access_changes(plan: &mut Plan) {

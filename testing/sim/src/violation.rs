@@ -24,7 +24,7 @@ pub enum Rule {
     OneOutcome,
     #[error("a device that knows that it is revoked confirms no sale")]
     RevokedStops,
-    #[error("only what was sold is refused as sold")]
+    #[error("a refusal gives a true reason")]
     TrueRefusal,
     #[error("what is free is offered again")]
     OfferedAgain,

@@ -143,3 +143,45 @@ fn books_come_right_after_the_seams_that_keep_items_are_forced_in_a_partition() 
 fn a_restored_cluster_is_changed_forced_and_restored_again() {
     assert_theme(Theme::Afterlife, 20, &["backup: restored again", "change: seam forced"]);
 }
+
+#[test]
+fn servers_come_back_from_long_and_one_way_faults_under_bursts_of_load() {
+    let paths =
+        ["fault: one that outlasts every timeout", "fault: device confined to one server, or set free"];
+    assert_theme(Theme::Siege, 80, &paths);
+}
+
+#[test]
+fn seeds_with_fifteen_servers_are_clean() {
+    assert_theme(Theme::Crowd, 12, &["fault: one that outlasts every timeout"]);
+}
+
+#[test]
+fn seeds_with_limited_roles_and_the_rarer_calls_are_clean() {
+    let paths = [
+        "fault: device salvaged",
+        "sale: pending, then abandoned",
+        "sale: refused by the role's limits",
+        "stock: a dry run",
+        "stock: two changes at once",
+    ];
+    assert_theme(Theme::Sundry, 60, &paths);
+}
+
+#[test]
+fn a_cluster_is_changed_while_it_is_backed_up_and_restored_onto_other_hosts() {
+    assert_theme(
+        Theme::Upheaval,
+        40,
+        &["backup: lost nothing", "change: scope moved", "change: server lost for good"],
+    );
+}
+
+#[test]
+fn the_ticket_books_outlast_changes_to_the_cluster_and_a_restore() {
+    assert_theme(
+        Theme::Festival,
+        16,
+        &["backup: lost nothing", "change: scope moved", "tickets: refunded in part"],
+    );
+}

@@ -14,8 +14,10 @@ use seamline_device::{Committed, Entry, Need, View};
 use seamline_tickets::{Direction, Error, Money, Name, Offer, Order, Refund, Sale, SaleName, Scribe};
 
 use self::judge::{Refunded, Sold, Told, ToldScan};
+use crate::disaster;
 use crate::oracle::agreed_scopes;
-use crate::steps::{copies, heal};
+use crate::steps::{FOR_GOOD, copies, finish_changes, heal};
+use crate::theme::Theme;
 use crate::violation::{Rule, Verdict};
 use crate::workload::App;
 use crate::world::World;
@@ -34,17 +36,22 @@ struct BoxOffice {
 }
 
 pub(crate) fn trade(world: &mut World) -> Verdict {
-    let (mut office, until) = (BoxOffice::default(), world.now + world.plan.turmoil_time);
-    world.begin_turmoil();
-    while world.now < until {
-        if let Some(device) = world.dice.pick(&world.running_devices()) {
-            world.with_app(device, |app| office.act(app))?;
+    let (mut office, time) = (BoxOffice::default(), world.plan.turmoil_time);
+    office.work_in_turmoil(world, time)?;
+    if world.plan.has_disaster && world.plan.theme == Theme::Festival {
+        // Some of this is in both the backup and an outbox, and what is done offline is only in an outbox.
+        office.work(world, time / 4)?;
+        (0..world.handhelds.len()).for_each(|device| world.take_offline(device, FOR_GOOD));
+        office.work(world, time / 4)?;
+        disaster::lose_nothing(world)?;
+        disaster::restore(world, true)?;
+        for handheld in &mut world.handhelds {
+            handheld.offline_until = world.now + world.dice.up_to(time / 4);
         }
-        let gap = world.dice.millis(1..=200);
-        world.run_for(gap)?;
+        office.work(world, time / 4)?;
+        disaster::restock(world)?;
+        office.work_in_turmoil(world, time / 2)?;
     }
-    world.has_faults = false;
-    heal(world)?;
 
     let (scopes, home) = (agreed_scopes(copies(world)?)?, world.plan.homes[0]);
     let rows = scopes[&home].iter().filter(|(key, _)| BOOKS.iter().any(|book| key.starts_with(book)));
@@ -53,15 +60,38 @@ pub(crate) fn trade(world: &mut World) -> Verdict {
     let valid_units = office.told.judge_books(home, &entries, &mut world.coverage)?;
     let runs = world.handhelds.iter().filter_map(|handheld| handheld.run.as_ref());
     office.told.require_kept(home, &entries, &Vec::from_iter(runs.map(|run| run.replica.writer())))?;
-    let free = world.plan.stock[0].account(&scopes)?.free;
-    Rule::NoOversell.require(free.values().all(|free| (free & &valid_units).is_empty()), || {
-        format!("units {valid_units:?} have valid tickets, and {free:?} are on sale")
+    let account = world.plan.stock[0].account(&scopes)?;
+    let unsold = account.free.values().fold(account.frozen, |all, free| &all | free);
+    Rule::NoOversell.require((&unsold & &valid_units).is_empty(), || {
+        format!("units {valid_units:?} have valid tickets, and {unsold:?} are on sale or frozen")
     })?;
     let check = |app: &mut App<'_>| BOOKS.iter().try_for_each(|book| app.check_prefix_is_of(book, &scopes));
     world.running_devices().into_iter().try_for_each(|device| world.with_app(device, check))
 }
 
 impl BoxOffice {
+    fn work_in_turmoil(&mut self, world: &mut World, time: Duration) -> Verdict {
+        world.begin_turmoil();
+        self.work(world, time)?;
+        world.has_faults = false;
+        if !world.plan.changes.is_empty() {
+            finish_changes(world)?;
+        }
+        heal(world)
+    }
+
+    fn work(&mut self, world: &mut World, time: Duration) -> Verdict {
+        let until = world.now + time;
+        while world.now < until {
+            if let Some(device) = world.dice.pick(&world.running_devices()) {
+                world.with_app(device, |app| self.act(app))?;
+            }
+            let gap = world.dice.millis(1..=200);
+            world.run_for(gap)?;
+        }
+        Ok(())
+    }
+
     fn act(&mut self, app: &mut App<'_>) -> Verdict {
         let home = app.run.replica.identity().home;
         let Some(entries) = read_books(&app.run.replica.latest_view(), home) else {

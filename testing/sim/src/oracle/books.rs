@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use seamline_core::rights::{
-    CLOSED_PREFIX, Grant, Item, Loan, NOTICE_PREFIX, OPEN_PREFIX, Page, RETURN_PREFIX, RIGHT_PREFIX, Right,
-    SeatMap, Slice, Supply,
+    CLOSED_PREFIX, EARLY_REFUND_PREFIX, Grant, Item, Loan, NOTICE_PREFIX, OPEN_PREFIX, Page, RETURN_PREFIX,
+    RIGHT_PREFIX, Right, SeatMap, Slice, Spend, Supply, TWICE_PREFIX,
 };
 use seamline_core::{Dot, HolderId, Row, Scope, Topology, Units, codec};
 use serde::de::DeserializeOwned;
@@ -35,12 +35,14 @@ pub(crate) struct Stock {
     pub least: i64,
     /// The same, with all that anyone has asked to add instead.
     most: i64,
+    /// What it had [surely gained](Self::surely_gained) when the last backup began.
+    backed_up_gain: i64,
 }
 
 /// One item's books, over all the seams that have some of it.
 pub(crate) struct Account {
     stock: u64,
-    frozen: Units,
+    pub frozen: Units,
     /// What each of them can grant.
     pub free: BTreeMap<Scope, Units>,
     /// All that each site ever gave back.
@@ -85,6 +87,7 @@ impl Stock {
             possible: created as i64..=created as i64,
             least: created as i64,
             most: created as i64,
+            backed_up_gain: 0,
         }
     }
 
@@ -143,6 +146,15 @@ impl Stock {
         self.possible.start() - self.least
     }
 
+    pub(super) fn on_backup_begun(&mut self) {
+        self.backed_up_gain = self.surely_gained();
+    }
+
+    /// Any change that was answered since the backup began may be lost.
+    pub(super) fn on_restored(&mut self) {
+        self.possible = self.least + self.backed_up_gain..=self.most;
+    }
+
     pub fn on_change_answered(&mut self, units: i64, was_made: bool) {
         let shift = if was_made { units } else { -units };
         self.possible = self.possible.start() + shift.max(0)..=self.possible.end() + shift.min(0);
@@ -157,6 +169,20 @@ fn read_item(rows: &Rows, name: &str) -> Verdict<Option<Item>> {
     rows.get(&key).map(|head| read(head).ok_or_else(malformed)).transpose()
 }
 
+/// What is out on each loan. The seams must have acted on all that came back, but after a restore a refund may
+/// wait for good: its sale is lost, or it repeats one whose grant was retired.
+fn loans(scopes: &BTreeMap<Scope, Rows>, was_restored: bool) -> Verdict<BTreeMap<Grant, Units>> {
+    let everywhere = |prefix| scopes.values().flat_map(move |rows| with_prefix(rows, prefix));
+    let is_due = |(key, _): &(&String, _)| !(was_restored && key.starts_with(EARLY_REFUND_PREFIX));
+    if let Some((key, _)) = everywhere(RETURN_PREFIX).chain(everywhere(NOTICE_PREFIX)).find(is_due) {
+        return Err(Rule::NoLeak.broken(format!("the seam never acted on {key}")));
+    }
+    let loans = everywhere(OPEN_PREFIX)
+        .chain(everywhere(CLOSED_PREFIX))
+        .map(|(key, row)| decode::<Loan>(key, Some(row)));
+    loans.map(|loan| loan.map(|loan| (loan.grant, loan.out))).collect()
+}
+
 pub(super) fn audit(
     scopes: &BTreeMap<Scope, Rows>,
     sales: &Sales,
@@ -164,14 +190,7 @@ pub(super) fn audit(
     holders: &Holders,
 ) -> Verdict {
     let everywhere = |prefix| scopes.values().flat_map(move |rows| with_prefix(rows, prefix));
-    if let Some((key, _)) = everywhere(RETURN_PREFIX).chain(everywhere(NOTICE_PREFIX)).next() {
-        return Err(Rule::NoLeak.broken(format!("the seam never acted on {key}")));
-    }
-    let loans = everywhere(OPEN_PREFIX)
-        .chain(everywhere(CLOSED_PREFIX))
-        .map(|(key, row)| decode::<Loan>(key, Some(row)));
-    let mut out: BTreeMap<_, _> =
-        loans.map(|loan| loan.map(|loan| (loan.grant, loan.out))).collect::<Verdict<_>>()?;
+    let mut out = loans(scopes, false)?;
     let kept: Vec<_> = sales.made.iter().filter(|sale| is_kept(sale.dot)).collect();
     let refunded_on =
         |grant: &Grant| sold_on(grant, kept.iter().copied().filter(|sale| sale.is_refunded(is_kept)));
@@ -214,8 +233,49 @@ pub(super) fn audit(
     Rule::NoLeak.require(out.is_empty(), || format!("units are out on loans that have no right: {out:?}"))
 }
 
+/// After a restore, each unit must still be in just one place, frozen ones included.
+///
+/// If it has lost nothing, `is_kept` says which groups the cluster has, and just the sales that stand may be out. If not, a unit
+/// whose refund is lost may be on two loans, which must raise the alarm.
+pub(super) fn require_whole(
+    scopes: &BTreeMap<Scope, Rows>,
+    sales: &Sales,
+    is_kept: Option<&dyn Fn(Dot) -> bool>,
+) -> Verdict {
+    let mut out = loans(scopes, true)?;
+    if let Some(is_kept) = is_kept {
+        for sale in sales.made.iter().filter(|sale| is_kept(sale.dot)) {
+            for Spend { grant, units, .. } in &sale.spends {
+                let is_out = out.get(grant).map(|out| out & units).unwrap_or_default();
+                let due = if sale.is_refunded(is_kept) { Units::default() } else { units.clone() };
+                Rule::NoLeak.require(is_out == due, || {
+                    format!("of {}, {due:?} are sold, but {is_out:?} are out", sale.dot)
+                })?;
+            }
+        }
+    }
+    for stock in &sales.stock {
+        let keys = [stock.item.clone(), Slice::name(stock.scope, &stock.item)]
+            .map(|name| format!("{TWICE_PREFIX}{name}"));
+        let lists = scopes.values().flat_map(|rows| {
+            keys.iter().filter_map(|key| codec::decode::<Units>(rows.get(key)?.value()?).ok())
+        });
+        let twice = lists.fold(Units::default(), |all, listed| &all | &listed);
+        Rule::Alarm.require(is_kept.is_none() || twice.is_empty(), || {
+            format!("{twice:?} of {} raise an alarm", stock.item)
+        })?;
+        let mut counted = Units::default();
+        for (_, units) in out.iter_mut().filter(|(grant, _)| grant.item == stock.item) {
+            *units = &*units - &counted;
+            counted = &counted | &(&*units & &twice);
+        }
+        audit_item(stock, &stock.account(scopes)?, &out, &sales.forcings, &|_| Units::default())?;
+    }
+    Ok(())
+}
+
 /// After a restore, the units of each sale that a right shows, and that nobody has refunded, must count as sold.
-pub(crate) fn require_booked(scopes: &BTreeMap<Scope, Rows>, sales: &Sales) -> Verdict {
+pub(super) fn require_booked(scopes: &BTreeMap<Scope, Rows>, sales: &Sales) -> Verdict {
     for stock in &sales.stock {
         let Account { frozen, free, .. } = stock.account(scopes)?;
         let unsold = free.values().fold(frozen, |all, free| &all | free);
@@ -268,7 +328,8 @@ fn audit_item(
         let rivals = loans.clone().filter(|(other, _)| forcings.is_overruled_beside(grant, other));
         let mut doubtful: Units = rivals.flat_map(|(_, units)| units.ranges()).collect();
         if forcings.is_of_alarmed_slice(grant) {
-            doubtful = &doubtful | &item.given_back[&grant.lender];
+            // A restore ends the slice.
+            doubtful = item.given_back.get(&grant.lender).map_or(doubtful.clone(), |back| &doubtful | back);
         }
         if forcings.may_lose_refund(grant) {
             doubtful = &doubtful | &refunded_on(grant);
@@ -281,7 +342,7 @@ fn audit_item(
         }
         excused = &excused | &doubtful;
     }
-    places.push(lent);
+    places.extend([lent, item.frozen.clone()]);
     let mut found = Units::default();
     for units in &places {
         let twice = &found & units;

@@ -73,6 +73,12 @@ pub(crate) struct History {
     buckets: BTreeMap<Bucket, BTreeMap<String, Key>>,
 }
 
+/// The groups that a restore may have lost: those that were committed before it, less those that its backup surely has.
+pub(super) struct Loss {
+    pub before: Past,
+    pub kept: Past,
+}
+
 #[derive(Default)]
 struct Key {
     additions: Vec<(GroupId, i64)>,
@@ -226,6 +232,41 @@ impl History {
             }
         }
         shown.next().map_or(Ok(()), |(key, row)| Err(mismatch(reader, reading.bucket, key, row, &empty)))
+    }
+
+    /// Requires readings to show all of each group that they show part of, and each group of `past` that cannot be lost.
+    pub(super) fn check_tracers(
+        &self,
+        readings: &[Reading],
+        past: &Past,
+        loss: &Loss,
+        reader: &dyn fmt::Display,
+    ) -> Verdict {
+        let rows = readings.iter().flat_map(|reading| &reading.rows);
+        let shown = Vec::from_iter(rows.flat_map(|(_, row)| row.dots()));
+        let is_due = |write: &&Write| {
+            let is_safe = loss.kept.includes(write.group) || !loss.before.includes(write.group);
+            (is_safe && past.includes(write.group)) || shown.contains(&write.version.dot)
+        };
+        for Reading { bucket, rows, stopped_at } in readings {
+            let is_read =
+                |key: &String| key.contains('!') && stopped_at.as_ref().is_none_or(|last| key <= last);
+            for (key, edits) in self.buckets.get(bucket).into_iter().flatten().filter(|(key, _)| is_read(key))
+            {
+                let Some(due) = edits.writes.iter().rfind(is_due).map(|write| write.version.dot) else {
+                    continue;
+                };
+                let traced = rows
+                    .iter()
+                    .find(|(other, _)| other == key)
+                    .map(|(_, row)| row.dots())
+                    .unwrap_or_default();
+                Rule::Causality.require(traced.iter().any(|dot| dot.sequence >= due.sequence), || {
+                    format!("{reader} shows {traced:?} in {bucket}, but all that it has seen implies {due}")
+                })?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -13,13 +13,15 @@ mod sales;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-pub(crate) use books::{Holders, Stock, require_booked, seat_label};
+pub(crate) use books::{Holders, Stock, seat_label};
+use books::{require_booked, require_whole};
 pub(crate) use declines::Decliner;
 use declines::Declines;
 pub(crate) use forcing::is_of_slice;
+use history::Loss;
 pub(crate) use history::{Bucket, Change, Effect, History, Reading, Seen, Style};
 pub(crate) use past::{GroupId, Past};
-pub(crate) use sales::{Call, Sales};
+pub(crate) use sales::{Call, PENDING_PREFIX, Sales};
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::Refusal;
 use seamline_core::{Dot, Row, Scope, ServerId, WriterId, key};
@@ -41,8 +43,9 @@ pub(crate) struct Oracle {
     promised: Past,
     /// The part of that which was promised when the last backup began.
     due_in_backup: Past,
-    /// After a restore, groups may show without their causes.
-    has_lost_causes: bool,
+    was_restored: bool,
+    /// After a restore that has lost something, groups may show without those causes.
+    loss: Option<Loss>,
 }
 
 /// What happened before a device's next group. It goes back in time when the device's disk does.
@@ -64,6 +67,7 @@ impl Oracle {
 
     pub fn on_backup_begun(&mut self) {
         self.due_in_backup.clone_from(&self.promised);
+        self.sales.on_backup_begun();
     }
 
     /// Adds what a device with these writers has just read to what it knows.
@@ -94,20 +98,20 @@ impl Oracle {
 
     /// Requires readings to be the merge of exactly these groups.
     pub fn check_readings(&self, readings: &[Reading], past: &Past, reader: &dyn fmt::Display) -> Verdict {
-        if self.has_lost_causes {
-            return Ok(());
+        if let Some(loss) = &self.loss {
+            return self.history.check_tracers(readings, past, loss, reader);
         }
         readings.iter().try_for_each(|reading| self.history.check(reading, past, reader))
     }
 
-    /// Judges a refusal that says that its need is sold. After a restore, frozen units are refused like that too.
+    /// Judges a refusal that says that its need is sold.
     pub fn check_sold_out(&self, need: &Need, call: &Call) -> Verdict {
-        if self.has_lost_causes { Ok(()) } else { self.sales.check_gone(need, call) }
+        self.sales.check_gone(need, call)
     }
 
-    /// Judges the reason for which a pending sale was declined. A restore gives its own reasons.
+    /// Judges the reason for which a pending sale was declined. A restore declines all that were pending.
     pub fn check_decline(&mut self, key: &str, need: &Need, reason: Refusal, decliner: &Decliner) -> Verdict {
-        if self.has_lost_causes {
+        if reason == Refusal::Abandoned && (self.was_restored || self.sales.is_abandoned(key)) {
             return Ok(());
         }
         if matches!(reason, Refusal::SoldOut | Refusal::SeatTaken) {
@@ -124,8 +128,29 @@ impl Oracle {
     /// Judges a cluster at rest, given every host's copy of every scope. Returns the groups that it has.
     pub fn audit(&self, copies: Copies, saved: &[Dot], holders: &Holders) -> Verdict<Past> {
         let scopes = agreed_scopes(copies)?;
-        let kept = self.check_scopes(&scopes)?;
+        let kept = self.check_kept(&scopes, saved)?;
+        let is_kept = |dot| self.history.is_in(dot, &kept);
+        self.sales.audit(&scopes, &is_kept)?;
+        self.declines.audit(&self.sales.stock, &scopes)?;
+        books::audit(&scopes, &self.sales, &is_kept, holders)?;
+        Ok(kept)
+    }
 
+    /// Judges what a restored cluster has at rest. If the restore lost nothing, that is as much as any other has.
+    pub fn audit_restored(&self, scopes: &BTreeMap<Scope, Rows>, saved: &[Dot]) -> Verdict {
+        require_booked(scopes, &self.sales)?;
+        if self.loss.is_some() {
+            self.check_scopes(scopes)?;
+            return require_whole(scopes, &self.sales, None);
+        }
+        let kept = self.check_kept(scopes, saved)?;
+        let is_kept = |dot| self.history.is_in(dot, &kept);
+        self.sales.audit(scopes, &is_kept)?;
+        require_whole(scopes, &self.sales, Some(&is_kept))
+    }
+
+    fn check_kept(&self, scopes: &BTreeMap<Scope, Rows>, saved: &[Dot]) -> Verdict<Past> {
+        let kept = self.check_scopes(scopes)?;
         if let Some(dot) = self.history.missing(&self.promised, &kept) {
             return Err(Rule::Durability.broken(format!("{dot} got a receipt or was shown, and is gone")));
         }
@@ -134,28 +159,28 @@ impl Oracle {
                 Rule::Durability.broken(format!("{dot} was saved on a device that survives, and is gone"))
             );
         }
-        let is_kept = |dot| self.history.is_in(dot, &kept);
-        self.sales.audit(&scopes, &is_kept)?;
-        self.declines.audit(&self.sales.stock, &scopes)?;
-        books::audit(&scopes, &self.sales, &is_kept, holders)?;
         Ok(kept)
     }
 
     /// Judges a cluster that has just been restored, before any device has reached it.
-    pub fn on_restored(&mut self, mut copies: Copies) -> Verdict {
+    pub fn on_restored(&mut self, mut copies: Copies, is_lossless: bool) -> Verdict {
         // The seams are already at work on their own rows.
         for (_, rows) in copies.values_mut().flatten() {
             rows.retain(|key, _| !key.starts_with(key::SYSTEM));
         }
         let kept = self.check_scopes(&agreed_scopes(copies)?)?;
         // An earlier restore has lost some of what was promised.
-        if let Some(dot) = self.history.missing(&self.due_in_backup, &kept).filter(|_| !self.has_lost_causes)
-        {
+        if let Some(dot) = self.history.missing(&self.due_in_backup, &kept).filter(|_| self.loss.is_none()) {
             return Err(
                 Rule::Durability.broken(format!("{dot} had a receipt before the backup, which lacks it"))
             );
         }
-        self.has_lost_causes = true;
+        self.was_restored = true;
+        self.sales.on_restored();
+        if !is_lossless {
+            let kept = self.loss.take().map_or(kept, |earlier| earlier.kept);
+            self.loss = Some(Loss { kept, before: self.history.everything() });
+        }
         Ok(())
     }
 

@@ -16,7 +16,7 @@ use super::{History, Past, Rows};
 use crate::violation::{Rule, Verdict};
 
 /// What the key of a pending sale's row starts with.
-const PENDING_PREFIX: &str = "pending/";
+pub(crate) const PENDING_PREFIX: &str = "pending/";
 
 #[derive(Default)]
 pub(crate) struct Sales {
@@ -55,6 +55,8 @@ struct Pending {
     dot: Dot,
     call: Call,
     settlements: Vec<Settlement>,
+    /// For each time that it was abandoned, the next group of the device that did so.
+    abandonments: Vec<Option<Dot>>,
 }
 
 struct Settlement {
@@ -175,7 +177,29 @@ impl Sales {
     }
 
     pub fn defer(&mut self, key: String, home: Scope, dot: Dot) {
-        self.pendings.insert(key, Pending { home, dot, call: self.begin_call(), settlements: Vec::new() });
+        let (settlements, abandonments) = Default::default();
+        self.pendings.insert(key, Pending { home, dot, call: self.begin_call(), settlements, abandonments });
+    }
+
+    pub fn abandon(&mut self, key: &str, next: Option<Dot>) {
+        self.pendings.get_mut(key).expect("only what was deferred is pending").abandonments.push(next);
+    }
+
+    pub(super) fn is_abandoned(&self, key: &str) -> bool {
+        !self.pendings[key].abandonments.is_empty()
+    }
+
+    pub(super) fn on_backup_begun(&mut self) {
+        self.stock.iter_mut().for_each(Stock::on_backup_begun);
+    }
+
+    /// What was added or freed since the backup is gone, and what was freed before it is frozen.
+    pub(super) fn on_restored(&mut self) {
+        self.stock.iter_mut().for_each(Stock::on_restored);
+        self.freed.clear();
+        self.pendings
+            .values_mut()
+            .for_each(|it| it.call = Call { freed: 0, gained: vec![0; self.stock.len()] });
     }
 
     pub fn settle(&mut self, key: &str, dot: Dot, is_sold: bool, by_restored: bool) {
@@ -210,9 +234,14 @@ impl Sales {
             let state = row.map(|row| row.state);
             let shown = state
                 .map(|state| (state != PendingState::Pending).then_some(state == PendingState::Confirmed));
-            Rule::OneOutcome.require(shown == due, || {
-                format!("{key} shows {state:?}, which is not how it was settled")
-            })?;
+            let is_abandoned = pending.abandonments.iter().flatten().any(|&next| is_kept(next));
+            let is_due = match (due, shown) {
+                (Some(None), Some(None)) => !is_abandoned,
+                (Some(None), Some(Some(false))) => !pending.abandonments.is_empty(),
+                _ => shown == due,
+            };
+            Rule::OneOutcome
+                .require(is_due, || format!("{key} shows {state:?}, which is not how it was settled"))?;
         }
         Ok(())
     }

@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use seamline_core::{Dot, WriterId};
+use seamline_device::{Storage, salvage_records};
 
 use crate::dice::Dice;
-use crate::machine::Map;
+use crate::machine::{Map, OpenMap};
 use crate::oracle::Knowledge;
 
 #[derive(Default)]
@@ -66,6 +67,18 @@ impl Memory {
     pub fn restore(&mut self) {
         self.was_restored = true;
         self.replace(self.backup.clone().unwrap_or_default());
+    }
+
+    /// The outbox stays, and the rows and the rights go.
+    pub fn salvage(&mut self) {
+        let mut records = self.disk.borrow().records().clone();
+        // A simulated device has no credentials, but a salvage insists on them.
+        records.insert(b"a".to_vec(), Vec::new());
+        let batch = salvage_records(records.into_iter().collect()).expect("the records are sound");
+        self.was_restored = true;
+        self.replace(Backup { disk: Map::default(), known: self.known.clone(), saved: self.saved.clone() });
+        OpenMap(self.disk.clone()).write(&batch).expect("the disk has room");
+        self.disk.borrow_mut().sync();
     }
 
     pub fn wipe(&mut self) {

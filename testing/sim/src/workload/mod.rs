@@ -3,16 +3,17 @@
 mod edits;
 mod memory;
 mod sales;
+mod sundries;
 
 use std::time::Duration;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) use memory::Memory;
-use seamline_core::protocol::RequestId;
+use seamline_core::protocol::{ReadError, RequestId};
 use seamline_core::rights::Refusal;
-use seamline_core::rights::StockChange;
-use seamline_core::{Dot, Moment, Scope, Shape};
+use seamline_core::rights::{StockChange, StockError};
+use seamline_core::{Dot, Moment, Role, Scope, Shape};
 use seamline_device::{
     BasketId, Committed, Error, GroupNumber, Need, Replica, Reply, Signal, StorageError, View,
 };
@@ -41,6 +42,13 @@ pub(crate) enum Action {
     HandBack,
     /// Adds or withdraws stock.
     Restock,
+    /// These are only in their themes. See [`sundries`].
+    Fill,
+    Create,
+    Rehearse,
+    ForecastByRate,
+    RestockTwice,
+    Abandon,
 }
 
 impl Action {
@@ -60,7 +68,7 @@ pub(crate) struct Run {
     checked_writes: Option<u64>,
     /// How many changes to stock it has asked for. Every other one has an idempotency key.
     stock_changes: u64,
-    /// How many requests have been answered with an error.
+    /// How many requests have gone unanswered, or been answered with an error other than a refusal of their change.
     pub failed_requests: u64,
     /// The basket of a customer who will not walk away, and its answer once it has one.
     pub insistent: Option<(BasketId, Option<Result<(), Refusal>>)>,
@@ -73,9 +81,9 @@ enum Request {
     /// The answer must be no older than `since`.
     Fetch { bucket: Bucket, since: Past },
     /// A change by so many units to the item with this index.
-    Restock { index: usize, units: i64, keyed: Option<(String, StockChange)> },
+    Restock { index: usize, units: i64, keyed: Option<(String, StockChange)>, may_be_refused: bool },
     /// Such a change again, under its idempotency key.
-    Repeat,
+    Repeat { may_be_refused: bool },
 }
 
 /// The app during one turn, with all that it can reach.
@@ -136,6 +144,12 @@ impl App<'_> {
             Action::StockUp => self.stock_up(),
             Action::HandBack => self.hand_back(),
             Action::Restock => self.restock(),
+            Action::Fill => self.fill(),
+            Action::Create => self.create(),
+            Action::Rehearse => self.rehearse(),
+            Action::ForecastByRate => self.forecast_by_rate(),
+            Action::RestockTwice => self.restock_twice(),
+            Action::Abandon => self.abandon(),
         }?;
         self.check_view()
     }
@@ -267,10 +281,12 @@ impl App<'_> {
         else {
             return Err(Rule::Soundness.broken("a request was answered twice"));
         };
-        self.run.failed_requests += u64::from(reply.is_err());
+        if let Err(error) = &reply {
+            self.judge_failure(&request, error)?;
+        }
         match (request, reply) {
             (Request::Fetch { bucket, since }, Ok(Reply::Page(page))) => self.on_fetched(bucket, since, page),
-            (Request::Restock { index, units, keyed }, reply) => {
+            (Request::Restock { index, units, keyed, .. }, reply) => {
                 if matches!(reply, Ok(_) | Err(Error::Stock(_) | Error::Offline)) {
                     self.coverage.note(if reply.is_ok() {
                         "stock: changed"
@@ -288,6 +304,26 @@ impl App<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// A request may fail for lack of an answer, or of a permission. Only a withdrawal can be refused for what it asks.
+    fn judge_failure(&mut self, request: &Request, error: &Error) -> Verdict {
+        let is_true = match (request, error) {
+            (
+                Request::Restock { may_be_refused, .. } | Request::Repeat { may_be_refused },
+                Error::Stock(StockError::Change { .. }),
+            ) if *may_be_refused => return Ok(()),
+            (_, Error::Offline | Error::TimedOut | Error::Read(ReadError::Unavailable(_))) => true,
+            (_, Error::Barred(_) | Error::Read(ReadError::Forbidden(_))) => self.has_own_role(),
+            _ => false,
+        };
+        self.run.failed_requests += 1;
+        Rule::TrueRefusal.require(is_true, || format!("a request failed with {error:?}"))
+    }
+
+    /// Whether its role is one that an operator has defined, which may limit what it does.
+    fn has_own_role(&self) -> bool {
+        !matches!(self.run.replica.identity().role, Role::Member | Role::Operator)
     }
 
     /// Tells the oracle of a group that has just been committed.

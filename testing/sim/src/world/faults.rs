@@ -11,7 +11,7 @@ use seamline_device::WaitingFor;
 
 use super::links::Weather;
 use super::servers::Volumes;
-use super::{Happening, Node, World};
+use super::{Happening, Node, Siege, World};
 use crate::machine::SlowLink;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -52,6 +52,10 @@ pub(crate) enum Fault {
     /// From an old database, with the witness left alone.
     DeviceRestored,
     DeviceGone,
+    /// A device's database is salvaged, with no record lost. Only in its theme.
+    DeviceSalvaged,
+    /// Only in their themes.
+    Siege(Siege),
 }
 
 impl Fault {
@@ -220,6 +224,7 @@ impl World {
                 self.reset_wires(device);
                 "fault: device chased from host to host"
             }
+            Fault::Siege(siege) => self.besiege(siege, server, device),
             Fault::FrayedWire => {
                 self.fray_wires(device, time);
                 "fault: connection stalled, reset or silent"
@@ -327,6 +332,11 @@ impl World {
                 "fault: device wiped"
             }
             Fault::DeviceRestored => return self.restore(device, time / 4),
+            Fault::DeviceSalvaged => {
+                self.cut_device_power(device, time / 4);
+                self.handhelds[device].memory.salvage();
+                "fault: device salvaged"
+            }
             Fault::DeviceGone if self.handhelds.iter().filter(|handheld| !handheld.is_gone).count() > 2 => {
                 self.cut_device_power(device, time);
                 self.handhelds[device].is_gone = true;

@@ -14,6 +14,7 @@ mod links;
 mod operator;
 mod plots;
 mod servers;
+mod sieges;
 mod threads;
 mod wires;
 
@@ -29,6 +30,7 @@ use seamline_core::ServerId;
 use seamline_device::Witness;
 use seamline_server::{Label, PeerMessage, Piece};
 use seamline_store::disk::Volume;
+pub(crate) use sieges::Siege;
 
 use self::agenda::Agenda;
 pub(crate) use self::devices::Handheld;
@@ -83,6 +85,8 @@ enum Happening {
     },
     /// The second act of [`Fault::Amnesia`].
     Amnesia(plots::Cast),
+    /// The next write of a burst.
+    Rush(sieges::Rush),
     /// The next round of a backup.
     Backup(Box<backups::Attempt>),
     /// Someone uses a device, or something goes wrong. Each schedules the next.
@@ -209,6 +213,7 @@ impl World {
                 self.write_witness(device, incarnation, witness)
             }
             Happening::Amnesia(cast) => self.finish_amnesia(cast),
+            Happening::Rush(rush) => self.continue_rush(rush),
             Happening::Backup(attempt) => self.continue_backup(attempt),
             Happening::Action if self.has_traffic => {
                 self.agenda.schedule(self.now + self.dice.up_to(self.plan.action_gap * 2), Happening::Action);

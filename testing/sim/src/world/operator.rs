@@ -73,8 +73,8 @@ impl World {
         let members = self.dice.shuffled(topology.servers.keys().copied());
         let scopes: Vec<_> = topology.scopes.keys().copied().collect();
         let (some_scope, some_hosts) = (self.dice.pick(&scopes)?, members.get(..3)?.to_vec());
-        // A device that knows of no server that is left would need a person, so the first always stays.
-        let leaver = members.iter().copied().find(|&server| server != ServerId(1))?;
+        // A device that knows of no server that is left would need a person, so the steward always stays.
+        let leaver = members.iter().copied().find(|&server| server != self.plan.steward)?;
         match change {
             Change::AddServer => self
                 .newcomer(overview)
@@ -83,7 +83,7 @@ impl World {
             Change::Undrain => Some(Order::Undrain(*overview.placement.draining.keys().next()?)),
             Change::RemoveServer => {
                 let is_idle =
-                    |&server: &ServerId| server != ServerId(1) && overview.duties(server).is_empty();
+                    |&server: &ServerId| server != self.plan.steward && overview.duties(server).is_empty();
                 Some(Order::RemoveServer(members.into_iter().find(is_idle).unwrap_or(leaver)))
             }
             Change::AddScope => Some(Order::AddScope(scope(self.dice.one_of(NEW_SITES)), some_hosts)),
@@ -145,8 +145,8 @@ impl World {
     /// Takes the runbook's next step towards a cluster with no dead server and nothing moving, and says what is
     /// left. All servers that still exist must be up and in touch, which makes even forcing a seam safe.
     pub fn tidy_cluster(&mut self, may_force: bool) -> Option<String> {
-        let Some(overview) = self.give_order(ServerId(1), &Order::Show) else {
-            return Some("no server 1".into());
+        let Some(overview) = self.give_order(self.plan.steward, &Order::Show) else {
+            return Some("no steward".into());
         };
         let scopes = || overview.charters.keys().copied();
         for scope in scopes().filter(|&scope| may_force && overview.leader(scope).is_none()) {
@@ -172,7 +172,7 @@ impl World {
             overview.unsure_members().into_iter().for_each(|server| self.vouch(server, &overview));
         }
         if let Some(order) = self.next_chore(&overview) {
-            self.give_order(ServerId(1), &order);
+            self.give_order(self.plan.steward, &order);
             return Some(format!("{order:?} is never done: {overview:?}"));
         }
         let version = overview.placement.topology.version;
@@ -301,8 +301,10 @@ impl World {
 
     /// Adds how the seams ended up to the coverage.
     pub fn note_charters(&mut self) {
-        for charter in
-            self.give_order(ServerId(1), &Order::Show).into_iter().flat_map(|it| it.charters.into_values())
+        for charter in self
+            .give_order(self.plan.steward, &Order::Show)
+            .into_iter()
+            .flat_map(|it| it.charters.into_values())
         {
             self.coverage.add("change: seam handed over or forced", u64::from(charter.epoch.0 > 0));
             self.coverage.add("change: seam forced", charter.overruled.len() as u64);
