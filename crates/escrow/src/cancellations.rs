@@ -18,8 +18,15 @@ impl Draft<'_> {
         self.put(home, answer.grant.right_key(), Some(codec::encode(&answer).into()));
     }
 
+    /// Sees to it that a grant which is taken for lost is never made. Its holder has started over, if it is honest.
+    pub(super) fn cancel_lost_claim(&mut self, grant: &Grant) {
+        if grant.lender == self.scope() && !self.is_cancelled(grant.holder, grant.claim) {
+            self.write(key(grant.holder), &ClaimId(grant.claim.0.saturating_add(1)));
+        }
+    }
+
     pub(super) fn is_cancelled(&self, holder: HolderId, claim: ClaimId) -> bool {
-        self.read(&key(holder)).is_some_and(|before| claim < before)
+        self.read(&key(holder)).is_some_and(|before| claim < before || before == ClaimId(u64::MAX))
     }
 }
 

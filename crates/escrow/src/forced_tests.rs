@@ -659,6 +659,39 @@ fn a_unit_of_a_lost_grant_that_was_lent_again_is_recalled_and_stays_off_sale_unt
     assert_eq!(side.item(root()).free, (0..4).into());
 }
 
+/// Makes up a sale of seat A on the grant that its next claim, of seat C, would get. Then sells C and refunds both.
+fn sell_on_a_grant_that_is_yet_to_be_made(side: &mut Side) {
+    let (claimant @ Claimant { holder, .. }, claim) = side.claimant();
+    let number = (side.books[&root()].sequence() + 2) << Grant::PLACE_BITS | 1;
+    let (item, incarnation) = (ITEM.into(), side.incarnation);
+    let grant = Grant { scope: root(), item, lender: root(), number, holder, claim, incarnation };
+    side.upload(vec![Return::late_sale(grant.clone(), (0..1).into()).edit()]);
+    let claim = Claim::new(claim, root(), ITEM, Want::Seats(seats("C")));
+    if side.decide(root(), |draft| draft.claim(claimant, &claim)) == Outcome::Granted {
+        assert_eq!(side.rights()[0].0.grant, grant);
+        side.use_up(&grant, (2..3).into(), true);
+    }
+    side.refund(&grant, (0..3).into());
+}
+
+#[test]
+fn no_seat_vanishes_through_a_lost_grant_that_is_then_made() {
+    let mut side = Side::with(row("A B C"));
+    sell_on_a_grant_that_is_yet_to_be_made(&mut side);
+    assert_eq!(side.item(root()).free, (0..3).into(), "a seat is neither free nor on any loan");
+}
+
+#[test]
+fn nor_is_a_frozen_one_put_on_sale() {
+    let mut side = Side::with(row("A B"));
+    side.restore();
+    assert!(side.change(StockChange::Add(row("C"))));
+    sell_on_a_grant_that_is_yet_to_be_made(&mut side);
+    // A unit that is out twice brings an audit about.
+    (0..2).for_each(|_| _ = sell_on_lost_grant(&mut side, root(), (1..2).into()));
+    assert!(!sells(&mut side, "A"), "a seat that nobody released is on sale");
+}
+
 #[test]
 fn a_frozen_unit_is_frozen_again_once_it_is_back_from_a_lost_grant() {
     let mut side = Side::with(row("A B C"));
@@ -895,6 +928,74 @@ proptest! {
         side.heal(old);
         side.heal(middle);
         play(&mut side);
+        prop_assert!(side.change(StockChange::ReleaseAll));
+        for seat in &office.added {
+            let has_ticket = office.unrefunded.iter().any(|sale| sale.seats[0].0 == *seat);
+            prop_assert_eq!(sells(&mut side, seat), !has_ticket, "{}", seat);
+        }
+    }
+}
+
+impl Side {
+    /// Another forcing of the root, which knows of no earlier one. It has no site's seam.
+    fn force_apart(&self, rank: u64) -> Self {
+        let (leap, counter) = (rank * FORCED_AT, self.counter + (rank << 24));
+        let books = [(root(), book(root(), leap).kept_by(WriterId::of_forced_seam(root(), leap)))].into();
+        Self { rows: self.rows.clone(), books, log: self.log.clone(), counter, ..*self }
+    }
+
+    /// Merges so many of the groups that another side has and this one lacks, after their causes.
+    fn hear(&mut self, other: &Self, count: usize) {
+        let is_news = |group: &&Group| self.log.iter().all(|known| known.dot != group.dot);
+        let news = Vec::from_iter(other.log.iter().filter(is_news).take(count).cloned());
+        news.into_iter().for_each(|group| self.merge(group));
+        self.settle();
+    }
+}
+
+#[test]
+fn a_seat_stays_sold_that_one_overruled_epoch_added_and_another_lent() {
+    let mut old = Side::with(row("A"));
+    let mut side = old.force_apart(2);
+    assert!(old.change(StockChange::Add(row("X Y Z"))));
+    let mut middle = old.force_apart(1);
+    assert!(sells(&mut middle, "X") && sells(&mut old, "Y"));
+    assert!(side.change(StockChange::Add(row("B C D"))) && sells(&mut side, "D"));
+    side.hear(&middle, usize::MAX);
+    side.hear(&old, usize::MAX);
+    assert_eq!(on_sale(&mut side), "ABCZ");
+}
+
+proptest! {
+    /// Neither forcing knows of the other. Each epoch may hear of any part of what those that it overrules have done.
+    #[test]
+    fn after_parallel_forces_just_the_seats_with_no_ticket_can_be_released_and_sold(
+        play in prop::array::uniform3(prop::collection::vec((0..5usize, 0..4u8), 0..4)),
+        is_last_first: bool,
+        turns in prop::collection::vec((0..6usize, 0..5usize, 0..4u8), 0..20),
+    ) {
+        let (mut office, [before, between, after]) = (BoxOffice::default(), play);
+        let mut old = Side::with(row("A"));
+        office.play(&mut old, before);
+        let first = old.force_apart(1 + u64::from(is_last_first));
+        office.play(&mut old, between);
+        let second = old.force_apart(2 - u64::from(is_last_first));
+        let (mut middle, mut side) = if is_last_first { (second, first) } else { (first, second) };
+        for (turn, number, step) in turns {
+            match turn {
+                0 => office.play(&mut old, vec![(number, step)]),
+                1 => office.play(&mut middle, vec![(number, step)]),
+                2 => office.play(&mut side, vec![(number, step)]),
+                3 => middle.hear(&old, number + 1),
+                4 => side.hear(&old, number + 1),
+                _ => side.hear(&middle, number + 1),
+            }
+        }
+        side.hear(&middle, usize::MAX);
+        side.hear(&old, usize::MAX);
+        side.books.extend(old.books.into_iter().filter(|(scope, _)| *scope != root()));
+        side.settle();
+        office.play(&mut side, after);
         prop_assert!(side.change(StockChange::ReleaseAll));
         for seat in &office.added {
             let has_ticket = office.unrefunded.iter().any(|sale| sale.seats[0].0 == *seat);

@@ -89,6 +89,8 @@ impl Draft<'_> {
                 moved: [].into(),
             },
         };
+        // A till can make up the grant that its next claim would get, and the two would then share one row.
+        self.cancel_lost_claim(grant);
         let sold = &(sold - &loan.granted);
         let (taken, twice) = match unlent.map(|unlent| loan.units_at(&unlent)) {
             Some(unlent) if sold.is_subset(&unlent) => (sold.clone(), Units::default()),
