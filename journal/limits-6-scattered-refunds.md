@@ -1,4 +1,4 @@
-# limits-6: refunded units stayed sold once a loan was in 65,536 runs
+# limits-6: refunded units stayed sold once a loan was in 65,536 runs (partly fixed)
 
 **How it showed.** A refund that would have split its loan into more runs than that was removed, with a line in the log. It takes one grant of over 131,000 units, with every other one refunded.
 

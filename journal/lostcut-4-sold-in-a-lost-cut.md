@@ -1,4 +1,4 @@
-# lostcut-4: a unit that was sold in a lost cut was sold again, and nothing named it
+# lostcut-4: a unit that was sold in a lost cut was sold again, and nothing named it (partly fixed)
 
 **How it showed.** A till sold a seat, and saw the sale in a cut. Both disks that had the grant and the sale were lost. The seat was free again, and was sold, even after the till was back. `LostHistory` named the till, but no alarm named the seat.
 
@@ -7,6 +7,7 @@
 **What no system can prevent.** Take two histories. In one, the servers stop, and the till has sold nothing. In the other, they go on, the till sells the seat, and every disk that has a trace of that goes back to the moment of the stop.
 The till is out of reach in both. Every server now has the same bytes and gets the same messages, so it gives a customer the same answer in both. In the first it must sell the seat, or else no cluster could trade after a restart until every
 device had called. So it sells it in the second. That covers just the sales that are made before any device with a trace of the first has been heard. Those cannot be revoked, but they can be named.
+The seat also stays on sale for the five timeouts between the till's greeting and its starting over. Servers could close that gap only by granting nothing while any device names a cut that they lack, which one tampered till could do for ever.
 
 **Fix.** A device [keeps](../crates/device/src/outbox/recent.rs) the last 4 MiB of the groups that have left its outbox. When it is told that its cut is lost, they go back into the outbox, as late groups.
 Servers skip those that they have, and take the others as they take [any outbox](lostcut-2-lost-grant.md). So the order, the ticket and the payment come back, a unit that is free comes off sale, and one that was sold again is listed as out twice.
@@ -20,8 +21,15 @@ We rejected a list of spent units from the till's view. The view keeps no right 
 **Cost.** Up to 4 MiB more on each device's disk, and each group is written there a second time, with the cut that covers it. That was not measured. The device's format changes, and the wire does not.
 After a lost cut a device uploads all that it has kept, before any newer edit. Each lost right that it had used raises `DoubleSpend`, since no server can check it.
 
-**What is left.** A device's disk is finite, and it cannot know how old a server's disk may be. So it loses what is older than those 4 MiB. A salvage drops them, and so does a restore of the cluster.
-`a_group_is_uploaded_again_however_much_has_followed_it` is expected to fail.
+**Older groups.** 4 MiB were too few for a busy device while the third host was away. So before it drops any, a device now [consults](../crates/device/src/replica/third_disk.rs) its home's hosts, and keeps all that three of them have not confirmed.
+That costs three empty reads for every 4 MiB, repeated every few seconds while a host is away and the device commits, and up to 128 MiB of its disk for that long. No format changes.
 
-**Tests.** The scene `a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again`, with the fail point `lost-cut-loses-its-sales`; the trace `lost-sales`; `lost_cuts::` in the device's scripted tests; and `lost_disks::` on real processes.
+**What is left.** Two expected failures, in the device's `lost_cuts::`. A restore of the cluster drops those groups too, on purpose.
+
+- `a_group_is_uploaded_again_however_much_has_followed_it`. Past 128 MiB the oldest are dropped all the same. We first had no bound. But then one dead server fills the disk of every busy gateway, and all of it must go back into the outbox in one write.
+  A finite disk must at some point drop them or stop selling.
+- `a_salvaged_device_uploads_again_what_a_lost_cut_had_covered`. It takes damage to all three disks that have the sale. A fix looks possible, and has not been built: a salvage could number its outbox on from the intact recent groups.
+  It would then lack the stand-ins before them, and so rely on its record of its last cut, which is just what a salvage must not do.
+
+**Tests.** The scene `a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again`, with the fail point `lost-cut-loses-its-sales`; the trace `lost-sales`; `lost_cuts::` in the device's scripted tests; `lost_disks::` on real processes; and the simulator's `script::lost_disks`, which plays random trade and loses two disks once or twice.
 The traces `lost-cut-is-given-up` and `lost-cut-comes-after-all` required that the covered group was lost. They now require that it is back, once.

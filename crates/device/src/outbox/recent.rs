@@ -5,6 +5,8 @@
 //! not know which were lost: a late group is merged once, so a server skips those that it has, however long ago their
 //! units were refunded or their rights retired.
 //!
+//! A group stays until it is known to be on a third disk, and then for as long as it is among the last few megabytes.
+//! But a host that stays away must not fill the device's disk, so there is a bound on those that wait for it.
 //! They keep their numbers, which follow one another up to the last group that is covered.
 
 use std::ops::Range;
@@ -12,19 +14,23 @@ use std::ops::Range;
 use seamline_core::{codec, fail_point};
 use serde::{Deserialize, Serialize};
 
-use super::Queued;
+use super::{GroupNumber, Queued};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
-/// Some thousands of sales.
-const BYTES_MAX: usize = 4 << 20;
+/// Some thousands of sales. So much is kept even once it is on three disks.
+const BYTES_KEPT: usize = 4 << 20;
+/// No more is kept, whatever the servers have. All of it may go back into the outbox in one write.
+const BYTES_MAX: usize = 128 << 20;
 /// The oldest are dropped until this much is free, so that few cuts have to read any.
 const STEP_BYTES: usize = 32 << 10;
+/// So that dropping many holds no sale up.
+const STEP_GROUPS_MAX: usize = 4096;
 /// About what a record takes besides its value.
 const RECORD_BYTES: usize = 32;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Recent {
-    pub numbers: Range<u64>,
+pub(crate) struct Recent {
+    pub(super) numbers: Range<u64>,
     bytes: usize,
 }
 
@@ -38,35 +44,46 @@ impl Recent {
     }
 
     /// Adds groups that are leaving the outbox, the first of which has the number `first`.
-    pub fn add(
-        mut self,
-        storage: &dyn Storage,
-        (first, groups): (u64, &[Queued]),
-        batch: &mut WriteBatch,
-    ) -> Result<(), StorageError> {
+    pub fn add(mut self, (first, groups): (u64, &[Queued]), batch: &mut WriteBatch) {
         if self.numbers.end != first {
             self.forget(batch);
             self = Self { numbers: first..first, bytes: 0 };
         }
-        let values = Vec::from_iter(groups.iter().map(codec::encode));
-        self.numbers.end += values.len() as u64;
-        self.bytes += values.iter().map(|value| value.len() + RECORD_BYTES).sum::<usize>();
-        let bytes_max = if self.bytes > BYTES_MAX { BYTES_MAX - STEP_BYTES } else { BYTES_MAX };
-        while self.bytes > bytes_max
+        for value in groups.iter().map(codec::encode) {
+            self.bytes = self.bytes.saturating_add(value.len() + RECORD_BYTES);
+            batch.changes.push((key(self.numbers.end), Some(value)));
+            self.numbers.end += 1;
+        }
+        batch.put(Table::Recent.key(), &self);
+    }
+
+    /// Whether there are more than need be kept once they are on three disks.
+    pub fn has_surplus(&self) -> bool {
+        self.bytes > BYTES_KEPT
+    }
+
+    /// Whether to [trim](Self::trim), if the groups up to `safe` are on three disks.
+    pub fn is_too_large(&self, safe: GroupNumber) -> bool {
+        self.bytes > self.bytes_max(safe) && !self.numbers.is_empty()
+    }
+
+    fn bytes_max(&self, safe: GroupNumber) -> usize {
+        if self.numbers.start <= safe.0 { BYTES_KEPT } else { BYTES_MAX }
+    }
+
+    /// The batch that drops some of the oldest.
+    pub fn trim(mut self, storage: &dyn Storage, safe: GroupNumber) -> Result<WriteBatch, StorageError> {
+        let mut batch = WriteBatch::default();
+        while self.bytes > self.bytes_max(safe) - STEP_BYTES
+            && batch.changes.len() < STEP_GROUPS_MAX
             && let Some(oldest) = self.numbers.next()
         {
-            let bytes = if oldest < first {
-                batch.delete(key(oldest));
-                storage.get(&key(oldest))?.map_or(0, |value| value.len())
-            } else {
-                values[(oldest - first) as usize].len()
-            };
+            let bytes = storage.get(&key(oldest))?.map_or(0, |value| value.len());
             self.bytes = self.bytes.saturating_sub(bytes + RECORD_BYTES);
+            batch.delete(key(oldest));
         }
-        let kept = (first..).zip(values).filter(|(number, _)| self.numbers.contains(number));
-        batch.changes.extend(kept.map(|(number, value)| (key(number), Some(value))));
         batch.put(Table::Recent.key(), &self);
-        Ok(())
+        Ok(batch)
     }
 
     /// The groups before the number `end`, oldest first, as far back as each `is_wanted`.

@@ -111,6 +111,7 @@ impl<S: Storage> Replica<S> {
         // Receipts were for disks that are gone. And no power cut must undo this once a server has heard of the new holder.
         self.outbox.start_over(&mut self.io, RunId(self.random.random()), epoch, requeued);
         self.restores.late_runs = late_runs;
+        self.third_disk.start_over(&mut self.uplink);
         self.uplink.set_hosts(&self.identity, &topology);
         self.topology = topology;
         self.lost = lost;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use seamline_core::protocol::ToDevice;
-use seamline_core::{Dot, Incarnation, Row, Shape};
+use seamline_core::protocol::{Page, ReadError, RequestId, ToDevice, ToServer};
+use seamline_core::{Dot, Incarnation, Row, ServerId, Shape};
 
 use crate::bench::*;
 
@@ -85,18 +85,68 @@ fn an_addition_that_is_uploaded_again_shows_once_all_along() {
     }
 }
 
-/// Has a device forget its oldest groups. Returns the dots of all.
+/// Covers more than a device keeps unasked. Returns the dots of all.
 fn cover_too_much(bench: &mut Bench) -> Vec<Dot> {
     (0..100).map(|_| covered(bench, "large", vec![7; 100_000])).collect()
 }
 
+/// Takes the consultations that have been sent.
+fn consultations(bench: &mut Bench) -> Vec<(RequestId, ServerId)> {
+    let is_one = |message: &mut ToServer| matches!(message, ToServer::Consult(..));
+    let consultation =
+        |message| if let ToServer::Consult(id, host) = message { Some((id, host)) } else { None };
+    bench.sent.extract_if(.., is_one).filter_map(consultation).collect()
+}
+
+fn answer(bench: &mut Bench, consultations: Vec<(RequestId, ServerId)>, away: Option<ServerId>) {
+    for (id, host) in consultations {
+        let page = Page { rows: Vec::new(), stopped_at: None, marks: Vec::new(), standing: None };
+        let answer = if Some(host) == away { Err(ReadError::Unavailable(home())) } else { Ok(page) };
+        bench.receive(ToDevice::Read(id, answer));
+    }
+}
+
+/// The same, while the hosts say that they have it all. Returns how often they were asked too.
+fn cover_too_much_on_all_but(bench: &mut Bench, away: Option<ServerId>) -> (Vec<Dot>, usize) {
+    let (mut dots, mut asked) = (Vec::new(), 0);
+    for _ in 0..100 {
+        dots.push(covered(bench, "large", vec![7; 100_000]));
+        let consultations = consultations(bench);
+        asked += consultations.len();
+        answer(bench, consultations, away);
+    }
+    (dots, asked)
+}
+
 #[test]
-fn only_the_last_few_megabytes_are_kept() {
+fn only_the_last_few_megabytes_are_kept_of_what_three_hosts_have() {
     let mut bench = Bench::online();
-    let dots = cover_too_much(&mut bench);
+    let (dots, asked) = cover_too_much_on_all_but(&mut bench, None);
+    assert_eq!(asked, 6);
     assert!(bench.backup().values().map(Vec::len).sum::<usize>() < 5 << 20);
     lose_cut(&mut bench);
     assert_eq!(deliver(&mut bench), dots[100 - 41..]);
+}
+
+#[test]
+fn a_group_is_uploaded_again_although_many_megabytes_have_followed_it() {
+    let mut bench = Bench::online();
+    let dots = cover_too_much(&mut bench);
+    lose_cut(&mut bench);
+    assert!(deliver(&mut bench).contains(&dots[0]), "the oldest group is lost");
+}
+
+/// Covers 150 MB while no host answers.
+fn cover_far_too_much(bench: &mut Bench) -> Vec<Dot> {
+    (0..15).flat_map(|_| cover_too_much(bench)).collect()
+}
+
+#[test]
+fn a_host_that_stays_away_does_not_fill_the_disk() {
+    let mut bench = Bench::online();
+    cover_far_too_much(&mut bench);
+    let bytes = bench.backup().values().map(Vec::len).sum::<usize>();
+    assert!((127 << 20..129 << 20).contains(&bytes), "{bytes}");
 }
 
 /// What is left of lostcut-4 in the README.
@@ -104,9 +154,49 @@ fn only_the_last_few_megabytes_are_kept() {
 #[should_panic(expected = "the oldest group is lost")]
 fn a_group_is_uploaded_again_however_much_has_followed_it() {
     let mut bench = Bench::online();
-    let dots = cover_too_much(&mut bench);
+    let dots = cover_far_too_much(&mut bench);
     lose_cut(&mut bench);
     assert!(deliver(&mut bench).contains(&dots[0]), "the oldest group is lost");
+}
+
+/// This is left of it too.
+#[test]
+#[should_panic(expected = "a salvage has dropped it")]
+fn a_salvaged_device_uploads_again_what_a_lost_cut_had_covered() {
+    let mut bench = Bench::online();
+    let dot = covered(&mut bench, "one", Vec::new());
+    let records = bench.backup();
+    crate::salvage::salvage(&mut bench, records);
+    lose_cut(&mut bench);
+    assert_eq!(deliver(&mut bench), [dot], "a salvage has dropped it");
+}
+
+#[test]
+fn nothing_is_dropped_while_a_host_is_away_and_the_surplus_is_once_it_is_back() {
+    let (mut bench, away) = (Bench::online(), Some(ServerId(2)));
+    let (dots, _) = cover_too_much_on_all_but(&mut bench, away);
+    let backup = bench.backup();
+    lose_cut(&mut bench);
+    assert_eq!(deliver(&mut bench), dots);
+
+    bench.restore(backup);
+    bench.connect();
+    // Chores pause after the first cut's tidying.
+    bench.wait_ms(100);
+    let consultations = consultations(&mut bench);
+    answer(&mut bench, consultations, None);
+    assert!(bench.backup().values().map(Vec::len).sum::<usize>() < 5 << 20);
+}
+
+#[test]
+fn the_hosts_answers_stand_only_for_what_was_covered_when_they_were_asked() {
+    let mut bench = Bench::online();
+    (0..42).for_each(|_| _ = covered(&mut bench, "large", vec![7; 100_000]));
+    let consultations = consultations(&mut bench);
+    let later = cover_too_much(&mut bench);
+    answer(&mut bench, consultations, None);
+    lose_cut(&mut bench);
+    assert_eq!(deliver(&mut bench), later);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::bench::*;
 
 const EARLIER_GROUPS: u64 = 1_000_000;
 
-fn salvage(bench: &mut Bench, mut records: Records) {
+pub fn salvage(bench: &mut Bench, mut records: Records) {
     // The bench's device has no credentials, but a salvage insists on them.
     records.insert(b"a".to_vec(), Vec::new());
     let batch = salvage_records(records.into_iter().collect()).unwrap();

@@ -9,6 +9,8 @@ mod cluster;
 mod condition;
 mod handheld;
 mod host;
+#[cfg(test)]
+mod lost_disks;
 mod network;
 mod transcript;
 
