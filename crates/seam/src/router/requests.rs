@@ -75,7 +75,7 @@ impl<Client> Requests<Client> {
     pub fn insert(&mut self, now: Moment, client: Client, request: Request) -> RequestNumber {
         let number = self.take_number();
         self.unsent.push(number);
-        self.bytes += OVERHEAD_BYTES + codec::encoded_len(&request);
+        self.bytes += bytes_of(&request);
         self.pending.insert(number, Pending { client, request, taken_at: now, sent_at: Some(now) });
         number
     }
@@ -96,7 +96,7 @@ impl<Client> Requests<Client> {
 
     pub fn remove(&mut self, number: RequestNumber) -> Option<(Client, Request)> {
         let Pending { client, request, .. } = self.pending.remove(&number)?;
-        self.bytes -= OVERHEAD_BYTES + codec::encoded_len(&request);
+        self.bytes -= bytes_of(&request);
         Some((client, request))
     }
 
@@ -170,6 +170,11 @@ impl<Client> Requests<Client> {
         }
         self.unsent.len() > before
     }
+}
+
+/// What holding a request costs.
+pub(super) fn bytes_of(request: &Request) -> usize {
+    OVERHEAD_BYTES + codec::encoded_len(request)
 }
 
 impl<Client> Pending<Client> {

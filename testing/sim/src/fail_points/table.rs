@@ -3,8 +3,8 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bulk, catching_up, devices, disks, last_copies, last_units, latecomers, leads, legacies,
-    lost_batches, lost_cuts, orders, outboxes, plenty, pruning, rates, rebuilding, restocks, schisms,
-    slow_sites, slowness, standstills, voters,
+    lost_batches, lost_cuts, orders, outboxes, patience, plenty, pruning, rates, rebuilding, restocks,
+    schisms, slow_sites, slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -299,6 +299,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("lost-edits-are-passed-over", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
     // But it does if they have.
     Guard::scene("untouched-scope-is-stranded", lost_batches::a_busy_site_goes_on_without_another_sites_lost_batch, &[Progress]),
+    // A router passes on the refusal of a pending sale, although it has given the claim up.
+    Guard::scene("late-refusal-is-dropped", patience::pending_sales_are_declined_although_a_commit_outlasts_their_claims, &[Progress]),
     // A force first emits the decisions that the present voters have in their logs.
     Guard::scene("force-forgets-the-logs", voters::a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted, &[NoOversell]),
     // But not what a leader proposed in vain.
