@@ -15,7 +15,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A receipt waits for a peer's acknowledgement.
     Guard::seeds("receipt-from-one-disk", General, &[Durability]),
     // A peer acknowledges only what it has synced.
-    Guard::scene("ack-before-sync", disks::a_receipt_outlasts_its_server_its_device_and_a_power_cut_to_the_rest, &[Durability]),
+    Guard::scene("ack-before-sync", disks::a_sync_that_began_before_a_batch_came_earns_it_no_receipt, &[Durability]),
     // A server reports that it is repaired only when it has all that each peer held.
     Guard::scene("repaired-without-asking", disks::a_wiped_server_is_not_repaired_until_it_has_what_it_acknowledged, &[Durability]),
     // A starting server stops waiting for what a peer had, once that peer has restarted.

@@ -50,6 +50,8 @@ pub(crate) struct Machine {
     pub seam_sync_delay: Duration,
     /// The same for its state, so that a scene can hold up its checkpoints alone.
     pub state_sync_delay: Duration,
+    /// And for its lanes' log, so that a scene can have a batch come in the middle of a sync.
+    pub lane_sync_delay: Duration,
     /// For how long deleting a file holds up a server's log.
     pub deletion_time: Duration,
     pub starvation: Option<Starvation>,
@@ -73,6 +75,7 @@ impl Machine {
             slow_link: SlowLink::default(),
             seam_sync_delay: Duration::ZERO,
             state_sync_delay: Duration::ZERO,
+            lane_sync_delay: Duration::ZERO,
             deletion_time: Duration::ZERO,
             starvation,
             slowness: 1,
@@ -133,7 +136,8 @@ impl Machine {
     /// Ends every fault. A clock that has leapt stays ahead.
     pub fn recover(&mut self, now: Duration) {
         (self.paused_until, self.slow_until, self.full_until, self.starvation) = Default::default();
-        (self.seam_sync_delay, self.state_sync_delay, self.deletion_time) = Default::default();
+        (self.seam_sync_delay, self.state_sync_delay, self.lane_sync_delay, self.deletion_time) =
+            Default::default();
         self.slow_link = SlowLink::default();
         self.clock.keep_true_pace(now);
     }

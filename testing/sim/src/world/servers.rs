@@ -279,7 +279,7 @@ impl World {
                 let Host { machine, volumes, .. } = &self.hosts[&id];
                 volumes.begin_sync(volume);
                 let delay = match volume {
-                    Volume::Lanes => Duration::ZERO,
+                    Volume::Lanes => machine.lane_sync_delay,
                     Volume::Seams => machine.seam_sync_delay,
                     Volume::State => machine.state_sync_delay,
                 };
