@@ -28,3 +28,4 @@ Once it has asked, it cannot be taken back: a seam that would have recovered is 
 **Test.** The models in `promise.rs` and `raft/model.rs`. The scenes `a_voter_that_returns_as_its_seam_is_forced_decides_nothing`, `a_force_by_a_host_that_is_no_voter_overrules_nothing`, `two_survivors_that_are_both_ordered_to_force_overrule_nothing`,
 `a_promise_to_a_force_outlasts_a_power_cut`, `a_force_that_is_left_undone_is_finished_once_all_the_voters_are_there` and `a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs`.
 Their fail points are `only-the-forcer-promises`, `promise-spares-the-old-epoch`, `promise-spares-a-rival`, `promise-ends-with-its-start`, `force-is-left-undone` and `force-outruns-its-cut`.
+The scenes in `testing/sim/src/scenes/promises.rs` have the second way with a charter that waits for over 21 s, and force, move, vouch and cut the power at random.
