@@ -531,9 +531,8 @@ fn one_bad_bit_in_each_quiet_seam_log_stops_nothing() -> Verdict {
 
 /// The cluster crashes, and the batches since its checkpoints are then bad in every log. The voters remember a decision
 /// that was among them.
-#[cfg_attr(test, test)]
-pub(crate) fn a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced() -> Verdict {
-    let (mut world, site) = (site_with_stock(0)?, scope("north"));
+fn with_last_decision_in_no_log() -> Verdict<World> {
+    let mut world = site_with_stock(0)?;
     world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))?;
     let states: Vec<_> =
         world.servers().into_iter().map(|server| (server, world.snapshot(server).state)).collect();
@@ -545,6 +544,21 @@ pub(crate) fn a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced(
         world.hosts.get_mut(&server).expect("the server exists").volumes.state = state;
     }
     world.run_for(ms(40_000))?;
+    Ok(world)
+}
+
+/// escrow-4 in the README.
+#[test]
+#[should_panic(expected = "the seam waits for an operator")]
+fn a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself() {
+    let world = with_last_decision_in_no_log().unwrap();
+    let leads = |server| seam(&world, server, scope("north")).condition == SeamCondition::Leading;
+    assert!(world.servers().into_iter().any(leads), "the seam waits for an operator");
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced() -> Verdict {
+    let (mut world, site) = (with_last_decision_in_no_log()?, scope("north"));
     let is_alarmed =
         |server| seam(&world, server, site).stalled_ms > 10_000 && !world.hosts[&server].is_whole(world.now);
     assert!(
