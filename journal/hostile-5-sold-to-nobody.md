@@ -9,7 +9,7 @@ Test: `a_till_whose_enrolment_a_restore_has_lost_raises_an_alarm_by_spending_on_
 
 ## A role that may write more than the books: fixed, where its sales have orders
 
-The audit guessed from a role's keys whether its sales have orders, so one key for a cloakroom ended the alarm, and an operator could not say otherwise. Now `sells_by_order = true` says so, for any role that an operator defines. Roles have a new field.
+The audit guessed from a role's keys whether its sales have orders, so one key for a cloakroom ended the alarm, and an operator could not say otherwise. Now `sells_by_order = true` says so, for any role that an operator defines. Roles have a new field, which the shipped ones [set](trust-6-widened-role.md).
 Test: `a_role_that_is_wider_than_the_books_raises_an_alarm_by_spending_on_nothing`.
 
 **Without that setting it cannot be done.** `spend` takes any edits, or none, and that is how an app with no tickets uses up limited things. Take such an app, under `member`, that spends ten units and writes nothing else, and a thief that makes the same calls.

@@ -231,3 +231,13 @@ async fn a_line_from_before_a_restore_that_is_ended_without_a_refund_raises_an_a
     end_with_no_refund(&cluster).await;
     assert!(all_alarms(&cluster).await.contains("Stock Without Order"), "stock is off sale with no alarm");
 }
+
+#[tokio::test]
+async fn a_shipped_role_that_is_widened_still_raises_an_alarm_by_spending_on_nothing() {
+    let roles = SHIPPED_ROLES.replace("\nwrite = [", "\nwrite = [\"@home:cloakroom/\", ");
+    let cluster = Cluster::start_with(3, &roles).await;
+    Staff::open_shop(&cluster, "office", north()).await;
+    let mut thief = Staff::join_as(&cluster, "thief", north(), "till").await;
+    spend_on_nothing(&mut thief, shirts(4)).await;
+    until_alarms(&cluster, 1, "Stock Without Order: thief. It spent 4 units").await;
+}
