@@ -109,7 +109,7 @@ pub struct Salt([u8; Self::BYTES]);
 
 impl Salt {
     /// How many bytes it takes.
-    pub const BYTES: usize = 5;
+    pub const BYTES: usize = 4;
     const BITS: usize = 8 * Self::BYTES;
 
     /// The salt of one of a run's groups.

@@ -1,5 +1,8 @@
 //! Takings are the cash: what each till was told to take and to pay out, on its own day and at its own site.
 
+use seamline_core::byline::Byline;
+use seamline_core::protocol::{Hello, ToDevice, ToServer, Upload};
+use seamline_core::{Dot, WriterId, codec};
 use seamline_device::{Identity, Need};
 use seamline_tickets::{Money, Offer, Order, Refund, Sale, Scribe, Till};
 use serde_json::{Value, json};
@@ -264,5 +267,31 @@ async fn a_copy_of_another_tills_payment_is_not_booked_to_that_till() {
         let mut reader = Staff::join_as(&cluster, role, north(), role).await;
         let takings = reader.until(of_site("north", "fri"), json!({ "total": 12 })).await;
         assert_has(&takings["takings"], json!([sum("bar", "", "", 6, 0), sum(&name, "", "", 6, 0)]));
+    }
+}
+
+/// A late run may begin at any number, and a version's name has room for only some bits of that.
+#[tokio::test]
+async fn a_high_group_number_gets_no_false_byline_past_a_server() {
+    let cluster = Cluster::start(3).await;
+    let (raw, reader) = (RawDevice::join(&cluster, north()).await, cluster.device("bar", north()).await);
+    let dot = Dot { writer: WriterId::of_run(raw.id, RUN), sequence: 1 };
+    let value = codec::encode(&Byline::new(dot, reader.identity()));
+    let late = Hello { late_runs: vec![0..u64::MAX], ..hello(vec![RUN]) };
+    for bit in [16, 24, 31] {
+        let key = format!("payment-{bit}");
+        let groups = vec![vec![blind_write(north(), &key, value.clone())]];
+        let upload = ToServer::Upload(Upload { run: RUN, first: (1 << bit) + 1, groups });
+        let mut entries = Vec::new();
+        eventually("the payment", async || {
+            let (mut session, _) = raw.greeted_with(&cluster, 1, &late).await;
+            session.sender.send(&upload).await.ok();
+            session.answer(|it| matches!(it, ToDevice::Receipt(_))).await.ok();
+            entries = reader.fetch(north(), &[&key], &[]).await.map(|it| it.entries).unwrap_or_default();
+            !entries.is_empty()
+        })
+        .await;
+        let name = Byline::of(&entries[0].row.versions[0]).map(|byline| byline.name);
+        assert_ne!(name.as_deref(), Some("bar"), "a payment is booked to another till");
     }
 }
