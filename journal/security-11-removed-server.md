@@ -20,4 +20,6 @@ Refusing every removed server at once would lose those sales.
 recovers two keys in place of checking one signature. The topology grows by 10 bytes for each device on the roll. A shut-out asks every home for its enrolments.
 A device that enrolled after the backup, has not called since the restore, and whose issuer is shut out after the restore needs an operator: no server has any record of its key.
 
+[trust-2](trust-2-made-up-date.md), [trust-3](trust-3-badges-on-a-servers-word.md), [trust-4](trust-4-borrowed-edition.md) and [trust-5](trust-5-second-enrolment.md) have what this left.
+
 **Tests.** `removed_servers::` for peers, and `stolen_servers::` for the rest.

@@ -3,7 +3,7 @@
 //! Each server signs devices' certificates and badges with a key of its own. Once it is shut out, whoever has that key can
 //! still sign, and date it as they like. So what it has signed counts only for a key that is known to have enrolled.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,7 @@ use crate::{DeviceId, EditionId, Incarnation, Role, Scope, ServerId, codec};
 
 /// Every device is sent the roll, so it must stay small. This is more than a whole fleet.
 const ROLL_MAX: usize = 24_000;
+const DAY_S: u64 = 24 * 60 * 60;
 
 /// Names the key with which one server signs for devices. A restore gives every server a new one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,22 +23,38 @@ pub struct Issuer {
     pub incarnation: Incarnation,
 }
 
-/// Stands for a device with its home, its role, the edition that it enrolled under, and its key.
+/// Stands for a device with its home, its role, the [terms](crate::rights::Enrolment::terms) that it enrolled under, and its key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyPrint(pub [u8; 10]);
+
+/// A date, as days since 1970.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RollDay(pub u64);
 
 /// The issuers that are shut out, and what still counts of their work. It only grows.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Distrust {
     /// For each server, the incarnation up to which its keys do not count.
     pub servers: BTreeMap<ServerId, Incarnation>,
-    /// The devices that got their badges from those servers by enrolling.
-    pub roll: BTreeSet<KeyPrint>,
+    /// The devices that got their badges from those servers by enrolling, and when each was last known to be certified.
+    pub roll: BTreeMap<KeyPrint, RollDay>,
+}
+
+impl RollDay {
+    /// The day of a date in seconds since 1970.
+    pub fn of(unix_s: u64) -> Self {
+        Self(unix_s / DAY_S)
+    }
+
+    /// When it began, in seconds since 1970.
+    pub fn unix_s(self) -> u64 {
+        self.0.saturating_mul(DAY_S)
+    }
 }
 
 impl KeyPrint {
     /// `key_hash` is that of an [enrolment](crate::rights::Enrolment).
-    pub fn new(holder: (DeviceId, Scope, Role, EditionId), key_hash: &[u8; 32]) -> Self {
+    pub fn new(holder: (DeviceId, Scope, Role, (EditionId, EditionId)), key_hash: &[u8; 32]) -> Self {
         Self(fingerprint(&[b"key", &codec::encode(&(holder, key_hash))]))
     }
 }
@@ -50,7 +67,7 @@ impl Distrust {
 
     /// Whether an issuer's word for a device's key counts.
     pub fn believes(&self, issuer: Issuer, key: KeyPrint) -> bool {
-        !self.covers(issuer) || self.roll.contains(&key)
+        !self.covers(issuer) || self.roll.contains_key(&key)
     }
 
     /// Shuts an issuer out, with its server's earlier ones.
@@ -62,9 +79,9 @@ impl Distrust {
     /// Adds all of another, as far as the roll has room.
     pub fn take_in(&mut self, other: &Self) {
         other.servers.iter().for_each(|(&server, &incarnation)| self.add(Issuer { server, incarnation }));
-        for &key in &other.roll {
-            if self.roll.len() < ROLL_MAX {
-                self.roll.insert(key);
+        for (&key, &day) in &other.roll {
+            if self.roll.get(&key).map_or(self.roll.len() < ROLL_MAX, |&known| known < day) {
+                self.roll.insert(key, day);
             }
         }
     }

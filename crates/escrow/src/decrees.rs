@@ -28,11 +28,7 @@ impl Draft<'_> {
         match self.read::<Enrolment>(&key) {
             Some(earlier) if earlier.key_hash != enrolment.key_hash => false,
             Some(mut earlier) => {
-                if !earlier.issuers.is_superset(&enrolment.issuers)
-                    || !earlier.terms.is_superset(&enrolment.terms)
-                {
-                    earlier.terms.extend(&enrolment.terms);
-                    earlier.issuers.extend(&enrolment.issuers);
+                if earlier.take_in(enrolment) {
                     self.write(key, &earlier);
                 }
                 true

@@ -297,6 +297,7 @@ fn a_token_belongs_to_the_first_key_and_a_decree_needs_its_guard() {
                 key_hash: [key; 32],
                 issuers: [].into(),
                 terms: [].into(),
+                certified_unix_s: 0,
             })
         })
     };

@@ -127,7 +127,6 @@ pub struct Application<'a> {
     key: SubjectPublicKeyInfo,
     warrant: Warrant,
     server: &'a ServerIdentity,
-    now: SystemTime,
     sender: Sender<Answer>,
 }
 
@@ -147,7 +146,7 @@ impl<'a> Application<'a> {
             _ => Err(EnrolRefusal::Malformed),
         };
         match examined {
-            Ok((enrolment, key, warrant)) => Ok(Self { enrolment, key, warrant, server, now, sender }),
+            Ok((enrolment, key, warrant)) => Ok(Self { enrolment, key, warrant, server, sender }),
             Err(refusal) => {
                 sender.send(&Err(refusal)).await.ok();
                 Err(refusal)
@@ -170,11 +169,11 @@ impl<'a> Application<'a> {
     fn chain(&self, topology: &Topology) -> Vec<Vec<u8>> {
         let identity = &self.enrolment.identity;
         let issuance = Issuance {
-            issued_unix_s: unix_seconds(self.now),
+            issued_unix_s: self.enrolment.certified_unix_s,
             edition: topology.roles.edition(identity.role),
             next_edition: topology.next_edition(),
         };
-        let badge = self.server.badge((identity, issuance.edition), &self.key);
+        let badge = self.server.badge((identity, issuance), &self.key);
         self.server.certify_device((identity, self.warrant), issuance, badge, &self.key)
     }
 }
@@ -193,9 +192,6 @@ fn examine(
     let key = SubjectPublicKeyInfo::from_der(public_key).map_err(|_| EnrolRefusal::Malformed)?;
     let (identity, key_hash) = (token.identity().clone(), Sha256::digest(public_key).into());
     // Only the server's store knows the terms.
-    Ok((
-        Enrolment { identity, key_hash, issuers: [server.issuer()].into(), terms: [].into() },
-        key,
-        token.warrant(),
-    ))
+    let (issuers, terms, certified_unix_s) = ([server.issuer()].into(), [].into(), unix_seconds(now));
+    Ok((Enrolment { identity, key_hash, issuers, terms, certified_unix_s }, key, token.warrant()))
 }

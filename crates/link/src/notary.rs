@@ -9,7 +9,7 @@
 //! its own, and the root has signed that. So whoever checks needs only the root, even for an issuer that is newer than
 //! all it knows.
 
-use seamline_core::{DeviceId, EditionId, Identity, Issuer, KeyPrint, Role, Scope, codec};
+use seamline_core::{DeviceId, EditionId, Identity, Issuance, Issuer, KeyPrint, Role, Scope, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::signature::{Pair, PublicKey, Recoverable, SecretKey};
@@ -69,7 +69,7 @@ pub(crate) struct Commission {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Badge {
-    holder: (DeviceId, Scope, Role, EditionId),
+    holder: (DeviceId, Scope, Role, (EditionId, EditionId)),
     pub commission: Commission,
     signature: Recoverable,
 }
@@ -102,7 +102,7 @@ impl Notary {
         if !issuers_key.is_some_and(|its| self.root.has_signed(&(ISSUER_PREFIX, issuer, its), signature)) {
             return Err(Unproven::Foreign);
         }
-        let (device, home, role, edition) = badge.holder;
+        let (device, home, role, (edition, _)) = badge.holder;
         let key = KeyPrint::new(badge.holder, &key.hash());
         Ok((Signatory { device, home, role, edition, issuer, key }, statement))
     }
@@ -123,11 +123,11 @@ impl Commission {
 
 impl Badge {
     pub(crate) fn issue(
-        (identity, edition): (&Identity, EditionId),
+        (identity, Issuance { edition, next_edition, .. }): (&Identity, Issuance),
         key: PublicKey,
         (commission, issuer): (Commission, &SecretKey),
     ) -> Self {
-        let holder = (identity.device, identity.home, identity.role, edition);
+        let holder = (identity.device, identity.home, identity.role, (edition, next_edition));
         Self { holder, commission, signature: issuer.sign_recoverably(&(BADGE_PREFIX, holder, key)) }
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::join_all;
-use seamline_core::{Distrust, KeyPrint, Position, Scope, ServerId, ServerInfo};
+use seamline_core::{Distrust, KeyPrint, Position, RollDay, Scope, ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Finding, Inquiry, Order};
 use tokio::time::sleep;
@@ -62,7 +62,9 @@ pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Res
     loop {
         for home in unheard.clone() {
             for keys in rolls_of(operator, server, home).await {
-                more.roll.extend(keys);
+                for (key, day) in keys {
+                    more.roll.entry(key).and_modify(|known| *known = day.max(*known)).or_insert(day);
+                }
                 unheard.retain(|&other| other != home);
             }
         }
@@ -72,8 +74,10 @@ pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Res
         sleep(POLL_INTERVAL).await;
         operator.refresh().await?;
     }
-    let is_on_it =
-        |operator: &Operator<'_>| more.roll.is_subset(&operator.overview().placement.topology.distrust.roll);
+    let is_on_it = |operator: &Operator<'_>| {
+        let roll = &operator.overview().placement.topology.distrust.roll;
+        more.roll.iter().all(|(key, day)| roll.get(key) >= Some(day))
+    };
     if !is_on_it(operator) {
         operator.until_agreed(&Order::Access(AccessOrder::Distrust(more.clone()))).await?;
     }
@@ -92,7 +96,7 @@ pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Res
 }
 
 /// Asks every host, since any one may be behind.
-async fn rolls_of(operator: &Operator<'_>, server: ServerId, home: Scope) -> Vec<Vec<KeyPrint>> {
+async fn rolls_of(operator: &Operator<'_>, server: ServerId, home: Scope) -> Vec<Vec<(KeyPrint, RollDay)>> {
     let (overview, call) = (operator.overview(), OperatorCall::Devices(home, DeviceCall::Roll(server)));
     let ask = async |(&host, info): (&ServerId, &ServerInfo)| match operator
         .ask_once(host, &info.address, &call)

@@ -34,7 +34,7 @@ async fn cut_off(cluster: &Cluster, device: &Device) {
 }
 
 /// Shows some editions and writes a key. Returns whether that is merged, as opposed to refused or put in quarantine.
-async fn can_write(cluster: &Cluster, raw: &RawDevice, shown: &[SealedEdition], key: &str) -> bool {
+pub async fn can_write(cluster: &Cluster, raw: &RawDevice, shown: &[SealedEdition], key: &str) -> bool {
     let run = RunId(rand::random());
     let mut hello: Hello = hello(vec![run]);
     let upload = Upload { run, first: 1, groups: vec![vec![blind_write(north(), key, vec![1])]] };
@@ -190,4 +190,22 @@ async fn a_sale_of_an_item_that_only_a_lost_edition_may_sell_is_delivered() {
 
     clerk.go_online(&cluster, &[1, 2, 3]).await;
     office.until_stock("north", "arena", json!({ "sold": 1 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sale_that_is_pending_under_a_lost_role_is_settled() {
+    let (mut cluster, config) = backed_up().await;
+    fs::write(cluster.path("roles.toml"), SHIPPED_ROLES).unwrap();
+    cluster.order("set-roles roles.toml").await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    till.go_offline(&cluster).await;
+    let sell = json!({ "op": "sell", "sale": sale("dark"), "lines": [line("1A", 1)], "pending": true });
+    assert_has(&till.ask(sell).await, json!({ "outcome": "pending" }));
+    restore_with(&mut cluster, &config).await;
+
+    till.go_online(&cluster, &[1, 2, 3]).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    office
+        .until(json!({ "op": "order", "sale": sale("dark") }), json!({ "order": { "state": "declined" } }))
+        .await;
 }

@@ -9,18 +9,21 @@ use seamline_core::rights::Enrolment;
 use seamline_core::{DeviceId, Role, ServerId, Topology, codec};
 use seamline_link::{
     Acceptor, Application, Caller, Credentials, DeviceKey, Dialer, EnrolRefusal, Enrolled, Notary,
-    ServerIdentity, Token,
+    ServerIdentity, Token, unix_seconds,
 };
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
+use tokio::time::sleep;
 
 use crate::delivery::set_clerk;
 use crate::harness::*;
+use crate::lost_editions::can_write;
 use crate::removed_servers::identity_of;
 use crate::restoring::{back_up, found, restore};
 
 const AGE: Duration = Duration::from_secs(100 * 24 * 60 * 60);
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 async fn shut_out(cluster: &mut Cluster) -> ServerIdentity {
     cluster.kill(3).await;
@@ -58,12 +61,22 @@ async fn certify(
     key: &DeviceKey,
     topology: &Topology,
 ) -> Credentials {
+    certify_as_of(SystemTime::now() - AGE, stolen, (token, key), topology).await
+}
+
+/// The same with any date at which the token is good.
+async fn certify_as_of(
+    date: SystemTime,
+    stolen: &ServerIdentity,
+    (token, key): (&Token, &DeviceKey),
+    topology: &Topology,
+) -> Credentials {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (private, public): (Vec<u8>, Vec<u8>) = codec::decode(&codec::encode(key)).unwrap();
     let serve = async {
         let (_, link) =
             Acceptor::new(stolen).unwrap().accept(listener.accept().await.unwrap().0).await.unwrap();
-        let application = Application::receive(link, stolen, SystemTime::now() - AGE).await.unwrap();
+        let application = Application::receive(link, stolen, date).await.unwrap();
         application.answer(Ok(topology.clone())).await.ok();
     };
     let ask = async {
@@ -140,12 +153,16 @@ async fn opens_a_console(cluster: &Cluster, identity: &ServerIdentity) -> bool {
 }
 
 async fn enrol_at_3(cluster: &Cluster, token: &Token) -> Enrolled {
+    enrol_key_at_3(cluster, token, &DeviceKey::generate()).await
+}
+
+async fn enrol_key_at_3(cluster: &Cluster, token: &Token, key: &DeviceKey) -> Enrolled {
     let name = &token.identity().name;
     cluster.let_name_reach(name, &[3]);
-    let (key, proxy) = (DeviceKey::generate(), cluster.proxy_for(name).parse().unwrap());
+    let proxy = cluster.proxy_for(name).parse().unwrap();
     let mut enrolled = None;
     eventually("an enrolment", async || {
-        enrolled = seamline_link::enrol(token, &key, Some(&proxy)).await.ok();
+        enrolled = seamline_link::enrol(token, key, Some(&proxy)).await.ok();
         enrolled.is_some()
     })
     .await;
@@ -173,6 +190,19 @@ async fn open_gate(cluster: &Cluster) -> Staff {
 
 async fn scan(gate: &mut Staff, code: &str) -> Value {
     gate.ask(json!({ "op": "scan", "code": code, "day": "fri" })).await
+}
+
+/// A renewal that is due comes before the second heartbeat.
+async fn renewal(cluster: &Cluster, credentials: &Credentials) -> Option<Credentials> {
+    let (mut session, _) = RawDevice::with(credentials).greeted(cluster, 1).await;
+    for _ in 0..2 {
+        session.sender.send(&ToServer::Heartbeat).await.ok()?;
+        let answer = session.answer(|it| matches!(it, ToDevice::Certificate(_) | ToDevice::Heartbeat));
+        if let ToDevice::Certificate(certificate) = answer.await.ok()? {
+            return credentials.renewed(&certificate);
+        }
+    }
+    None
 }
 
 #[tokio::test]
@@ -275,18 +305,6 @@ async fn only_a_key_that_has_enrolled_is_renewed_and_then_by_a_member() {
     let mut cluster = Cluster::start(4).await;
     let token = cluster.token("victim", north()).await;
     let Enrolled { credentials, topology } = enrol_at_3(&cluster, &token).await;
-    // A renewal that is due comes before the second heartbeat.
-    let renewal = async |cluster: &Cluster, credentials: &Credentials| {
-        let (mut session, _) = RawDevice::with(credentials).greeted(cluster, 1).await;
-        for _ in 0..2 {
-            session.sender.send(&ToServer::Heartbeat).await.ok()?;
-            let answer = session.answer(|it| matches!(it, ToDevice::Certificate(_) | ToDevice::Heartbeat));
-            if let ToDevice::Certificate(certificate) = answer.await.ok()? {
-                return credentials.renewed(&certificate);
-            }
-        }
-        None
-    };
 
     // Or it would outlast the shut-out.
     let impostor = impersonate(&identity_of(&cluster, 3), &token, &topology).await;
@@ -348,6 +366,36 @@ async fn a_till_whose_enrolment_is_lost_after_the_shut_out_needs_no_operator() {
     restore_onto(&mut cluster, &[1, 2, 4]).await;
     till.go_online(&cluster, &[1, 2, 4]).await;
     office.until_stock("north", "arena", json!({ "sold": 1 })).await;
+    till.sync().await;
+    assert_eq!(till.ask(json!({ "op": "status" })).await["barred"], Value::Null);
+}
+
+#[tokio::test]
+async fn tills_trade_and_the_cluster_changes_with_a_roll_that_is_full() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = till_of_3(&cluster).await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    let code = sell_with_code(&mut till, "dark", "1A").await;
+    shut_out(&mut cluster).await;
+    office.sync().await;
+    back_up(&cluster).await;
+    let mut config: toml::Table = toml::from_str(&cluster.secret("cluster.toml")).unwrap();
+    let roll = config["roll"].as_array_mut().unwrap();
+    roll.extend((roll.len()..24_000).map(|number| toml::Value::from(format!("{number:020x}/20000"))));
+    fs::write(cluster.path("cluster.toml"), config.to_string()).unwrap();
+    restore_onto(&mut cluster, &[1, 2, 4]).await;
+
+    set_clerk(&cluster, "").await;
+    assert_has(&scan(&mut open_gate(&cluster).await, &code).await, json!({ "verdict": "admitted" }));
+    till.go_online(&cluster, &[1, 2, 4]).await;
+    office.until_stock("north", "arena", json!({ "sold": 1 })).await;
+    cluster.order("revoke till").await;
+    fs::remove_file(cluster.path("backup.bin")).unwrap();
+    back_up(&cluster).await;
+    let config: toml::Table = toml::from_str(&cluster.secret("cluster.toml")).unwrap();
+    assert_eq!(config["roll"].as_array().unwrap().len(), 24_000);
 }
 
 #[tokio::test]
@@ -404,4 +452,178 @@ async fn it_gives_a_stolen_device_no_edition_from_before_its_enrolment() {
         gate.topology.distrust.believes(signer.issuer, signer.key)
     };
     assert!(is_believed(&credentials) && !is_believed(&backdated));
+}
+
+/// Makes every device that has not been renewed from now on expire.
+async fn let_all_expire(cluster: &Cluster) {
+    cluster.order("certificate-life 1").await;
+    until_known(cluster, &[1]).await;
+    sleep(Duration::from_secs(2)).await;
+}
+
+/// A certificate for a device's own key, which is dated tomorrow.
+async fn redate(stolen: &ServerIdentity, token: &Token, enrolled: &Enrolled) -> Credentials {
+    let key = enrolled.credentials.key().unwrap();
+    certify_as_of(SystemTime::now() + DAY, stolen, (token, &key), &enrolled.topology).await
+}
+
+async fn bar_of(cluster: &Cluster, credentials: &Credentials) -> Option<Bar> {
+    RawDevice::with(credentials).greeted(cluster, 1).await.1
+}
+
+/// Stays connected until it is renewed.
+async fn renewed(cluster: &Cluster, server: u16, credentials: &Credentials) -> Credentials {
+    in_time("a renewal", async {
+        loop {
+            let (mut session, _) = RawDevice::with(credentials).greeted(cluster, server).await;
+            if let Ok(ToDevice::Certificate(it)) =
+                session.until(|it| matches!(it, ToDevice::Certificate(_))).await
+            {
+                return credentials.renewed(&it).unwrap();
+            }
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn it_makes_no_expired_device_good_again() {
+    let mut cluster = Cluster::start(4).await;
+    let token = cluster.token("forgotten", north()).await;
+    let enrolled = enrol(&token).await;
+    until_listed(&cluster, &enrolled.credentials).await;
+    let redated = redate(&shut_out(&mut cluster).await, &token, &enrolled).await;
+    let_all_expire(&cluster).await;
+    assert_eq!(bar_of(&cluster, &redated).await, Some(Bar::Expired));
+}
+
+#[tokio::test]
+async fn a_renewal_does_not_keep_a_date_that_it_has_made_up() {
+    let mut cluster = Cluster::start(4).await;
+    let token = cluster.token("stolen", north()).await;
+    let enrolled = enrol(&token).await;
+    let redated = redate(&shut_out(&mut cluster).await, &token, &enrolled).await;
+    until_listed(&cluster, &enrolled.credentials).await;
+    let renewed = renewal(&cluster, &redated).await.unwrap_or(redated);
+    let_all_expire(&cluster).await;
+    assert_eq!(bar_of(&cluster, &renewed).await, Some(Bar::Expired));
+}
+
+#[tokio::test]
+async fn a_device_that_it_has_renewed_counts_from_that_renewal() {
+    let mut cluster = Cluster::start(4).await;
+    let (token, reader) = (cluster.token("old", north()).await, cluster.device("reader", north()).await);
+    let old = impersonate(&identity_of(&cluster, 3), &token, &reader.topology().unwrap()).await;
+    let fresh = renewed(&cluster, 3, &old).await;
+    let (key, yesterday) = (Enrolment::key(token.identity().device), unix_seconds(SystemTime::now() - DAY));
+    eventually("the renewal to be recorded", async || {
+        let entries = reader.fetch(north(), &[&key], &[]).await.map(|it| it.entries).unwrap_or_default();
+        let enrolment = entries.first().and_then(|it| codec::decode::<Enrolment>(it.value()?).ok());
+        enrolment.is_some_and(|it| it.certified_unix_s > yesterday)
+    })
+    .await;
+    shut_out(&mut cluster).await;
+    cluster.order(&format!("certificate-life {}", AGE.as_secs() / 2)).await;
+    until_known(&cluster, &[1]).await;
+    assert_eq!(bar_of(&cluster, &old).await, Some(Bar::Expired));
+    assert_eq!(bar_of(&cluster, &fresh).await, None);
+}
+
+#[tokio::test]
+async fn it_makes_no_expired_device_good_again_whose_enrolment_is_lost() {
+    let mut cluster = Cluster::start(4).await;
+    back_up(&cluster).await;
+    let token = cluster.token("forgotten", north()).await;
+    let enrolled = enrol_at_3(&cluster, &token).await;
+    until_listed(&cluster, &enrolled.credentials).await;
+    let redated = redate(&shut_out(&mut cluster).await, &token, &enrolled).await;
+    restore_onto(&mut cluster, &[1, 2, 4]).await;
+    let_all_expire(&cluster).await;
+    assert_eq!(bar_of(&cluster, &redated).await, Some(Bar::Expired));
+}
+
+/// Its answer was lost, and it asked again after the backup and a change to the cluster.
+#[tokio::test]
+async fn a_device_whose_second_enrolment_is_lost_is_served() {
+    let mut cluster = Cluster::start(4).await;
+    let token = cluster.token("twice", north()).await;
+    let first = enrol_at_3(&cluster, &token).await.credentials;
+    until_listed(&cluster, &first).await;
+    back_up(&cluster).await;
+    set_clerk(&cluster, "").await;
+    until_known(&cluster, &[3]).await;
+    let second = enrol_key_at_3(&cluster, &token, &first.key().unwrap()).await.credentials;
+    shut_out(&mut cluster).await;
+    restore_onto(&mut cluster, &[1, 2, 4]).await;
+    assert!(can_read(&cluster, &second).await, "an honest device is refused");
+    renewed(&cluster, 1, &second).await;
+}
+
+#[tokio::test]
+async fn it_lends_no_lost_edition_to_a_device_whose_enrolment_is_lost_too() {
+    let mut cluster = Cluster::start_with(4, "[role.clerk]\nwrite = [\"@home:a\"]\n").await;
+    back_up(&cluster).await;
+    let config = |cluster: &Cluster| toml::from_str::<toml::Table>(&cluster.secret("cluster.toml")).unwrap();
+    let founding = config(&cluster);
+    set_clerk(&cluster, "write = [\"@home:b\"]").await;
+    set_clerk(&cluster, "write = [\"@home:c\"]").await;
+    until_known(&cluster, &[3]).await;
+    let token = cluster.token_as("clerk", north(), "clerk").await;
+    let Enrolled { credentials, topology } = enrol_at_3(&cluster, &token).await;
+    let editions = Vec::from_iter(topology.roles.sealed(token.identity().role));
+    let stolen = shut_out(&mut cluster).await;
+    let mut forgetful = config(&cluster);
+    forgetful.remove("edition");
+    forgetful["role"] = founding["role"].clone();
+    fs::write(cluster.path("cluster.toml"), forgetful.to_string()).unwrap();
+    restore_onto(&mut cluster, &[1, 2, 4]).await;
+
+    let earlier = Topology { version: 1, ..topology };
+    let backdated = RawDevice::with(&certify(&stolen, &token, &credentials.key().unwrap(), &earlier).await);
+    assert!(!can_write(&cluster, &backdated, &editions, "b").await, "it has borrowed an edition");
+    assert!(can_write(&cluster, &RawDevice::with(&credentials), &editions, "c").await);
+}
+
+/// A known bug, trust-3. Nothing is left that tells this till's badge from one that the key has forged.
+#[tokio::test]
+#[should_panic(expected = "an honest ticket is refused")]
+async fn the_codes_of_a_till_whose_enrolment_is_lost_admit_although_its_issuer_is_shut_out() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    Staff::open_shop(&cluster, "office", north()).await.sync().await;
+    back_up(&cluster).await;
+    let mut till = till_of_3(&cluster).await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    let code = sell_with_code(&mut till, "dark", "1A").await;
+    restore(&mut cluster, 4, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4]).await;
+    shut_out(&mut cluster).await;
+    let scan = scan(&mut open_gate(&cluster).await, &code).await;
+    assert!(scan["verdict"] == "admitted", "an honest ticket is refused: {scan}");
+}
+
+/// trust-3 too. For all that this gate has heard, server 3 is a member and has enrolled a new till.
+#[tokio::test]
+#[should_panic(expected = "a forged ticket is admitted")]
+async fn a_gate_that_has_not_heard_admits_no_forged_code() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    let _office = Staff::open_shop(&cluster, "office", north()).await;
+    let token = cluster.token_as("victim", north(), "till").await;
+    let Enrolled { credentials, topology } = enrol(&token).await;
+    let mut gate = open_gate(&cluster).await;
+    gate.go_offline(&cluster).await;
+    let mut till = till_of_3(&cluster).await;
+    till.hold("1A").await;
+    let code = sell_with_code(&mut till, "real", "1A").await;
+    let stolen = shut_out(&mut cluster).await;
+
+    let signed = BASE32_NOPAD.decode(&code.as_bytes()["SL1:".len()..]).unwrap();
+    let (_, pass) = Notary::new(&credentials).unwrap().verify("ticket", &signed).unwrap();
+    let forger = Notary::new(&impersonate(&stolen, &token, &topology).await).unwrap();
+    let forged = format!("SL1:{}", BASE32_NOPAD.encode(&forger.sign("ticket", pass)));
+    let before = scan(&mut gate, &forged).await;
+    gate.go_online(&cluster, &[1, 2, 4]).await;
+    gate.sync().await;
+    assert_has(&scan(&mut gate, &forged).await, json!({ "reason": "revoked" }));
+    assert!(before["verdict"] != "admitted", "a forged ticket is admitted");
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{ClaimId, Deal, Grant, RIGHT_PREFIX, Right, Slice, Totals};
-use crate::{DeviceId, EditionId, HolderId, Identity, Issuer, KeyPrint, Scope, Units};
+use crate::{DeviceId, EditionId, HolderId, Identity, Issuance, Issuer, KeyPrint, Scope, Units};
 
 /// What the key of every [`Item`] starts with.
 pub const ITEM_PREFIX: &str = "$item/";
@@ -123,6 +123,8 @@ pub struct Enrolment {
     pub issuers: BTreeSet<Issuer>,
     /// Likewise the `edition` and `next_edition` that its certificate [may have](crate::Issuance).
     pub terms: BTreeSet<(EditionId, EditionId)>,
+    /// The latest date that a server is known to have put in its certificate, in seconds since 1970.
+    pub certified_unix_s: u64,
 }
 
 impl Item {
@@ -255,8 +257,23 @@ impl Enrolment {
     /// What stands for the device and its key on the [roll](crate::Distrust::roll).
     pub fn prints(&self) -> impl Iterator<Item = KeyPrint> {
         let Identity { device, home, role, .. } = self.identity;
-        self.terms
-            .iter()
-            .map(move |&(edition, _)| KeyPrint::new((device, home, role, edition), &self.key_hash))
+        self.terms.iter().map(move |&terms| KeyPrint::new((device, home, role, terms), &self.key_hash))
+    }
+
+    /// Whether a certificate with these terms allows no edition but those that the recorded ones do.
+    pub fn allows(&self, Issuance { edition, next_edition, .. }: Issuance) -> bool {
+        self.terms.iter().any(|&(first, next)| next_edition >= next && (edition == first || edition >= next))
+    }
+
+    /// Adds what another enrolment of the same key says. Returns whether any of that was new.
+    pub fn take_in(&mut self, other: &Self) -> bool {
+        let extent = |it: &Self| (it.issuers.len(), it.terms.len(), it.certified_unix_s);
+        let before = extent(self);
+        if self.key_hash == other.key_hash {
+            self.issuers.extend(&other.issuers);
+            self.terms.extend(&other.terms);
+            self.certified_unix_s = self.certified_unix_s.max(other.certified_unix_s);
+        }
+        extent(self) != before
     }
 }

@@ -46,6 +46,7 @@ pub fn may_enrol(enrolment: &Enrolment, current: &Current) -> disk::Result<bool>
 pub(crate) struct Entitlement {
     pub bar: Option<Bar>,
     presented: Presented,
+    connected_at: Moment,
     /// The edition of the device's role.
     edition: EditionId,
     /// How old the device's latest certificate was, and when.
@@ -73,6 +74,7 @@ impl Entitlement {
             lost_editions: Vec::new(),
             has_renewed: false,
             presented,
+            connected_at: current.now,
         }))
     }
 
@@ -83,15 +85,28 @@ impl Entitlement {
             && current.topology.roles.edition(identity.role) == self.edition)
     }
 
-    /// The enrolment that the device's home lacks, if it should have one.
+    /// The enrolment that the device's home lacks, in whole or in part, if it should have one.
     pub fn missing_enrolment(
         &self,
         identity: &Identity,
         current: &Current,
     ) -> disk::Result<Option<Enrolment>> {
-        let Some(provenance) = self.presented.provenance else { return Ok(None) };
-        Ok((provenance.prove(identity, self.presented.issuance, current)? == Proof::Unlisted)
-            .then(|| provenance.enrolment(identity, self.presented.issuance)))
+        let Presented { issuance, unix_s, provenance } = self.presented;
+        provenance.map_or(Ok(None), |it| it.news(identity, (issuance, unix_s), current))
+    }
+
+    /// The device's enrolment as it should be once its certificate is renewed now.
+    pub fn renewed_enrolment(
+        &self,
+        identity: &Identity,
+        current: &Current,
+    ) -> disk::Result<Option<Enrolment>> {
+        let known = self.presented.provenance.map_or(Ok(None), |_| enrolment_of(identity, current))?;
+        Ok(known.map(|known| Enrolment { certified_unix_s: self.today(current), ..known }))
+    }
+
+    fn today(&self, current: &Current) -> u64 {
+        self.presented.unix_s + (current.now - self.connected_at).as_secs()
     }
 
     /// Whether to renew the device's certificate now. If so, it counts as renewed.
@@ -100,7 +115,9 @@ impl Entitlement {
         let life = current.cluster_map.placement.rulings.certificate_life;
         let is_old = age + (current.now - known_at) > life / RENEWAL_DIVISOR;
         let is_orphaned = !self.has_renewed && self.presented.distrusted(current).is_some();
-        if self.bar.is_some() || !(is_old || is_orphaned) {
+        // A renewal would keep that date, on a member's word.
+        let is_postdated = is_orphaned && self.presented.issuance.issued_unix_s > self.today(current);
+        if self.bar.is_some() || is_postdated || !(is_old || is_orphaned) {
             return Ok(false);
         }
         if let Some(provenance) = self.presented.provenance
@@ -166,6 +183,10 @@ fn bar(
         .distrusted(current)
         .map(|it| it.prove(identity, presented.issuance, current))
         .transpose()?;
+    let issued_unix_s = match presented.provenance {
+        Some(provenance) => provenance.date(identity, presented.issuance, current)?,
+        None => presented.issuance.issued_unix_s,
+    };
     let vouched_unix_s = match (rulings.on(identity.device), proof) {
         (Some(Ruling::Discarded), _) => return Ok(Err(Goodbye::Discarded)),
         (Some(Ruling::Revoked), _) => return Ok(Ok(Some(Bar::Revoked))),
@@ -176,8 +197,8 @@ fn bar(
             return Ok(Err(Goodbye::Rejected(reason.into())));
         }
         (_, Some(Proof::Unproven)) => return Ok(Ok(Some(Bar::Unproven))),
-        (Some(Ruling::Reinstated(unix_s)), _) => unix_s.max(presented.issuance.issued_unix_s),
-        (None, _) => presented.issuance.issued_unix_s,
+        (Some(Ruling::Reinstated(unix_s)), _) => unix_s.max(issued_unix_s),
+        (None, _) => issued_unix_s,
     };
     let age = Duration::from_secs(presented.unix_s.saturating_sub(vouched_unix_s));
     Ok(Ok((age > rulings.certificate_life).then_some(Bar::Expired)))

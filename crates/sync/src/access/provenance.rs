@@ -5,7 +5,7 @@
 //! member's before the shut-out.
 //!
 //! A restore loses the enrolments since its backup. Such a device is enrolled again when it calls, so that it is listed,
-//! audited, and known if its issuer is shut out later.
+//! audited, and known if its issuer is shut out later. For the same reason, the date of each renewal is recorded.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +19,8 @@ use seamline_store::disk::Result;
 const SUBMIT_INTERVAL: Duration = Duration::from_secs(2);
 /// A whole site may call at once after a restore.
 const SUBMITTED_PER_TICK_MAX: usize = 64;
+/// An enrolment with so many issuers and terms takes no more from certificates. An honest one has two or three.
+const VARIANTS_MAX: usize = 16;
 
 /// Where a certificate comes from.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,7 +36,7 @@ pub struct Provenance {
 /// What a certificate is worth.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Proof {
-    /// Its key is the one that enrolled, under those terms.
+    /// Its key is the one that enrolled, under those terms or narrower ones.
     Enrolled,
     /// There is no enrolment here, but somebody who is trusted vouches for the key.
     Unlisted,
@@ -42,11 +44,11 @@ pub(crate) enum Proof {
     Namesake,
     /// Its issuer is shut out, and there is no enrolment here. It may be honest, and have sales.
     Unproven,
-    /// Its issuer is shut out, and the device enrolled with another key or under other terms.
+    /// Its issuer is shut out, and the device enrolled with another key or under narrower terms.
     Forged,
 }
 
-/// The enrolments that devices' homes lack, and when to look for each again. They outlast their sessions, or a thief
+/// The enrolments that devices' homes lack, in whole or in part, and when to look for each again. They outlast their sessions, or a thief
 /// would keep its own short.
 #[derive(Default)]
 pub(crate) struct Unlisted(BTreeMap<DeviceId, (Enrolment, Moment)>);
@@ -62,14 +64,10 @@ pub(crate) fn enrolment_of(identity: &Identity, current: &Current) -> Result<Opt
 
 impl Provenance {
     pub(crate) fn prove(self, identity: &Identity, issuance: Issuance, current: &Current) -> Result<Proof> {
-        let (claimed, distrust) = (self.enrolment(identity, issuance), &current.topology.distrust);
-        let is_believed = claimed.prints().all(|print| distrust.believes(self.issuer, print));
+        let is_believed = self.is_believed(identity, issuance, current);
         let ruling = current.cluster_map.placement.rulings.on(identity.device);
-        let is_its_key = |enrolment: &Enrolment| enrolment.key_hash == self.key_hash;
         Ok(match enrolment_of(identity, current)? {
-            Some(it) if is_its_key(&it) && it.terms.is_superset(&claimed.terms) => Proof::Enrolled,
-            // The roll knows less than the enrolment does.
-            Some(it) if is_its_key(&it) && distrust.covers(self.issuer) => Proof::Forged,
+            Some(it) if it.key_hash == self.key_hash && it.allows(issuance) => Proof::Enrolled,
             Some(_) if is_believed => Proof::Namesake,
             Some(_) => Proof::Forged,
             None if is_believed || matches!(ruling, Some(Ruling::Reinstated(_))) => Proof::Unlisted,
@@ -77,16 +75,58 @@ impl Provenance {
         })
     }
 
-    pub(crate) fn enrolment(self, identity: &Identity, issuance: Issuance) -> Enrolment {
-        let (issuers, terms) =
-            ([self.first_issuer].into(), [(issuance.edition, issuance.next_edition)].into());
-        Enrolment { identity: identity.clone(), key_hash: self.key_hash, issuers, terms }
+    /// The date that a certificate counts from. An issuer that is shut out may have made its own up.
+    pub(crate) fn date(self, identity: &Identity, issuance: Issuance, current: &Current) -> Result<u64> {
+        let distrust = &current.topology.distrust;
+        if !distrust.covers(self.issuer) {
+            return Ok(issuance.issued_unix_s);
+        }
+        let enrolled = enrolment_of(identity, current)?.filter(|it| it.key_hash == self.key_hash);
+        let on_roll = self.enrolment(identity, issuance).prints().find_map(|it| distrust.roll.get(&it));
+        let known = enrolled.map(|it| it.certified_unix_s).max(on_roll.map(|day| day.unix_s()));
+        Ok(known.unwrap_or(0).min(issuance.issued_unix_s))
+    }
+
+    /// What a certificate proves that its device's home does not know, as of the server's date.
+    pub(crate) fn news(
+        self,
+        identity: &Identity,
+        (issuance, unix_s): (Issuance, u64),
+        current: &Current,
+    ) -> Result<Option<Enrolment>> {
+        if !matches!(self.prove(identity, issuance, current)?, Proof::Enrolled | Proof::Unlisted) {
+            return Ok(None);
+        }
+        let certified_unix_s = self.date(identity, issuance, current)?.min(unix_s);
+        let mut claimed = Enrolment { certified_unix_s, ..self.enrolment(identity, issuance) };
+        let Some(mut known) = enrolment_of(identity, current)? else { return Ok(Some(claimed)) };
+        if known.issuers.len() + known.terms.len() >= VARIANTS_MAX {
+            claimed = Enrolment { certified_unix_s, ..known.clone() };
+        }
+        Ok((!current.topology.distrust.covers(self.issuer) && known.take_in(&claimed)).then_some(known))
+    }
+
+    fn is_believed(self, identity: &Identity, issuance: Issuance, current: &Current) -> bool {
+        self.enrolment(identity, issuance)
+            .prints()
+            .all(|it| current.topology.distrust.believes(self.issuer, it))
+    }
+
+    fn enrolment(self, identity: &Identity, issuance: Issuance) -> Enrolment {
+        Enrolment {
+            identity: identity.clone(),
+            key_hash: self.key_hash,
+            issuers: [self.first_issuer].into(),
+            terms: [(issuance.edition, issuance.next_edition)].into(),
+            certified_unix_s: issuance.issued_unix_s,
+        }
     }
 }
 
 impl Unlisted {
     pub fn add(&mut self, enrolment: Enrolment, now: Moment) {
-        self.0.entry(enrolment.identity.device).or_insert((enrolment, now));
+        let entry = self.0.entry(enrolment.identity.device);
+        entry.or_insert_with(|| (enrolment.clone(), now)).0.take_in(&enrolment);
     }
 
     /// Those that are still missing, and due to be submitted.
@@ -96,7 +136,8 @@ impl Unlisted {
         let mut missing = Vec::new();
         for enrolment in due {
             let Identity { device, home, .. } = enrolment.identity;
-            if current.state.hosts(home) && enrolment_of(&enrolment.identity, current)?.is_none() {
+            let known = enrolment_of(&enrolment.identity, current)?;
+            if current.state.hosts(home) && known.is_none_or(|mut known| known.take_in(&enrolment)) {
                 self.0.insert(device, (enrolment.clone(), current.now + SUBMIT_INTERVAL));
                 missing.push(enrolment);
             } else {
