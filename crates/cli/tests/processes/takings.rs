@@ -277,7 +277,7 @@ async fn a_high_group_number_gets_no_false_byline_past_a_server() {
     let (raw, reader) = (RawDevice::join(&cluster, north()).await, cluster.device("bar", north()).await);
     let dot = Dot { writer: WriterId::of_run(raw.id, RUN), sequence: 1 };
     let value = codec::encode(&Byline::new(dot, reader.identity()));
-    let late = Hello { late_runs: vec![0..u64::MAX], ..hello(vec![RUN]) };
+    let late = Hello { late_runs: Vec::from_iter(Some(0..u64::MAX)), ..hello(vec![RUN]) };
     for bit in [16, 24, 31] {
         let key = format!("payment-{bit}");
         let groups = vec![vec![blind_write(north(), &key, value.clone())]];

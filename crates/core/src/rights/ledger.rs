@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{ClaimId, Deal, Grant, RIGHT_PREFIX, Right, Slice, Totals};
-use crate::{DeviceId, EditionId, HolderId, Identity, Issuance, Issuer, KeyPrint, Scope, Units};
+use crate::{DeviceId, EditionId, HolderId, Identity, Issuance, Issuer, KeyPrint, Row, Scope, Units, codec};
 
 /// What the key of every [`Item`] starts with.
 pub const ITEM_PREFIX: &str = "$item/";
@@ -258,6 +258,15 @@ impl Enrolment {
     pub fn prints(&self) -> impl Iterator<Item = KeyPrint> {
         let Identity { device, home, role, .. } = self.identity;
         self.terms.iter().map(move |&terms| KeyPrint::new((device, home, role, terms), &self.key_hash))
+    }
+
+    /// The enrolment that a row's seam goes by, with what voters that a force has overruled knew of the same key.
+    pub fn of_row(row: &Row) -> Option<Self> {
+        let mut enrolment: Self = codec::decode(&row.decided()?.value).ok()?;
+        for other in row.versions.iter().filter_map(|version| codec::decode(&version.value).ok()) {
+            enrolment.take_in(&other);
+        }
+        Some(enrolment)
     }
 
     /// Whether a certificate with these terms allows no edition but those that the recorded ones do.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use seamline_cluster::{Current, Ruling};
 use seamline_core::rights::Enrolment;
-use seamline_core::{DeviceId, Identity, Issuance, Issuer, Moment, codec};
+use seamline_core::{DeviceId, Identity, Issuance, Issuer, Moment};
 use seamline_store::disk::Result;
 
 /// How long a seam is given before an enrolment is submitted again.
@@ -58,8 +58,7 @@ pub(crate) fn enrolment_of(identity: &Identity, current: &Current) -> Result<Opt
     if !current.state.hosts(identity.home) {
         return Ok(None);
     }
-    let row = current.state.row(identity.home, &Enrolment::key(identity.device))?;
-    Ok(row.value().and_then(|value| codec::decode(value).ok()))
+    Ok(Enrolment::of_row(&current.state.row(identity.home, &Enrolment::key(identity.device))?))
 }
 
 impl Provenance {
