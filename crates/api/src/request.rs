@@ -329,8 +329,29 @@ pub struct Audit {
 impl Request {
     pub fn from_object(mut object: Map<String, Value>) -> Result<Self, Failure> {
         let timeout_ms = object.remove("timeout_ms").map(serde_json::from_value).transpose();
-        let timeout = milliseconds(timeout_ms.map_err(Failure::bad_request)?.unwrap_or(TIMEOUT_DEFAULT_MS));
-        Ok(Self { op: serde_json::from_value(object.into()).map_err(Failure::bad_request)?, timeout })
+        let timeout = timeout_ms.map_err(Failure::bad_request)?.map(milliseconds);
+        let op: Op = serde_json::from_value(object.into()).map_err(Failure::bad_request)?;
+        Ok(Self { timeout: timeout.unwrap_or(op.default_timeout()), op })
+    }
+}
+
+impl Op {
+    /// What waits only for pages needs none, since a page that does not come fails by itself. A limit on them all would
+    /// throw away a long read that is going well, and every repeat of it too.
+    fn default_timeout(&self) -> Duration {
+        match self {
+            Self::Fetch(_)
+            | Self::Stock { .. }
+            | Self::HeldBy { .. }
+            | Self::Refund(_)
+            | Self::Upgrade(_)
+            | Self::Codes { .. }
+            | Self::Takings { .. }
+            | Self::Order { .. }
+            | Self::Audit(_)
+            | Self::GateList { .. } => Duration::MAX,
+            _ => milliseconds(TIMEOUT_DEFAULT_MS),
+        }
     }
 }
 

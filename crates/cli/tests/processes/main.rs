@@ -27,6 +27,7 @@ mod hostile;
 mod identity;
 mod judged;
 mod last_copies;
+mod long_reads;
 mod lost_disks;
 mod lost_editions;
 mod lost_rulings;

@@ -29,12 +29,16 @@ pub enum Reply {
 pub(super) struct Requests {
     waiting: BTreeMap<RequestId, Request>,
     answered: BTreeMap<RequestId, Result<Reply, Error>>,
+    /// How many messages have been sent.
+    sent: u64,
 }
 
 #[derive(Debug)]
 struct Request {
     message: ToServer,
     deadline: Moment,
+    /// The place of its last copy among all that were sent.
+    turn: u64,
     /// None while the current server can be relied on to answer.
     send_at: Option<Moment>,
     /// Whether it may have had an effect, so that "offline" would be a misleading answer.
@@ -54,6 +58,7 @@ impl Requests {
         let request = Request {
             message,
             deadline,
+            turn: 0,
             send_at: Some(now),
             may_have_acted: false,
             abandoned: false,
@@ -61,6 +66,14 @@ impl Requests {
         };
         self.waiting.insert(id, request);
         Ok(())
+    }
+
+    /// Gives the reads that were sent after this one their whole time again. On a thin link or a small budget they wait
+    /// their turn behind it. Later ones give it no time, so a read that is lost still ends.
+    pub fn note_page(&mut self, now: Moment, id: RequestId) {
+        let Some(turn) = self.waiting.get(&id).map(|request| request.turn) else { return };
+        let behind = self.waiting.values_mut().filter(|it| it.turn > turn && !it.may_have_acted);
+        behind.for_each(|request| request.deadline = now + ANSWER_TIME);
     }
 
     pub fn answer(&mut self, id: RequestId, answer: Result<Reply, Error>, outputs: &mut Vec<Output>) {
@@ -122,6 +135,8 @@ impl Requests {
     pub fn take_due(&mut self, now: Moment) -> Vec<ToServer> {
         let due = self.waiting.values_mut().filter(|request| request.send_at.is_some_and(|at| at <= now));
         due.map(|request| {
+            self.sent += 1;
+            request.turn = self.sent;
             request.may_have_acted = matches!(request.message, ToServer::Stock(_));
             request.send_at = request.may_have_acted.then_some(now + STOCK_RESEND_INTERVAL);
             request.message.clone()

@@ -178,6 +178,25 @@ fn a_detached_read_follows_a_failover_and_fails_offline() {
 }
 
 #[test]
+fn reads_wait_their_turn_for_as_long_as_pages_come_and_a_lost_one_still_ends() {
+    let mut bench = Bench::online();
+    let read = Read { scope: root(), keys: vec!["k".into()], prefixes: Vec::new(), after: None };
+    let page = Page { rows: vec![register("k", "x")], stopped_at: None, marks: Vec::new(), standing: None };
+    let mut ask = || {
+        let request = bench.replica.request_read(bench.now, read.clone()).unwrap();
+        bench.poll();
+        request
+    };
+    let (lost, queued) = (ask(), [(); 12].map(|()| ask()));
+    for request in queued {
+        bench.idle_ms(5000);
+        bench.receive(ToDevice::Read(request, Ok(page.clone())));
+        assert_eq!(bench.replica.take_reply(request), Some(Ok(Reply::Page(page.clone()))));
+    }
+    assert_eq!(bench.replica.take_reply(lost), Some(Err(Error::TimedOut)));
+}
+
+#[test]
 fn a_read_outlasts_a_hiccup_of_the_only_host_that_is_up() {
     let mut bench = Bench::online();
     let read = Read { scope: root(), keys: vec!["k".into()], prefixes: Vec::new(), after: None };
