@@ -14,7 +14,7 @@ The first fix let only a customer who asked within `recall_wait_ms` of the gathe
 Routers are told how many units are so awaited, and forward the claims that those could meet. Two bounds keep a dead site from holding up a crowd.
 Nobody begins to wait for a site that has left others waiting for 3 s, which is what makes it out of reach. A new leader allows half of that for a call that it inherits. And no more claims wait than there could be units for.
 
-**Cost.** If a site is down, those who need its slice in the first 3 s hear `none_now` after up to 4.5 s. The keeper lends and deals nothing of that item ahead of need meanwhile.
+**Cost.** If a site is down, those who need its slice in the first 3 s hear `none_now` just before their wait ends, and [after at most 19.5 s](answers-2-patient-customer.md). The keeper lends and deals nothing of that item ahead of need meanwhile.
 Later customers are refused at once. An availability update has one more number.
 
 **Test.** The scenes in `slow_sites.rs`: `a_lone_customer_gets_all_that_is_free_although_a_site_is_slow`, with the fail point `gathering-ends-before-its-customer`, `a_lone_hold_gets_all_that_is_free_although_a_site_is_slow`,

@@ -34,8 +34,16 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// The longest that a server pursues one copy of a claim. It outlasts an election and a recall.
+    /// The longest that a server pursues one copy of a pending sale's claim. It outlasts an election and a recall.
     pub const TIME_MAX: Duration = Duration::from_secs(5);
+    /// The same for any other claim, whose refusal ends its wait. A site that is silent for so long is out of reach.
+    pub const WAIT_MAX: Duration = Duration::from_secs(20);
+
+    /// For how long a server pursues this copy.
+    pub fn patience(&self) -> Duration {
+        let is_capped = self.is_pending || crate::fail_point!("claim-ends-before-its-customer");
+        self.time_left.min(if is_capped { Self::TIME_MAX } else { Self::WAIT_MAX })
+    }
 
     /// A waiting customer's claim, alone in its basket.
     pub fn new(id: ClaimId, scope: Scope, item: impl Into<String>, want: Want) -> Self {

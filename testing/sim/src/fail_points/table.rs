@@ -217,6 +217,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("silent-site-declines-pending-sale", plenty::a_pending_sale_waits_for_a_site_that_is_cut_off, &[TrueDecline]),
     // A customer waits for the sites' replies, also for longer than a recall lasts.
     Guard::scene("gathering-ends-before-its-customer", slow_sites::a_lone_customer_gets_all_that_is_free_although_a_site_is_slow, &[NoLeak]),
+    // And for longer than a pending sale's claim is pursued.
+    Guard::scene("claim-ends-before-its-customer", slow_sites::a_patient_customer_gets_all_that_is_free_although_a_site_is_very_slow, &[NoLeak]),
     // A till whose stock was recalled asks for more.
     Guard::scene("recall-ends-top-ups", plenty::a_till_is_stocked_again_after_a_recall, &[Stocked]),
     // A top-up that its site has nothing for goes on to the item's own seam.

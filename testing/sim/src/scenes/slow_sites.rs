@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use seamline_core::rights::Refusal;
-#[cfg(test)]
 use seamline_device::Need;
 
 use super::{ids, ms, stage};
@@ -44,6 +43,24 @@ pub(crate) fn a_lone_customer_gets_all_that_is_free_although_a_site_is_slow() ->
         audit(&mut world, false)?;
     }
     Ok(())
+}
+
+/// That is longer than a server pursues a pending sale's claim.
+#[cfg_attr(test, test)]
+pub(crate) fn a_patient_customer_gets_all_that_is_free_although_a_site_is_very_slow() -> Verdict {
+    let mut world = stage_with_silent_south(ms(5000))?;
+    world.with_app(0, |app| {
+        let all = Need::count(scope("root"), &app.oracle.sales.stock[0].item, STOCK);
+        let basket = app.run.replica.reserve(app.now, &[all], ms(12_000)).expect("the till may sell");
+        app.run.insistent = Some((basket, None));
+        Ok(())
+    })?;
+    world.run_for(ms(12_500))?;
+    let answer = world.handhelds[0].run.as_ref().and_then(|run| run.insistent?.1);
+    Rule::NoLeak
+        .require(answer == Some(Ok(())), || format!("all is free, and the customer got {answer:?}"))?;
+    heal(&mut world)?;
+    audit(&mut world, false)
 }
 
 #[test]
