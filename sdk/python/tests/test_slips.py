@@ -1,5 +1,6 @@
 """An app's slip, or its retry, costs no money and loses no edit."""
 
+import asyncio
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -79,3 +80,29 @@ def test_a_retry_of_a_pending_sale_is_not_told_that_it_was_made(device: Device, 
 
 def test_python_exits_cleanly_while_a_daemon_thread_is_in_a_closure(tmp_path: Path) -> None:
     subprocess.run([sys.executable, "-c", EXITS_DURING_A_CLOSURE, tmp_path, token()], check=True, timeout=DEADLINE)
+
+
+def test_a_closure_that_only_starts_a_task_sells_nothing(device: Device, name: str) -> None:
+    async def later(tx: Transaction) -> None:
+        tx.put("north", name, "sold")
+
+    loop = asyncio.new_event_loop()
+    tasks = []
+
+    def start(tx: Transaction, _: object) -> object:
+        tasks.append(loop.create_task(later(tx)))
+        return tasks[0]
+
+    try:
+        with pytest.raises(errors.Misuse):
+            device.spend([Need(scope="tour", item="t-shirt")], start, wait=DEADLINE)
+    finally:
+        loop.run_until_complete(asyncio.gather(*tasks, return_exceptions=True))
+        loop.close()
+
+
+def test_a_value_with_a_number_that_is_not_finite_is_an_error_and_not_a_null(device: Device, name: str) -> None:
+    for value in [float("nan"), {"totals": [1.5, None, float("inf")]}]:
+        with pytest.raises(errors.InvalidArgument):
+            device.transact(lambda tx: tx.put_json("north", name, value))
+    device.transact(lambda tx: tx.put_json("north", name, {"totals": [1.5, None, 10**30]}))

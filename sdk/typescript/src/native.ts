@@ -1,6 +1,7 @@
 /** The way to `crates/node`: requests and their answers, events, and the closures that Rust calls back. */
 
 import { createRequire } from "node:module";
+import { types } from "node:util";
 import { type ErrorCode, SeamlineError } from "./errors.js";
 import { Stream } from "./stream.js";
 
@@ -179,21 +180,29 @@ export class Native {
   }
 }
 
-/** Fails if a closure has returned a promise, of any realm or library, since its later edits would be missing. */
+/** Fails if a closure has returned a generator, or a promise of any realm or library, since its later edits would be missing. */
 export function checkNotAsync(value: any): void {
+  if (types.isGeneratorObject(value)) throw new SeamlineError("misuse", "a closure cannot yield: none of it would run");
   if (typeof value?.then !== "function") return;
   // The rest of it will fail, and that is not news.
   value.then(undefined, () => {});
   throw new SeamlineError("misuse", "a closure cannot be async: wait for what it needs before calling the device");
 }
 
-/** JSON would turn a number that is not finite into `null`, which means the default: for a count, 1. */
-function encode(request: object): string {
-  return JSON.stringify(request, (field, value) => {
-    const isEndlessWait = value === Infinity && field.endsWith("_ms");
-    if (typeof value !== "number" || Number.isFinite(value) || isEndlessWait) return value;
-    throw new SeamlineError("bad_request", `${field} is ${value}: give a finite number`);
+/** The longest wait that a request or a timer can have: 24 days. */
+export const WAIT_MAX_MS = 2 ** 31 - 1;
+
+/** JSON would turn a number that is not finite into `null`, which in a request means the default: for a count, 1. */
+export function toJson(whole: unknown): string {
+  return JSON.stringify(whole, (field, value) => {
+    if (typeof value !== "number" || Number.isFinite(value)) return value;
+    throw new SeamlineError("bad_request", `${field || "the value"} is ${value}: give a finite number`);
   });
+}
+
+function encode(request: Record<string, unknown>): string {
+  const endless = ["timeout_ms", "wait_ms"].filter((field) => request[field] === Infinity);
+  return toJson({ ...request, ...Object.fromEntries(endless.map((field) => [field, WAIT_MAX_MS])) });
 }
 
 function checkUnlocked(): void {

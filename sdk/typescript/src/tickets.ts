@@ -3,7 +3,7 @@
 import { randomBytes } from "node:crypto";
 import type { Device } from "./device.js";
 import { SeamlineError } from "./errors.js";
-import type { Native } from "./native.js";
+import { type Native, WAIT_MAX_MS } from "./native.js";
 import { Handle } from "./queries.js";
 import type { Stream } from "./stream.js";
 import type * as tickets from "./tickets-types.js";
@@ -139,7 +139,7 @@ export class Gate {
 
 /** A watch has no timeout of its own. This ends the wait, and leaves the shape watched. */
 function within({ timeout_ms }: Timeout = {}, watching: Promise<unknown>): Promise<unknown> {
-  if (timeout_ms === undefined) return watching;
+  if (timeout_ms === undefined || timeout_ms > WAIT_MAX_MS) return watching;
   return new Promise((resolve, reject) => {
     const timer = setTimeout(reject, timeout_ms, new SeamlineError("unavailable", "the rows have not arrived yet: the first time needs a server"));
     watching.then(resolve, reject).finally(() => clearTimeout(timer));

@@ -1,6 +1,6 @@
 /** What a closure is given. Each works only inside that closure. */
 
-import type { Loan } from "./native.js";
+import { type Loan, toJson } from "./native.js";
 import { type AnyRows, type Key, type RawRow, Row, type Under, rowsOf } from "./rows.js";
 
 /** One state of all that the device holds. A read outside the held shapes throws `not_held`, so `undefined` means absent. */
@@ -67,12 +67,12 @@ export class Edits<Rows = AnyRows> {
 
   /** Writes a register, as JSON. Of writes that did not see each other, the later by their devices' clocks wins. */
   put<K extends Key<Rows>>(scope: string, key: K, value: Rows[K]): void {
-    this.#edit({ scope, set: key, value: JSON.stringify(value) });
+    this.#edit({ scope, set: key, value: toJson(value) });
   }
 
   /** Writes a register in which, of writes that did not see each other, the greatest as JSON text wins. */
   putGreatest<K extends Key<Rows>>(scope: string, key: K, value: Rows[K]): void {
-    this.#edit({ scope, set: key, value: JSON.stringify(value), greatest: true });
+    this.#edit({ scope, set: key, value: toJson(value), greatest: true });
   }
 
   /** Removes a register. A concurrent write survives. */
@@ -118,7 +118,7 @@ export class Transaction<Rows = AnyRows> extends View<Rows> {
 
   /** Writes a register in place of just what was seen, perhaps by a detached read. */
   putOver<T>(seen: Row<T>, value: NoInfer<T> | Uint8Array): void {
-    const bytes = value instanceof Uint8Array ? Buffer.from(value) : Buffer.from(JSON.stringify(value));
+    const bytes = value instanceof Uint8Array ? Buffer.from(value) : Buffer.from(toJson(value));
     this.loan("put_over", { seen: seen.seen, hex: bytes.toString("hex") });
   }
 

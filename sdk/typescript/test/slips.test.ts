@@ -44,3 +44,34 @@ test("a retry is told how its sale stands", async () => {
     await assert.rejects(sell(), { code: "conflict", state });
   }
 });
+
+test("a closure that yields has not run, and so sells nothing", async () => {
+  await using device = await enrol();
+  const key = randomName();
+  type Edits = { put(scope: string, key: string, value: string): void };
+  function* lazily(edits: Edits) {
+    edits.put("north", key, "sold");
+  }
+  async function* later(edits: Edits) {
+    edits.put("north", key, "sold");
+  }
+  for (const closure of [lazily, later]) {
+    await assert.rejects(device.spend<unknown>([SHIRT], closure, WAIT), { code: "misuse" });
+    await assert.rejects(device.spendOrDefer([SHIRT], closure, WAIT), { code: "misuse" });
+  }
+});
+
+test("a value with a number that is not finite is an error, and not a null", async () => {
+  await using device = await enrol();
+  await assert.rejects(device.transact((tx) => tx.put("north", randomName(), { total: NaN })), { code: "bad_request" });
+  await assert.rejects(device.transact((tx) => tx.put("north", randomName(), { left_ms: Infinity })), { code: "bad_request" });
+});
+
+test("an endless timeout is endless", async () => {
+  await using device = await enrol();
+  device.setOffline(true);
+  const watching = new Till(device).watchOrders(randomName(), undefined, { timeout_ms: Infinity });
+  setTimeout(() => device.setOffline(false), 50);
+  await watching;
+  await device.sync({ timeout_ms: Infinity });
+});

@@ -1,5 +1,6 @@
 """Registers that hold JSON, which every other SDK can read."""
 
+import math
 from typing import Any, TypeVar, overload
 
 import msgspec
@@ -8,6 +9,18 @@ from ._native.seamline import Entry
 from .errors import InvalidArgument
 
 T = TypeVar("T")
+
+
+def encode(value: object) -> bytes:
+    """JSON has no NaN and no infinity, and a `null` in their place would be another value."""
+    text = msgspec.json.encode(value)
+    parts = [msgspec.to_builtins(value)] if b"null" in text else []
+    while parts:
+        part = parts.pop()
+        if isinstance(part, float) and not math.isfinite(part):
+            raise InvalidArgument(f"JSON cannot hold {part}: give a finite number")
+        parts.extend(part.values() if isinstance(part, dict) else part if isinstance(part, (list, tuple)) else ())
+    return text
 
 
 @overload

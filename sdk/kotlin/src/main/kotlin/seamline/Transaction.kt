@@ -2,6 +2,7 @@
 package seamline
 
 import kotlinx.coroutines.Dispatchers
+import kotlinx.coroutines.Job
 import kotlinx.coroutines.withContext
 
 /**
@@ -99,7 +100,12 @@ internal class Closure<T>(private val body: Transaction.(RawGiven) -> T) : RawCl
     val value: T get() = checkNotNull(result).getOrThrow()
 
     override fun run(loan: RawLoan, given: RawGiven): Boolean =
-        runCatching { Transaction(loan).body(given) }.also { result = it }.isSuccess
+        runCatching { Transaction(loan).body(given).also(::checkHasRun) }.also { result = it }.isSuccess
+
+    /** The edits of a coroutine that the lambda has only started would be missing. */
+    private fun checkHasRun(value: T) {
+        if (value is Job) throw SeamlineException.Misuse("a lambda cannot end with launch or async: do that after the call")
+    }
 
     /** Makes the call that runs this, and throws whatever the lambda did. */
     suspend fun <R> during(call: suspend (Closure<T>) -> R): R =

@@ -41,6 +41,16 @@ class StoreTest : ClusterTest() {
     }
 
     @Test
+    fun `a lambda that only starts a coroutine commits nothing`() = withDevices { device, _ ->
+        assertFailsWith<SeamlineException.Misuse> {
+            device.transact {
+                put("north", "$name/first", "half")
+                CoroutineScope(Job()).async { delay(50); put("north", "$name/second", "half") }
+            }
+        }
+    }
+
+    @Test
     fun `a lambda that throws or is misused writes nothing`() = withDevices { device, _ ->
         device.watch("north", name)
         device.held("north", name)
