@@ -37,6 +37,7 @@ mod mute_logs;
 mod newer_app;
 mod off_sale;
 mod on_site;
+mod passes;
 mod placement;
 mod races;
 mod releasing;

@@ -16,6 +16,8 @@ use crate::{Customer, Drawer, Money, Name, Receipt, SaleName};
 
 /// A refund of more lines ends them all with one row in each book. A row for each line and each day would not fit in a group.
 const OWN_ROWS_LINES_MAX: usize = 8;
+/// So does one that would write more rows than this into gate lists. Each upgrade can put a sale on further days.
+const OWN_LIST_ROWS_MAX: usize = 64;
 
 /// A gate list that a sale is on, and the [`EndRow::basket_day`] of its rows there.
 type Listing = (GateList, Option<Name>);
@@ -88,7 +90,8 @@ impl Writer<'_, '_> {
             payment.ended.insert(line.id.clone(), (-part.detail.cost(), ending.clone()));
             endings.push((line.id.clone(), ending));
         }
-        let lines_per_row = if endings.len() > OWN_ROWS_LINES_MAX { endings.len() } else { 1 };
+        let is_large = endings.len() > OWN_ROWS_LINES_MAX || endings.len() * lists.len() > OWN_LIST_ROWS_MAX;
+        let lines_per_row = if is_large { endings.len() } else { 1 };
         for endings in endings.chunks(lines_per_row) {
             self.end(endings, &stamp, &lists)?;
         }
