@@ -8,7 +8,7 @@ use crate::cluster::{ServerTimings, Status};
 use crate::machine::DISK_FULL_METHOD;
 use crate::timings::HostSample;
 use crate::workload::Harm;
-use crate::world::{Kind, Node};
+use crate::world::{Kind, Node, ROOT};
 
 const BYTES_PER_MB: f64 = (1 << 20) as f64;
 /// A flash sale's claims and returns are still being decided for a moment after its last request.
@@ -152,8 +152,15 @@ fn add_metadata(run: &Run, report: &mut Report) {
 
 /// All the entries of a flash sale's seam while it ran. One entry can hold both its claims and ordinary ones, so taking
 /// off the usual rate would make a rush on a busy seam look free. None unless the seam was sampled before and after.
+///
+/// If the store has stock scopes, they sell the root's sections. Then it is the busiest of those.
 fn flash_entries(run: &Run, flash: usize) -> Option<f64> {
-    let (scope, span) = (run.world.flash_scope(flash), &run.flash_spans()[flash]);
+    let (owner, span) = (run.world.flash_scope(flash), &run.flash_spans()[flash]);
+    let keepers = run.world.fleet.stock_scopes.keys().map(String::as_str).filter(|_| owner == ROOT);
+    keepers.chain([owner]).filter_map(|scope| entries_during(run, scope, span)).reduce(f64::max)
+}
+
+fn entries_during(run: &Run, scope: &str, span: &Range<f64>) -> Option<f64> {
     let samples = run.servers.iter().flat_map(|server| &server.samples);
     let mut counts: Vec<_> = samples
         .filter_map(|sample| Some((sample.at_s, sample.status.as_ref()?.entries_of(scope)?)))

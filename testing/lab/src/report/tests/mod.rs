@@ -201,6 +201,13 @@ fn a_rush_on_a_busy_seam_is_not_free_and_one_that_was_not_sampled_to_its_end_has
 }
 
 #[test]
+fn a_rush_is_counted_at_the_stock_scope_that_sells_it() {
+    let mut run = empty_run();
+    run.servers = vec![steady_voter(run.world.fleet.stock_scopes.keys().next().unwrap(), 25)];
+    assert_eq!(run.report().flash_seam_entries.0, Some(300.0));
+}
+
+#[test]
 fn a_run_with_a_starved_server_is_never_a_pass() {
     for (starved_share, misses) in [(0.04, 0), (0.06, 1)] {
         let mut run = empty_run();
