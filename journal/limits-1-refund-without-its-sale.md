@@ -21,5 +21,10 @@ Rust's `Gate::ticket` is now `async`. A forger's upgrade of a sale that never wa
   A raw read must then show the refund alone, or hide a saved edit, or show a row that nobody wrote. It does the first. The sale's key is a prefix of the refund's, so a reader of the same prefix can see that it is missing, and `lost_sales` does that for it.
 - *A gate of another day that is offline*: `an_offline_gate_of_another_day_marks_an_upgrade_whose_sale_is_lost`. It holds nothing that differs between a sale that was lost and one that was not.
 
-A mark that servers write beside the row would serve both. We thought through three, and built none. The uploading server cannot make it: it may not host the scope, and two servers may take one group and disagree.
+A mark that servers write beside the row would serve both. We thought through three that fail at once. The uploading server cannot make it: it may not host the scope, and two servers may take one group and disagree.
 Hosts that mark a row whose cause is *absent* would differ whenever a removal of that cause is concurrent. Hosts that go by the cause's *dot* miss a salvage, whose stand-in takes that dot.
+
+We built a fourth, and took it out again. A write named the key that it rested on. While no edit of that key had ever arrived, hosts listed the row and counted one in it, for up to 128 rows a key. The offline gate's test passed, and hosts agreed in the orders that we tried.
+But to agree, hosts must take every mark off in the very step that brings the cause, and so a dishonest till can save up work. We left 128 rows waiting on each of 8,192 keys, and then wrote those keys in eight groups, which is within one device's burst.
+That step changed a million rows and took 5.6 s, against 37 ms for the same groups on other keys. Every host of the scope would stand still for that long. Any cap on the marks is also the factor by which a thief multiplies its budget, and one upgrade can need over 60.
+It also doubled the edits of a refund. That is worse than the missing mark, since gates go by the rows either way.
