@@ -1,4 +1,4 @@
-# stock-20: a replaced leader, or a router that was behind, said "sold out" after a restock
+# stock-20: a replaced leader, or a router that was behind, said "sold out" after a restock (partly fixed)
 
 **How it showed.** Found by reading, and shown by a unit test. A seam's leader was cut off and replaced, and its successor added stock to a sold-out item. Until the old leader noticed, it and the routers that still heard it
 told waiting customers `sold_out`. So did a router whose link delivered the leader's messages late.
@@ -20,4 +20,10 @@ So a loser of a flash sale at a far site can miss the target of 100 ms. That was
 
 **Test.** In `seam/src/tests/final_answers.rs`: `a_leader_that_can_commit_nothing_tells_no_customer_sold_out` and the five after it. The scenes in `restocks.rs`, with the fail points `replaced-leader-says-sold-out` and `router-says-sold-out-unchecked`.
 The simulator's oracle used to ask only that an item might have been sold out at some time. Now it fails a refusal if a unit was unsold throughout the call. Added stock counts from when its operator was answered, and a refund
-from when any server's books showed it free. A refund of a unit that a site lent from its slice does not count, nor does either in a run that forces an item's own seam.
+from when any server's books showed it free. A unit that a site lent from its slice counts once the item's own books show it free. Neither counts once a run has cut off the voters that it will force.
+
+**Still open.** If a seam is forced while a majority of its old voters still run behind a partition, they vouch for each other. They go on saying "sold out" after the forced seam has added stock, until they hear of it.
+The runbook says to stop them first. `nobody_hears_sold_out_from_the_old_voters_of_a_forced_seam` is expected to fail.
+
+No rule can mend that and keep the other promises. Those voters see exactly what they would if all the others were dead, and then an item that is all sold must be called "sold out".
+Asking every voter, and not a majority, would end the false answer, since a force bars at least one. But then no customer would hear "sold out", and no pending sale be declined as sold, while any one voter is down.

@@ -23,6 +23,7 @@ pub(crate) fn usurp(world: &mut World) -> Verdict {
 
     let rest: Vec<_> = world.servers().into_iter().filter(|server| !OLD_SIDE.contains(server)).collect();
     world.links.divide(&OLD_SIDE, &rest, false, FOR_GOOD);
+    world.oracle.sales.forcings.is_split = true;
     // Some northern tills cross over, with the rights that they hold.
     for device in (0..world.handhelds.len()).step_by(4) {
         world.handhelds[device].confined_to = Some(rest[0]);

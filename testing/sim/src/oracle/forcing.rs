@@ -27,6 +27,8 @@ pub(crate) struct Forcings {
     charters: BTreeMap<Scope, Charter>,
     /// The root, if the seams that keep items may be forced while their old voters go on.
     pub usurped_root: Option<Scope>,
+    /// Whether those old voters have been cut off yet.
+    pub is_split: bool,
     /// The scopes whose hosts all show the alarm. Known only for a cluster at rest.
     pub alarmed: BTreeSet<Scope>,
 }

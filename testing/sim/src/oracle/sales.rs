@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
 
-use seamline_core::rights::{Spend, Want};
+use seamline_core::rights::{Grant, Item, Slice, Spend, Want};
 use seamline_core::{Dot, Scope, Units};
 use seamline_device::{Need, PendingRow, PendingState, Spends};
 
 use super::books::{SEATS_PER_ROW, Stock, seat_label};
 use super::forcing::{Dispute, Forcings, is_of_slice, sequence_of};
 use super::{History, Past, Rows};
+use crate::plan::{STOCK_SCOPES, scope};
 use crate::violation::{Rule, Verdict};
 
 /// What the key of a pending sale's row starts with.
@@ -35,6 +36,15 @@ pub(crate) struct Sales {
 
 /// A sale among all that were made, and a spend among that sale's.
 type Place = (usize, usize);
+
+/// The books in which a grant's item may have its own seam.
+fn own_books(grant: &Grant) -> Vec<(Scope, String)> {
+    if !is_of_slice(grant) {
+        return vec![(grant.lender, grant.name_at_lender())];
+    }
+    let kept = |name: &str| (scope(name), Slice::name(grant.scope, &grant.item));
+    STOCK_SCOPES.into_iter().map(kept).chain([(grant.scope, grant.item.clone())]).collect()
+}
 
 /// What was sure when a customer began to wait.
 pub(crate) struct Call {
@@ -112,30 +122,32 @@ impl Sales {
         Call { freed: self.freed.len(), gained: self.stock.iter().map(Stock::surely_gained).collect() }
     }
 
-    /// The books that may have freed refunded units, each as its scope and the item's name there.
+    /// The books that may have freed refunded units, each as its scope and the item's name there. What a site frees counts
+    /// only once it has reached the item's own seam, which is the one that says "sold out".
     pub fn awaited_books(&self) -> BTreeSet<(Scope, String)> {
-        self.unfreed().map(|(_, spend)| (spend.grant.lender, spend.grant.name_at_lender())).collect()
+        self.unfreed().flat_map(|(_, spend)| own_books(&spend.grant)).collect()
     }
 
     /// Notes the units that are free in an item's books, as one of their seam's decisions has left them.
-    pub fn on_books(&mut self, (scope, name): &(Scope, String), decision: u64, free: &Units) {
+    pub fn on_books(&mut self, books: &(Scope, String), decision: u64, item: &Item) {
         let is_freed = |(_, Spend { grant, units, .. }): &(_, &Spend)| {
-            let is_later = decision > sequence_of(grant);
-            grant.lender == *scope && grant.name_at_lender() == *name && is_later && units.is_subset(free)
+            let is_later = match is_of_slice(grant) {
+                // A site lends nothing that it has given back, unless it was forced.
+                true => units.is_subset(&item.deal.slice(grant.lender).given_back),
+                false => decision > sequence_of(grant),
+            };
+            own_books(grant).contains(books) && is_later && units.is_subset(&item.free)
         };
         for place in Vec::from_iter(self.unfreed().filter(is_freed).map(|(place, _)| place)) {
             self.freed.insert(place, self.freed.len());
         }
     }
 
-    /// The refunded spends that are not yet known to be freed. What a site frees takes a while more to reach the item's
-    /// own seam, so that never counts.
+    /// The refunded spends that are not yet known to be freed.
     fn unfreed(&self) -> impl Iterator<Item = (Place, &Spend)> {
-        self.spends().filter(|(place, spend)| {
-            !self.made[place.0].refunds.is_empty()
-                && !is_of_slice(&spend.grant)
-                && !self.freed.contains_key(place)
-        })
+        let is_unfreed =
+            |place: &Place| !self.made[place.0].refunds.is_empty() && !self.freed.contains_key(place);
+        self.spends().filter(move |(place, _)| is_unfreed(place))
     }
 
     fn spends(&self) -> impl Iterator<Item = (Place, &Spend)> {
@@ -149,7 +161,7 @@ impl Sales {
         let index = self.stock.iter().position(|stock| stock.item == need.item);
         let index = index.expect("only stock is asked for");
         // The old voters of a forced seam go on, and never hear what it adds or frees.
-        let (stock, is_forced) = (&self.stock[index], self.forcings.usurped_root.is_some());
+        let (stock, is_forced) = (&self.stock[index], self.forcings.is_split);
         let was_freed = |place| !is_forced && self.freed.get(&place).is_some_and(|&nth| nth < call.freed);
         let spends = self.spends().filter(|&(place, it)| it.grant.item == need.item && !was_freed(place));
         let sold: Units = spends.flat_map(|(_, spend)| spend.units.ranges()).collect();

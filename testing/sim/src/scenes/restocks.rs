@@ -69,3 +69,23 @@ pub(crate) fn nobody_hears_sold_out_from_a_router_that_is_behind() -> Verdict {
     heal(&mut world)?;
     audit(&mut world, false)
 }
+
+/// What is left of stock-20. The old voters see just what they would if the third were dead.
+#[test]
+#[should_panic(expected = "the old voters say \"sold out\" after a restock")]
+fn nobody_hears_sold_out_from_the_old_voters_of_a_forced_seam() {
+    let ask_old_voters = || -> Verdict<_> {
+        let mut world = sold_out(&[1, 2, 4])?;
+        world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5, 6]), false, FOR_GOOD);
+        world.oracle.sales.forcings.usurped_root = Some(scope("root"));
+        world.oracle.sales.forcings.is_split = true;
+        world.handhelds[0].confined_to = Some(ServerId(1));
+        world.take_offline(0, world.now);
+        crate::usurping::force(&mut world, scope("root"), ServerId(4))?;
+        world.run_for(ms(10_000))?;
+        restock(&mut world)?;
+        ask(&mut world)
+    };
+    let answer = ask_old_voters().unwrap();
+    assert!(answer != Err(Refusal::SoldOut), "the old voters say \"sold out\" after a restock");
+}

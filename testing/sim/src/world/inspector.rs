@@ -1,8 +1,8 @@
 //! Reads all that one server holds, through the device protocol and with no time passing.
 
 use seamline_core::protocol::{Hello, Page, Read, RequestId, ToDevice, ToServer};
-use seamline_core::rights::{Head, Item};
-use seamline_core::{DeviceId, Identity, LifeId, Role, Scope, ServerId, codec, key};
+use seamline_core::rights::{self, Item};
+use seamline_core::{DeviceId, Identity, LifeId, Role, Scope, ServerId, key};
 use seamline_server::{Action, Event, Finding, Inquiry, SessionId};
 
 use super::World;
@@ -30,16 +30,20 @@ impl World {
     /// Tells the oracle which refunded units any server's books show to be free.
     pub(super) fn note_freed_units(&mut self) {
         for books in self.oracle.sales.awaited_books() {
-            let keys = vec![Item::key(&books.1)];
-            let inquiry = Inquiry::Read(Read { scope: books.0, keys, prefixes: Vec::new(), after: None });
+            let (key, prefixes) = (Item::key(&books.1), vec![rights::Page::prefix(&books.1)]);
+            let inquiry =
+                Inquiry::Read(Read { scope: books.0, keys: vec![key.clone()], prefixes, after: None });
             for host in self.hosts.values_mut() {
                 let now = host.machine.clock.read(self.now);
                 let finding = host.server.as_mut().map(|server| server.inquire(&inquiry, now));
                 if let Some(Ok(Finding::Page(page))) = finding
-                    && let Some(version) = page.rows.first().and_then(|keyed| keyed.1.decided())
-                    && let Ok(head) = codec::decode::<Head>(&version.value)
+                    && page.stopped_at.is_none()
+                    && let Some(head) = page.rows.iter().find(|keyed| keyed.0 == key).map(|keyed| &keyed.1)
+                    && let Some(version) = head.decided()
+                    && let pages = page.rows.iter().filter(|keyed| keyed.0 != key).map(|keyed| &keyed.1)
+                    && let Some(item) = Item::from_rows(head, pages)
                 {
-                    self.oracle.sales.on_books(&books, version.dot.sequence, &head.outline.free);
+                    self.oracle.sales.on_books(&books, version.dot.sequence, &item);
                 }
             }
         }
