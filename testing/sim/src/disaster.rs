@@ -27,7 +27,7 @@ const DOWN_TIME: Duration = Duration::from_secs(7);
 pub(crate) fn disaster(world: &mut World) -> Verdict {
     // One act of the disaster has about as much traffic as a quarter of the turmoil.
     let act_time = world.plan.turmoil_time / 4;
-    let is_upheaval = world.plan.theme == Theme::Upheaval;
+    let is_upheaval = matches!(world.plan.theme, Theme::Upheaval | Theme::Purge);
     if !is_upheaval {
         world.plan.changes.clear();
     }
@@ -88,7 +88,8 @@ pub(crate) fn restore(world: &mut World, is_lossless: bool) -> Verdict {
     world.restore_cluster(backup)?;
     wait(world, RECOVERY_TIME_MAX, unfit_server)?;
     let restored = copies(world)?;
-    world.oracle.on_restored(restored, is_lossless)
+    let quarantine = if world.plan.theme == Theme::Purge { world.whole_quarantine() } else { Vec::new() };
+    world.oracle.on_restored(restored, &quarantine, is_lossless)
 }
 
 /// The devices go offline in mid-traffic, and then the backup is taken. So each group is in that, in an outbox, or in both.

@@ -8,7 +8,7 @@
 //! | `theme` | kinds of run, which aim at what chance seldom arranges |
 //! | `story` | the phases of a run, and what must hold at the end of each |
 //! | `disaster`, `relapse` | the phases that end some runs |
-//! | `churn`, `forgery`, `ousting`, `revival`, `rot`, `twins` | the scripts that themes add |
+//! | `churn`, `forgery`, `ousting`, `parting`, `revival`, `rot`, `twins` | the scripts that themes add |
 //! | `steps` | what all those are made of: healing, waiting and auditing |
 //! | `world` | time, the network, the processes, and the faults that befall them |
 //! | `machine` | the clock and the disks under one process |
@@ -31,6 +31,7 @@ mod machine;
 mod metadata;
 mod oracle;
 mod ousting;
+mod parting;
 mod plan;
 mod relapse;
 mod revival;

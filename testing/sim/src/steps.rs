@@ -122,10 +122,11 @@ pub(crate) fn require_spreading(world: &mut World, survivors: &[ServerId], homes
 pub(crate) fn audit(world: &mut World, shift_is_over: bool) -> Verdict {
     let copies = copies(world)?;
     world.note_alarms();
-    let survivors =
-        || world.handhelds.iter().filter_map(|handheld| Some((handheld.run.as_ref()?, &handheld.memory)));
+    let survivors = || {
+        world.handhelds.iter().filter_map(|handheld| Some((handheld.answerable_holder()?, &handheld.memory)))
+    };
     let saved: Vec<_> = survivors().flat_map(|(_, memory)| memory.saved.clone()).collect();
-    let living = survivors().map(|(run, _)| run.replica.holder()).collect();
+    let living = survivors().map(|(holder, _)| holder).collect();
     let kept = world.oracle.audit(copies, &saved, &Holders { living, shift_is_over })?;
     for device in world.running_devices() {
         let verdict = world.with_app(device, |app| app.check_view_against(&kept));

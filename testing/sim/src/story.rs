@@ -35,7 +35,9 @@ use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{DEVICE_NAMED, HOSTS_DIFFERED, World};
-use crate::{afterlife, box_office, churn, forgery, ousting, revival, rot, stranding, swindle, usurping};
+use crate::{
+    afterlife, box_office, churn, forgery, ousting, parting, revival, rot, stranding, swindle, usurping,
+};
 
 /// For a router to notice a lost update, ask afresh, and wake its whole waitlist.
 const OFFER_TIME: Duration = Duration::from_secs(4);
@@ -119,10 +121,12 @@ fn live(world: &mut World) -> Verdict {
         Theme::Forgery => forgery::require_mending(world)?,
         Theme::Churn => churn::churn(world)?,
         Theme::Outage => rot::rot(world)?,
+        Theme::Parting => parting::part(world)?,
         _ => {}
     }
     audit(world, false)?;
     if matches!(world.plan.theme, Theme::Siege | Theme::Crowd | Theme::Sundry) {
+        bind_some_devices(world)?;
         fair_weather(world)?;
     }
     if world.plan.theme == Theme::Sundry {
@@ -138,12 +142,14 @@ fn live(world: &mut World) -> Verdict {
     audit(world, true)?;
     sell_off(world)?;
     audit(world, true)?;
+    world.handhelds.iter_mut().for_each(|handheld| handheld.bound_to = None);
     if world.plan.has_disaster {
         disaster(world)?;
         if world.plan.theme == Theme::Afterlife {
             afterlife::afterlife(world)?;
         }
         close(world)?;
+        release_unsold_seats(world)?;
         sell_off(world)?;
     } else if world.dice.percent(25) {
         relapse(world)?;
@@ -247,6 +253,18 @@ fn famine(world: &mut World) -> Verdict {
     Ok(())
 }
 
+/// Until the selling off is over, these can reach just one host of their home, whichever leads.
+fn bind_some_devices(world: &mut World) -> Verdict {
+    for device in world.running_devices() {
+        if world.dice.percent(30) {
+            let hosts = world.plan.topology.hosts(world.handhelds[device].identity.home);
+            world.handhelds[device].bound_to = world.dice.pick(&hosts);
+            world.take_offline(device, world.now);
+        }
+    }
+    come_to_rest(world)
+}
+
 /// With traffic and no fault, every request must be answered.
 fn fair_weather(world: &mut World) -> Verdict {
     tracing::warn!("fair weather");
@@ -313,7 +331,25 @@ pub(crate) fn sell_off(world: &mut World) -> Verdict {
     })
 }
 
-fn rows_of_scopes(world: &mut World) -> Verdict<BTreeMap<Scope, Rows>> {
+/// The operator takes stock after a restore, and releases the frozen seats that nobody has a ticket for.
+fn release_unsold_seats(world: &mut World) -> Verdict {
+    let scopes = rows_of_scopes(world)?;
+    for (index, stock) in world.plan.stock.clone().iter().enumerate().filter(|(_, stock)| stock.is_seated) {
+        let is_kept = |dot| world.oracle.history.has_arrived(dot, &scopes);
+        let unsold = &stock.account(&scopes)?.frozen - &world.oracle.sales.unrefunded(&stock.item, &is_kept);
+        let Some(&device) = world.running_devices().first().filter(|_| !unsold.is_empty()) else { continue };
+        world.coverage.note("stock: frozen seats released");
+        world.with_app(device, |app| app.release_frozen(index, &unsold))?;
+        come_to_rest(world)?;
+        let free = stock.account(&rows_of_scopes(world)?)?.free;
+        Rule::NoLeak.require(free.values().any(|free| unsold.is_subset(free)), || {
+            format!("{unsold:?} of {} were released, and {free:?} are free", stock.item)
+        })?;
+    }
+    Ok(())
+}
+
+pub(crate) fn rows_of_scopes(world: &mut World) -> Verdict<BTreeMap<Scope, Rows>> {
     let topology = world.plan.topology.clone();
     let rows = |&scope| Ok((scope, world.inspect(topology.hosts(scope)[0], scope)?));
     topology.scopes.keys().map(rows).collect()

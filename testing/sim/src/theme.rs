@@ -54,10 +54,14 @@ pub enum Theme {
     Upheaval,
     /// As for tickets, while the cluster is changed, and restored with nothing lost.
     Festival,
+    /// As in an upheaval, while roles change and devices are revoked, under long faults too.
+    Purge,
+    /// One device expires, one moves to another home, and one is stolen and discarded. Its script is `parting`.
+    Parting,
 }
 
 impl Theme {
-    const ALL: [Self; 18] = [
+    const ALL: [Self; 20] = [
         Self::General,
         Self::Access,
         Self::Chase,
@@ -76,6 +80,8 @@ impl Theme {
         Self::Sundry,
         Self::Upheaval,
         Self::Festival,
+        Self::Purge,
+        Self::Parting,
     ];
 
     /// The first of its seeds.
@@ -109,6 +115,8 @@ impl Theme {
             Self::Sundry => plan = with_sundries(plan, dice),
             Self::Upheaval => plan = with_upheaval(plan, dice),
             Self::Festival => plan = for_festival(plan, dice),
+            Self::Purge => plan = for_purge(plan, dice),
+            Self::Parting => plan = for_parting(plan, dice),
         }
         plan
     }
@@ -185,6 +193,25 @@ fn with_upheaval(plan: Plan, dice: &mut Dice) -> Plan {
         add_stock_scopes(&mut plan, dice);
     }
     Plan { has_disaster: true, ..plan }
+}
+
+fn for_purge(plan: Plan, dice: &mut Dice) -> Plan {
+    let mut plan = with_upheaval(plan, dice);
+    add_access_changes(&mut plan);
+    plan.faults.extend(dice.shuffled(Siege::ALL.map(Fault::Siege)).into_iter().take(2));
+    plan
+}
+
+/// There are devices to spare, and the cluster is not changed.
+fn for_parting(plan: Plan, dice: &mut Dice) -> Plan {
+    let mut plan = widened(plan, dice);
+    plan.homes.extend([plan.homes[0]; 2]);
+    plan.stock.push(Stock::draw_dealt(plan.stock.len(), &plan.topology, dice));
+    plan.actions.extend(Action::LIMITED.into_iter().chain([Action::Sell, Action::StockUp]));
+    // The first two have devices make sales, whatever has become of them.
+    plan.faults.retain(|fault| !matches!(fault, Fault::Amnesia | Fault::Succession | Fault::DeviceGone));
+    let turmoil_time = plan.turmoil_time.min(dice.millis(2000..=8000));
+    Plan { changes: Vec::new(), famine: None, has_disaster: false, turmoil_time, ..plan }
 }
 
 /// A new site would bring a device that is no till of this one.

@@ -178,6 +178,18 @@ fn a_cluster_is_changed_while_it_is_backed_up_and_restored_onto_other_hosts() {
 }
 
 #[test]
+fn roles_change_and_devices_are_revoked_around_a_restore() {
+    assert_theme(Theme::Purge, 30, &["backup: lost nothing", "access: accepted from quarantine"]);
+}
+
+#[test]
+fn devices_expire_move_and_are_discarded_amid_faults() {
+    let paths =
+        ["device: delivered while expired", "device: moved", "access: discarded", "access: accepted in part"];
+    assert_theme(Theme::Parting, 30, &paths);
+}
+
+#[test]
 fn the_ticket_books_outlast_changes_to_the_cluster_and_a_restore() {
     assert_theme(
         Theme::Festival,

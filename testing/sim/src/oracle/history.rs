@@ -188,9 +188,9 @@ impl History {
         })
     }
 
-    /// A group that `due` has and `past` lacks, if there is one.
-    pub fn missing(&self, due: &Past, past: &Past) -> Option<Dot> {
-        self.pasts.keys().copied().find(|&dot| self.is_in(dot, due) && !self.is_in(dot, past))
+    /// The groups that `due` has and `past` lacks.
+    pub fn missing(&self, due: &Past, past: &Past) -> impl Iterator<Item = Dot> {
+        self.pasts.keys().copied().filter(|&dot| self.is_in(dot, due) && !self.is_in(dot, past))
     }
 
     pub fn is_in(&self, dot: Dot, past: &Past) -> bool {

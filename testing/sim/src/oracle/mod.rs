@@ -26,6 +26,7 @@ use seamline_core::protocol::ToDevice;
 use seamline_core::rights::Refusal;
 use seamline_core::{Dot, Row, Scope, ServerId, WriterId, key};
 use seamline_device::Need;
+use seamline_server::QuarantinedRun;
 
 use crate::violation::{Rule, Verdict};
 
@@ -43,6 +44,9 @@ pub(crate) struct Oracle {
     promised: Past,
     /// The part of that which was promised when the last backup began.
     due_in_backup: Past,
+    /// The groups that got receipts since the last restore, and how many of them before the last backup began.
+    received: Vec<Dot>,
+    received_before_backup: usize,
     was_restored: bool,
     /// After a restore that has lost something, groups may show without those causes.
     loss: Option<Loss>,
@@ -60,6 +64,7 @@ pub(crate) struct Knowledge {
 
 impl Oracle {
     pub fn on_receipt(&mut self, dot: Dot) {
+        self.received.push(dot);
         if let Some(past) = self.history.past_through(dot) {
             self.promised.join(past);
         }
@@ -67,6 +72,7 @@ impl Oracle {
 
     pub fn on_backup_begun(&mut self) {
         self.due_in_backup.clone_from(&self.promised);
+        self.received_before_backup = self.received.len();
         self.sales.on_backup_begun();
     }
 
@@ -126,13 +132,20 @@ impl Oracle {
     }
 
     /// Judges a cluster at rest, given every host's copy of every scope. Returns the groups that it has.
-    pub fn audit(&self, copies: Copies, saved: &[Dot], holders: &Holders) -> Verdict<Past> {
+    pub fn audit(&mut self, copies: Copies, saved: &[Dot], holders: &Holders) -> Verdict<Past> {
         let scopes = agreed_scopes(copies)?;
         let kept = self.check_kept(&scopes, saved)?;
         let is_kept = |dot| self.history.is_in(dot, &kept);
         self.sales.audit(&scopes, &is_kept)?;
         self.declines.audit(&self.sales.stock, &scopes)?;
-        books::audit(&scopes, &self.sales, &is_kept, holders)?;
+        for stock in self.sales.stock.iter().filter(|_| !self.was_restored) {
+            let frozen = stock.account(&scopes)?.frozen;
+            Rule::NoLeak.require(frozen.is_empty(), || {
+                format!("{frozen:?} of {} are frozen with no restore", stock.item)
+            })?;
+        }
+        let overdrawn = books::audit(&scopes, &self.sales, &is_kept, holders)?;
+        self.sales.stock.iter_mut().zip(overdrawn).for_each(|(stock, units)| stock.overdrawn = units);
         Ok(kept)
     }
 
@@ -151,7 +164,7 @@ impl Oracle {
 
     fn check_kept(&self, scopes: &BTreeMap<Scope, Rows>, saved: &[Dot]) -> Verdict<Past> {
         let kept = self.check_scopes(scopes)?;
-        if let Some(dot) = self.history.missing(&self.promised, &kept) {
+        if let Some(dot) = self.history.missing(&self.promised, &kept).next() {
             return Err(Rule::Durability.broken(format!("{dot} got a receipt or was shown, and is gone")));
         }
         if let Some(dot) = saved.iter().find(|&&dot| !self.history.is_in(dot, &kept)) {
@@ -163,14 +176,36 @@ impl Oracle {
     }
 
     /// Judges a cluster that has just been restored, before any device has reached it.
-    pub fn on_restored(&mut self, mut copies: Copies, is_lossless: bool) -> Verdict {
+    pub fn on_restored(
+        &mut self,
+        mut copies: Copies,
+        quarantine: &[QuarantinedRun],
+        is_lossless: bool,
+    ) -> Verdict {
         // The seams are already at work on their own rows.
         for (_, rows) in copies.values_mut().flatten() {
             rows.retain(|key, _| !key.starts_with(key::SYSTEM));
         }
-        let kept = self.check_scopes(&agreed_scopes(copies)?)?;
-        // An earlier restore has lost some of what was promised.
-        if let Some(dot) = self.history.missing(&self.due_in_backup, &kept).filter(|_| self.loss.is_none()) {
+        let scopes = agreed_scopes(copies)?;
+        let (kept, history) = (self.check_scopes(&scopes)?, &self.history);
+        // An earlier restore has lost some of what was promised, but nothing that has had a receipt since.
+        let was_lost = |dot| {
+            self.loss
+                .as_ref()
+                .is_some_and(|loss| history.is_in(dot, &loss.before) && !history.is_in(dot, &loss.kept))
+        };
+        let is_in_quarantine = |dot: Dot| {
+            quarantine
+                .iter()
+                .any(|run| run.writer == dot.writer && (run.first..=run.last).contains(&dot.sequence))
+        };
+        let received = self.received.drain(..).take(std::mem::take(&mut self.received_before_backup));
+        let lacking = history
+            .missing(&self.due_in_backup, &kept)
+            .filter(|&dot| !was_lost(dot))
+            .chain(received.filter(|&dot| !history.has_arrived(dot, &scopes)))
+            .find(|&dot| !is_in_quarantine(dot));
+        if let Some(dot) = lacking {
             return Err(
                 Rule::Durability.broken(format!("{dot} had a receipt before the backup, which lacks it"))
             );

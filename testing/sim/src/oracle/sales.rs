@@ -184,6 +184,12 @@ impl Sales {
         self.check_gone(need, &self.pendings[key].call)
     }
 
+    /// The units of an item that are in any sale, whether or not the cluster has it, of which it has no refund.
+    pub fn unrefunded(&self, item: &str, is_kept: &dyn Fn(Dot) -> bool) -> Units {
+        let spends = self.made.iter().filter(|sale| !sale.is_refunded(is_kept)).flat_map(|sale| &sale.spends);
+        spends.filter(|spend| spend.grant.item == item).flat_map(|spend| spend.units.ranges()).collect()
+    }
+
     pub fn next_pending_key(&self) -> String {
         format!("{PENDING_PREFIX}{}", self.pendings.len())
     }

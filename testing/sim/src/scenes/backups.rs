@@ -25,7 +25,7 @@ fn back_up_and_restore(world: &mut World) -> Verdict {
     world.restore_cluster(backup)?;
     wait(world, RECOVERY_TIME_MAX, unfit_server)?;
     let restored = copies(world)?;
-    world.oracle.on_restored(restored, true)
+    world.oracle.on_restored(restored, &[], true)
 }
 
 /// One of the site's hosts is far away, so its cut is always some receipts behind.

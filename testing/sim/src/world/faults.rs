@@ -153,7 +153,7 @@ impl World {
         self.coverage.add("server: lost or tore unsynced log records", u64::from(is_harmed));
     }
 
-    pub(super) fn cut_device_power(&mut self, device: usize, down_time: Duration) {
+    pub fn cut_device_power(&mut self, device: usize, down_time: Duration) {
         self.sever_wires(Node::Device(device));
         self.stop_device(device, down_time);
         let is_harmed = self.handhelds[device].memory.lose_power(&mut self.dice);

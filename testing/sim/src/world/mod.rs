@@ -33,7 +33,7 @@ use seamline_store::disk::Volume;
 pub(crate) use sieges::Siege;
 
 use self::agenda::Agenda;
-pub(crate) use self::devices::Handheld;
+pub(crate) use self::devices::{Fate, Handheld, TODAY_UNIX_S};
 use self::links::Links;
 pub(crate) use self::servers::{DEVICE_NAMED, HOSTS_DIFFERED, Host, Volumes};
 use self::wires::{End, Packet, Wire, WireId};

@@ -241,8 +241,9 @@ impl World {
             if let Action::Device(session, ToDevice::Receipt(dot)) = action
                 && !is_forgers(session)
             {
-                self.oracle.on_receipt(dot);
-                receipt_for = Some(self.wires[wire_of(session).0].device);
+                let device = self.wires[wire_of(session).0].device;
+                self.note_receipt(device, dot);
+                receipt_for = Some(device);
             }
             self.carry_out(id, action)?;
         }
@@ -290,9 +291,11 @@ impl World {
                     Happening::ServerSynced { server: id, incarnation: machine.incarnation, volume },
                 );
             }
-            Action::Enrolled(..) | Action::Renew(_) => {
-                unreachable!("simulated devices are born with fresh certificates")
+            Action::Renew(session) => {
+                let handheld = &mut self.handhelds[self.wires[wire_of(session).0].device];
+                handheld.issued_unix_s = super::TODAY_UNIX_S;
             }
+            Action::Enrolled(..) => unreachable!("simulated devices are born with certificates"),
         }
         Ok(())
     }
