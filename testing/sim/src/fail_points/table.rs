@@ -213,6 +213,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("large-order-told-sold-out", General, &[TrueRefusal]),
     // A basket may overdraw its device's rate of claims.
     Guard::scene("basket-paid-line-by-line", rates::a_basket_is_sold_although_it_has_more_lines_than_its_role_may_claim_in_a_second, &[Progress]),
+    // A pending sale that waits for another's verdict lets that one go first.
+    Guard::scene("crowded-sale-stays-ahead", rates::pending_sales_at_a_roles_limit_leave_each_other_some_of_its_rate, &[Progress]),
     // A pending sale waits for a site that may have its units.
     Guard::scene("silent-site-declines-pending-sale", plenty::a_pending_sale_waits_for_a_site_that_is_cut_off, &[TrueDecline]),
     // A customer waits for the sites' replies, also for longer than a recall lasts.

@@ -6,7 +6,7 @@ use seamline_device::Need;
 use super::{ms, one_site, stage};
 use crate::oracle::Stock;
 use crate::plan::scope;
-use crate::steps::{audit, heal};
+use crate::steps::{FOR_GOOD, audit, heal};
 use crate::violation::{Rule, Verdict};
 
 #[cfg_attr(test, test)]
@@ -21,6 +21,29 @@ pub(crate) fn a_basket_is_sold_although_it_has_more_lines_than_its_role_may_clai
     world.with_app(0, |app| app.defer_needs(needs))?;
     world.run_for(ms(60_000))?;
     Rule::Progress.require(world.oracle.sales.made.len() == 1, || "the sale stays pending".into())?;
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+/// The till holds all that it may. The last sale reserves that, so the others can have no verdict before it has one.
+#[cfg_attr(test, test)]
+pub(crate) fn pending_sales_at_a_roles_limit_leave_each_other_some_of_its_rate() -> Verdict {
+    let mut plan = one_site(3, 1);
+    let operator = Roles::default().current(Role::Operator).clone();
+    let tight = Permissions { claims_per_s: Some(2), units_max: Some(1), ..operator };
+    plan.topology
+        .roles
+        .define("tight".parse().expect("the name is valid"), tight)
+        .expect("the role is valid");
+    plan.stock = (0..2).map(|number| Stock::new(number, scope("north"), false, 100)).collect();
+    let need = |index: usize, count| vec![Need::count(scope("north"), &plan.stock[index].item, count)];
+    let mut sales = vec![need(1, 1); 8];
+    sales.push(need(0, 2));
+    let mut world = stage(plan, 0)?;
+    world.with_app(0, |app| app.hold_one(0))?;
+    heal(&mut world)?;
+    world.take_offline(0, FOR_GOOD);
+    sales.into_iter().try_for_each(|needs| world.with_app(0, |app| app.defer_needs(needs)))?;
     heal(&mut world)?;
     audit(&mut world, false)
 }
