@@ -15,7 +15,7 @@ Not passing top-ups on closed only that one way in. Any claim can be granted lat
 **Choice: 4.** It frees nothing, so it cannot oversell. A seam test and a device test replay the leak, and the simulator checks that no grant follows a cancellation.
 
 **What it costs.** One more read for each claim, and two small rows for each holder and seam. The receipt of `end_shift`, and a `sync` after it, now wait for the seams of the device's home and of the root.
-A device remembers which *other* sites it has claimed from only until it restarts, so such a claim from just before a restart can still be granted late. So can any, by a seam that is being overruled.
+They also wait for the *other* sites that it has claimed from, which it at first [forgot at a restart](blind-3-shift-forgets-other-sites.md). A seam that is being overruled can still grant a claim late.
 
 ## A leader that is behind
 

@@ -19,6 +19,8 @@ pub(crate) struct Io<S> {
     storage: AsSaved<S>,
     unsynced_bytes: usize,
     is_sync_wanted: bool,
+    syncs_begun: u64,
+    syncs_done: u64,
     outputs: Vec<Output>,
     last_error: Option<String>,
     stopped: Option<String>,
@@ -31,6 +33,8 @@ impl<S: Storage> Io<S> {
             storage: AsSaved::new(storage),
             unsynced_bytes: 0,
             is_sync_wanted: true,
+            syncs_begun: 0,
+            syncs_done: 0,
             outputs: Vec::new(),
             last_error: None,
             stopped: None,
@@ -81,8 +85,23 @@ impl<S: Storage> Io<S> {
     pub fn take_sync_request(&mut self) -> bool {
         if self.is_sync_wanted {
             self.unsynced_bytes = 0;
+            self.syncs_begun += 1;
         }
         mem::take(&mut self.is_sync_wanted)
+    }
+
+    /// Takes the end of the one sync that was under way.
+    pub fn note_synced(&mut self) {
+        self.syncs_done = self.syncs_begun;
+    }
+
+    /// The number of the sync that will cover all that has been written so far. A run's first is 1.
+    pub fn next_sync(&self) -> u64 {
+        self.syncs_begun + 1
+    }
+
+    pub fn has_synced(&self, sync: u64) -> bool {
+        self.syncs_done >= sync
     }
 
     pub fn outputs(&mut self) -> &mut Vec<Output> {

@@ -166,7 +166,7 @@ fn end_turmoil(world: &mut World) {
     world.handhelds.iter_mut().for_each(|handheld| handheld.offline_until = Duration::ZERO);
 }
 
-fn retire(world: &mut World, device: usize) {
+pub(crate) fn retire(world: &mut World, device: usize) {
     world.cut_device_power(device, Duration::ZERO);
     world.handhelds[device].is_gone = true;
 }

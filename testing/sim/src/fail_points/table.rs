@@ -4,7 +4,7 @@ use super::Guard;
 use crate::scenes::{
     backups, books, bulk, catching_up, devices, disks, last_copies, last_units, latecomers, leads, legacies,
     lost_batches, lost_cuts, orders, outboxes, patience, plenty, pruning, rates, rebuilding, restocks,
-    schisms, slow_sites, slowness, standstills, voters,
+    schisms, shifts, slow_sites, slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -215,6 +215,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("basket-paid-line-by-line", rates::a_basket_is_sold_although_it_has_more_lines_than_its_role_may_claim_in_a_second, &[Progress]),
     // A pending sale that waits for another's verdict lets that one go first.
     Guard::scene("crowded-sale-stays-ahead", rates::pending_sales_at_a_roles_limit_leave_each_other_some_of_its_rate, &[Progress]),
+    // The end of a shift cancels the claims that earlier runs made at other sites.
+    Guard::scene("shift-forgets-earlier-runs", shifts::a_shift_ends_with_what_the_last_run_claimed_at_another_site, &[NoLeak]),
+    // Such a claim waits until the disk has its site.
+    Guard::scene("claim-outruns-its-entry", shifts::a_shift_ends_with_what_was_claimed_just_before_a_power_cut, &[NoLeak]),
+    // A site that has cancelled leaves the list, so that later shifts can end without it.
+    Guard::scene("cancelled-site-stays-listed", shifts::a_site_is_not_awaited_again_once_it_has_cancelled, &[Progress]),
     // A pending sale waits for a site that may have its units.
     Guard::scene("silent-site-declines-pending-sale", plenty::a_pending_sale_waits_for_a_site_that_is_cut_off, &[TrueDecline]),
     // A customer waits for the sites' replies, also for longer than a recall lasts.
