@@ -53,6 +53,9 @@ groups:
       - alert: GroupForged
         expr: increase(seamline_forged_groups_total[1h]) > 0
         labels: { severity: ticket }
+      - alert: GroupUnchecked
+        expr: increase(seamline_unchecked_groups_total[1h]) > 0
+        labels: { severity: ticket }
       - alert: SecondCreation
         expr: increase(seamline_second_creations_total[1h]) > 0
         labels: { severity: ticket }

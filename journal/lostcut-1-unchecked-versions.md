@@ -17,7 +17,7 @@ It also fixes [lostcut-5](lostcut-5-removal-before-its-version.md).
 We did not build the other idea, of putting the server's frontier into its remarks. It needs the position of every copy of every group for good, and does nothing for a lost cut.
 
 **Cost.** The format changes, but no message of a device does. Each group that writes has remarks, with four bytes of salt. Each stored or named version takes four bytes more, and each write one more lookup, which the filter answers.
-Each version that another run replaces leaves a note of about 20 bytes for good, where each such group left one. In the simulator, metadata between servers goes from 13 to 17 bytes a group, of the 32 allowed.
+Each version that another run replaced left a note for good, until [bounds-2](bounds-2-notes.md). In the simulator, metadata between servers goes from 13 to 17 bytes a group, of the 32 allowed.
 A status no longer has `suspects`. Throughput was not measured.
 
 A guess hits once in 2^32, and is charged as 256 lookups, or a millisecond. A longer salt would leave too few bits for the group's number, which readers need. Whoever learns a run's id, from the device or from a server, can foresee its salts.

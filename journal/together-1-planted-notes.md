@@ -5,8 +5,8 @@
 **Cause.** Replacing a version that had not arrived left a note, and any version with a note was dropped when it came. Another run's next dots are easy to guess.
 
 **Fix.** At first, a note dropped only a late write, in a restored cluster, unless its device was revoked. Now a version's name [cannot be guessed](lostcut-1-unchecked-versions.md), so no note is left against a write that is yet to be made.
-Notes are marks, so they are never swept up in one dear turn.
+Notes go one at a time, so they are never swept up in one dear turn.
 
-**Cost.** The format changes. A note stays for good, at about 20 bytes, and a guess is charged to its device as before.
+**Cost.** The format changes. A note of about 20 bytes stays until its version comes, and a guess is charged to its device as before.
 
 **Tests.** `no_device_cancels_anothers_future_write_after_a_restore` and `a_revoked_devices_notes_cancel_no_late_write`, on real processes, and `an_early_removal_neither_cancels_a_write_that_is_on_time_nor_makes_hosts_differ` in the store.

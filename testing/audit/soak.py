@@ -20,6 +20,8 @@ HOSTS = {"tour": [1, 2, 3], "east": [1, 2, 4], "west": [1, 2, 3]}
 TUNING = {"segment_bytes": 65536, "log_bytes_min": 524288, "checkpoint_interval_ms": 3000, "tombstones": 500,
           "recent_bytes": 65536}
 KEYS = 200
+# A shorter run may still be filling its allowances.
+JUDGED_SECONDS_MIN = 300
 SHORT = ["--seconds", "6", "--restarts", "3"]
 
 
@@ -115,9 +117,8 @@ def figures(row):
     return found
 
 
-def report(folder, parts=6):
+def report(rows, parts=6):
     """Prints the median of each figure, for each server and each sixth of the run."""
-    rows = [json.loads(line) for line in open(folder / "samples.jsonl")]
     table, end_s = {}, rows[-1]["at_s"] + 0.001
     for row in filter(lambda row: row["status"], rows):
         for name, value in figures(row).items():
@@ -126,6 +127,19 @@ def report(folder, parts=6):
     print(f"{sum('start_ms' in row for row in rows)} restarts in {end_s:.0f} s")
     for (name, server), columns in sorted(table.items()):
         print(f"{name:30} server {server}", *(f"{statistics.median(c):9.1f}" if c else f"{'-':>9}" for c in columns))
+
+
+def judge_growth(rows, verdict):
+    """What grows steadily from nothing is 2.5 times as large, in the middle of the last third, as at the end of the first."""
+    end_s = rows[-1]["at_s"]
+    if end_s < JUDGED_SECONDS_MIN:
+        return
+    for server in sorted({row["server"] for row in rows}):
+        own = [(row["at_s"], figures(row)) for row in rows if row["server"] == server and row["status"]]
+        for name in ("live_KiB", "log_KiB"):
+            early = max(found[name] for at_s, found in own if at_s <= end_s / 3)
+            late = statistics.median(found[name] for at_s, found in own if at_s >= end_s * 2 / 3)
+            verdict.expect("state_is_bounded", late <= 1.5 * early, server, name, early, late)
 
 
 def add_options(parser):
@@ -137,4 +151,6 @@ def run(given, verdict):
     with Cluster(given, HOSTS, TUNING, is_proxied=False) as cluster:
         soak(cluster, given.folder, given.seconds, given.restarts)
         verdict.expect("no_alarm", not cluster.count_alarms())
-    report(given.folder)
+    rows = [json.loads(line) for line in open(given.folder / "samples.jsonl")]
+    judge_growth(rows, verdict)
+    report(rows)

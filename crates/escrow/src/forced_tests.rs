@@ -713,6 +713,20 @@ fn a_refund_that_comes_before_its_sale_on_a_lost_grant_waits_for_it() {
     assert_eq!(side.item(root()).free, (0..2).into(), "a refunded seat stays off sale");
 }
 
+/// A known bug, bounds-4.
+#[test]
+#[should_panic(expected = "rows are left behind")]
+fn refunds_that_are_repeated_leave_nothing_behind() {
+    let mut side = Side::with(row("A B"));
+    let mut rows_after_a_sale = || {
+        let Right { grant, units, .. } = side.sell(root(), Want::Seats(seats("A"))).unwrap();
+        (0..2).for_each(|_| side.refund(&grant, units.clone()));
+        side.rows.values().flat_map(BTreeMap::values).filter(|row| !row.is_empty()).count()
+    };
+    let counts = [(); 5].map(|()| rows_after_a_sale());
+    assert_eq!(counts[1], counts[4], "rows are left behind");
+}
+
 #[test]
 fn a_sites_lost_grant_is_booked_wherever_its_units_are() {
     let ([_, north, south], mut side) = (scopes(), Side::with(Supply::Count(400)));

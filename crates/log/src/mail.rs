@@ -143,7 +143,7 @@ impl StoreSummary {
             position: state.position(),
             frontier: state.frontier().clone(),
             touches: state.touches().clone(),
-            digests: hosted.map(|(scope, kept)| (scope, kept.digest)).collect(),
+            digests: hosted.map(|(scope, kept)| (scope, kept.digest.shared())).collect(),
             cluster_map,
             floor: floor.clone(),
             checkpoint: checkpoint.clone(),

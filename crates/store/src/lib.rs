@@ -22,7 +22,7 @@ pub use frontier::Frontier;
 pub use records::{Place, Records, Spot, Unchecked};
 pub use state::{
     Applied, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Readiness, Recount, Remarks,
-    ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, UNWATCHABLE_PREFIXES, Unread,
-    late_marker, may_be_lost, with_late_sales,
+    ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, Sweep, UNWATCHABLE_PREFIXES,
+    Unread, late_marker, may_be_lost, with_late_sales,
 };
 pub use touches::Touches;

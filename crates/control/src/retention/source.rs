@@ -85,7 +85,7 @@ impl Source {
     }
 
     /// Sends a page that has been read, unless the copy has meanwhile begun again or gone back.
-    pub fn on_read(&mut self, to: ServerId, scope: Scope, page: Page, outbox: &mut Outbox) {
+    pub fn on_read(&mut self, to: ServerId, scope: Scope, page: Box<Page>, outbox: &mut Outbox) {
         let Some(giving) = self.0.get_mut(&(to, scope)).filter(|it| it.snapshot.at == page.at) else {
             return;
         };

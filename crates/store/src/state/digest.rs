@@ -1,22 +1,27 @@
 //! A running summary of a scope, by which its hosts would notice if they diverged.
 
-use seamline_core::Scope;
+use seamline_core::{Scope, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::layout;
+use super::fingerprints::Forgotten;
+use super::layout::{self, Drawer};
 
 /// Sums of hashes, so that a change costs one subtraction and one addition, in any order.
 ///
-/// A scope's marks say exactly which groups it has merged. So two hosts with equal `marks` must be equal in all.
+/// A scope's marks say exactly which groups it has merged. So two hosts with equal `marks` must be equal in all that is
+/// [shared](Self::shared).
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub marks: Sum,
     pub rows: Sum,
     /// The sum of its groups' [fingerprints](super::fingerprints). A device can make other sums collide, since their hash
-    /// is quick and public. These are SHA-256, at twice the width.
+    /// is quick and public. These are SHA-256, at twice the width. Those that are forgotten still count.
     groups: [u8; 16],
-    group_bytes: u64,
+    /// The sum over each [`Drawer`], by which a copy or a scrub notices damage there.
+    drawers: [Sum; Drawer::ALL.len()],
+    /// As in [`Forgotten`].
+    pub(super) turn: u64,
 }
 
 /// The sum over some keys and their values.
@@ -50,24 +55,47 @@ impl Sum {
     }
 }
 
+/// Adds a fingerprint, or a sum of them, to a sum.
+pub(super) fn add_fingerprint(sum: &mut [u8; 16], fingerprint: &[u8]) {
+    let fingerprint = fingerprint.try_into().map_or(0, u128::from_le_bytes);
+    *sum = u128::from_le_bytes(*sum).wrapping_add(fingerprint).to_le_bytes();
+}
+
 impl Digest {
     /// Counts an entry of the store, of any kind.
     pub(super) fn add(&mut self, scope: Scope, stored: &[u8], value: &[u8]) {
-        if layout::is_fingerprint(scope, stored) {
-            let fingerprint = value.try_into().map_or(0, u128::from_le_bytes);
-            // The key is counted too, so that a copy or a scrub notices one that is damaged.
-            let sum = u128::from_le_bytes(self.groups).wrapping_add(xxh3_64(stored).into());
-            self.groups = sum.wrapping_add(fingerprint).to_le_bytes();
-            self.group_bytes += (stored.len() + value.len()) as u64;
-        } else if layout::is_mark(scope, stored) {
-            self.marks.add(stored, value);
-        } else {
-            self.rows.add(stored, value);
+        let Some(drawer) = Drawer::of(scope, stored) else {
+            let sum = if layout::is_mark(scope, stored) { &mut self.marks } else { &mut self.rows };
+            return sum.add(stored, value);
+        };
+        self.drawer_mut(drawer).add(stored, value);
+        match drawer {
+            Drawer::Even | Drawer::Odd | Drawer::Late => add_fingerprint(&mut self.groups, value),
+            Drawer::Notes => {}
+            Drawer::Forgotten => {
+                // One that is malformed does not add up.
+                let Forgotten { sum, turn } = codec::decode(value).unwrap_or_default();
+                add_fingerprint(&mut self.groups, &sum);
+                self.turn = turn;
+            }
         }
+    }
+
+    pub(super) fn drawer(&self, drawer: Drawer) -> Sum {
+        self.drawers[drawer as usize]
+    }
+
+    pub(super) fn drawer_mut(&mut self, drawer: Drawer) -> &mut Sum {
+        &mut self.drawers[drawer as usize]
+    }
+
+    /// The part that hosts compare. It does not depend on what each has forgotten.
+    pub fn shared(&self) -> Self {
+        Self { marks: self.marks, rows: self.rows, groups: self.groups, ..Self::default() }
     }
 
     /// The size of the scope's live data, before compression.
     pub fn bytes(&self) -> u64 {
-        self.marks.bytes.wrapping_add(self.rows.bytes).wrapping_add(self.group_bytes)
+        self.drawers.iter().chain([&self.marks, &self.rows]).fold(0, |all, sum| all.wrapping_add(sum.bytes))
     }
 }

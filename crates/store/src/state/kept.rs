@@ -183,7 +183,13 @@ impl State {
         self.scopes.get(&scope).map(|kept| &kept.readiness)
     }
 
+    /// What another host's must be, if it has the same marks.
     pub fn digest(&self, scope: Scope) -> Option<Digest> {
+        self.whole_digest(scope).map(|digest| digest.shared())
+    }
+
+    /// What a copy of the scope must add up to.
+    pub fn whole_digest(&self, scope: Scope) -> Option<Digest> {
         self.scopes.get(&scope).map(|kept| kept.digest)
     }
 
@@ -194,7 +200,7 @@ impl State {
 
     /// None unless the scope is hosted and the server has a cut.
     pub fn snapshot(&self, scope: Scope) -> Option<ScopeSnapshot> {
-        let (at, digest) = (self.position?, self.digest(scope).filter(|_| self.hosts(scope))?);
+        let (at, digest) = (self.position?, self.whole_digest(scope).filter(|_| self.hosts(scope))?);
         Some(ScopeSnapshot {
             store: self.store.snapshot(),
             scope,
@@ -211,7 +217,7 @@ impl State {
 
     /// None unless the scope is set aside. The snapshot is named after the batch of its longest lane.
     pub fn snapshot_of_set_aside(&self, scope: Scope) -> Option<ScopeSnapshot> {
-        let (frontier, digest) = (self.set_aside_at(scope)?.clone(), self.digest(scope)?);
+        let (frontier, digest) = (self.set_aside_at(scope)?.clone(), self.whole_digest(scope)?);
         let at = frontier.positions().max_by_key(|position| position.number)?;
         Some(ScopeSnapshot { store: self.store.snapshot(), scope, at, frontier, digest })
     }

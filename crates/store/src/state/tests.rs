@@ -1,5 +1,7 @@
 //! Hosts that meet the same copies of the same groups must end alike, in whatever order those come.
 
+mod bounds;
+
 use proptest::prelude::*;
 use seamline_core::rights::{ClaimId, Grant, RIGHT_PREFIX};
 use seamline_core::{DeviceId, Dot, Edit, HolderId, Op, RunId, Salt, Units};
@@ -91,6 +93,10 @@ impl Host {
     fn digest(&self) -> Digest {
         self.state.digest(north()).unwrap()
     }
+
+    fn bytes(&self) -> u64 {
+        self.state.whole_digest(north()).unwrap().bytes()
+    }
 }
 
 /// Merges the groups in each order, in one step and in many, and returns the row that all must then have, with its
@@ -165,7 +171,7 @@ fn notes_make_no_rows_and_are_charged_for() {
     let (mut host, versions) = (Host::new(RESTORED), Vec::from_iter((1..=1000).map(|it| dot(1, it))));
     let removal = group(dot(2, 1), [("k".repeat(500), Op::Remove { replaces: seen(&versions) })]);
     let applied = host.merge(&[removal]);
-    assert!(applied.surcharges[0].entries >= 1000 && host.digest().bytes() < 1001 * 100);
+    assert!(applied.surcharges[0].entries >= 1000 && host.bytes() < 1001 * 100);
     assert_eq!(host.digest().rows, Default::default());
     // The writer that they are about pays nothing, and takes no time over them.
     let applied = host.merge(&[write(dot(1, 1000), &[])]);

@@ -2,9 +2,9 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, books, bulk, catching_up, devices, disks, last_copies, last_units, latecomers, leads, legacies,
-    lost_batches, lost_cuts, orders, outboxes, patience, plenty, pruning, rates, rebuilding, restocks,
-    schisms, shifts, slow_sites, slowness, standstills, voters,
+    backups, books, bounds, bulk, catching_up, devices, disks, last_copies, last_units, latecomers, leads,
+    legacies, lost_batches, lost_cuts, orders, outboxes, patience, plenty, pruning, rates, rebuilding,
+    restocks, schisms, shifts, slow_sites, slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -87,6 +87,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("late-write-undoes-newer", Twins, &[Convergence]),
     // Also if the odd host is lost before any digests differ.
     Guard::scene("forgery-unnoticed-in-log", devices::devices_agree_on_a_forged_group_although_the_odd_host_is_lost_at_once, &[Convergence]),
+    // Fingerprints are forgotten.
+    Guard::scene("fingerprints-stay", bounds::state_stops_growing_under_a_fixed_set_of_keys, &[Quiet]),
+    // But not while a member is cut off.
+    Guard::scene("forgets-without-a-member", bounds::a_forgery_is_noticed_after_a_partition_that_outlasts_the_logs, &[Alarm]),
+    // A note is left only for a version that may yet come.
+    Guard::scene("needless-notes", bounds::state_stops_growing_under_a_fixed_set_of_keys, &[Quiet]),
     // A host that is outvoted copies the scope afresh.
     Guard::seeds("outvoted-host-never-yields", Forgery, &[Convergence]),
     // An outvoted host keeps its rows until it has the new ones.

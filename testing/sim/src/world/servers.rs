@@ -202,6 +202,7 @@ impl World {
         self.coverage.add("access: claims screened out", status.counters.screened_claims);
         self.coverage.add("server: had seen the floor rise", u64::from(status.floor > 0));
         self.coverage.add("change: overruled decisions turned up", status.counters.overruled_decisions);
+        self.coverage.add("server: met a group too late to check it", status.counters.unchecked_groups);
         self.coverage.add(HOSTS_DIFFERED, status.counters.digests_differed);
         self.coverage.add(DEVICE_NAMED, status.counters.forged_groups + status.counters.lost_cuts);
         let removed = std::mem::take(&mut self.hosts[&id].volumes.lanes.borrow_mut().removed);

@@ -244,6 +244,9 @@ fn a_row_of_any_size_is_shown_and_copied_in_bounded_pieces() -> Result<()> {
         assert!(codec::encoded_len(&entries) < VALUE_BYTES_MAX + (2 << 10));
         copy.state.copy_in(scope(), entries, Readiness::Hosted)?;
     }
-    assert_eq!((copy.state.row(scope(), "x")?, copy.state.digest(scope())), (row, Some(snapshot.digest)));
+    assert_eq!(
+        (copy.state.row(scope(), "x")?, copy.state.whole_digest(scope())),
+        (row, Some(snapshot.digest))
+    );
     Ok(())
 }

@@ -1,0 +1,174 @@
+//! A server's state must not grow under a fixed set of keys, and must still have what it needs to notice a forgery.
+
+use seamline_core::protocol::{ToServer, Upload};
+use seamline_core::{Edit, Op, RunId, ServerId, Shape};
+
+use super::last_copies::status;
+use super::{ids, ms, one_site, put, stage};
+use crate::forgery::require_agreement;
+use crate::plan::scope;
+use crate::steps::FOR_GOOD;
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+/// Five servers, and two tills at the first that see each other's rows. Every allowance is full within seconds.
+fn stage_tills() -> Verdict<World> {
+    let mut plan = one_site(5, 2);
+    plan.tuning.tombstones = 20;
+    plan.tuning.checkpoint_interval = ms(1000);
+    (plan.tuning.segment_bytes, plan.tuning.log_bytes_min, plan.tuning.log_bytes_max) = (4096, 0, 16 << 10);
+    let mut world = stage(plan, 0)?;
+    for till in 0..2 {
+        world.handhelds[till].confined_to = Some(ServerId(1));
+        world.take_offline(till, world.now);
+        world.with_app(till, |app| app.watch(Shape::new(scope("north"), "row/")))?;
+    }
+    Ok(world)
+}
+
+/// The tills overwrite five rows by turns. Returns the most that any of the first two servers held meanwhile.
+fn overwrite_for(world: &mut World, seconds: usize) -> Verdict<u64> {
+    let mut most = 0;
+    for step in 0..10 * seconds {
+        put(world, step % 2, &format!("row/{}", step % 5), 20)?;
+        world.run_for(ms(100))?;
+        let held = [1, 2].map(|server| status(world, server).scopes.iter().map(|it| it.bytes).sum());
+        most = held.into_iter().fold(most, u64::max);
+    }
+    Ok(most)
+}
+
+fn require_bounded(world: &mut World) -> Verdict {
+    let (early, later) = (overwrite_for(world, 40)?, overwrite_for(world, 160)?);
+    Rule::Quiet.require(later < early * 3 / 2, || format!("the state grows from {early} to {later} bytes"))
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn state_stops_growing_under_a_fixed_set_of_keys() -> Verdict {
+    let mut world = stage_tills()?;
+    require_bounded(&mut world)?;
+    // A host that copies the scope comes to agree with those that have forgotten so much.
+    world.replace_disk(ServerId(3), Default::default(), ms(1000));
+    overwrite_for(&mut world, 20)?;
+    require_agreement(&mut world, "row/")?;
+    let is_calm = (1..=3).all(|server| status(&world, server).counters.digests_differed == 0);
+    Rule::Convergence.require(is_calm, || "hosts differ by what they have forgotten".into())
+}
+
+/// A known bug, bounds-3.
+#[test]
+#[should_panic(expected = "the state grows")]
+fn state_stops_growing_although_a_member_stays_away() {
+    let mut world = stage_tills().unwrap();
+    world.cut_server_power(ServerId(5), FOR_GOOD);
+    require_bounded(&mut world).unwrap();
+}
+
+/// Whether a forger is named that uploads a second group so long after its first. That must change nothing.
+#[cfg(test)]
+fn is_named_after(seconds: usize) -> Verdict<bool> {
+    let (mut world, north, run) = (stage_tills()?, scope("north"), RunId(1));
+    for (amount, seconds) in [(1, seconds), (2, 1)] {
+        let groups = vec![vec![Edit { scope: north, key: "row/count".into(), op: Op::Add(amount) }]];
+        world.say_as_forger((ServerId(1), north), run, ToServer::Upload(Upload { run, first: 1, groups }));
+        overwrite_for(&mut world, seconds)?;
+    }
+    require_agreement(&mut world, "row/")?;
+    assert_eq!(world.inspect(ServerId(1), north)?["row/count"].count, 1);
+    Ok(status(&world, 1).counters.forged_groups > 0)
+}
+
+#[test]
+fn a_forger_is_named_at_its_upload() {
+    assert!(is_named_after(1).unwrap());
+}
+
+/// A known bug, bounds-1.
+#[test]
+#[should_panic(expected = "the forger is not named")]
+fn a_forger_is_named_however_long_it_waits() {
+    assert!(is_named_after(40).unwrap(), "the forger is not named");
+}
+
+/// The floor leaves the far side behind, and its host then copies the scope, so only the near side can notice.
+#[cfg_attr(test, test)]
+pub(crate) fn a_forgery_is_noticed_after_a_partition_that_outlasts_the_logs() -> Verdict {
+    let (mut world, north, run) = (stage_tills()?, scope("north"), RunId(1));
+    overwrite_for(&mut world, 5)?;
+    world.links.divide(&ids(&[3, 4]), &ids(&[1, 2, 5]), false, FOR_GOOD);
+    for server in ids(&[1, 3]) {
+        let groups = vec![vec![Edit { scope: north, key: "row/count".into(), op: Op::Add(server.0.into()) }]];
+        world.say_as_forger((server, north), run, ToServer::Upload(Upload { run, first: 1, groups }));
+    }
+    overwrite_for(&mut world, 90)?;
+    require_agreement(&mut world, "row/")?;
+    let is_named = status(&world, 1).counters.forged_groups > 0;
+    Rule::Alarm.require(is_named, || "the forger is not named".into())
+}
+
+/// The far side is removed alive, so the near one forgets. A till then brings its forged row across.
+#[test]
+fn a_forgery_that_removed_servers_bring_raises_an_alarm_and_leaves_no_row() -> Verdict {
+    use seamline_server::{Order, Overview};
+
+    use crate::ousting::insist;
+
+    let (mut world, north, run) = (stage_tills()?, scope("north"), RunId(1));
+    let gate = world.add_device(north);
+    world.handhelds[gate].confined_to = Some(ServerId(3));
+    overwrite_for(&mut world, 1)?;
+    world.take_offline(gate, world.now);
+    world.with_app(gate, |app| app.watch(Shape::new(north, "row/")))?;
+    overwrite_for(&mut world, 5)?;
+    world.links.divide(&ids(&[3, 4]), &ids(&[1, 2, 5]), false, FOR_GOOD);
+    for server in ids(&[1, 3]) {
+        let groups = vec![vec![Edit { scope: north, key: format!("row/of-{server}"), op: Op::Add(1) }]];
+        world.say_as_forger((server, north), run, ToServer::Upload(Upload { run, first: 1, groups }));
+    }
+    overwrite_for(&mut world, 5)?;
+    let has_row = |world: &mut World, key: &str| {
+        world.with_app(gate, |app| Ok(app.run.replica.view().count(north, key).is_ok_and(|it| it > 0)))
+    };
+    assert!(has_row(&mut world, "row/of-3")?);
+    for leaver in ids(&[4, 3]) {
+        let is_idle = |overview: &Overview| overview.duties(leaver).is_empty();
+        insist(&mut world, ServerId(1), &Order::Drain(leaver, None), is_idle)?;
+        let is_removed = |overview: &Overview| overview.placement.removed.contains_key(&leaver);
+        insist(&mut world, ServerId(1), &Order::RemoveServer(leaver), is_removed)?;
+    }
+    overwrite_for(&mut world, 60)?;
+    world.links.rejoin();
+    world.handhelds[gate].confined_to = Some(ServerId(1));
+    world.take_offline(gate, world.now);
+    overwrite_for(&mut world, 60)?;
+    world.run_for(ms(10_000))?;
+    assert!(has_row(&mut world, "row/of-1")? && !has_row(&mut world, "row/of-3")?);
+    let counters = status(&world, 1).counters;
+    assert_eq!((counters.unchecked_groups, counters.forged_groups), (1, 0));
+    Ok(())
+}
+
+/// A till's server seals its edit while cut off, and loses its disk. That disk is put back once the edit is forgotten.
+#[test]
+fn a_repeat_that_an_old_disk_brings_counts_once_and_raises_no_alarm() -> Verdict {
+    let (mut world, north, run, first) = (stage_tills()?, scope("north"), RunId(1), ServerId(3));
+    let upload = || {
+        let groups = vec![vec![Edit { scope: north, key: "row/count".into(), op: Op::Add(1) }]];
+        ToServer::Upload(Upload { run, first: 1, groups })
+    };
+    overwrite_for(&mut world, 5)?;
+    world.links.divide(&[first], &ids(&[1, 2, 4, 5]), false, world.now + ms(600));
+    world.say_as_forger((first, north), run, upload());
+    world.run_for(ms(300))?;
+    let disk = world.snapshot(first);
+    world.replace_disk(first, Default::default(), ms(1000));
+    world.say_as_forger((ServerId(1), north), run, upload());
+    overwrite_for(&mut world, 60)?;
+    world.replace_disk(first, disk, ms(0));
+    require_agreement(&mut world, "row/")?;
+    assert_eq!(world.inspect(first, north)?["row/count"].count, 1);
+    for counters in [1, 2, 3].map(|server| status(&world, server).counters) {
+        assert_eq!([counters.unchecked_groups, counters.forged_groups, counters.digests_differed], [0; 3]);
+    }
+    Ok(())
+}
