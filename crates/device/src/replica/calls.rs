@@ -475,7 +475,7 @@ impl<S: Storage> Replica<S> {
             pending.write_row(draft, self.identity.home)?;
             transaction(draft)
         })?;
-        self.wallet.defer(pending, self.outbox.next_dot(), self.edition(), &mut draft.batch);
+        self.wallet.defer(pending, self.outbox.next_version(), self.edition(), &mut draft.batch);
         let committed = self.append(now, draft)?;
         self.wallet.note_deferred();
         Ok(committed)

@@ -50,6 +50,22 @@ fn a_pending_one_blocks_nothing_survives_a_restart_and_settles_once() {
 }
 
 #[test]
+fn a_settlement_replaces_the_pending_row_of_an_earlier_run() {
+    let mut bench = deferred(2);
+    bench.restart();
+    bench.connect();
+    let claim = bench.claim();
+    bench.grant(&claim, 5..7);
+    settle(&mut bench).unwrap();
+    let mut row = Row::default();
+    for (dot, edits) in bench.uploads() {
+        edits.iter().filter(|edit| edit.key == "p").for_each(|it| row.merge(bench.version_of(dot), &it.op));
+    }
+    let states = Vec::from_iter(row.versions.iter().map(|it| PendingRow::decode(&it.value).unwrap().state));
+    assert_eq!(states, [PendingState::Confirmed]);
+}
+
+#[test]
 fn only_a_definite_no_declines_it() {
     let mut bench = deferred(2);
     bench.connect();

@@ -252,6 +252,11 @@ impl Sales {
             let state = row.map(|row| row.state);
             let shown = state
                 .map(|state| (state != PendingState::Pending).then_some(state == PendingState::Confirmed));
+            // The winner would hide a version that its settlement has failed to replace.
+            let versions = scopes[&pending.home].get(key).into_iter().flat_map(|row| &row.versions);
+            let mut states = versions.filter_map(|it| Some(PendingRow::decode(&it.value)?.state));
+            let is_left = matches!(due, Some(Some(_))) && states.any(|it| it == PendingState::Pending);
+            Rule::OneOutcome.require(!is_left, || format!("{key} is settled, and still pending too"))?;
             let is_abandoned = pending.abandonments.iter().flatten().any(|&next| is_kept(next));
             let is_due = match (due, shown) {
                 (Some(None), Some(None)) => !is_abandoned,
