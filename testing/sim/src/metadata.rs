@@ -3,6 +3,7 @@
 //! Every writer is a whole device with a connection of its own. However many there are, they make the same sales
 //! at the same rate, in turn. The figures come from the encoded messages and from the bytes on the disks.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -55,10 +56,10 @@ pub fn measure_metadata(writers: usize) -> Result<Metadata, Violation> {
     let spent = |count: fn(&Counters) -> u64| {
         busy.iter().map(count).sum::<u64>() - idle.iter().map(count).sum::<u64>()
     };
-    require_all_uploaded(spent(|counters| counters.uploaded_groups))?;
     let greetings = idle.iter().map(|counters| counters.uploaded_metadata_bytes).sum();
     let dots = per(spent(|counters| counters.sealed_metadata_bytes), GROUPS);
     let (log, state) = (log_bytes(&world), state_bytes(&world));
+    require_all_merged(&mut world)?;
     let copies = GROUPS * world.plan.topology.hosts(world.plan.homes[0]).len();
     Ok(Metadata(vec![
         (
@@ -104,9 +105,14 @@ fn sell(transaction: &mut Transaction<'_>, home: Scope, number: usize) -> Result
 }
 
 /// A device that moves to its site's lead host may upload a group twice. Both uploads count towards that group's bytes.
-fn require_all_uploaded(uploaded: u64) -> Verdict {
-    Rule::Progress
-        .require(uploaded >= GROUPS as u64, || format!("{uploaded} of {GROUPS} groups were uploaded"))
+/// So a count of the uploads could hide a group that is missing.
+fn require_all_merged(world: &mut World) -> Verdict {
+    let mut merged = 0;
+    for home in BTreeSet::from_iter(world.plan.homes.clone()) {
+        let rows = world.inspect(world.plan.topology.hosts(home)[0], home)?;
+        merged += rows.get("sold/day-pass").map_or(0, |row| row.count);
+    }
+    Rule::Progress.require(merged == GROUPS as i64, || format!("{merged} of {GROUPS} groups were merged"))
 }
 
 fn per(bytes: u64, count: usize) -> f64 {
