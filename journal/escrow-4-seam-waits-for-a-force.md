@@ -9,5 +9,6 @@ After `force-seam` all 600 of the till's rows were there, its seat was sold once
 
 - Emit the decision once its cut is judged lost. It would then come without its causes. It may grant units that a lost hand-back or refund had freed, and the till that still shows them, or their buyer, would have them too.
 - Drop it. That is what a force does. It needs the root's agreement and a new epoch, and units that the decision granted can then be sold twice until their till is back. Today an operator must accept that.
+  We tried it on real processes, with the till away. The cluster mended, another till sold its seat again at once, and `DoubleSpend` came when it was back. So servers must not do that by themselves.
 
 **Test.** `a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself` is expected to fail. The scene beside it shows the alarm and the force.

@@ -14,6 +14,7 @@ Hosts that lacked such a batch stayed behind for good, with only a warning in th
 - Hosts that lack such a batch go on if that loses nothing. Each state notes the last batch of each lane that touched each scope, also those that it does not host, and sends that with its word that a batch is lost.
   A host keeps a scope if its checkpoint has every such batch of the lanes that it skips, and its log every other that may be in the lost batch's past: what follows would otherwise be merged before its causes.
   If just one batch is lost, that past is within what the peer's log held without it, so a site that was trading goes on too. The log's record of the skip has these grounds, and a start checks them again.
+  A state knows only a lane's last such batch, which may be later than the lost one. So each batch also says, for each of its scopes, how far back the one before it is.
   The other scopes are copied, and no longer need all to come from one peer.
 - A server that can neither replay nor copy what it lacks counts `dead_ends`, which raises `ServerCannotCatchUp`.
 
@@ -23,13 +24,14 @@ Hosts that lacked such a batch stayed behind for good, with only a warning in th
   Its till would be let in with its rights unspent, or the seam would lend the units again, and the cut would have half of a group. To be safe, the order would have to freeze the stock and have every device start over, which is a restore.
   If only one server has the batch, and it is no scope's only host, the operator can empty that server instead. The batch is then a [lost cut](recovery-8-lost-cut.md), with its alarms, and the tills upload their sales again.
   That was run once on real processes, and has no test of its own.
-- The hosts also wait when nothing can show that they need not: a later batch of the same lane has edited their scope, or several batches are lost and the scope was edited meanwhile. For the first, each batch could name the last of its lane that touched
-  each of its scopes. For the second, the order of the stranded batches would have to be kept outside the logs. Neither was built.
-  `a_site_goes_on_without_a_lost_batch_although_a_later_one_of_that_lane_edits_it` is expected to fail.
+  `a_site_goes_on_without_a_lost_batch_that_edited_it` is expected to fail.
+- The hosts also wait when nothing can show that they need not: several batches are lost and the scope was edited meanwhile, or the servers that skipped the batch have all restarted since. For the first, the order of the stranded batches would have to be
+  kept outside the logs. That was not built.
+- If no state has the batch, every host goes on, tills start over, and `LostHistory` names them. But a seam that has decided since [waits for a force](escrow-4-seam-waits-for-a-force.md).
 - Damage to nothing but the last records before a crash cannot be told from a garbled tail, so two such logs still count. For the same reason a garbled tail still rules out a vouch.
 
 **Cost.** The seam log's format, with about six bytes more in a record, and one more write and sync after each lull. Two seam logs that have really lost records now need an operator.
-The formats of the state, the lane log and one message between servers change. Each step writes about 12 more bytes for each lane and scope that it has edited since this server started.
+The formats of the state, the lane log and one message between servers change. Each step writes about 12 more bytes for each lane and scope that it has edited since this server started. A batch takes a byte or two more for each of its scopes.
 
 **Test.** The scenes of the fail points `damaged-logs-count-as-sound`, `stuck-seam-is-repaired` and `dead-end-is-silent`, and `one_bad_bit_in_each_quiet_seam_log_stops_nothing`.
-For going on: `hosts_that_lack_a_batch_which_no_log_has_catch_up`, `hosts_that_lack_a_lost_batch_copy_each_scope_from_another_peer`, and the scenes of `untouched-scope-is-stranded` and `lost-edits-are-passed-over`.
+For going on: `hosts_that_lack_a_batch_which_no_log_has_catch_up`, `hosts_that_lack_a_lost_batch_copy_each_scope_from_another_peer`, and the scenes of `untouched-scope-is-stranded`, `later-edit-strands-scope` and `lost-edits-are-passed-over`.

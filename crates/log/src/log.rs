@@ -97,6 +97,10 @@ impl LaneLog {
         self.stranded.next_ready(&self.index.held, |position, place| read(&self.records, position, place))
     }
 
+    pub fn read_stranded(&self, position: Position) -> Result<Option<Arc<Batch>>> {
+        self.stranded.place(position).map(|place| read(&self.records, position, place)).transpose()
+    }
+
     /// For each lane, the last batch within `frontier` that is neither held nor stranded.
     pub fn last_missing(&self, frontier: &Frontier) -> Frontier {
         frontier.positions().filter_map(|last| self.stranded.last_missing(last, self.held())).collect()

@@ -8,16 +8,16 @@
 //! cut. So while its neighbours are silent, a server does not go by other peers' acknowledgements until it has been
 //! isolated, and has sent its devices away. If the neighbours are only split off, they can then take the whole site.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_cluster::Tuning;
-use seamline_core::{Group, LaneId, Moment, Position, fail_point};
+use seamline_core::{Group, LaneId, Moment, Position, Scope, fail_point};
 use seamline_store::Frontier;
 
 use super::cause_credit::{CauseCredit, weight};
-use super::{Batch, StoreSummary};
+use super::{Batch, Contents, StoreSummary};
 
 /// How much a server seals that no peer has acknowledged, or its store has yet to merge. Beyond it, groups stay in their devices' outboxes.
 const UNACKNOWLEDGED_BATCHES_MAX: usize = 64;
@@ -70,6 +70,8 @@ pub(super) struct OwnLane {
     /// The log as far as its last batch that is news, and as far as its last that has groups.
     last_news: Option<Position>,
     last_groups: Option<Position>,
+    /// The number of the last own batch that touched each scope.
+    last_touches: BTreeMap<Scope, u64>,
 }
 
 impl OwnLane {
@@ -90,6 +92,7 @@ impl OwnLane {
             credit: CauseCredit::new(tuning.causes_bytes),
             last_news: None,
             last_groups: None,
+            last_touches: BTreeMap::new(),
         }
     }
 
@@ -206,6 +209,14 @@ impl OwnLane {
         self.credit.on_sealed(position, causes_bytes, self.unnamed.is_empty());
         self.sealed.push_back(Sealed { position, causes, groups, bytes: bytes + causes_bytes, at: now });
         (position, after.positions().collect())
+    }
+
+    /// Fills in the gaps of the batch that has just been sealed.
+    pub fn note_touches(&mut self, contents: &mut Contents) {
+        for share in &mut contents.shares {
+            let last = self.last_touches.insert(share.scope, self.sealed_number);
+            share.gap = self.sealed_number - last.unwrap_or(0);
+        }
     }
 
     /// Whether there are batches in the log and in no step, and nothing will cause them to be named.

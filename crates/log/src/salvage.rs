@@ -13,7 +13,7 @@ use seamline_core::{Moment, Position, Scope, ServerId, codec, fail_point};
 use seamline_store::disk::{DiskError, Result, Volume};
 use seamline_store::{Frontier, Touches};
 
-use super::spare::{Loss, Needs};
+use super::spare::Needs;
 use super::{Lanes, StoreSummary};
 use crate::Context;
 
@@ -100,7 +100,7 @@ impl Lanes {
             let count: u64 = counts.sum();
             context.output.counters.lost_batches += count;
             let only = lost.positions().next().filter(|_| is_all && count == 1);
-            self.loss = only.map(|batch| Loss { batch, held: held.clone() });
+            self.loss = only.map(|batch| self.size_up(batch, context.state)).transpose()?;
             self.recover_tail_before(&lost, context)?;
             self.skip_to(&lost)?;
         }

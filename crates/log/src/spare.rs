@@ -12,20 +12,21 @@
 use std::collections::BTreeMap;
 
 use seamline_core::{Position, Scope, fail_point};
+use seamline_store::disk::Result;
 use seamline_store::{Frontier, Touches};
 use serde::{Deserialize, Serialize};
 
-use super::Lanes;
+use super::{Lanes, StoreSummary};
 use crate::Context;
 
 /// For some scopes, a frontier with all the batches that each needs before a skip.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Needs(BTreeMap<Scope, Frontier>);
 
-/// A batch that was the only one that this log lacked of its state, and what the log had then. That is all its past.
+/// A batch that was the only one that this log lacked of its state, and what it and its past may have touched.
 pub(super) struct Loss {
-    pub batch: Position,
-    pub held: Frontier,
+    batch: Position,
+    touches: Touches,
 }
 
 impl Needs {
@@ -51,17 +52,25 @@ impl Needs {
 }
 
 impl Lanes {
+    /// Call it before the log skips the batch. What the log holds until then includes all that batch's past.
+    pub(super) fn size_up(&self, batch: Position, state: &StoreSummary) -> Result<Loss> {
+        let mut touches = state.touches.within(&self.log.held().positions().chain([batch]).collect());
+        // The state knows only each scope's last touch. If that is later, the batches between say where the one before was.
+        for number in batch.number + 1..=state.frontier().number(batch.lane) {
+            let Some(later) = self.log.read_stranded(Position { number, ..batch })? else { continue };
+            for share in later.contents.shares.iter().filter(|_| !fail_point!("later-edit-strands-scope")) {
+                touches.lower(share.scope, Position { number: number.saturating_sub(share.gap), ..batch });
+            }
+        }
+        Ok(Loss { batch, touches })
+    }
+
     /// What was touched by the batches that a peer would skip to get from `have` to `base`, and by their past.
     pub(super) fn touches_before(&self, base: &Frontier, have: &Frontier, context: &Context) -> Touches {
         let is_all_it_lacks = |loss: &&Loss| {
             base.beyond(have).eq([loss.batch]) && have.number(loss.batch.lane) + 1 == loss.batch.number
         };
-        match self.loss.as_ref().filter(is_all_it_lacks) {
-            Some(Loss { batch, held }) => {
-                context.state.touches.within(&held.positions().chain([*batch]).collect())
-            }
-            None => context.state.touches.clone(),
-        }
+        self.loss.as_ref().filter(is_all_it_lacks).map_or(&context.state.touches, |it| &it.touches).clone()
     }
 
     /// The scopes here that can do without a skip to `base`, going by the word of a state that includes it.

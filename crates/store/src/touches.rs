@@ -31,6 +31,14 @@ impl Touches {
         }
     }
 
+    /// Takes the word that none of the batches concerned touched a scope after this one, in its lane.
+    pub fn lower(&mut self, scope: Scope, to: Position) {
+        if let Some(last) = self.last.get_mut(&scope).filter(|last| last.number(to.lane) > to.number) {
+            let lowered = last.positions().map(|it| if it.lane == to.lane { to } else { it });
+            *last = lowered.filter(|it| it.number > 0).collect();
+        }
+    }
+
     /// Includes every batch that touched a scope.
     pub fn of(&self, scope: Scope) -> Frontier {
         let known = self.last.get(&scope).into_iter().flat_map(Frontier::positions);

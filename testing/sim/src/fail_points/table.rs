@@ -315,6 +315,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("lost-edits-are-passed-over", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
     // But it does if they have.
     Guard::scene("untouched-scope-is-stranded", lost_batches::a_busy_site_goes_on_without_another_sites_lost_batch, &[Progress]),
+    // Also if a later batch of that lane has not.
+    Guard::scene("later-edit-strands-scope", lost_batches::a_site_goes_on_without_a_lost_batch_although_a_later_one_of_that_lane_edits_it, &[Progress]),
     // A router passes on the refusal of a pending sale, although it has given the claim up.
     Guard::scene("late-refusal-is-dropped", patience::pending_sales_are_declined_although_a_commit_outlasts_their_claims, &[Progress]),
     // A force first emits the decisions that the present voters have in their logs.

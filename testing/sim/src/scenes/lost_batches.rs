@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use seamline_core::ServerId;
+use seamline_device::Transaction;
 
-use super::{catch_moment, edit, ids, ms, put_value, stage};
+use super::{catch_moment, edit, ids, ms, stage};
 use crate::oracle::Bucket;
 use crate::plan::{Plan, scope};
 use crate::steps::{FOR_GOOD, audit, heal};
@@ -14,6 +15,11 @@ use crate::world::World;
 /// Both sites trade, and all servers crash. Servers 4 to 6 are then from before a batch that edits only north.
 /// North's device edits `edited_last` in the end.
 fn lose_a_batch_of_north(plan: Plan, seed: u64, edited_last: &str) -> Verdict<World> {
+    lose_a_batch(plan, seed, ["north", edited_last])
+}
+
+/// The same, where the batch edits `edited` too.
+fn lose_a_batch(plan: Plan, seed: u64, [edited, edited_last]: [&str; 2]) -> Verdict<World> {
     let mut world = stage(plan, seed)?;
     world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))?;
     let old_states = ids(&[4, 5, 6]).into_iter().map(|server| (server, world.snapshot(server).state));
@@ -25,7 +31,11 @@ fn lose_a_batch_of_north(plan: Plan, seed: u64, edited_last: &str) -> Verdict<Wo
     let [[south, _], [last, _]] = ["south", edited_last].map(|name| Bucket::all_in(scope(name)));
     for step in 0..400 {
         if step == 150 {
-            put_value(&mut world, 0, "marker", marker.clone())?;
+            world.with_app(0, |app| {
+                let put = |tx: &mut Transaction<'_>| tx.put_greatest(scope(edited), "marker", marker.clone());
+                let outcome = app.run.replica.commit(app.now, put);
+                outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
+            })?;
         }
         edit(&mut world, 0)?;
         world.with_app(1, |app| app.leave_mark(south))?;
@@ -94,10 +104,37 @@ fn require_all_whole(world: &mut World) -> Verdict {
     Rule::Progress.require(is_whole, || "a server stays behind".into())
 }
 
-/// A known bug: limits-4. A state knows only the last batch of each lane that touched a scope.
+/// A state knows only the last batch of each lane that touched a scope.
+#[cfg_attr(test, test)]
+pub(crate) fn a_site_goes_on_without_a_lost_batch_although_a_later_one_of_that_lane_edits_it() -> Verdict {
+    for (seed, power_cut_ms) in (0..).zip([None, None, Some(0), Some(30), Some(300)]) {
+        let mut world = lose_a_batch_of_north(Plan::calm(2), seed, "south")?;
+        until_south_goes_on(&mut world)?;
+        if let Some(delay) = power_cut_ms {
+            world.run_for(ms(delay))?;
+            ids(&[4, 5, 6]).into_iter().for_each(|host| world.cut_server_power(host, Duration::ZERO));
+        }
+        require_all_whole(&mut world)?;
+    }
+    Ok(())
+}
+
+/// The batches after it edit south too, and must not be taken for a sign that this one did not.
+#[test]
+fn a_site_does_not_go_on_without_a_lost_batch_that_edited_it() -> Verdict {
+    let mut world = lose_a_batch(Plan::calm(2), 0, ["south", "south"])?;
+    world.run_for(ms(40_000))?;
+    for host in ids(&[4, 5, 6]) {
+        let counters = world.hosts[&host].status(world.now).expect("the server is running").counters;
+        assert!(counters.lost_batches == 0 && counters.dead_ends > 0, "server {host} passes over an edit");
+    }
+    Ok(())
+}
+
+/// A known bug: limits-4.
 #[test]
 #[should_panic(expected = "it never comes about that a host of south goes on")]
-fn a_site_goes_on_without_a_lost_batch_although_a_later_one_of_that_lane_edits_it() {
-    let mut world = lose_a_batch_of_north(Plan::calm(2), 0, "south").expect("the scene can be set");
+fn a_site_goes_on_without_a_lost_batch_that_edited_it() {
+    let mut world = lose_a_batch(Plan::calm(2), 0, ["south", "south"]).expect("the scene can be set");
     until_south_goes_on(&mut world).unwrap();
 }
