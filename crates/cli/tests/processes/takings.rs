@@ -1,11 +1,14 @@
 //! Takings are the cash: what each till was told to take and to pay out, on its own day and at its own site.
 
+use std::process::Stdio;
+
 use seamline_core::byline::Byline;
 use seamline_core::protocol::{Hello, ToDevice, ToServer, Upload};
 use seamline_core::{Dot, WriterId, codec};
 use seamline_device::{Identity, Need};
 use seamline_tickets::{Money, Offer, Order, Refund, Sale, Scribe, Till};
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use crate::harness::*;
 
@@ -293,5 +296,33 @@ async fn a_high_group_number_gets_no_false_byline_past_a_server() {
         .await;
         let name = Byline::of(&entries[0].row.versions[0]).map(|byline| byline.name);
         assert_ne!(name.as_deref(), Some("bar"), "a payment is booked to another till");
+    }
+}
+
+/// The takings wait for the sale to be saved, and the request after them must not go first.
+#[tokio::test]
+async fn takings_that_are_piped_between_a_sale_and_the_end_of_its_day_have_that_sale() {
+    let cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.hold("1A").await;
+    till.stop().await;
+    let requests = [
+        json!({ "id": 1, "op": "sell", "sale": sale("17"), "lines": [line("1A", 4500)] }),
+        json!({ "id": 2, "op": "takings", "day": "fri" }),
+        json!({ "id": 3, "op": "forget_day", "day": "fri" }),
+    ];
+    let mut command = cluster.device_command("till");
+    command.arg("--json").stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+    let mut process = command.spawn().unwrap();
+    // In one write, so that all three have started before the sale is saved.
+    let input = requests.map(|request| format!("{request}\n")).concat();
+    process.stdin.as_mut().unwrap().write_all(input.as_bytes()).await.unwrap();
+    let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
+    loop {
+        let line = in_time("the takings", lines.next_line()).await.unwrap().unwrap();
+        let answer: Value = serde_json::from_str(&line).unwrap();
+        if answer["id"] == 2 {
+            return assert_has(&answer, json!({ "ok": { "total": 4500 } }));
+        }
     }
 }
