@@ -26,6 +26,8 @@ pub(crate) enum Table {
     Memos = b'm',
     /// For each register and member that the device has written, the group that last did.
     OwnWrites = b'n',
+    /// The cuts that are written, and not yet in the rows.
+    Arrived = b'q',
     /// The last groups that have left the outbox, and before them their numbers.
     Recent = b'r',
     /// The last of those that have gone back into it, until a cut replaces the rows that include them.

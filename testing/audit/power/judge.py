@@ -47,7 +47,6 @@ class Device:
         self.holder, self.saved, self.doubtful = None, 0, None  # The last is a group whose answer never came.
         self.sales, self.missing = set(), 0  # The numbers of its sales, and how many rights it has lately lost.
         self.held, self.seen = set(), {}  # As last shown.
-        self.kept_held, self.kept_seen = set(), {}  # As shown before the last saved group. A cut may take back what came later.
         self.received, self.groups = {}, {}
 
     def replay(self, lines):
@@ -100,7 +99,6 @@ class Device:
         self.expect("never_refused", "group" in ok, *self.where, line)
         self.saved += 1
         self.groups[ok.get("group")] = self.saved
-        self.kept_held, self.kept_seen = self.held, self.seen
         for unit in (unit for spend in ok.get("spends", []) for unit in units_of(spend["units"])):
             self.expect("one_owner", unit not in self.audit.sold and unit < STOCK, *self.where, unit)
             self.audit.sold.add(unit)
@@ -112,7 +110,7 @@ class Device:
         if request["op"] == "sync":
             self.is_synced = True
         elif request["op"] == "hand_back":
-            self.held = self.kept_held = set()
+            self.held = set()
         elif request["op"] == "status":
             self.expect("outboxes_drain", ok["outbox_groups"] == 0, *self.where, ok)
         elif request["op"] == "holdings":
@@ -124,8 +122,8 @@ class Device:
 
     def check_holdings(self, held):
         self.expect("sold_is_not_held", held.isdisjoint(self.audit.sold), *self.where)
-        self.missing += len(self.kept_held - held)
-        self.held, self.kept_held = held, self.kept_held & held
+        self.missing += len(self.held - held)
+        self.held = held
 
     def check_own(self, count):
         was_saved = self.doubtful is not None and count == self.saved + 1
@@ -137,7 +135,7 @@ class Device:
         self.saved, self.doubtful, self.missing = count, None, 0
 
     def check_tills(self, counts):
-        self.expect("causes_survive", all(counts.get(name, 0) >= count for name, count in self.kept_seen.items()), *self.where)
+        self.expect("causes_survive", all(counts.get(name, 0) >= count for name, count in self.seen.items()), *self.where)
         self.seen = counts
         self.audit.shown.append((self.where, self.phase, counts))
 

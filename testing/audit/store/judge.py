@@ -100,8 +100,8 @@ class Audit:
                   for scope, heads in view.heads.items() for run, number in clock.items() if heads.get(run, 0) < number)
         return [(scope, group) for scope, group in needed if group and not has(view, scope, group)]
 
-    def check_not_behind(self, where, view, earlier, except_run=None):
-        behind = [head for head in lost(view, earlier) if head[1] != except_run]
+    def check_not_behind(self, where, view, earlier):
+        behind = list(lost(view, earlier))
         self.expect("views_never_go_back", not behind, *where, "lost", behind)
 
     def check_views(self, run):
@@ -115,9 +115,9 @@ class Audit:
             self.check_whole_and_causal(where, view, previous, clocks[reader])
             if previous and view.source != "fetch":
                 self.check_not_behind(where, view, previous)
-            elif view.source == "read" and parent and parent.ended:
+            elif view.source == "read" and parent:
                 for earlier in [earlier for earlier in parent.views if earlier.source == "read"][-1:]:
-                    self.check_not_behind(where, view, earlier, except_run=parent.name)
+                    self.check_not_behind(where, view, earlier)
             if view.source == "read":
                 lacking = self.lacking(view, self.clocks[view.own_saved or inherited])
                 self.expect("read_your_writes", not lacking, *where, "lacks", lacking)

@@ -215,8 +215,10 @@ impl Bench {
     }
 
     pub fn sync(&mut self, witness: Option<Witness>) {
-        let platter = &mut *self.disk.0.borrow_mut();
-        (platter.synced, platter.witness) = (platter.written.clone(), witness.or(platter.witness));
+        let mut platter = self.disk.0.borrow_mut();
+        platter.synced = platter.written.clone();
+        platter.witness = witness.or(platter.witness);
+        drop(platter);
         self.replica.synced(self.now, Ok(()));
     }
 

@@ -1,6 +1,7 @@
 //! A [`seamline_device::Replica`] against a server that is played by hand, and a disk that fails on cue.
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail by panicking too")]
 
+mod arrivals;
 mod bench;
 mod crowded_rows;
 mod delivery;

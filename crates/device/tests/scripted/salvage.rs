@@ -1,6 +1,6 @@
 //! The stand-ins of a salvage take no room, however many groups the run had made.
 
-use seamline_core::protocol::ToDevice;
+use seamline_core::protocol::{ToDevice, Watched};
 use seamline_core::{Edit, RunId, codec};
 use seamline_device::*;
 
@@ -56,4 +56,44 @@ fn a_till_with_a_million_earlier_groups_is_salvaged_in_a_few_records() {
     let status = bench.replica.status(bench.now);
     assert_eq!((status.outbox_groups, status.outbox_bytes), (0, 0));
     assert!(bench.backup().keys().all(|key| key[0] != b'j'));
+}
+
+/// The second of four groups is lost. A cut covers three, and is then lost too.
+#[test]
+fn a_lost_cut_puts_back_the_groups_after_the_last_stand_in() {
+    let mut bench = Bench::online();
+    let dots = [1, 10, 100, 1000].map(|amount| bench.commit(|tx| tx.add(home(), "sold", amount)).unwrap());
+    let mut records = bench.backup();
+    records.remove(&[&b"j"[..], &2u64.to_be_bytes()].concat()).unwrap();
+    salvage(&mut bench, records);
+    let connect = |bench: &mut Bench, mark: Dot, count| {
+        let hello = bench.accept();
+        bench.receive(ToDevice::Welcome);
+        let rows = |watched: &Watched| {
+            let sold = ("sold".to_owned(), Row { count, ..Row::default() }).into();
+            (watched.id, Vec::from_iter(watched.shape.prefix.is_empty().then_some(sold)))
+        };
+        bench.cut(&[mark], hello.shapes.iter().map(rows).collect());
+        bench.receive(ToDevice::AllHeard);
+        assert_eq!(bench.replica.view().count(home(), "sold"), Ok(1101));
+        Vec::from_iter(bench.uploads().into_iter().map(|(dot, _)| dot))
+    };
+    assert_eq!(connect(&mut bench, dots[2], 101), dots[3..]);
+
+    bench.restart();
+    bench.accept();
+    bench.receive(ToDevice::StartOver(setup(7, 0, None, bench.now).topology));
+    bench.restart();
+    assert_eq!(bench.replica.view().count(home(), "sold"), Ok(1101));
+    assert_eq!(connect(&mut bench, dots[1], 1), dots[2..]);
+}
+
+#[test]
+fn a_salvage_drops_a_cut_that_was_written_and_not_applied() {
+    let mut bench = Bench::online();
+    bench.holds_syncs = true;
+    bench.cut(&[], vec![(RIGHTS, Vec::new()), (FIRST_SHAPE, vec![register("one of many", "rows")])]);
+    let records = bench.backup();
+    salvage(&mut bench, records);
+    assert!(!bench.replica.view().holds(home(), ""));
 }

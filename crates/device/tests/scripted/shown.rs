@@ -82,6 +82,10 @@ fn a_sale_stays_out_of_sight_while_the_disk_cannot_save_it_and_reads_go_on() {
     bench.replica.synced(bench.now, Err(SyncFailure::Witness("no space left".into())));
     assert!(bench.replica.check_saving().is_err());
     bench.cut(&[], vec![(FIRST_SHAPE, vec![register("news", "rain")])]);
+    // A cut needs only the journal's sync, and the next try gets that far too.
+    bench.idle_ms(1100);
+    bench.held_sync.take().expect("a sync is under way");
+    bench.replica.synced(bench.now, Err(SyncFailure::Witness("no space left".into())));
     // This makes the overlays afresh.
     bench.replica.watch(Shape::new(root(), "other/"), Duration::ZERO).unwrap();
     assert_eq!((bench.shown(), held(&bench)), (vec!["news=rain".into()], 2));

@@ -27,8 +27,6 @@ pub struct Device {
 pub enum Disk {
     #[default]
     Intact,
-    /// Saved acts are there, but the view may be older.
-    Unsynced,
     RolledBack {
         as_of_us: i64,
     },
@@ -89,8 +87,6 @@ impl Device {
         self.next_disk = match kind {
             FaultKind::Wipe => Disk::Wiped,
             FaultKind::Rollback { as_of_us } => self.disk_copied_at(as_of_us),
-            // A full disk may have taken a cut in memory only.
-            FaultKind::PowerLoss | FaultKind::DiskFull => self.next_disk.max(Disk::Unsynced),
             _ => self.next_disk,
         };
         if matches!(kind, FaultKind::Wipe | FaultKind::Rollback { .. }) {
@@ -153,7 +149,7 @@ impl Device {
 /// The last saved act that is certain to be on `disk` after the `earlier` runs.
 fn head_found(earlier: &[Run], disk: Disk) -> Option<ActId> {
     let as_of_us = match disk {
-        Disk::Intact | Disk::Unsynced => i64::MAX,
+        Disk::Intact => i64::MAX,
         Disk::RolledBack { as_of_us } => as_of_us,
         Disk::Wiped => return None,
     };

@@ -191,6 +191,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("witness-ignored", General, &[NoOversell]),
     // A device shows its own group only once that is saved.
     Guard::scene("shown-before-saved", devices::what_a_device_has_shown_of_its_own_outlasts_a_power_cut, &[Durability]),
+    // And a cut only once a power cut cannot take it back.
+    Guard::scene("cut-shown-before-saved", devices::what_a_device_has_shown_of_others_outlasts_a_power_cut, &[Causality]),
     // A cut's row takes the place of any that is still waiting to be filed.
     Guard::seeds("unfiled-row-outranks-cut", Chase, &[Causality, Exactness]),
     // A layer stays until all its rows have been filed.

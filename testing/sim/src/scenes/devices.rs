@@ -42,6 +42,24 @@ pub(crate) fn what_a_device_has_shown_of_its_own_outlasts_a_power_cut() -> Verdi
     audit(&mut world, false)
 }
 
+#[cfg_attr(test, test)]
+pub(crate) fn what_a_device_has_shown_of_others_outlasts_a_power_cut() -> Verdict {
+    let mut world = stage(one_site(3, 2), 0)?;
+    (0..2).try_for_each(|device| ["a/", "b/"].iter().try_for_each(|it| watch(&mut world, device, it)))?;
+    world.run_for(ms(2000))?;
+    // Its own group is synced, and with it the shapes. A view that holds nothing would not be judged.
+    edit(&mut world, 0)?;
+    world.run_for(ms(2000))?;
+    edit(&mut world, 1)?;
+    world.run_for(ms(2000))?;
+    world.stop_device(0, ms(100));
+    let memory = &mut world.handhelds[0].memory;
+    memory.disk.borrow_mut().lose_unsynced();
+    memory.lose_power(&mut world.dice);
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
 #[test]
 fn a_gate_that_is_cut_off_every_few_pieces_still_catches_up() -> Verdict {
     let (mut world, rows) = (stage(one_site(3, 2), 0)?, 10_000);

@@ -1,7 +1,7 @@
 //! A device's disk, together with what the device knew at each write to it.
 //!
-//! A cut needs no sync, so a power cut may take a view back, and a restore takes it back much further. Neither
-//! breaks a promise. The oracle has to follow, or it would hold a device to what it can no longer know.
+//! A power cut may take back what was never shown, and a restore takes back much more. Neither breaks a promise.
+//! The oracle has to follow, or it would hold a device to what it can no longer know.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -50,7 +50,11 @@ impl Memory {
         let is_harmed = self.disk.borrow_mut().fall_back(dice);
         let writes = self.writes();
         self.timeline.retain(|(written, _)| *written <= writes);
-        self.known = self.timeline.last().map(|(_, known)| known.clone()).unwrap_or_default();
+        let mut kept = self.timeline.last().map(|(_, known)| known.clone()).unwrap_or_default();
+        for past in [&mut kept.all, &mut kept.from_servers, &mut kept.shown] {
+            past.join(&self.known.shown);
+        }
+        self.known = kept;
         is_harmed
     }
 

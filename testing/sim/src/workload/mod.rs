@@ -75,6 +75,8 @@ pub(crate) struct Run {
     /// The items for which this run has made a forecast that surely still stands.
     pub forecasts: BTreeSet<String>,
     has_failed_to_settle: bool,
+    /// Whether its first sync has ended, which an open waits for.
+    is_open: bool,
 }
 
 enum Request {
@@ -110,6 +112,7 @@ impl Run {
             insistent: None,
             forecasts: BTreeSet::new(),
             has_failed_to_settle: false,
+            is_open: false,
         }
     }
 
@@ -157,6 +160,7 @@ impl App<'_> {
     pub fn on_signal(&mut self, signal: Signal) -> Verdict {
         match signal {
             Signal::Saved(through) => {
+                self.run.is_open = true;
                 self.take_for_saved(through);
                 Ok(())
             }
@@ -177,6 +181,9 @@ impl App<'_> {
 
     pub fn check_view(&mut self) -> Verdict {
         self.check_latest_view()?;
+        if self.run.is_open {
+            self.memory.known.shown.join(&self.memory.known.from_servers);
+        }
         self.check_shown_view()
     }
 
