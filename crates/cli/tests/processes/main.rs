@@ -4,6 +4,7 @@
 
 mod admission;
 mod bad_input;
+mod battered;
 mod commands;
 mod console;
 mod console_trade;
