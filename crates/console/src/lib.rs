@@ -81,6 +81,8 @@ pub enum Error {
     NoOverview,
     #[error("no host of scope {0} is serving: try again when one is")]
     Unserved(Scope),
+    #[error("the stock of scope {0} keeps changing, and no host could hold it still: try again")]
+    Changing(Scope),
     #[error("the cluster has no scope named {0}")]
     UnknownScope(Scope),
     #[error("scope {0} has no item named {1:?}")]

@@ -3,12 +3,13 @@
 //! The console adds one distinction. Units are *stranded* if no recall can reach their holder now: its device is not
 //! connected, or is barred, or has begun a new life. They may have been sold, so only an operator frees them.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use seamline_core::protocol::{Page, Read};
 use seamline_core::rights::{ITEM_PREFIX, Item, SeatMap, Slice};
-use seamline_core::{Entry, Scope, Units, codec};
-use seamline_server::{Inquiry, Search, Sieve};
+use seamline_core::{Entry, Scope, ServerId, Units, codec};
+use seamline_server::{Finding, Inquiry, Search, Sieve};
 use seamline_stock_report::{HolderUnits, ItemReport, RowSource, report_on_items};
 use serde::{Deserialize, Serialize};
 
@@ -106,6 +107,10 @@ impl RowSource for Console {
     async fn fetch_page(&self, read: &Read) -> Result<(Vec<Entry>, Option<String>), Error> {
         Ok(entries_of(read.scope, self.page(read.scope, Inquiry::Read(read.clone())).await?))
     }
+
+    async fn fetch_from_one_cut(&self, read: Read) -> Result<Vec<Entry>, Error> {
+        self.read_from_one_cut(self.roll_call().await?.hosts(read.scope)?, read).await
+    }
 }
 
 /// A page's rows, and where the next page starts.
@@ -115,6 +120,31 @@ pub(crate) fn entries_of(scope: Scope, Page { rows, stopped_at, .. }: Page) -> (
 }
 
 impl Console {
+    /// All the pages of a read, from the first of some hosts that holds a cut for as long.
+    pub(crate) async fn read_from_one_cut(
+        &self,
+        hosts: Vec<ServerId>,
+        first: Read,
+    ) -> Result<Vec<Entry>, Error> {
+        for host in hosts {
+            let (mut read, name) = (first.clone(), RandomState::new().hash_one(()));
+            let (mut entries, mut first_cut) = (Vec::new(), None);
+            while let Ok(Finding::Page(page)) =
+                self.lines.inquire(host, Inquiry::ReadHeld(read.clone(), name)).await
+                && let cut = page.standing.map(|standing| standing.at)
+                && *first_cut.get_or_insert(cut) == cut
+            {
+                let rows;
+                (rows, read.after) = entries_of(read.scope, page);
+                entries.extend(rows);
+                if read.after.is_none() {
+                    return Ok(entries);
+                }
+            }
+        }
+        Err(Error::Changing(first.scope))
+    }
+
     /// Lists items.
     pub async fn items(self: &Arc<Self>, filter: &ItemFilter) -> Result<ItemPage, Error> {
         let mut names = self.item_names(filter, PAGE_ITEMS + 1).await?;

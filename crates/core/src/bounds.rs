@@ -46,7 +46,7 @@ impl ToServer {
             Self::Hello(hello) => hello.check(),
             Self::Upload(upload) => at_most(UPLOAD_WINDOW_GROUPS, "groups in an upload", upload.groups.len()),
             Self::Watch(_, shape, _) => check_key(&shape.prefix),
-            Self::Read(_, read) => read.check(),
+            Self::Read(_, read) | Self::ReadHeld(_, read, _) => read.check(),
             Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),
             Self::TopUps(top_ups) => at_most(CLAIMS_MAX, "top-ups in a message", top_ups.len()),
             Self::Lost(lost) => {

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::Moment;
+use seamline_core::protocol::{Page, Read};
+use seamline_core::{Moment, Scope};
 use seamline_store::disk::Result;
 use seamline_store::{ScopeSnapshot, State};
+use seamline_sync::read_page_of;
 
 use crate::{Finding, Stride};
 
@@ -28,11 +30,7 @@ impl HeldCuts {
         now: Moment,
     ) -> Result<Finding> {
         let Stride { search, hold, .. } = stride;
-        let held = hold.and_then(|name| {
-            let known = self.0.remove(&name).map(|(cut, _)| cut).filter(|cut| cut.scope() == search.scope);
-            let fresh = || (self.0.len() < HELD_MAX).then(|| state.snapshot(search.scope))?;
-            Some((name, known.or_else(fresh)?))
-        });
+        let held = hold.and_then(|name| Some((name, self.take(name, search.scope, state)?)));
         let Some((name, cut)) = held else {
             return Ok(Finding::Stride(search.step(state, page_bytes)?, state.position()));
         };
@@ -41,6 +39,27 @@ impl HeldCuts {
             self.0.insert(name, (cut, now));
         }
         Ok(Finding::Stride(page, Some(at)))
+    }
+
+    /// The same for a page of a read.
+    pub fn read(
+        &mut self,
+        read: &Read,
+        name: u64,
+        state: &State,
+        page_bytes: usize,
+        now: Moment,
+    ) -> Result<Page> {
+        let cut = self.take(name, read.scope, state);
+        let page = read_page_of(read, state, cut.as_ref(), page_bytes)?;
+        self.0.extend(cut.filter(|_| page.stopped_at.is_some()).map(|cut| (name, (cut, now))));
+        Ok(page)
+    }
+
+    /// Takes out the cut that is held under a name. With none, it is the latest, if there is room.
+    fn take(&mut self, name: u64, scope: Scope, state: &State) -> Option<ScopeSnapshot> {
+        let known = self.0.remove(&name).map(|(cut, _)| cut).filter(|cut| cut.scope() == scope);
+        known.or_else(|| (self.0.len() < HELD_MAX).then(|| state.snapshot(scope))?)
     }
 
     pub fn tick(&mut self, now: Moment) {

@@ -34,6 +34,8 @@ pub enum Inquiry {
     Cut(Vec<Position>),
     /// What is the last batch of each lane that it has, in its cut or only in its log?
     Held,
+    /// A [`Self::Read`] whose cut is to be held, under this name, for its further pages. Each page says which cut it is of.
+    ReadHeld(Read, u64),
 }
 
 /// The answer to the [`Inquiry`] of the same name.

@@ -14,6 +14,9 @@ pub trait RowSource: Sync {
         read: &Read,
     ) -> impl Future<Output = Result<(Vec<Entry>, Option<String>), Self::Error>> + Send;
 
+    /// All the pages, from one cut. A host must hold that meanwhile, and holds only a few.
+    fn fetch_from_one_cut(&self, read: Read) -> impl Future<Output = Result<Vec<Entry>, Self::Error>> + Send;
+
     /// Reads every page. Each is from one cut.
     fn read_each(
         &self,

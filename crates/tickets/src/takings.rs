@@ -81,12 +81,7 @@ impl Takings {
             return Ok(takings);
         }
         let read = Read { scope: site, keys: Vec::new(), prefixes: vec![ledger.prefix], after: None };
-        let add = |entries: Vec<Entry>| {
-            add_ledger(&mut takings, &entries);
-            Ok(())
-        };
-        device.fetch_pages(read, add).await?;
-        Ok(takings)
+        Ok(device.fold_pages(read, |takings, entries| add_ledger(takings, &entries)).await?)
     }
 
     pub(crate) fn of_till(device: &Device, day: Name) -> Result<Self, Error> {

@@ -108,10 +108,8 @@ class RunReader:
             self.last_read = self.show("read", at, ok["rows"], [self.run.home, "tour"])
             if self.run.groups and not self.run.groups[-1].after:
                 self.run.groups[-1].after = self.last_read
-        elif ok and request.get("prefixes") == ["a/"] and ok["pages"] == 1:
+        elif ok and request.get("prefixes") == ["a/"]:
             self.show("fetch", at, ok["rows"], [request["scope"]])
-        elif ok and request.get("prefixes") == ["a/"] and self.run.phase == "final":
-            self.show("fetch", at, ok["rows"], [request["scope"]])  # Nothing is changing, so the pages agree.
         else:
             self.run.others.append((request, line))
 

@@ -1,6 +1,6 @@
 //! `seamline export`: one cut of a scope, as CSV or JSON lines.
 //!
-//! A detached read will not do, since each of its pages is from a cut of its own. A device's view is always one
+//! A detached read will not do, since its cut is held for only so long. A device's view is always one
 //! cut, however large, and it is on disk. So this enrols a device for the purpose, lets it catch up, and then writes
 //! every file inside a single read of its view, a page at a time.
 

@@ -176,3 +176,31 @@ async fn a_catalog_can_be_imported_again_after_a_restock() {
         assert_fails(&mut import(other), "already exists with other stock").await;
     }
 }
+
+/// Each row is a page, and loans come and go all the time, but nothing is ever sold.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_item_whose_loans_never_hold_still_is_not_reported_as_sold() {
+    let cluster = Cluster::start_tuned(3, "page_bytes = 1").await;
+    let office = cluster.operator("office", north()).await;
+    stock_up(&office, north()).await;
+    let mut churning = tokio::task::JoinSet::new();
+    for number in 0..8 {
+        let till = cluster.device(&format!("till-{number}"), north()).await;
+        churning.spawn(async move {
+            loop {
+                let need = seamline_device::Need::count(north(), "shirt", 1 << number);
+                till.hold(need, std::time::Duration::from_secs(5)).await.unwrap().ok();
+                till.hand_back(north(), "shirt").await.unwrap();
+            }
+        });
+    }
+    for _ in 0..30 {
+        let report = in_time("a report", office.item_report(north(), "shirt")).await.unwrap().unwrap();
+        assert_eq!(report.sold, 0, "by a device");
+        let path = "/api/item?scope=north&item=shirt";
+        assert_eq!(
+            crate::console::until_shown(&cluster, 1, path, json!({ "item": "shirt" })).await["sold"],
+            0
+        );
+    }
+}

@@ -89,6 +89,12 @@ impl RowSource for Sources<'_> {
             _ => Err(Error::Unserved(read.scope)),
         }
     }
+
+    async fn fetch_from_one_cut(&self, read: Read) -> Result<Vec<Entry>, Error> {
+        let Some(chosen) = &self.chosen else { return self.console.fetch_from_one_cut(read).await };
+        let Some(&host) = chosen.get(&read.scope) else { return Ok(Vec::new()) };
+        self.console.read_from_one_cut(vec![host], read).await
+    }
 }
 
 /// A host for as many scopes as have one, starting with `first`. `has_all_of` says whether one server has caught up with another.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use seamline_core::protocol::{Bar, Read, ReadError, RequestId, ToServer};
+use seamline_core::protocol::{Bar, Hold, Read, ReadError, RequestId, ToServer};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::{
     Dot, Edit, EditionId, HolderId, Identity, Moment, Op, Permit, Scope, ServerId, Shape, Topology, WriterId,
@@ -191,14 +191,25 @@ impl<S: Storage> Replica<S> {
 
     /// Starts a detached read of one page.
     pub fn request_read(&mut self, now: Moment, read: Read) -> Result<RequestId, Error> {
+        let id = self.check_read(&read)?;
+        self.uplink.request(now, id, ToServer::Read(id, read))
+    }
+
+    /// The same for one of several pages that should be of one cut. [`DetachedRows::is_one_state`] tells whether they are.
+    pub fn request_held_read(&mut self, now: Moment, read: Read, hold: Hold) -> Result<RequestId, Error> {
+        let id = self.check_read(&read)?;
+        self.uplink.request(now, id, ToServer::ReadHeld(id, read, hold))
+    }
+
+    /// Names a read that a server would take.
+    fn check_read(&mut self, read: &Read) -> Result<RequestId, Error> {
         if !self.topology.scopes.contains_key(&read.scope) {
             return Err(ReadError::UnknownScope(read.scope).into());
         }
         read.check().map_err(|error| Error::InvalidArgument(error.to_string()))?;
         self.uplink.check_not_barred()?;
-        self.permit().check_read(&read)?;
-        let id = RequestId(self.random.random());
-        self.uplink.request(now, id, ToServer::Read(id, read))
+        self.permit().check_read(read)?;
+        Ok(RequestId(self.random.random()))
     }
 
     /// Starts a detached read of no rows, which only one host of the home may answer.

@@ -1,6 +1,6 @@
 //! A detached read shows each of the device's own edits once, whichever of them the server's page has.
 
-use seamline_core::protocol::Page;
+use seamline_core::protocol::{Page, Standing};
 use seamline_device::*;
 
 use crate::bench::*;
@@ -71,4 +71,30 @@ fn an_earlier_runs_edit_shows_once_if_the_device_reconnects_during_the_read() {
     bench.connect();
     rows.add_page(page(&[("far/a", 100)], None, current));
     assert_eq!(counts(&rows), [100]);
+}
+
+/// The second page is of the first one's cut, although a later cut has meanwhile covered the group.
+#[test]
+fn the_pages_of_a_held_cut_have_just_the_groups_from_before_the_read() {
+    let mut bench = Bench::online();
+    let in_the_cut = add(&mut bench, "elsewhere", 1);
+    let both = |amount| {
+        move |tx: &mut Transaction<'_>| {
+            ["far/a", "far/b"].iter().try_for_each(|key| tx.add(root(), key, amount))
+        }
+    };
+    let before = bench.commit(both(1)).unwrap();
+    let mut rows = open(&mut bench);
+    let standing = Some(Standing { since: 1, at: bookmark().position });
+    rows.add_page(Page { standing, ..page(&[], Some("far/a"), in_the_cut) });
+    let mut entries = rows.take_last_page();
+
+    bench.commit(both(10)).unwrap();
+    bench.cut(&[before], Vec::new());
+    bench.go_offline();
+    bench.connect();
+    rows.add_page(Page { rows: Vec::new(), stopped_at: None, marks: Vec::new(), standing });
+    entries.extend(rows.take_last_page());
+    assert!(rows.is_one_state());
+    assert_eq!(Vec::from_iter(entries.iter().map(Entry::count)), [1, 1]);
 }

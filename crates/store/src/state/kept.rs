@@ -44,7 +44,7 @@ pub type Entries = Vec<(Bytes, Bytes)>;
 
 /// One scope as of one cut, to be copied out.
 pub struct ScopeSnapshot {
-    store: Box<dyn Snapshot + Send + Sync>,
+    pub(super) store: Box<dyn Snapshot + Send + Sync>,
     scope: Scope,
     pub at: Position,
     pub frontier: Frontier,

@@ -71,7 +71,7 @@ impl Cost {
                     + Self::of_bytes(codec::encoded_len(hello))
             }
             ToServer::Watch(..) | ToServer::Unwatch(_) | ToServer::Canvass => Self::of_time(SHAPE_NS),
-            ToServer::Read(_, read) => {
+            ToServer::Read(_, read) | ToServer::ReadHeld(_, read, _) => {
                 Self::of_time(read.keys.len() * LOOKUP_NS + read.prefixes.len() * SCAN_NS)
                     + Self::of_bytes(codec::encoded_len(read))
             }

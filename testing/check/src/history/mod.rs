@@ -18,7 +18,7 @@ pub use self::sales::{
     Units, unit_count, units, unstamped,
 };
 pub use self::views::{Extent, Look, Shape, Source, View};
-use crate::findings::{Citation, Findings};
+use crate::findings::Citation;
 use crate::record::reader::Moment;
 use crate::record::traffic::{Ranges, StockReport};
 use crate::record::{DeviceNumber, FaultKind};
@@ -40,8 +40,6 @@ pub struct History {
     pub codes: HashMap<u64, Moment>,
     pub showings: Vec<Reading<Showing>>,
     pub takings: Vec<Reading<Takings>>,
-    /// What looked wrong in reads of several pages. It counts only if nothing was changing meanwhile.
-    pub doubts: Vec<Reading<Findings>>,
     pub quiet: Option<Moment>,
     /// What was still going on then, if the recorder could wait no longer.
     pub unrest: Vec<String>,

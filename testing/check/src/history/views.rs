@@ -93,8 +93,6 @@ pub enum Extent {
     WholeSales,
     /// All that is true in the shape, in one state.
     Complete,
-    /// All that is true in the shape, but pieced together from several states.
-    Paged,
 }
 
 impl Look {

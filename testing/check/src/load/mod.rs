@@ -221,11 +221,6 @@ impl Loader {
         for addition in history.additions.values_mut().flatten() {
             addition.has_receipt = addition.group.is_some_and(has_receipt);
         }
-        for doubts in std::mem::take(&mut history.doubts) {
-            if history.is_final(doubts.device, doubts.asked_us) {
-                findings.absorb(doubts.content);
-            }
-        }
         let strays = strays.iter().map(|stray| format!("line {} of file {}", stray.line, stray.file + 1));
         findings.gap_if_any("lines that belong to no recorded start, request or watch", strays);
         (history, findings)

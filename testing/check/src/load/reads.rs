@@ -144,8 +144,7 @@ impl Loader {
             _ => (Shape::Glimpse, false),
         };
         let view = self.view(origin, shape, if detached { Source::Detached } else { Source::Local });
-        let extent = if tickets.pages > 1 { Extent::Paged } else { Extent::Complete };
-        self.look(origin, view, told, extent, tickets);
+        self.look(origin, view, told, Extent::Complete, tickets);
         view
     }
 
@@ -215,10 +214,7 @@ impl Loader {
             judge.gate(self.sale(&gate.sale), gate);
             self.gather_gate(gate, told, &mut gathered);
         }
-        match extent {
-            Extent::Paged => self.history.doubts.push(asked.reading(told, findings)),
-            _ => self.findings.absorb(findings),
-        }
+        self.findings.absorb(findings);
         let [facts, flagged] = [gathered.facts, gathered.flagged].map(|mut facts| {
             facts.sort_unstable();
             facts.dedup();

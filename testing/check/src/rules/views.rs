@@ -46,9 +46,9 @@ pub fn judge(
     }
 }
 
-/// The looks of a view that are each of one state, and before the final reads.
+/// The looks of a view that are before the final reads.
 pub fn looks_in_run<'a>(history: &'a History, view: &'a View) -> impl Iterator<Item = &'a Look> {
-    view.looks.iter().filter(|look| look.extent != Extent::Paged && !history.is_final_look(view, look))
+    view.looks.iter().filter(|look| !history.is_final_look(view, look))
 }
 
 /// The last of its device's own edits, if a look must have that and all its past.
@@ -98,7 +98,7 @@ impl<'a> Viewer<'a> {
     fn judge_continuity(&self, look: &Look, findings: &mut Findings) {
         let sales = look.facts.chunk_by(|one, next| one.sale == next.sale).map(|facts| facts[0].sale);
         let mut earlier: Vec<_> = match look.extent {
-            Extent::Complete | Extent::Paged => self.facts().collect(),
+            Extent::Complete => self.facts().collect(),
             Extent::WholeSales => sales.flat_map(|sale| self.facts_of(sale)).collect(),
             // News cannot leave anything out, but it can call a sale pending again.
             Extent::News => {

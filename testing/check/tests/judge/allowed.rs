@@ -129,12 +129,12 @@ fn two_tills_may_refund_one_line_if_the_ledger_has_both_payments() {
 }
 
 #[test]
-fn a_read_of_several_pages_may_be_torn_while_sales_go_on() {
+fn a_read_of_several_pages_may_not_be_torn_even_while_sales_go_on() {
     let mut story = clean();
     let torn = with(parts(SEAT, &[seat("1", 0)]), "ledger", Value::Null);
     let audit = json!({"op": "audit", "day": "d1", "detached": true});
     story.before("refusal?").ask("paged", OTHER_GATE, audit, json!({"sales": [torn], "pages": 2}));
-    story.assert_passes();
+    assert!(!story.judge().violations.is_empty());
 }
 
 #[test]
