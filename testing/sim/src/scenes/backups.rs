@@ -45,7 +45,8 @@ pub(crate) fn a_backup_from_a_host_that_lags_has_every_receipt() -> Verdict {
 /// Each side has a host of the site, and gives receipts.
 #[cfg_attr(test, test)]
 pub(crate) fn no_backup_is_taken_of_one_side_of_a_partition() -> Verdict {
-    (0..4).try_for_each(|seed| {
+    // The hosts that a backup reads are drawn, and only few draws leave out a receipt.
+    (0..32).try_for_each(|seed| {
         let mut plan = one_site(5, 2);
         plan.topology.scopes.insert(scope("north"), ids(&[2, 3, 4]));
         let mut world = stage(plan, seed)?;

@@ -221,7 +221,7 @@ pub(crate) fn a_few_very_slow_gates_hold_a_backlog_up_only_for_a_moment() -> Ver
     let mut site = Site::open(RETURNING)?;
     site.gates.clone().take(2).for_each(|gate| site.world.handhelds[gate].machine.slowness = 70);
     site.make_backlog(240, "gate")?;
-    site.drain_within(ms(6000))
+    site.drain_within(ms(5000))
 }
 
 #[cfg_attr(test, test)]
