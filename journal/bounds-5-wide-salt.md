@@ -9,4 +9,4 @@ Bylines then named the wrong group. With [bounds-2](bounds-2-notes.md), a thief 
 
 **Cost.** A guess hits once in 2^32, as the documents say.
 
-**Test.** `a_removal_commutes_with_a_version_of_the_last_group_that_can_be_late`, in the store.
+**Test.** `a_removal_commutes_with_a_version_of_the_last_group_that_can_be_late`, in the store. On real processes, `takings::a_high_group_number_gets_no_false_byline_past_a_server` booked a payment to another till.

@@ -1,9 +1,13 @@
 //! When a removed server is still taken for a peer. `stolen_servers` has what else its key can do.
 
+use std::fs;
+
 use seamline_core::{Bytes, ServerId};
 use seamline_link::{Dialer, ServerIdentity};
+use seamline_server::Overview;
 
 use crate::harness::*;
+use crate::placement::{FORCE, change};
 
 pub fn identity_of(cluster: &Cluster, server: u16) -> ServerIdentity {
     ServerIdentity::from_pem(&cluster.secret(&format!("server-{server}.pem"))).unwrap()
@@ -107,4 +111,27 @@ async fn a_removed_server_that_is_started_again_can_be_shut_out() {
     cluster.spawn(4, &mut server);
     eventually("it to be shut out", async || cluster.order("remove-server 4").await.contains("is shut out"))
         .await;
+}
+
+/// The directory is made to look as it does if the two voters that agreed the shut-out died before any other server heard.
+#[tokio::test]
+async fn a_forced_root_that_has_lost_a_shut_out_gets_it_again() {
+    let mut cluster = Cluster::start(6).await;
+    cluster.kill(6).await;
+    cluster.order("replace 6").await;
+    cluster.kill(2).await;
+    cluster.kill(3).await;
+    cluster.let_name_reach("operator", &[1]);
+    eventually("the rest to serve with no leader", async || {
+        let overview: Overview = serde_json::from_str(&change(&cluster, "show --json").await).unwrap();
+        overview.leader(tour()).is_none() && overview.present.values().filter(|it| it.is_serving).count() == 3
+    })
+    .await;
+    let mut config: toml::Table = toml::from_str(&cluster.secret("cluster.toml")).unwrap();
+    config["version"] = (config["version"].as_integer().unwrap() + 1).into();
+    fs::write(cluster.path("cluster.toml"), format!("{config}\n[[shut_out]]\nserver = 6\nincarnation = 0\n"))
+        .unwrap();
+
+    change(&cluster, &format!("force-seam tour {FORCE}")).await;
+    eventually("its links to be refused", async || !is_taken_for_a_peer(&cluster, 6).await).await;
 }
