@@ -223,6 +223,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("basket-paid-line-by-line", rates::a_basket_is_sold_although_it_has_more_lines_than_its_role_may_claim_in_a_second, &[Progress]),
     // A pending sale that waits for another's verdict lets that one go first.
     Guard::scene("crowded-sale-stays-ahead", rates::pending_sales_at_a_roles_limit_leave_each_other_some_of_its_rate, &[Progress]),
+    // A pending sale that is put off for long keeps to one claim, which its role's limit has counted already.
+    Guard::scene("put-off-claim-blocks-its-retries", rates::a_pending_sale_gets_recalled_seats_although_its_role_has_room_for_only_one_claim, &[Progress]),
     // The end of a shift cancels the claims that earlier runs made at other sites.
     Guard::scene("shift-forgets-earlier-runs", shifts::a_shift_ends_with_what_the_last_run_claimed_at_another_site, &[NoLeak]),
     // Such a claim waits until the disk has its site.

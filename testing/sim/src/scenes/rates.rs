@@ -4,7 +4,8 @@ use seamline_core::{Permissions, Role, Roles};
 use seamline_device::Need;
 
 use super::{ms, one_site, stage};
-use crate::oracle::Stock;
+use crate::machine::SlowLink;
+use crate::oracle::{Stock, seat_label};
 use crate::plan::scope;
 use crate::steps::{FOR_GOOD, audit, heal};
 use crate::violation::{Rule, Verdict};
@@ -44,6 +45,35 @@ pub(crate) fn pending_sales_at_a_roles_limit_leave_each_other_some_of_its_rate()
     heal(&mut world)?;
     world.take_offline(0, FOR_GOOD);
     sales.into_iter().try_for_each(|needs| world.with_app(0, |app| app.defer_needs(needs)))?;
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+/// The till that has the seats hands them back only after the seam has put the claim off, and soon stocks up on them again.
+#[cfg_attr(test, test)]
+pub(crate) fn a_pending_sale_gets_recalled_seats_although_its_role_has_room_for_only_one_claim() -> Verdict {
+    let mut plan = one_site(3, 2);
+    let tight = Permissions { units_max: Some(3), ..Roles::default().current(Role::Operator).clone() };
+    plan.topology
+        .roles
+        .define("tight".parse().expect("the name is valid"), tight)
+        .expect("the role is valid");
+    plan.stock = vec![Stock::new(0, scope("north"), true, 32)];
+    let mut world = stage(plan, 0)?;
+    world.with_app(1, |app| app.forecast(0, 10))?;
+    heal(&mut world)?;
+    let held = world.with_app(1, |app| Ok(app.run.replica.holdings().remove(0)))?;
+    let need = Need::seats(held.scope, &held.item, held.units.iter().map(seat_label));
+    world.handhelds[1].machine.slow_link = SlowLink { until: FOR_GOOD, round_trip: ms(300), lost_percent: 0 };
+    world.with_app(0, |app| app.defer_needs(vec![need]))?;
+    for _ in 0..20 {
+        world.run_for(ms(3000))?;
+        // A new run asks at once, however often the last was put off.
+        if world.with_app(1, |app| Ok(app.run.replica.holdings().is_empty()))? {
+            world.stop_device(1, ms(0));
+        }
+    }
+    Rule::Progress.require(world.oracle.sales.made.len() == 1, || "the sale stays pending".into())?;
     heal(&mut world)?;
     audit(&mut world, false)
 }
