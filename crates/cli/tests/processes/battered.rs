@@ -209,7 +209,8 @@ impl Past {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn kills_and_damage_lose_no_sale_in_silence_and_sell_no_unit_twice() {
-    let cluster = Cluster::start(3).await;
+    // So that a till catches up in stages.
+    let cluster = Cluster::start_tuned(3, "page_bytes = 4096").await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     let items = json!([{ "item": "cap", "count": 10_000_000 }]);
     office.until(json!({ "op": "create_items", "items": items }), json!({})).await;
