@@ -231,6 +231,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("claim-outruns-its-entry", shifts::a_shift_ends_with_what_was_claimed_just_before_a_power_cut, &[NoLeak]),
     // A site that has cancelled leaves the list, so that later shifts can end without it.
     Guard::scene("cancelled-site-stays-listed", shifts::a_site_is_not_awaited_again_once_it_has_cancelled, &[Progress]),
+    // Also with the lines that a server comes to in a later turn.
+    Guard::scene("basket-paid-turn-by-turn", rates::such_a_basket_is_sold_although_a_server_takes_it_in_several_turns, &[Progress]),
     // A pending sale waits for a site that may have its units.
     Guard::scene("silent-site-declines-pending-sale", plenty::a_pending_sale_waits_for_a_site_that_is_cut_off, &[TrueDecline]),
     // A customer waits for the sites' replies, also for longer than a recall lasts.

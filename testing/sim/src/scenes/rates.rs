@@ -12,11 +12,19 @@ use crate::violation::{Rule, Verdict};
 
 #[cfg_attr(test, test)]
 pub(crate) fn a_basket_is_sold_although_it_has_more_lines_than_its_role_may_claim_in_a_second() -> Verdict {
-    const LINES: usize = 8;
+    sell_pending_basket(8)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn such_a_basket_is_sold_although_a_server_takes_it_in_several_turns() -> Verdict {
+    sell_pending_basket(40)
+}
+
+fn sell_pending_basket(lines: usize) -> Verdict {
     let mut plan = one_site(3, 1);
     let slow = Permissions { claims_per_s: Some(5), ..Roles::default().current(Role::Operator).clone() };
     plan.topology.roles.define("slow".parse().expect("the name is valid"), slow).expect("the role is valid");
-    plan.stock = (0..LINES).map(|number| Stock::new(number, scope("north"), false, 1)).collect();
+    plan.stock = (0..lines).map(|number| Stock::new(number, scope("north"), false, 1)).collect();
     let needs = plan.stock.iter().map(|stock| Need::count(stock.scope, &stock.item, 1)).collect();
     let mut world = stage(plan, 0)?;
     world.with_app(0, |app| app.defer_needs(needs))?;
