@@ -424,7 +424,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A claim that waits for a keeper that is cut off tries its site's slice again.
     Guard::scene("claim-stays-with-keeper", last_units::a_site_that_is_cut_off_from_the_keeper_sells_its_slice_to_the_end, &[NoLeak]),
     // And then only for what the till's own top-up has not met.
-    Guard::scene("claim-never-shrinks", last_units::a_site_that_is_cut_off_from_the_keeper_sells_its_slice_to_the_end, &[NoLeak]),
+    Guard::scene("claim-never-shrinks", last_units::a_claim_shrinks_by_what_a_top_up_has_met, &[NoLeak]),
     // A till's own top-up never refuses its customer: it waits behind a large order, and a claim that it overtook is made again.
     Guard::scene("top-up-races-own-order", books::a_lone_customer_can_buy_all_that_is_left, &[NoLeak]),
     // A restore freezes the units that were free at a stock scope.
