@@ -13,21 +13,28 @@ followers have the entry. So a force keeps what some answer shows to be shared, 
 That needs a shared entry to be one that nothing can replace. The model found one that could be: a starting voter copied an entry of an earlier term, as in figure 8 of the Raft paper. So an entry counts only if it came in its own term,
 or another memory shows it as shared. A starting voter also waits for a leader of an earlier term to step down, and tells it to, since that could still count an acknowledgement which the voter has forgotten.
 
-**What is left.** A leader sends an entry while it writes its own copy. It may lose power just then, be vouched for while the one follower that got the entry is away, and commit another with the third voter.
-If that follower then forces the seam with no sound disk of the others in reach, it keeps the lost entry. It must: with the leader dead and the third disk emptied, an entry that was emitted looks just the same.
-The hosts raise an alarm and agree again, but one of the two decisions is dropped. The runbook says that such a force can sell twice. The model shows the same for a leader that loses its disk while its entry is in the network, and another disk that goes back later.
+And a leader sends a decision only once it has synced it. It could otherwise lose power, be vouched for while the one follower that got the entry was away, and commit another with the third voter.
+A force by that follower alone would keep the lost entry. It must: with the leader dead and the third disk emptied, an entry that was emitted looks just the same.
 
-We built the fix, a leader that sends only what it has synced, and the scene passed. But every decision then takes two syncs in a row, and `a_pending_sale_is_settled_although_a_grant_takes_longer_than_its_turn` failed at 10 of its 12 settings.
-We undid it, and left that test's limit alone. Having the follower sync the commit before anything is emitted would cost the same two syncs.
+That was built once before and undone, since `a_pending_sale_is_settled_although_a_grant_takes_longer_than_its_turn` then failed. The till was at fault: a grant that came between two of a sale's turns was handed back and claimed again,
+which took two more decisions. Now it ends that sale's pause, and serves it. The test has its old limit.
+
+**What is left.** The model shows the same for a leader that loses its *disk*, if its entry stays in the network until the leader has started again and been answered. The force must then find no sound disk of the other two.
+The hosts raise an alarm and agree again, but one of the two decisions is dropped. The runbook says that such a force can sell twice.
+
+A voter would have to refuse the entries of a leader's earlier start. Starts are random, so a late question cannot be told from a new one, and it would take a fresh exchange with each leader. That has not been built.
 
 | option | why not |
 | --- | --- |
 | Keep nothing that only its author has, with no note | After a power cut, the dead voter may have the batch. A force with one voter stopped would sell twice. |
 | Tell the old disk from a sound one | A voter that was merely behind answers the same. |
+| Send at once, and have a lone follower keep only what it knows to be committed | With two voters dead, their last grants would be overruled. That is far likelier. |
 | Repeat the doubtful entry under the forced writer | If the original turned up, it would bring back rights that had been retired. |
 
-**Cost.** The seam log's format. A decision waits for one more sync of its leader's seam log, unless the second follower answers sooner. The published times of claims were measured before this.
+**Cost.** The seam log's format. A decision takes three syncs in a row where it took one: the leader's, a follower's, and the leader's note, unless the second follower answers sooner.
+With syncs of seconds, the simulator's tills take about a quarter longer to settle their pending sales than with the note alone. The published times of claims were measured before this.
 
 **Test.** The force in the model `raft/model.rs`, which is unsafe without either half. The scenes `a_force_leaves_out_what_a_restarted_leader_could_not_commit` and `a_force_keeps_what_a_restarted_leader_had_emitted`,
 with the fail points `force-keeps-a-failed-proposal` and `emits-before-its-commit-is-noted`. And the scene of `outdated-leader-is-not-told`.
-`a_force_leaves_out_a_proposal_that_its_author_has_forgotten` and `a_force_gives_no_dot_to_two_decisions_although_a_leader_has_forgotten_one` are expected to fail, and `hosts_raise_an_alarm_and_agree_again_if_a_force_has_kept_a_replaced_proposal` shows what happens instead.
+`a_force_leaves_out_a_proposal_that_its_author_has_forgotten`, with `proposal-is-sent-before-its-sync`. And the scene of `late-grant-goes-back`.
+`a_force_gives_no_dot_to_two_decisions_although_a_leader_has_forgotten_one` is expected to fail, and `hosts_raise_an_alarm_and_agree_again_if_a_force_has_kept_a_replaced_proposal` shows what happens instead.

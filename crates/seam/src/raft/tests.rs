@@ -212,7 +212,9 @@ fn empty_disks_found_a_seam_only_when_told_to() {
         restart.outcome()
     };
     let (empty, founder) = (|| found(None), || Recollection { founding: true, ..found(None) });
-    let used = storm_then_calm(3).machines.remove(0).disk;
+    let mut used = storm_then_calm(3).machines.remove(0).disk;
+    // As the copy will be, since two voters then have those entries.
+    used.shared = used.log.last_index();
 
     assert_eq!(outcome(empty(), empty(), empty()), None);
     let alone = Memory { unmet: VOTERS[1..].to_vec(), ..Memory::default() };
@@ -245,7 +247,8 @@ fn a_voter_with_no_memory_learns_from_the_others_whether_it_can_have_lost_one() 
 fn replicate(cluster: &mut Cluster, leader: usize, absent: Option<ServerId>) -> Vec<ServerId> {
     cluster.propose(leader);
     let mut spares = Vec::new();
-    for (to, message) in cluster.machines[leader].run(false).into_iter().filter(|(to, _)| Some(*to) != absent)
+    assert!(cluster.machines[leader].run(false).is_empty(), "a decision waits for its leader's sync");
+    for (to, message) in cluster.machines[leader].run(true).into_iter().filter(|(to, _)| Some(*to) != absent)
     {
         let (can_wait, follower) = (message.can_wait, &mut cluster.machines[usize::from(to.0)]);
         follower.node.receive(VOTERS[leader], message);

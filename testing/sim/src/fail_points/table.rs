@@ -325,6 +325,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("later-edit-strands-scope", lost_batches::a_site_goes_on_without_a_lost_batch_although_a_later_one_of_that_lane_edits_it, &[Progress]),
     // A router passes on the refusal of a pending sale, although it has given the claim up.
     Guard::scene("late-refusal-is-dropped", patience::pending_sales_are_declined_although_a_commit_outlasts_their_claims, &[Progress]),
+    // A grant that comes after a pending sale's turn serves that sale.
+    Guard::scene("late-grant-goes-back", patience::a_pending_sale_is_settled_although_a_grant_takes_longer_than_its_turn, &[Progress]),
     // A force first emits the decisions that the present voters have in their logs.
     Guard::scene("force-forgets-the-logs", voters::a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted, &[NoOversell]),
     // But not what a leader proposed in vain.
@@ -333,6 +335,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("emits-before-its-commit-is-noted", legacies::a_force_keeps_what_a_restarted_leader_had_emitted, &[NoOversell]),
     // A starting voter waits for a leader whose term is over, and so tells it.
     Guard::scene("outdated-leader-is-not-told", legacies::a_starting_voter_tells_a_leader_of_a_later_term, &[Progress]),
+    // Nor does it send another voter a decision that it could forget.
+    Guard::scene("proposal-is-sent-before-its-sync", legacies::a_force_leaves_out_a_proposal_that_its_author_has_forgotten, &[Convergence]),
     // A force waits for its cut to have the decisions that the logs have dropped.
     Guard::scene("force-outruns-its-cut", legacies::a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs, &[NoOversell]),
     // A takeover raises no alarm while a member is away, which may have what it waits for.

@@ -7,9 +7,11 @@ use seamline_device::Error;
 use seamline_server::{Epoch, Order, SeamCondition};
 
 use super::last_copies::status;
+use super::leads::gather;
 use super::voters::{force, seam, site_with_stock};
-use super::{all_but, catch_moment, ids, machine, ms, put, put_value, server_of, show, stage};
+use super::{all_but, catch_moment, ids, machine, ms, one_site, put, put_value, server_of, show, stage};
 use crate::oracle::Stock;
+use crate::ousting::insist;
 use crate::plan::{Plan, scope};
 use crate::steps::{FOR_GOOD, audit, come_to_rest, heal};
 use crate::violation::{Rule, Verdict};
@@ -123,12 +125,9 @@ pub(crate) fn a_force_keeps_what_a_restarted_leader_had_emitted() -> Verdict {
 
 /// The leader loses power as it proposes a grant, which only the second voter could get. It is vouched for, and commits
 /// another with the third. The second has been cut off all the while, and forces the seam.
-#[cfg(test)]
-fn force_after_a_forgotten_proposal() -> Verdict<World> {
-    use super::leads::gather;
-    use super::one_site;
-    use crate::ousting::insist;
-
+///
+/// The leader's sync takes 400 ms. If the power goes later than that, its disk comes back as an old copy, and the vouch is false.
+fn force_after_a_forgotten_proposal(power_lasts: Duration) -> Verdict<World> {
     let (site, stock) = (scope("north"), vec![Stock::new(0, scope("north"), false, 4)]);
     let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(4, 2) }, 0)?;
     gather(&mut world)?;
@@ -138,7 +137,7 @@ fn force_after_a_forgotten_proposal() -> Verdict<World> {
     world.links.cut(FIRST, THIRD, FOR_GOOD);
     world.with_app(0, |app| app.insist(0, 1))?;
     catch_moment(&mut world, "the leader proposes", |world| seam(world, FIRST, site).entries > entries)?;
-    world.run_for(ms(100))?;
+    world.run_for(power_lasts)?;
     world.take_offline(0, FOR_GOOD);
     world.cut_server_power(FIRST, Duration::ZERO);
     let host = world.hosts.get_mut(&FIRST).expect("the server exists");
@@ -156,18 +155,16 @@ fn force_after_a_forgotten_proposal() -> Verdict<World> {
     world.run_for(ms(30_000)).map(|()| world)
 }
 
-/// What is left of forcing-2.
-#[test]
-#[should_panic(expected = "one dot names two groups")]
-fn a_force_leaves_out_a_proposal_that_its_author_has_forgotten() {
-    let world = force_after_a_forgotten_proposal().expect("the scene can be set");
-    require_one_group_for_each_dot(&world).expect("the sides merge");
+#[cfg_attr(test, test)]
+pub(crate) fn a_force_leaves_out_a_proposal_that_its_author_has_forgotten() -> Verdict {
+    require_one_group_for_each_dot(&force_after_a_forgotten_proposal(ms(100))?)
 }
 
 #[test]
 fn hosts_raise_an_alarm_and_agree_again_if_a_force_has_kept_a_replaced_proposal() -> Verdict {
-    let mut world = force_after_a_forgotten_proposal()?;
+    let mut world = force_after_a_forgotten_proposal(ms(600))?;
     let counters = [1, 2, 3].map(|server| status(&world, server).counters);
+    assert!(counters.iter().any(|it| it.digests_differed > 0), "the force has not kept the proposal");
     let is_alarmed = counters.iter().all(|it| it.digests_differed + it.overruled_decisions > 0);
     Rule::Alarm.require(is_alarmed, || "the hosts have differed in silence".into())?;
     require_same_rows(&mut world)
