@@ -17,4 +17,4 @@ Only the last option was built.
 The wait and the gateway's turns for sales are gone. The price is a pass over the outbox for each read, and a mark for each run in each page.
 
 **Left open.** After the cluster is restored from a backup, a late group does not move its writer's mark outside its home. Until a cut covers that group, a detached read of another
-scope may show its addition to a counter twice. Tickets use no counters.
+scope may show its addition to a counter twice. Tickets use no counters. (Since [fixed](limits-8-late-addition-twice.md).)
