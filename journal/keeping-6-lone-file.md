@@ -7,6 +7,6 @@
 **Fix.** A placement of one server that comes from the file is not stored, unless `--found` is given. So the next start asks again.
 
 **Cost.** None. While it has the wrong file it is still a cluster of one, since a real one needs its file to rebuild a damaged state. A till that could reach only that server got no receipt, and kept its view.
-With `--found` as well as that file, it founds a second cluster, as it was told to. It stays one, and a till that can reach no other server starts over with it.
+With `--found` as well as that file it founded a second cluster, until [limits-9](limits-9-lone-founder.md).
 
 **Test.** `an_emptied_server_learns_the_cluster_although_its_file_once_listed_no_other`, on processes.

@@ -11,7 +11,7 @@ use seamline_link::{Dialer, Proxy, ServerIdentity};
 use seamline_server::FOUNDING_VERSION;
 use seamline_server::shell::{self, Addresses, Admin, Options};
 
-use crate::config::Config;
+use crate::config::{Config, HAS_PEERS_NOTE};
 use crate::open_files::allow_many_connections;
 use crate::signals::{input_closed, stop_signal};
 
@@ -52,12 +52,16 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { config, identity, data, found, listen, admin, proxy, real_time, supervised, .. } =
         arguments;
-    let (config, identity) = (Config::read(&config)?, read_identity(&identity)?);
+    let (config, (identity, has_peers)) = (Config::read(&config)?, read_identity(&identity)?);
     let (topology, tuning) = (config.topology()?, config.tuning()?);
     let id = identity.id();
     ensure!(
         !found || topology.version == FOUNDING_VERSION,
         "this cluster was founded long ago: leave out --found"
+    );
+    ensure!(
+        !(found && has_peers && topology.servers.len() == 1),
+        "server {id} is one of several, but this configuration lists no other, so --found would make a second cluster"
     );
     allow_many_connections();
     let announce = |Addresses { listen, admin }| {
@@ -72,8 +76,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)
 }
 
-fn read_identity(path: &Path) -> Result<ServerIdentity> {
-    let read = || anyhow::Ok(ServerIdentity::from_pem(&fs::read_to_string(path)?)?);
+/// Also returns whether it was made for a cluster with other servers.
+fn read_identity(path: &Path) -> Result<(ServerIdentity, bool)> {
+    let read = || {
+        let text = fs::read_to_string(path)?;
+        anyhow::Ok((ServerIdentity::from_pem(&text)?, text.contains(HAS_PEERS_NOTE.trim_end())))
+    };
     read().with_context(|| format!("cannot use the identity {}", path.display()))
 }
 

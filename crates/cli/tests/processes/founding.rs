@@ -34,13 +34,7 @@ async fn an_emptied_server_learns_the_cluster_although_its_file_once_listed_no_o
     cluster.let_reach(&till, &[]);
     cluster.kill(1).await;
     fs::remove_dir_all(cluster.path("data-1")).unwrap();
-    let right = fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-    let mut lone: toml::Table = right.parse().unwrap();
-    lone["server"].as_array_mut().unwrap().truncate(1);
-    for scope in lone["scope"].as_array_mut().unwrap() {
-        scope["hosts"] = vec![1].into();
-    }
-    fs::write(cluster.path("cluster.toml"), lone.to_string()).unwrap();
+    let right = list_only_the_first_server(&cluster);
     cluster.restart(1);
     let is_believed =
         async || cluster.report(1).await.is_some_and(|it| it.serving && it.status.placement > 0);
@@ -54,4 +48,24 @@ async fn an_emptied_server_learns_the_cluster_although_its_file_once_listed_no_o
     assert_eq!(status().await.peers.len(), 2, "it takes itself for the whole cluster");
     eventually("it to be repaired", async || status().await.repaired).await;
     until_count(&cluster.device_at("reader", north(), 1).await, north(), "sold", 1).await;
+}
+
+#[tokio::test]
+async fn no_server_of_several_founds_a_cluster_of_its_own() {
+    let cluster = Cluster::configure(3).await;
+    list_only_the_first_server(&cluster);
+    assert_fails(cluster.server_command(1).args(["--found", "--supervised"]), "a second cluster").await;
+    assert!(!cluster.path("data-1").exists());
+}
+
+/// Returns what the file said before.
+fn list_only_the_first_server(cluster: &Cluster) -> String {
+    let right = fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let mut lone: toml::Table = right.parse().unwrap();
+    lone["server"].as_array_mut().unwrap().truncate(1);
+    for scope in lone["scope"].as_array_mut().unwrap() {
+        scope["hosts"] = vec![1].into();
+    }
+    fs::write(cluster.path("cluster.toml"), lone.to_string()).unwrap();
+    right
 }
