@@ -6,6 +6,6 @@
 
 **Fix.** It now reads such a row from its server first, and the sale stays pending until that answer comes. A sale that is settled is dropped without a word, as a watched one is. `abandon` has always read first.
 
-**Cost.** One read for each such sale, one at a time. A confirmation that has not reached the copy's server cannot be known of, and nor can one in a row that the role may not read. The confirmation still wins when the two meet.
+**Cost.** One read for each such sale, one at a time. A confirmation that had not reached the copy's server was still missed, until [limits-10](limits-10-declined-on-one-hosts-word.md).
 
 **Tests.** `pending::a_restored_copy_reads_a_row_that_it_does_not_watch_before_it_declines`, a scripted test of the device.

@@ -1,7 +1,7 @@
 //! Pending transactions.
 
 use seamline_core::codec;
-use seamline_core::protocol::{Page, ReadError, ToDevice, ToServer};
+use seamline_core::protocol::{KeyedRow, Page, ReadError, RequestId, ToDevice, ToServer};
 use seamline_device::*;
 
 use crate::bench::*;
@@ -28,6 +28,31 @@ fn settle(bench: &mut Bench) -> Result<Spends, Refused> {
     });
     bench.poll();
     settled.unwrap().value
+}
+
+fn page(rows: Vec<KeyedRow>) -> Page {
+    Page { rows, stopped_at: None, marks: Vec::new(), standing: Default::default() }
+}
+
+/// Answers as these hosts, which the device must ask in turn.
+fn answer_as(bench: &mut Bench, hosts: &[u16]) {
+    for &host in hosts {
+        assert!(!bench.replica.can_settle(), "it is declined before host {host} has answered");
+        let id = consultation(bench, host);
+        bench.receive(ToDevice::Read(id, Ok(page(Vec::new()))));
+    }
+}
+
+fn consultation(bench: &mut Bench, host: u16) -> RequestId {
+    let id = |sent| if let ToServer::Consult(id, of) = sent { (of.0 == host).then_some(id) } else { None };
+    std::mem::take(&mut bench.sent).into_iter().find_map(id).unwrap()
+}
+
+fn answer_read(bench: &mut Bench, state: PendingState) {
+    let read = |sent| if let ToServer::Read(id, _) = sent { Some(id) } else { None };
+    let id = std::mem::take(&mut bench.sent).into_iter().find_map(read).unwrap();
+    let row = codec::encode(&PendingRow { state, needs: Vec::new(), intent: "".into() });
+    bench.receive(ToDevice::Read(id, Ok(page(vec![register("p", row)]))));
 }
 
 #[test]
@@ -92,6 +117,9 @@ fn a_restored_copy_never_confirms_what_its_lost_future_declined() {
     bench.restore(backup);
     bench.connect();
     assert_eq!(bench.claims(), []);
+    answer_as(&mut bench, &[1, 2, 3]);
+    answer_read(&mut bench, PendingState::Pending);
+    assert_eq!(bench.claims(), []);
     settle(&mut bench).unwrap_err();
 }
 
@@ -122,6 +150,7 @@ fn a_restored_copy_reads_a_row_that_it_does_not_watch_before_it_declines() {
 
         bench.restore(backup);
         bench.connect();
+        answer_as(&mut bench, &[1, 2, 3]);
         let asked = |bench: &mut Bench| {
             assert!(!bench.replica.can_settle(), "it was declined unread");
             let read = |sent| if let ToServer::Read(id, _) = sent { Some(id) } else { None };
@@ -190,4 +219,23 @@ fn what_was_granted_for_one_is_still_there_for_it_after_a_restart() {
     bench.restart();
     bench.connect();
     assert!(settle(&mut bench).is_ok_and(|spends| spends[0].iter().any(|spend| spend.units.contains(5))));
+}
+
+#[test]
+fn a_restored_copy_declines_nothing_that_a_silent_host_may_have_confirmed() {
+    let mut bench = deferred(1);
+    let backup = bench.backup();
+    bench.connect();
+    settle(&mut bench).unwrap();
+    bench.receipt();
+
+    bench.restore(backup);
+    bench.connect();
+    answer_as(&mut bench, &[1, 2]);
+    let id = consultation(&mut bench, 3);
+    bench.receive(ToDevice::Read(id, Err(ReadError::Unavailable(home()))));
+    bench.idle_ms(500);
+    answer_as(&mut bench, &[3]);
+    answer_read(&mut bench, PendingState::Confirmed);
+    assert_eq!((bench.replica.can_settle(), bench.replica.status(bench.now).pending), (false, 0));
 }

@@ -1,0 +1,15 @@
+# limits-10: a restored copy declined a pending sale whose confirmation had a receipt
+
+This was left of [limits-2](limits-2-pending-declined-unread.md).
+
+**How it showed.** With a scripted server. A till confirmed a pending sale, got its receipt, and was restored from a copy. It came back at a host that lacked the confirmation, as one across a partition does, and declined the sale.
+
+**Cause.** It went by that one host.
+
+**Fix.** It first catches up with every host of its home, as [a gateway does](limits-3-gateway-sells-again.md), and then reads the row, watched or not.
+
+**Cost.** Availability: after a restore of the device or of the cluster, or after lost history, earlier pending sales stay pending while a host of their home is silent, until that is back or replaced.
+
+A confirmation that no member has is still unknown, as any edit without a receipt is. So is one in a row that the role may not read. The confirmation wins whenever the two meet.
+
+**Test.** `pending::a_restored_copy_declines_nothing_that_a_silent_host_may_have_confirmed`, a scripted test of the device. Two older tests beside it now answer as the three hosts.
