@@ -51,4 +51,5 @@ async fn a_till_brings_its_lost_sales_back_and_an_alarm_names_the_seat_that_was_
     })
     .await;
     assert!(!shown.contains("Without"), "an honest till is accused: {shown}");
+    assert!(!shown.contains("twice. Both uses"), "an honest till is said to have sold twice: {shown}");
 }
