@@ -35,13 +35,14 @@ the unit from being freed until both have given it back. Its test also found tha
 
 What is left. A till that was itself restored no longer has the rights that its outbox spent, so it cannot name their items, and the seam hears nothing of those sales. (Since [fixed](recovery-6-late-sale-not-counted.md).) A unit that was released and dealt to a site stays on sale
 there, under the alarm. And the alarm is false for a sale that was in an outbox although the backup already has it, its refund and a resale; that seat is then never freed.
+(Such a slice is [now gathered](recovery-3-forced-keeper-sells-twice.md), and word of a sale is [skipped with the sale](recovery-6-late-sale-not-counted.md).)
 
 ## Incarnations
 
 A counter in the operator's directory would repeat if that directory came from a backup too. So an incarnation is the second of the restore. It is in
 servers' certificates, which keeps old servers and old data directories out, and in `Hello`. It also gives seams' sequence numbers, and with them grant
 numbers, and the numbers of counted units a fresh range. Seats keep their places in the map; a late sale of a seat that was added after the backup, where
-other seats have been added since, can mark the wrong one as sold. That wastes a seat and cannot oversell.
+other seats have been added since, can mark the wrong one as sold. That wastes a seat, and the real one [can be sold again](limits-11-seat-added-again.md) if it is added again.
 
 The restored data is in no log. A position that stands for it lies below the floor from the start, so a server without the data copies it.
 

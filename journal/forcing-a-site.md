@@ -55,7 +55,7 @@ and offered everyone their sum. And a scope that only the old side knew of was s
 ## What is left
 
 - Two sides that have both pruned stay apart, with a line in the log and no alarm. A server that has both sides' logs, and then prunes them before the others have pulled, might still make those drop their scopes. We did not try that. (Since [fixed](one-floor.md).)
-- A refund of part of a loan, which only the old voters acted on, can be lost. Its units are then never sold again. The oracle allows that, at an alarmed site only, and not for the forced seam's own grants.
+- A refund of part of a loan, which only the old voters acted on, can be lost. Its units are then never sold again. The oracle allows that, at an alarmed site only, and not for the forced seam's own grants. (Since [fixed](recovery-4-forced-keeper-leaks.md).)
 - The theme seldom or never has both epochs answer one claim: a mutant of that fix was still alive when we stopped it after 18 minutes of CPU. A unit test guards it instead. Nothing guards the alarm for a rival.
 - The oracle cannot tell which epoch gave a unit back.
 - Seams with items of their own are still never forced rashly in the simulator. They share the audit, but may lose changes to stock, for which there is no oracle. (They [now are](recovery-4-forced-keeper-leaks.md).)

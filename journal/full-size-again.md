@@ -66,7 +66,7 @@ One run each, at `b97a9ea`.
 | `flash.toml` | 19 | 189 ms | 0.39% | 281; 138; 42 ms | passed |
 
 The leaked units were three top-ups, granted by the root to a loader that had ended its shift and gone. The likely cause is a slow slice: the desk passed each claim on to the root, and both granted it.
-A top-up is no longer passed on for slowness. A customer's claim still is, so the same could happen to a device that is put away just after a sale. No test reproduces either.
+A top-up is no longer passed on for slowness. A customer's claim still is, so the same could happen to a device that is put away just after a sale. No test reproduces either. (Since [fixed](claims-that-outlive.md).)
 
 At one server's share of a flash sale, 8,350 requests a second, its main thread used 22% of a core.
 

@@ -9,6 +9,7 @@
 A loan now also encodes each run by its distance from the last, so returns cannot add more bytes to it than its grant has units. They may add 1 MiB, which is about what 65,536 runs could take before. So no refund of a grant of up to 1,048,576 units waits for its loan.
 
 **Still open.** The bound itself, for a larger grant. `tests::every_other_unit_of_a_still_larger_grant_can_be_refunded_and_sold_again` is expected to fail.
+So is `a_refund_is_taken_however_scattered_the_free_units_are`, for the bound on an item's free units.
 
 - No encoding removes it. A refund must free a unit once, so the seam must remember which units are back, and that takes a bit for each.
 - Nor does a cap on grants. A claim is all or nothing and has one right, so a cap would refuse a large sale, which is worse.

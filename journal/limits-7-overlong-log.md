@@ -1,4 +1,4 @@
-# limits-7: while a site has no uplink, no server prunes, and nothing says so
+# limits-7: while a site has no uplink, no server prunes, and nothing says so (partly fixed)
 
 **How it showed.** With a site's three hosts cut off, every log passed 2.6 times `log_bytes_max`, which the runbook gave as the limit. Only a full disk would have ended it.
 
@@ -11,4 +11,4 @@ That is a second kind of log, and we did not attempt it.
 
 **Cost.** The status has one more field.
 
-**Test.** The scene `a_log_that_cannot_be_pruned_for_a_site_with_no_uplink_raises_an_alarm`.
+**Test.** The scene `a_log_that_cannot_be_pruned_for_a_site_with_no_uplink_raises_an_alarm`. `logs_keep_to_their_limit_although_a_site_has_no_uplink` is expected to fail.

@@ -9,7 +9,7 @@ and since [stock-8](stock-8-recall-ends-top-ups.md) the other tills take their u
 no till stocks up on them for 1.5 s.
 
 **Cost.** Such a sale keeps its other lines from customers for a whole turn, as every sale does in its first. A top-up of an item that has just run out can be refused, and is sent again.
-With `offer_interval_ms` at 400 or more, customers go first for longer than a turn lasts, and the fix may not be enough. That was not tried.
+With `offer_interval_ms` at 400 or more, customers go first for longer than a turn lasts, and the sale still ends: `so_it_does_however_long_customers_go_first`.
 
 **Test.** The scene `a_pending_sale_ends_although_tills_stock_up_again_between_its_turns`. `no_till_stocks_up_on_units_that_a_pending_sale_was_put_off_from`, in `seam/src/tests/availability.rs`.
 `a_line_that_is_put_off_twice_in_a_row_…`, in the device's `scripted/stock.rs`.

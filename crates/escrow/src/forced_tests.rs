@@ -1037,3 +1037,17 @@ proptest! {
         }
     }
 }
+
+/// A known bug, limits-11. The seat was added after the backup, so the restored map lacks it when its sale arrives.
+#[test]
+#[should_panic(expected = "the seat is sold twice")]
+fn a_sold_seat_that_a_restore_lost_is_not_sold_again_once_it_is_added_again() {
+    let (mut side, mut future) = (Side::with(row("A")), Side::with(row("A")));
+    assert!(future.change(StockChange::Add(row("B"))));
+    let Right { grant, units, .. } = future.claim(root(), Want::Seats(seats("B"))).unwrap();
+    side.counter = future.counter;
+    side.restore();
+    sell_late(&mut side, &grant, units);
+    assert!(side.change(StockChange::Add(row("B"))));
+    assert!(!sells(&mut side, "B"), "the seat is sold twice");
+}

@@ -475,6 +475,15 @@ fn every_other_unit_of_a_grant_of_a_million_can_be_refunded_and_sold_again() {
     with_every_other_unit_resold(16, 16);
 }
 
+/// Also left of limits-6.
+#[test]
+#[should_panic(expected = "a refund waits for the free units to be sold")]
+fn a_refund_is_taken_however_scattered_the_free_units_are() {
+    let (mut seam, grant) = with_every_other_unit_resold(2, 0);
+    (0..2).for_each(|part| seam.upload(refund_of_every_other(&grant, part)));
+    assert_eq!(seam.item().free.len(), 2 * RUNS, "a refund waits for the free units to be sold");
+}
+
 /// What is left of limits-6. The last refund would make the loan larger than its row may be.
 #[test]
 #[should_panic(expected = "refunded units are off sale, in part 16")]

@@ -121,3 +121,20 @@ async fn the_block_with_the_devices_key_is_not_the_only_one() {
     in_time("a sync", reader.sync()).await.unwrap();
     assert!(count(&reader, north(), "sold") > SALES / 2);
 }
+
+/// A known bug, limits-14.
+#[tokio::test]
+#[should_panic(expected = "it does not open")]
+async fn a_device_opens_on_a_full_disk() {
+    let cluster = Cluster::start(3).await;
+    sell_offline(&cluster).await.close().await;
+    let opens = async |bytes| {
+        let mut command = tokio::process::Command::new("prlimit");
+        command.arg(format!("--fsize={bytes}:")).args([SEAMLINE, "device", "--json", "--data"]);
+        command.arg(cluster.path("till")).stdin(std::process::Stdio::null()).kill_on_drop(true);
+        let output = in_time("the device to end", command.output()).await.unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("ready")
+    };
+    assert!(opens("unlimited").await, "the command is wrong");
+    assert!(opens("0").await, "it does not open");
+}

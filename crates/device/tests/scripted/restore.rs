@@ -132,3 +132,22 @@ fn a_sale_that_the_view_has_shown_outlasts_a_power_cut() {
     let is_sold_again = bench.sell("cap", 10).is_ok();
     assert!(!(was_shown && is_sold_again), "a unit whose sale was shown is sold again");
 }
+
+/// A known bug, limits-12.
+#[test]
+#[should_panic(expected = "the unit is in two sales")]
+fn a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed() {
+    let mut bench = stocked();
+    bench.commit(|tx| tx.put(home(), "synced", "x")).unwrap();
+    bench.holds_syncs = true;
+    assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
+    let ahead = bench.backup();
+
+    bench.holds_syncs = false;
+    bench.cut_power();
+    assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
+    bench.restore(ahead);
+    bench.connect();
+    let spends = bench.receipt().iter().any(|edit| matches!(edit.op, seamline_core::Op::Spend(_)));
+    assert!(!spends, "the unit is in two sales");
+}

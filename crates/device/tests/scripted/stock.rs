@@ -150,6 +150,24 @@ fn the_late_grant_of_a_refused_hold_goes_back_even_after_a_power_cut() {
     }
 }
 
+/// What is left of stock-13.
+#[test]
+#[should_panic(expected = "the refused hold is kept")]
+fn the_late_grant_of_a_refused_hold_goes_back_although_the_power_is_cut_at_once() {
+    let mut bench = Bench::online();
+    let basket = bench.replica.hold(bench.now, Need::count(home(), "mug", 1), WAIT).unwrap();
+    let late = bench.claim();
+    bench.holds_syncs = true;
+    while bench.replica.decision(basket).is_none() {
+        bench.idle_ms(100);
+    }
+    bench.holds_syncs = false;
+    bench.cut_power();
+    bench.connect();
+    bench.grant(&late, 7..8);
+    assert_eq!(bench.replica.holdings(), [], "the refused hold is kept");
+}
+
 /// In more runs than one value can name.
 fn scattered() -> Units {
     (0..100_000).step_by(2).map(|unit| unit << 20).collect()

@@ -42,6 +42,13 @@ fn parse(stamp: &str) -> Option<(u32, &str)> {
 mod tests {
     use super::*;
 
+    /// A known bug, limits-15.
+    #[test]
+    #[should_panic(expected = "there is no upgrade")]
+    fn the_data_of_the_format_before_is_taken() {
+        check(&text(FORMAT - 1, "server 1"), "server 1").expect("there is no upgrade");
+    }
+
     #[test]
     fn damage_is_never_taken_for_another_format_or_owner() {
         let intact = text(FORMAT, "server 1").into_bytes();

@@ -44,3 +44,13 @@ async fn values_that_do_not_fit_are_counted_and_one_removal_takes_them_too() {
     desk.sync().await.expect("a sync");
     assert_eq!(fetch().await.len(), 0, "a removed row is back");
 }
+
+/// A known bug, limits-14.
+#[tokio::test]
+#[should_panic(expected = "some photos cannot be read")]
+async fn every_concurrent_value_can_be_read() {
+    let cluster = Cluster::start().await;
+    let desk = report_photos(&cluster, (ROW_BYTES_SHOWN_MAX / VALUE_BYTES_MAX) as u8 + 1).await;
+    let rows = desk.fetch_for_update(desk.home(), "lost/photo").await.expect("the row").entries();
+    assert_eq!(rows[0].hidden(), 0, "some photos cannot be read");
+}

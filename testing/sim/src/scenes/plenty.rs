@@ -101,8 +101,19 @@ fn a_pending_sale_waits_for_a_site_that_is_cut_off_while_other_tills_stock_up() 
 /// Each line needs a recall from slow tills, which stock up again while the sale pauses.
 #[test]
 fn a_pending_sale_ends_although_tills_stock_up_again_between_its_turns() -> Verdict {
+    defer_beside_top_ups(Plan::calm(3).tuning.offer_interval)
+}
+
+#[test]
+fn so_it_does_however_long_customers_go_first() -> Verdict {
+    [400, 1000].map(ms).into_iter().try_for_each(defer_beside_top_ups)
+}
+
+#[cfg(test)]
+fn defer_beside_top_ups(offer_interval: std::time::Duration) -> Verdict {
     for (lines, delay_ms) in [(2, 400), (3, 150), (5, 400)] {
         let mut plan = Plan { device_delay: ms(delay_ms), ..Plan::calm(3) };
+        plan.tuning.offer_interval = offer_interval;
         plan.stock = (0..lines).map(|item| Stock::new(item, scope("north"), false, 8)).collect();
         let needs = plan.stock.iter().map(|stock| Need::count(stock.scope, &stock.item, 8)).collect();
         let mut world = stage(plan, 0)?;

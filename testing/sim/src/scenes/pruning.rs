@@ -110,3 +110,27 @@ pub(crate) fn sales_go_on_while_slow_disks_prune_a_long_log() -> Verdict {
     Rule::Progress.require(longest < ms(2000), || format!("a receipt took {longest:?}"))?;
     Rule::Progress.require(status(&world, 1).log_bytes < bytes_before, || "nothing is pruned".into())
 }
+
+/// What is left of limits-7.
+#[test]
+#[should_panic(expected = "the log is beyond its limit")]
+fn logs_keep_to_their_limit_although_a_site_has_no_uplink() {
+    let mut world = stage(two_sites(LOG_BYTES_MAX), 0).unwrap();
+    world.links.divide(&super::ids(&[1, 2, 3]), &super::ids(&[4, 5, 6]), false, FOR_GOOD);
+    write_for(&mut world, 60).unwrap();
+    assert!(status(&world, 1).log_bytes < 4 * LOG_BYTES_MAX, "the log is beyond its limit");
+}
+
+/// A known bug, limits-17.
+#[test]
+#[should_panic(expected = "dead lanes are kept")]
+fn a_servers_earlier_starts_are_forgotten() {
+    let mut world = stage(two_sites(LOG_BYTES_MAX), 0).unwrap();
+    for _ in 0..10 {
+        world.stop_server(ServerId(3), ms(100));
+        write_for(&mut world, 3).unwrap();
+    }
+    heal(&mut world).unwrap();
+    write_for(&mut world, 20).unwrap();
+    assert!(status(&world, 1).lanes < 12, "dead lanes are kept");
+}

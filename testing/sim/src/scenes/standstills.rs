@@ -319,3 +319,29 @@ pub(crate) fn a_detached_read_of_a_busy_scope_is_answered_at_a_far_server() -> V
         format!("{} of 10 detached reads failed, with every server up", run.failed_requests)
     })
 }
+
+/// A known bug, limits-16. No link could keep up with that shape, but the right does not depend on it.
+#[test]
+#[should_panic(expected = "a flooded shape holds up a right")]
+fn a_till_gets_rights_although_a_shape_of_its_is_flooded() {
+    let sells_watching = |prefix| -> Verdict<bool> {
+        let mut plan = one_site(1, 7);
+        (plan.tuning.page_bytes, plan.tuning.recent_bytes) = (4096, 1 << 20);
+        plan.stock = vec![crate::oracle::Stock::new(0, scope("north"), false, 8)];
+        let need = seamline_device::Need::count(scope("north"), &plan.stock[0].item, 1);
+        let mut world = stage(plan, 0)?;
+        watch(&mut world, prefix)?;
+        world.run_for(ms(2000))?;
+        world.plan.device_delay = ms(300);
+        for turn in 0..1500 {
+            write(&mut world, WRITER + turn % 6, [format!("list/{}", turn % 300)].into_iter(), 60_000)?;
+            world.run_for(ms(10))?;
+            if turn == 500 {
+                world.with_app(GATE, |app| app.defer_needs(vec![need.clone()]))?;
+            }
+        }
+        Ok(world.oracle.sales.made.len() == 1)
+    };
+    assert!(sells_watching("quiet/").unwrap(), "the scene is wrong");
+    assert!(sells_watching("list/").unwrap(), "a flooded shape holds up a right");
+}
