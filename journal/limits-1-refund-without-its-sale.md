@@ -1,4 +1,4 @@
-# limits-1: a refund or an upgrade showed without its lost sale
+# limits-1: a refund or an upgrade showed without its lost sale (partly fixed)
 
 **How it showed.** After a restore or a salvage, an upgrade whose sale was lost was an ordinary entry in the gate list. The export left out payments that the takings counted. No alarm said what had happened, and after a salvage the audit called the upgrading till tampered with.
 

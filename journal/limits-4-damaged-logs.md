@@ -1,4 +1,4 @@
-# limits-4: damage in several logs went unsaid
+# limits-4: damage in several logs went unsaid (partly fixed)
 
 **How it showed.** Two voters with damaged seam logs answered for each other, and could have lost a decision. A seam whose last decision was bad in every lane log stayed `taking_over`, while every server said `repaired`.
 Hosts that lacked such a batch stayed behind for good, with only a warning in their logs.

@@ -1,6 +1,6 @@
 # limits-8: after a restore, a fetch of another scope counted the device's own addition twice (partly fixed)
 
-**How it showed.** It was [left open](own-edits-in-detached-reads.md) with no test. A device with an addition in its outbox hears of a restore, and fetches that counter, which is not in its home. The page has the addition, and says that it has nothing of that run. So the device adds it again.
+**How it showed.** It was [left open](own-edits-in-detached-reads.md) with no test. A device with an addition in its outbox hears of a restore, and fetches that counter, which is not in its home. The page has the addition, and says that it has nothing of that run. So the device would add it again. The page was shown in a test, and the rest by reading.
 
 **Cause.** A late group moves no mark, and only its home noted the last late group of each run.
 

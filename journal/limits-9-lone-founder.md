@@ -6,7 +6,7 @@ This was left of [keeping-6](keeping-6-lone-file.md).
 
 **Cause.** With an empty disk and that file, nothing told the server that it had peers.
 
-**Fix.** Its identity does. `init`, `restore` and `add-server` end `server-N.pem` with a line that says so, and `--found` then refuses a file with no other server. A file with more servers needs [their agreement](deletions-1-edited-file.md).
+**Fix.** Its identity does. `init`, `restore` and `add-server` end `server-N.pem` with a line that says so, and `--found` then refuses a file with no other server.
 
 **Cost.** None. The line is not signed, since it guards against a slip.
 

@@ -1,4 +1,4 @@
-# security-5: a till made hosts differ for good
+# security-5: a till made hosts differ for good (partly fixed)
 
 **How it showed.** A till gave one dot to two groups whose rows had the same XXH3 hash. The alarm named it, but the hosts' digests agreed, so they never mended.
 

@@ -1,4 +1,4 @@
-# server-7: a large group never got through a thin uplink
+# server-7: a large group never got through a thin uplink (partly fixed)
 
 **How it showed.** Large groups at the front of an outbox never got a receipt on an uplink of under about 280 kbit/s. With [small frames](device-12-slow-link.md), one group of 512 KiB still needed 140 kbit/s.
 
@@ -12,3 +12,4 @@ It now keeps its timeout for as long as a group is overdue.
 **Cost.** None in format. A device on a thin link leaves two or three connections before its timeout suffices. The longest is 40 s for each 16 KiB, so links of under about 4 kbit/s still carry no large group.
 
 **Test.** `a_device_is_told_to_go_on_waiting_while_a_large_group_arrives`, in [the process tests](../crates/cli/tests/processes/delivery.rs), for the server. `the_largest_group_and_a_backlog_of_large_ones_get_through_a_thin_uplink`, in [the scripted tests](../crates/device/tests/scripted/delivery.rs), for the device at 64 kbit/s.
+`a_large_group_gets_through_the_thinnest_uplink`, at 2 kbit/s, is expected to fail.

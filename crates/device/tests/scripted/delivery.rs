@@ -12,10 +12,9 @@ use seamline_device::*;
 
 use crate::bench::*;
 
-/// How long groups of these sizes take over an uplink of 64 kbit/s. The server sees them a TLS record at a time.
-fn seconds_at_64_kbit(group_bytes: &[usize]) -> Option<u64> {
+/// How long groups of these sizes take over a thin uplink. The server sees them a TLS record at a time.
+fn seconds_at(kbit_per_s: usize, group_bytes: &[usize]) -> Option<u64> {
     const STEP_MS: u64 = 100;
-    const STEP_BYTES: usize = 800;
     const RECORD_BYTES: usize = 16 << 10;
     let mut bench = Bench::online();
     bench.go_offline();
@@ -36,7 +35,7 @@ fn seconds_at_64_kbit(group_bytes: &[usize]) -> Option<u64> {
             bench.connect();
         }
         frames.extend(bench.sent.drain(..));
-        carried = if frames.is_empty() { 0 } else { carried + STEP_BYTES };
+        carried = if frames.is_empty() { 0 } else { carried + kbit_per_s * STEP_MS as usize / 8 };
         while let Some(bytes) = frames.front().map(codec::encoded_len).filter(|&bytes| bytes <= carried) {
             (carried, reported) = (carried - bytes, 0);
             if let Some(ToServer::Upload(upload)) = frames.pop_front() {
@@ -64,9 +63,16 @@ fn seconds_at_64_kbit(group_bytes: &[usize]) -> Option<u64> {
 fn the_largest_group_and_a_backlog_of_large_ones_get_through_a_thin_uplink() {
     // The link needs 66 and 120 s.
     for (group_bytes, seconds_max) in [(vec![GROUP_BYTES_MAX - 100], 80), (vec![60_000; 16], 140)] {
-        let seconds = seconds_at_64_kbit(&group_bytes);
+        let seconds = seconds_at(64, &group_bytes);
         assert!(seconds.is_some_and(|seconds| seconds <= seconds_max), "{seconds:?}");
     }
+}
+
+/// What is left of server-7. The link needs 80 s.
+#[test]
+#[should_panic(expected = "the group never arrives")]
+fn a_large_group_gets_through_the_thinnest_uplink() {
+    seconds_at(2, &[20_000]).expect("the group never arrives");
 }
 
 /// Gives receipts until the device has no more to upload, and returns how many groups it has uploaded.
