@@ -37,7 +37,23 @@ pub struct Distrust {
     /// For each server, the incarnation up to which its keys do not count.
     pub servers: BTreeMap<ServerId, Incarnation>,
     /// The devices that got their badges from those servers by enrolling, and when each was last known to be certified.
+    #[serde(with = "as_pairs")]
     pub roll: BTreeMap<KeyPrint, RollDay>,
+}
+
+/// Operators' programs are shown the roll as JSON, in which only text can be the key of a map.
+mod as_pairs {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{BTreeMap, KeyPrint, RollDay};
+
+    pub fn serialize<S: Serializer>(roll: &BTreeMap<KeyPrint, RollDay>, out: S) -> Result<S::Ok, S::Error> {
+        out.collect_seq(roll)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<KeyPrint, RollDay>, D::Error> {
+        Ok(Vec::deserialize(from)?.into_iter().collect())
+    }
 }
 
 impl RollDay {
@@ -84,5 +100,19 @@ impl Distrust {
                 self.roll.insert(key, day);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_roll_can_be_shown_as_json() {
+        let mut distrust = Distrust::default();
+        distrust.add(Issuer { server: ServerId(3), incarnation: Incarnation::default() });
+        distrust.roll.insert(KeyPrint([7; 10]), RollDay(20_000));
+        let text = serde_json::to_string(&distrust).unwrap();
+        assert_eq!(serde_json::from_str::<Distrust>(&text).unwrap(), distrust);
     }
 }
