@@ -36,6 +36,8 @@ pub struct Gossip {
 pub(super) struct Report {
     /// The scopes that the sender hosts.
     pub digests: Vec<(Scope, Digest)>,
+    /// The cut that they are of, while one of them is in doubt. Lanes that are not beyond the floor are left out.
+    pub cut: Frontier,
     /// The version of the placement that it goes by.
     pub placement: u64,
     /// Its checkpoint, as a difference from the floor with this fingerprint. None if it is not above the floor.
@@ -54,6 +56,7 @@ impl Report {
         let is_above = checkpoint.frontier.covers(&floor.frontier);
         Self {
             digests: digests.collect(),
+            cut: state.frontier().beyond(&floor.frontier).filter(|_| state.is_doubting).collect(),
             placement: state.cluster_map.topology().version,
             checkpoint: is_above.then_some((floor.fingerprint(), beyond)),
         }

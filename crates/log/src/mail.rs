@@ -103,6 +103,8 @@ pub struct StoreSummary {
     pub pressure: Pressure,
     /// Positions that something is waiting to see in a cut.
     pub awaited: Frontier,
+    /// Whether peers must be told which cut the digests are of.
+    pub is_doubting: bool,
 }
 
 /// The log as of one of its ticks.
@@ -149,6 +151,7 @@ impl StoreSummary {
             checkpoint: checkpoint.clone(),
             pressure: Pressure::default(),
             awaited: Frontier::default(),
+            is_doubting: false,
         }
     }
 

@@ -5,20 +5,25 @@
 //!
 //! 1. A host that sees any sign of a forgery writes [`DOUBTED_KEY`], which outlasts it.
 //! 2. Once *all* the scope's hosts have the same rows, the first removes it, and devices are sent their shapes afresh.
+//!
+//! Under steady writes, two hosts may never be at one cut. So while a doubt stands, a host says which cut its digest is of,
+//! and notes what each batch adds to its own. It can then work out what a peer's would be at its own cut.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use seamline_cluster::Current;
-use seamline_core::{Bytes, Edit, Moment, Op, Scope};
+use seamline_core::{Bytes, Dot, Edit, LaneId, Moment, Op, Position, Scope, ServerId, fail_point};
 use seamline_log::LogLink;
-use seamline_store::DOUBTED_KEY;
 use seamline_store::disk::Result;
+use seamline_store::{DOUBTED_KEY, Digest, State, Step};
 
 /// The pause after lifting a scope's doubt doubles each time, so that a device cannot keep the others reloading.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
 /// Rare enough to cost nothing, and still within a working day.
 const PAUSE_MAX: Duration = Duration::from_secs(3600);
+/// Several seconds of a busy lane, which is more than a peer's report is behind.
+const BATCHES_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Doubts {
@@ -26,22 +31,72 @@ pub(super) struct Doubts {
     pub unwritten: BTreeSet<Scope>,
     /// For each scope, the latest pause and its end.
     pauses: BTreeMap<Scope, (Duration, Moment)>,
+    pasts: BTreeMap<Scope, Past>,
+}
+
+/// What the batches since a doubt have added to a scope's digest. A cut from before it would say nothing of the forgery.
+struct Past {
+    doubt: Vec<Dot>,
+    lanes: BTreeMap<LaneId, VecDeque<(u64, Digest)>>,
 }
 
 impl Doubts {
+    pub fn has_any(&self) -> bool {
+        !self.pasts.is_empty()
+    }
+
+    /// Takes a step that is about to be merged, with its batches and where each one's groups end.
+    pub fn before_step(&mut self, step: &Step, batches: &[(Position, usize)], state: &State) -> Result<()> {
+        for (&scope, past) in self.pasts.iter_mut().filter(|(scope, _)| state.hosts(**scope)) {
+            let gains = state.gains(scope, &step.groups, batches.iter().map(|&(_, end)| end))?;
+            for (&(Position { lane, number }, _), gain) in batches.iter().zip(gains) {
+                let recent = past.lanes.entry(lane).or_default();
+                recent.extend((gain != Digest::default()).then_some((number, gain)));
+                recent.drain(..recent.len().saturating_sub(BATCHES_MAX));
+            }
+        }
+        Ok(())
+    }
+
+    /// A copy that takes the scope's place may have other rows.
+    pub fn on_unhosted(&mut self, scope: Scope) {
+        self.pasts.remove(&scope);
+    }
+
+    /// What a peer's digest would be at this host's cut. The marks show whether that has been worked out right.
+    pub fn digest_at(&self, peer: ServerId, scope: Scope, log: &LogLink, state: &State) -> Option<Digest> {
+        let (mut theirs, own) = (log.digest_at(peer, scope)?, state.digest(scope)?);
+        if theirs.marks != own.marks && !fail_point!("hosts-compare-only-in-a-lull") {
+            let lanes = &self.pasts.get(&scope)?.lanes;
+            for Position { lane, number: last } in log.cut_at(peer)?.positions() {
+                let recent = lanes.get(&lane).into_iter().flatten().rev();
+                recent.take_while(|(number, _)| *number > last).for_each(|(_, gain)| theirs.gain(gain));
+            }
+            // What a batch does to the rows depends on the order. But the same groups make the same rows.
+            theirs.rows = own.rows;
+        }
+        // Hosts that have merged the same other groups must count as one, however each was compared.
+        if !theirs.has_same_groups(&own) {
+            theirs.rows = own.rows;
+        }
+        (theirs.marks == own.marks).then_some(theirs)
+    }
+
     /// The edit that raises or lifts a doubt, if one is due.
     pub fn tick(&mut self, log: &LogLink, current: &Current) -> Result<Option<Edit>> {
         for scope in current.state.scopes() {
+            let replaces = current.state.row(scope, DOUBTED_KEY)?.dots();
+            if replaces.is_empty() {
+                self.pasts.remove(&scope);
+            } else if self.pasts.get(&scope).is_none_or(|past| past.doubt != replaces) {
+                self.pasts.insert(scope, Past { doubt: replaces.clone(), lanes: BTreeMap::new() });
+            }
             let (hosts, own) = (current.topology.hosts(scope), current.state.digest(scope));
             let others = hosts.iter().filter(|&&host| host != current.me);
-            let mut digests = others.map(|&host| log.digest_at(host, scope));
-            let differs = digests
-                .clone()
-                .filter_map(|it| it.zip(own))
-                .any(|(it, own)| it.marks == own.marks && it != own);
+            let mut digests = others.map(|&host| self.digest_at(host, scope, log, current.state));
+            let differs = digests.clone().any(|digest| digest.is_some() && digest != own);
             let may_lift = hosts.first() == Some(&current.me) && digests.all(|digest| digest == own);
 
-            let replaces = current.state.row(scope, DOUBTED_KEY)?.dots();
             let op = if self.unwritten.remove(&scope) || (differs && replaces.is_empty()) {
                 Op::Write { replaces, value: Bytes::new() }
             } else if may_lift && !replaces.is_empty() && self.take_turn(scope, current.now) {

@@ -21,12 +21,17 @@ use seamline_log::LogLink;
 use seamline_store::disk::Result;
 use seamline_store::{Applied, Digest, MENDED_KEY, State};
 
+use super::doubt::Doubts;
+
 /// The pause after one mending doubles with each, so that a device cannot keep a server copying.
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 /// Rare enough to cost nothing, and still within a working day.
 const PAUSE_MAX: Duration = Duration::from_secs(3600);
 /// How many hosts must take part, if a scope has so many. Fewer could not outvote each other.
 const HOSTS_MIN: usize = 3;
+
+/// What is known of the other hosts' digests, and of their checkpoints.
+type Reports<'a> = (&'a Doubts, &'a BTreeMap<ServerId, Checkpoint>);
 
 #[derive(Default)]
 pub(super) struct Mender {
@@ -51,16 +56,11 @@ enum Step {
 
 impl Mender {
     /// Begins a mending if it is this server's turn to yield. Returns the edit that announces one, when that is due.
-    pub fn tick(
-        &mut self,
-        log: &LogLink,
-        checkpoints: &BTreeMap<ServerId, Checkpoint>,
-        current: &Current,
-    ) -> Result<Option<Edit>> {
+    pub fn tick(&mut self, log: &LogLink, reports: Reports<'_>, current: &Current) -> Result<Option<Edit>> {
         let (state, now) = (current.state, current.now);
         let Some(Mending { scope, step, .. }) = &mut self.mending else {
             if self.resume_at <= now {
-                self.begin(log, checkpoints, current);
+                self.begin(log, reports, current);
             }
             return Ok(None);
         };
@@ -73,9 +73,8 @@ impl Mender {
         Ok(Some(Edit { scope: *scope, key: MENDED_KEY.to_owned(), op }))
     }
 
-    fn begin(&mut self, log: &LogLink, checkpoints: &BTreeMap<ServerId, Checkpoint>, current: &Current) {
-        let outvoted =
-            |scope| Some((scope, winner_over(current.me, &poll(scope, log, checkpoints, current)?)?));
+    fn begin(&mut self, log: &LogLink, reports: Reports<'_>, current: &Current) {
+        let outvoted = |scope| Some((scope, winner_over(current.me, &poll(scope, log, reports, current)?)?));
         let Some((scope, source)) = current.state.scopes().find_map(outvoted) else { return };
         tracing::error!(%scope, %source, "alarm: this host's rows are outvoted; copying the scope afresh");
         self.pause = (2 * self.pause).clamp(PAUSE_MIN, PAUSE_MAX);
@@ -116,18 +115,18 @@ impl Mender {
     }
 }
 
-/// The digests of a scope's hosts that are present, if they are enough, and each has it on disk with the same marks.
+/// The digests of a scope's hosts that are present, if they are enough, and each has it on disk, and can be compared with this one.
 fn poll(
     scope: Scope,
     log: &LogLink,
-    checkpoints: &BTreeMap<ServerId, Checkpoint>,
+    (doubts, checkpoints): Reports<'_>,
     current: &Current,
 ) -> Option<BTreeMap<ServerId, Digest>> {
     let (hosts, own) = (current.topology.hosts(scope), current.state.digest(scope)?);
     let digest_of = |&host: &ServerId| {
-        let digest = if host == current.me { own } else { log.digest_at(host, scope)? };
-        (digest.marks == own.marks && checkpoints.get(&host)?.scopes.contains(&scope))
-            .then_some((host, digest))
+        let digest =
+            if host == current.me { own } else { doubts.digest_at(host, scope, log, current.state)? };
+        checkpoints.get(&host)?.scopes.contains(&scope).then_some((host, digest))
     };
     let present = hosts.iter().filter(|&&host| host == current.me || log.is_present(host, current.now));
     let digests: BTreeMap<_, _> = present.map(digest_of).collect::<Option<_>>()?;

@@ -1,11 +1,14 @@
 //! A running summary of a scope, by which its hosts would notice if they diverged.
 
-use seamline_core::{Scope, codec};
+use seamline_core::{Dot, Group, Scope, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::fingerprints::Forgotten;
+use super::fingerprints::{self, Forgotten};
 use super::layout::{self, Drawer};
+use super::merge::Marks;
+use super::{State, late};
+use crate::disk::Result;
 
 /// Sums of hashes, so that a change costs one subtraction and one addition, in any order.
 ///
@@ -94,8 +97,54 @@ impl Digest {
         Self { marks: self.marks, rows: self.rows, groups: self.groups, ..Self::default() }
     }
 
+    /// Adds one of [`State::gains`].
+    pub fn gain(&mut self, gain: &Self) {
+        self.marks.add_sum(gain.marks);
+        add_fingerprint(&mut self.groups, &gain.groups);
+    }
+
+    pub fn has_same_groups(&self, other: &Self) -> bool {
+        self.groups == other.groups
+    }
+
     /// The size of the scope's live data, before compression.
     pub fn bytes(&self) -> u64 {
         self.drawers.iter().chain([&self.marks, &self.rows]).fold(0, |all, sum| all.wrapping_add(sum.bytes))
+    }
+}
+
+impl State {
+    /// What each run of some groups that are about to be merged will add to a scope's marks, and to its sum of groups.
+    /// Late groups are left out, so marks that are worked out across one do not add up.
+    pub fn gains(
+        &self,
+        scope: Scope,
+        groups: &[Group],
+        ends: impl Iterator<Item = usize>,
+    ) -> Result<Vec<Digest>> {
+        let (mut gains, mut marks, mut start) = (Vec::new(), Marks::new(), 0);
+        for end in ends {
+            let mut gain = Digest::default();
+            for group in
+                groups[start..end].iter().filter(|it| it.scopes().contains(&scope) && !late::is_late(it))
+            {
+                let Dot { writer, sequence } = group.dot;
+                let (key, old) = (layout::mark(scope, writer), self.coming_mark(scope, writer, &marks)?);
+                if sequence <= old {
+                    continue;
+                }
+                marks.insert((scope, writer), (old, sequence));
+                if old > 0 {
+                    gain.marks.subtract(&key, &codec::encode(&old));
+                }
+                gain.marks.add(&key, &codec::encode(&sequence));
+                if !self.came_late(scope, group.dot, &marks)? {
+                    add_fingerprint(&mut gain.groups, &fingerprints::of(group));
+                }
+            }
+            gains.push(gain);
+            start = end;
+        }
+        Ok(gains)
     }
 }

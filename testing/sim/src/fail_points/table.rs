@@ -2,9 +2,9 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, books, bounds, bulk, catching_up, devices, disks, last_copies, last_units, latecomers, leads,
-    legacies, lost_batches, lost_cuts, orders, outboxes, patience, plenty, pruning, rates, rebuilding,
-    restocks, schisms, shifts, slow_sites, slowness, standstills, voters,
+    backups, books, bounds, bulk, busy_forgeries, catching_up, devices, disks, last_copies, last_units,
+    latecomers, leads, legacies, lost_batches, lost_cuts, orders, outboxes, patience, plenty, pruning, rates,
+    rebuilding, restocks, schisms, shifts, slow_sites, slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -93,6 +93,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("forgets-without-a-member", bounds::a_forgery_is_noticed_after_a_partition_that_outlasts_the_logs, &[Alarm]),
     // A note is left only for a version that may yet come.
     Guard::scene("needless-notes", bounds::state_stops_growing_under_a_fixed_set_of_keys, &[Quiet]),
+    // Hosts compare their rows although writes go on.
+    Guard::scene("hosts-compare-only-in-a-lull", busy_forgeries::a_forged_row_goes_although_writes_never_pause, &[Convergence]),
     // A host that is outvoted copies the scope afresh.
     Guard::seeds("outvoted-host-never-yields", Forgery, &[Convergence]),
     // An outvoted host keeps its rows until it has the new ones.

@@ -1,0 +1,78 @@
+//! A forged row must leave every host and gate, although the scope is never at rest.
+
+use seamline_core::protocol::{ToServer, Upload};
+use seamline_core::{Edit, Op, RunId, ServerId, Shape};
+
+use super::last_copies::status;
+use super::{ids, ms, one_site, put, stage};
+use crate::plan::{Plan, scope};
+use crate::steps::FOR_GOOD;
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+const HOSTS: [u16; 3] = [1, 2, 3];
+
+/// Each host's till writes in turn, so far apart, for so long.
+fn write_for(world: &mut World, gap_ms: u64, seconds: u64) -> Verdict {
+    for step in 0..(1000 * seconds / gap_ms) as usize {
+        put(world, step % HOSTS.len(), &format!("row/{}", step % 5), 20)?;
+        world.run_for(ms(gap_ms))?;
+    }
+    Ok(())
+}
+
+/// The forged rows that each host's device shows.
+fn shown(world: &mut World) -> Verdict<Vec<Vec<u16>>> {
+    let of = |device| {
+        world.with_app(device, |app| {
+            let count = |host| app.run.replica.view().count(scope("north"), &format!("forged/{host}"));
+            Ok(HOSTS.into_iter().filter(|&host| count(host).is_ok_and(|it| it > 0)).collect())
+        })
+    };
+    (0..HOSTS.len()).map(of).collect()
+}
+
+/// One host is given another group than the rest, and shows it. It may then lose its disk.
+fn require_forgery_gone(plan: Plan, gap_ms: u64, odd: u16, loses_disk: bool) -> Verdict {
+    let (mut world, north, run) = (stage(plan, gap_ms)?, scope("north"), RunId(1));
+    for (device, host) in ids(&HOSTS).into_iter().enumerate() {
+        world.handhelds[device].confined_to = Some(host);
+        world.take_offline(device, world.now);
+        world.with_app(device, |app| app.watch(Shape::new(north, "forged/")))?;
+    }
+    write_for(&mut world, gap_ms, 2)?;
+    let rest = Vec::from_iter([1, 2, 3, 5].into_iter().filter(|&host| host != odd));
+    world.links.divide(&ids(&[odd, 4]), &ids(&rest), false, FOR_GOOD);
+    for host in [odd, rest[0]] {
+        let groups = vec![vec![Edit { scope: north, key: format!("forged/{host}"), op: Op::Add(1) }]];
+        let upload = ToServer::Upload(Upload { run, first: 1, groups });
+        world.say_as_forger((ServerId(host), north), run, upload);
+    }
+    write_for(&mut world, gap_ms, 8)?;
+    assert_eq!(shown(&mut world)?[usize::from(odd) - 1], [odd], "the odd host shows its row");
+    if loses_disk {
+        world.replace_disk(ServerId(odd), Default::default(), ms(1000));
+    }
+    world.links.rejoin();
+    write_for(&mut world, gap_ms, 20)?;
+    let shown = shown(&mut world)?;
+    Rule::Convergence.require(shown.iter().all(|rows| rows.len() == 1 && *rows == shown[0]), || {
+        format!("with a write every {gap_ms} ms, the gates still show the forged rows {shown:?}")
+    })?;
+    let mut sound = HOSTS.into_iter().filter(|&host| host != odd);
+    Rule::Quiet.require(sound.all(|host| status(&world, host).counters.scopes_copied == 0), || {
+        "a host of the majority has copied the scope".into()
+    })
+}
+
+/// At the shorter gaps, no two hosts are ever at one cut.
+#[cfg_attr(test, test)]
+pub(crate) fn a_forged_row_goes_although_writes_never_pause() -> Verdict {
+    for (gap_ms, odd, delay_ms) in [(100, 3, 1), (10, 2, 40), (2, 1, 1)] {
+        for loses_disk in [false, true] {
+            let plan = Plan { near_delay: ms(delay_ms), ..one_site(5, HOSTS.len()) };
+            require_forgery_gone(plan, gap_ms, odd, loses_disk)?;
+        }
+    }
+    Ok(())
+}
