@@ -17,6 +17,6 @@ A removed server may have shown it to a gate, so that raises `GroupUnchecked`, w
 A first version gave up each wait after a fixed time, and never forgot anything if another member's checkpoints were much rarer.
 
 **What is left.** A forger that waits until the first group is forgotten is not named. Its upload gets a receipt, and changes nothing. An honest device that was restored from an old backup uploads such a group too, and to tell them apart takes
-some bits for each group. So no bounded state can name it. The same goes for a forgery on an old disk, which devices see only if two such disks serve them together, cut off from the rest. `a_forger_is_named_however_long_it_waits` is expected to fail.
+some bits for each group. So no bounded state can name it. The same goes for a forgery on an old disk, which devices see only if two such disks serve them together, cut off from the rest. `a_forger_is_named_however_long_it_waits` and `a_forgery_that_an_old_disk_brings_raises_an_alarm` are expected to fail.
 
 **Tests.** The scenes in `bounds::`, with the fail points `fingerprints-stay` and `forgets-without-a-member`; `state::tests::bounds` in the store; `forget::tests` in `control`; and the soak's rule `state_is_bounded`.

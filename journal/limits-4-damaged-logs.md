@@ -26,7 +26,7 @@ Hosts that lacked such a batch stayed behind for good, with only a warning in th
   That was run once on real processes, and has no test of its own.
   `a_site_goes_on_without_a_lost_batch_that_edited_it` is expected to fail.
 - The hosts also wait when nothing can show that they need not: several batches are lost and the scope was edited meanwhile, or the servers that skipped the batch have all restarted since. For the first, the order of the stranded batches would have to be
-  kept outside the logs. That was not built.
+  kept outside the logs. That was not built. `a_busy_site_goes_on_without_several_lost_batches_of_another` is expected to fail.
 - If no state has the batch, every host goes on, tills start over, and `LostHistory` names them. But a seam that has decided since [waits for a force](escrow-4-seam-waits-for-a-force.md).
 - Damage to nothing but the last records before a crash cannot be told from a garbled tail, so two such logs still count. For the same reason a garbled tail still rules out a vouch.
 

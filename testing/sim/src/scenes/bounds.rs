@@ -148,27 +148,43 @@ fn a_forgery_that_removed_servers_bring_raises_an_alarm_and_leaves_no_row() -> V
     Ok(())
 }
 
-/// A till's server seals its edit while cut off, and loses its disk. That disk is put back once the edit is forgotten.
-#[test]
-fn a_repeat_that_an_old_disk_brings_counts_once_and_raises_no_alarm() -> Verdict {
+/// A till's server seals its edit while cut off, and loses its disk. That disk is put back once the edit that the till
+/// has uploaded in its place is forgotten. Returns the hosts' counters.
+#[cfg(test)]
+fn put_back_a_disk_that_adds(amount: i64) -> Verdict<[seamline_server::Counters; 3]> {
     let (mut world, north, run, first) = (stage_tills()?, scope("north"), RunId(1), ServerId(3));
-    let upload = || {
-        let groups = vec![vec![Edit { scope: north, key: "row/count".into(), op: Op::Add(1) }]];
+    let upload = |amount| {
+        let groups = vec![vec![Edit { scope: north, key: "row/count".into(), op: Op::Add(amount) }]];
         ToServer::Upload(Upload { run, first: 1, groups })
     };
     overwrite_for(&mut world, 5)?;
     world.links.divide(&[first], &ids(&[1, 2, 4, 5]), false, world.now + ms(600));
-    world.say_as_forger((first, north), run, upload());
+    world.say_as_forger((first, north), run, upload(amount));
     world.run_for(ms(300))?;
     let disk = world.snapshot(first);
     world.replace_disk(first, Default::default(), ms(1000));
-    world.say_as_forger((ServerId(1), north), run, upload());
+    world.say_as_forger((ServerId(1), north), run, upload(1));
     overwrite_for(&mut world, 60)?;
     world.replace_disk(first, disk, ms(0));
     require_agreement(&mut world, "row/")?;
     assert_eq!(world.inspect(first, north)?["row/count"].count, 1);
-    for counters in [1, 2, 3].map(|server| status(&world, server).counters) {
+    Ok([1, 2, 3].map(|server| status(&world, server).counters))
+}
+
+#[test]
+fn a_repeat_that_an_old_disk_brings_counts_once_and_raises_no_alarm() -> Verdict {
+    for counters in put_back_a_disk_that_adds(1)? {
         assert_eq!([counters.unchecked_groups, counters.forged_groups, counters.digests_differed], [0; 3]);
     }
     Ok(())
+}
+
+/// A known bug, bounds-1. The hosts agree and the forgery changes nothing, but they cannot tell it from that repeat.
+#[test]
+#[should_panic(expected = "the forgery raises no alarm")]
+fn a_forgery_that_an_old_disk_brings_raises_an_alarm() {
+    let counters = put_back_a_disk_that_adds(2).expect("the hosts agree");
+    let has_alarm =
+        counters.iter().any(|it| it.unchecked_groups + it.forged_groups + it.digests_differed > 0);
+    assert!(has_alarm, "the forgery raises no alarm");
 }

@@ -1,5 +1,6 @@
 //! One batch of a busy cluster is bad in every log, and only in the states of one site.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_core::ServerId;
@@ -19,7 +20,17 @@ fn lose_a_batch_of_north(plan: Plan, seed: u64, edited_last: &str) -> Verdict<Wo
 }
 
 /// The same, where the batch edits `edited` too.
-fn lose_a_batch(plan: Plan, seed: u64, [edited, edited_last]: [&str; 2]) -> Verdict<World> {
+fn lose_a_batch(plan: Plan, seed: u64, edited: [&str; 2]) -> Verdict<World> {
+    lose_batches(plan, seed, edited, (&[150], &[]))
+}
+
+/// The same for the batches of some of 400 steps. In those of `crossing`, north's device edits south too.
+fn lose_batches(
+    plan: Plan,
+    seed: u64,
+    [edited, edited_last]: [&str; 2],
+    (lost, crossing): (&[usize], &[usize]),
+) -> Verdict<World> {
     let mut world = stage(plan, seed)?;
     world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))?;
     let old_states = ids(&[4, 5, 6]).into_iter().map(|server| (server, world.snapshot(server).state));
@@ -27,15 +38,19 @@ fn lose_a_batch(plan: Plan, seed: u64, [edited, edited_last]: [&str; 2]) -> Verd
     // Being away keeps the floor where it is.
     world.stop_server(ServerId(6), FOR_GOOD);
     // It does not compress, so it shows in the logs.
-    let marker: Vec<_> = (0..1000).map(|_| world.dice.number() as u8).collect();
+    let mut marker = |&step: &usize| (step, Vec::from_iter((0..1000).map(|_| world.dice.number() as u8)));
+    let markers = BTreeMap::from_iter(lost.iter().map(&mut marker));
     let [[south, _], [last, _]] = ["south", edited_last].map(|name| Bucket::all_in(scope(name)));
     for step in 0..400 {
-        if step == 150 {
+        if let Some(marker) = markers.get(&step) {
             world.with_app(0, |app| {
                 let put = |tx: &mut Transaction<'_>| tx.put_greatest(scope(edited), "marker", marker.clone());
                 let outcome = app.run.replica.commit(app.now, put);
                 outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
             })?;
+        }
+        if crossing.contains(&step) {
+            world.with_app(0, |app| app.leave_mark(south))?;
         }
         edit(&mut world, 0)?;
         world.with_app(1, |app| app.leave_mark(south))?;
@@ -51,13 +66,15 @@ fn lose_a_batch(plan: Plan, seed: u64, [edited, edited_last]: [&str; 2]) -> Verd
         let volumes = &mut world.hosts.get_mut(&server).expect("the server exists").volumes;
         volumes.state = state;
         let bytes = volumes.lanes.borrow().contents().collect::<Vec<_>>().concat();
-        match bytes.windows(16).position(|window| *window == marker[500..516]) {
-            Some(offset) => volumes.lanes.borrow_mut().flip_bit_at(offset),
-            None => assert_eq!(
-                server,
-                ServerId(6),
-                "every log has the batch, but that of the server that was away"
-            ),
+        for marker in markers.values() {
+            match bytes.windows(16).position(|window| *window == marker[500..516]) {
+                Some(offset) => volumes.lanes.borrow_mut().flip_bit_at(offset),
+                None => assert_eq!(
+                    server,
+                    ServerId(6),
+                    "every log has the batch, but that of the server that was away"
+                ),
+            }
         }
     }
     Ok(world)
@@ -137,4 +154,30 @@ fn a_site_does_not_go_on_without_a_lost_batch_that_edited_it() -> Verdict {
 fn a_site_goes_on_without_a_lost_batch_that_edited_it() {
     let mut world = lose_a_batch(Plan::calm(2), 0, ["south", "south"]).expect("the scene can be set");
     until_south_goes_on(&mut world).unwrap();
+}
+
+/// A known bug: limits-4. Neither batch edited south, but nothing shows which of south's were in their past.
+#[test]
+#[should_panic(expected = "it never comes about that a host of south goes on")]
+fn a_busy_site_goes_on_without_several_lost_batches_of_another() {
+    let mut world =
+        lose_batches(Plan::calm(2), 0, ["north", "north"], (&[150, 250], &[])).expect("the scene can be set");
+    until_south_goes_on(&mut world).unwrap();
+}
+
+/// South's edits are in the batches of that lane just before and after it, or in it.
+#[test]
+fn a_site_tells_a_lost_batch_that_edited_it_from_its_neighbours() -> Verdict {
+    let crossings: [&[usize]; 4] = [&[149], &[151], &[149, 151], &[150, 151]];
+    for (seed, crossing) in (0..).zip(crossings) {
+        let mut world = lose_batches(Plan::calm(2), seed, ["north", "south"], (&[150], crossing))?;
+        world.run_for(ms(40_000))?;
+        let status = |host| world.hosts[&host].status(world.now).expect("the server is running");
+        let goes_on = ids(&[4, 5, 6]).into_iter().any(|host| status(host).counters.lost_batches > 0);
+        assert_eq!(goes_on, !crossing.contains(&150), "with edits at {crossing:?}");
+        if goes_on {
+            require_all_whole(&mut world)?;
+        }
+    }
+    Ok(())
 }
