@@ -6,6 +6,6 @@
 
 **Fix.** A refund also writes one row in each book if its lines times its lists come to over 64.
 
-**Cost.** None.
+**Cost.** None. That row names each line on each list, so 256 lines on some 380 different days are still too large for one group. The error says so, and such a sale can be refunded by parts.
 
 **Test.** `passes::a_sale_that_upgrades_have_put_on_many_days_can_be_refunded_at_once`.
