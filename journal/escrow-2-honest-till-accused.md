@@ -4,6 +4,6 @@
 
 **Cause.** The audit looks for a spend at the home that its loan names. The loan of a lost grant does not know that, and names its own seam, which may be a stock scope.
 
-**Fix.** For such a loan it looks at the seller's home. The spend still raises `DoubleSpend` there, so a made-up one is still named. It cost nothing.
+**Fix.** For such a loan it looks at the seller's home. The spend still raises [an alarm](stranded-1-honest-till-spent-twice.md) there, so a made-up one is still named. It cost nothing.
 
 **Test.** `lost_disks::a_till_brings_its_lost_sales_back_and_an_alarm_names_the_seat_that_was_sold_again`.

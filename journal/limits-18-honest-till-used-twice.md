@@ -4,7 +4,7 @@
 
 **Cause.** No server can tell a lost right from one that is retired or made up, so [all three raise the alarm](recovery-8-lost-cut.md). Its words were those of a second use.
 
-**Fix.** It says what is known, and that the sale may be honest. So does the runbook.
+**Fix.** It was first reworded to say that the sale may be honest. Since [stranded-1](stranded-1-honest-till-spent-twice.md), it is no `DoubleSpend` at all.
 
 **Cost.** None.
 

@@ -19,7 +19,7 @@ Servers skip those that they have, and take the others as they take [any outbox]
 We rejected a list of spent units from the till's view. The view keeps no right that is used up, the lender could not tell a lost grant from a retired one, and the sale itself would have stayed lost.
 
 **Cost.** Up to 4 MiB more on each device's disk, and each group is written there a second time, with the cut that covers it. That was not measured. The device's format changes, and the wire does not.
-After a lost cut a device uploads all that it has kept, before any newer edit. Each lost right that it had used raises `DoubleSpend`, since no server can check it.
+After a lost cut a device uploads all that it has kept, before any newer edit. No server can check its sales on lost rights, and [an alarm says so](stranded-1-honest-till-spent-twice.md).
 
 **Older groups.** 4 MiB were too few for a busy device while the third host was away. So before it drops any, a device now [consults](../crates/device/src/replica/third_disk.rs) its home's hosts, and keeps all that three of them have not confirmed.
 That costs three empty reads for every 4 MiB, repeated every few seconds while a host is away and the device commits, and up to 128 MiB of its disk for that long. No format changes.

@@ -8,7 +8,7 @@
 The server raises `LostHistory`, naming the device, and tells it to start over as after a restore: a new holder, no rights, and its outbox as late groups. The same goes for a topology that no member knows.
 
 A removed server may bring the cut after all, so late and on-time copies of a group now commute. Each leaves its marks, and only the first is merged. An on-time write does not undo a later, late one.
-A late spend of a missing right raises `DoubleSpend`. It is also kept in a row of its own, from which the right takes it over if it comes.
+A late spend of a missing right raised `DoubleSpend`, until [stranded-1](stranded-1-honest-till-spent-twice.md). It is also kept in a row of its own, from which the right takes it over if it comes.
 
 We rejected uploading the outbox under a new run, which merges it twice if the cut comes, and filling the gap with stand-ins, which gives a dot two meanings.
 

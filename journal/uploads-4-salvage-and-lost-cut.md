@@ -4,7 +4,7 @@
 
 **Cause.** A right that was lost with a cut is taken on trust only from a late run. A device learns that its runs are late by naming that cut, and a salvage may have lost the name, or the list of late runs. Its sale was then "never granted", for ever.
 
-**Fix.** A session that has asked for a canvass, as every salvaged outbox does, is trusted like a late run. The sale is merged, and raises `DoubleSpend`.
+**Fix.** A session that has asked for a canvass, as every salvaged outbox does, is trusted like a late run. The sale is merged, and raises [an alarm](stranded-1-honest-till-spent-twice.md).
 
 **Cost.** A tampered device can make up a right that way too. It could already, by calling its run late, and it raises the alarm against itself.
 

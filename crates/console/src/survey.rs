@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::{KeyedRow, Read};
 use seamline_core::rights::{RIGHT_PREFIX, Right, Slice, TWICE_PREFIX};
 use seamline_core::{DeviceId, Scope, Shape, Units, codec};
@@ -61,6 +62,8 @@ pub(crate) struct Findings {
     pub without_sale: BTreeMap<DeviceId, Examples<SaleName>>,
     pub ended_twice: Examples<(SaleName, Option<Account>)>,
     pub double_spends: Examples<DoubleSpend>,
+    /// By the start of its rights' keys: how many units each device has sold on rights that no server has.
+    pub sold_on_trust: BTreeMap<String, u64>,
     pub out_twice: Examples<OutTwice>,
 }
 
@@ -85,6 +88,8 @@ pub(crate) struct DoubleSpend {
     pub key: String,
     pub right: Option<Right>,
     pub units: u64,
+    /// Whether any of them was handed back, as an operator's release does too.
+    pub is_handed_back: bool,
 }
 
 pub(crate) struct Examples<T> {
@@ -228,11 +233,13 @@ struct Surveyor<'a> {
 impl Surveyor<'_> {
     async fn run(&mut self) -> Result<Findings, Error> {
         let Suspects { second_scans, on_trust } = self.scans().await?;
+        let (double_spends, sold_on_trust) = self.double_spends().await?;
         Ok(Findings {
             second_scans,
             without_sale: self.without_sale(&on_trust).await?,
             ended_twice: self.ended_twice().await?,
-            double_spends: self.double_spends().await?,
+            double_spends,
+            sold_on_trust,
             out_twice: self.out_twice().await?,
             // Last, because it goes stale first.
             pending: self.pending_sales().await?,
@@ -330,17 +337,38 @@ impl Surveyor<'_> {
         Ok(Examples { count: sales.count, first: sales.first.into_iter().map(with_account).collect() })
     }
 
-    async fn double_spends(&mut self) -> Result<Examples<DoubleSpend>, Error> {
-        let mut found = Examples::default();
-        self.walk(RIGHT_PREFIX, Sieve::UsedTwice, |keyed| {
-            let (key, row) = &*keyed;
-            if let Some(usage) = &row.usage {
-                let right = Right::from_row(row).map(|(right, _)| right);
-                found.add(DoubleSpend { key: key.clone(), right, units: usage.twice.len() });
+    /// Returns the sales on trust too, which their rights' rows cannot tell from those.
+    async fn double_spends(&mut self) -> Result<(Examples<DoubleSpend>, BTreeMap<String, u64>), Error> {
+        let (scope, mut found, mut sold_on_trust) = (self.scope, Examples::default(), BTreeMap::new());
+        let (prefix, sieve, rows_max) = (RIGHT_PREFIX.into(), Sieve::UsedTwice, READ_TARGETS_MAX);
+        let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max });
+        while !walker.is_done() {
+            let rights = self.step(&mut walker).await?;
+            if rights.is_empty() {
+                continue;
             }
-        })
-        .await?;
-        Ok(found)
+            let keys = rights.iter().map(|keyed| Right::trusted_key(&keyed.0)).collect();
+            let notes =
+                self.console.read_all(Read { scope, keys, prefixes: Vec::new(), after: None }).await?;
+            let notes: BTreeMap<_, _> = notes.into_iter().map(|entry| (entry.key, entry.row)).collect();
+            for (key, row) in rights.iter().map(|keyed| &**keyed) {
+                let (Some(usage), note) = (&row.usage, notes.get(&Right::trusted_key(key))) else { continue };
+                let on_trust = Right::used_on_trust(row, note);
+                let sold =
+                    note.and_then(|it| it.usage.as_ref()).map_or(0, |it| (&it.spent & &on_trust).len());
+                if let Some(device) = key.get(..Right::DEVICE_PREFIX_BYTES).filter(|_| sold > 0) {
+                    let sum: &mut u64 = sold_on_trust.entry(device.to_owned()).or_default();
+                    *sum = sum.saturating_add(sold);
+                }
+                let twice = &usage.twice - &on_trust;
+                if !twice.is_empty() {
+                    let right = Right::from_row(row).map(|(right, _)| right);
+                    let is_handed_back = !(&twice & &usage.handed_back).is_empty();
+                    found.add(DoubleSpend { key: key.clone(), right, units: twice.len(), is_handed_back });
+                }
+            }
+        }
+        Ok((found, sold_on_trust))
     }
 
     async fn out_twice(&mut self) -> Result<Examples<OutTwice>, Error> {
@@ -370,15 +398,20 @@ impl Surveyor<'_> {
     ) -> Result<(), Error> {
         let (scope, prefix) = (self.scope, prefix.to_owned());
         let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX });
-        loop {
-            self.console.surveys.until_looked_at().await;
-            walker.step(self.console).await?.into_iter().for_each(&mut visit);
-            if walker.is_done() {
-                return Ok(());
-            }
+        while !walker.is_done() {
+            self.step(&mut walker).await?.into_iter().for_each(&mut visit);
+        }
+        Ok(())
+    }
+
+    async fn step(&mut self, walker: &mut Walker) -> Result<Vec<KeyedRow>, Error> {
+        self.console.surveys.until_looked_at().await;
+        let rows = walker.step(self.console).await?;
+        if !walker.is_done() {
             self.steps += 1;
             sleep(STEP_PAUSE).await;
         }
+        Ok(rows)
     }
 }
 

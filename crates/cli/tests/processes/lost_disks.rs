@@ -39,11 +39,12 @@ async fn a_till_brings_its_lost_sales_back_and_an_alarm_names_the_seat_that_was_
     till.go_online(&cluster, &[1]).await;
     till.sync().await;
     office.until(json!({ "op": "order", "sale": sale("lost") }), json!({})).await;
-    office.until_stock("tour", "shirt", json!({ "sold": 1 })).await;
+    office.until_stock("tour", "shirt", json!({ "sold": 1, "alarms": [] })).await;
     let both = json!({ "items": [{ "sold": 2, "alarms": [{}, {}] }] });
     let report = office.until(json!({ "op": "stock", "item": "arena" }), both).await;
-    let mut alarms = report["items"][0]["alarms"].as_array().unwrap().iter();
-    assert!(alarms.any(|it| has(it, &json!({ "name": "office", "units": [[1, 1]] }))), "{report}");
+    let alarms = report["items"][0]["alarms"].as_array().unwrap();
+    assert!(alarms.iter().any(|it| it["name"] == "office"), "{report}");
+    assert!(alarms.iter().all(|it| it["units"] == json!([[1, 1]])), "{report}");
     let mut shown = String::new();
     eventually("a whole search", async || {
         shown = cluster.alarms().await;
@@ -52,4 +53,6 @@ async fn a_till_brings_its_lost_sales_back_and_an_alarm_names_the_seat_that_was_
     .await;
     assert!(!shown.contains("Without"), "an honest till is accused: {shown}");
     assert!(!shown.contains("twice. Both uses"), "an honest till is said to have sold twice: {shown}");
+    assert_eq!(shown.matches("Double Spend").count(), 1, "an honest till is accused: {shown}");
+    assert!(shown.contains("Lost History: till. It has sold 3 units"), "{shown}");
 }

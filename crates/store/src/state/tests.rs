@@ -3,7 +3,7 @@
 mod bounds;
 
 use proptest::prelude::*;
-use seamline_core::rights::{ClaimId, Grant, RIGHT_PREFIX};
+use seamline_core::rights::{ClaimId, Grant, RIGHT_PREFIX, Right};
 use seamline_core::{DeviceId, Dot, Edit, HolderId, Op, RunId, Salt, Units};
 
 use super::*;
@@ -307,6 +307,63 @@ fn a_late_sale_on_a_right_that_is_lost_is_kept_and_raises_the_alarm() {
     let (mut host, right) = (Host::new(Incarnation::FIRST), format!("{RIGHT_PREFIX}0/north/1"));
     let sale = group(dot(1, 4), [(right.as_str(), Op::Spend((0..1).into())), ("count", Op::Add(1))]);
     assert_eq!((host.merge(&[late(sale)]).double_spends, host.row("count").count), (1, 1));
+}
+
+fn lost_right() -> String {
+    let (holder, claim, incarnation) = (HolderId([7; 10]), ClaimId(3), Incarnation::FIRST);
+    Grant { scope: north(), item: "cap".into(), lender: north(), number: 1, holder, claim, incarnation }
+        .right_key()
+}
+
+fn use_of_lost_right(sequence: u64, op: Op) -> Group {
+    group(dot(1, sequence), [(lost_right(), op)])
+}
+
+impl Host {
+    /// Takes a group as a server does. Returns how many double spends it counts, and the units that are then on trust.
+    fn take(&mut self, group: Group, is_salvaged: bool) -> (u64, Units) {
+        let groups = self.state.after_word_of_lost_grants(group, is_salvaged).unwrap();
+        let (counted, trusted) = (self.merge(&groups).double_spends, Right::trusted_key(&lost_right()));
+        (counted, Right::used_on_trust(&self.row(&lost_right()), Some(&self.row(&trusted))))
+    }
+}
+
+#[test]
+fn only_a_second_use_of_a_right_that_is_lost_is_a_double_spend() {
+    let mut host = Host::new(Incarnation::FIRST);
+    let mut take = |sequence, op| host.take(late(use_of_lost_right(sequence, op)), false);
+    assert_eq!(take(1, Op::Spend((0..2).into())), (0, (0..2).into()));
+    assert_eq!(take(1, Op::Spend((0..2).into())), (0, (0..2).into()));
+    assert_eq!(take(2, Op::HandBack((2..4).into())), (0, (0..4).into()));
+    assert_eq!(take(3, Op::Spend((3..4).into())), (1, (0..3).into()));
+    assert_eq!(take(4, Op::Spend((0..2).into())), (1, (2..3).into()));
+}
+
+/// Its lender was not told, so nothing else would name the unit.
+#[test]
+fn a_late_sale_of_a_released_unit_stays_a_double_spend_once_its_right_is_retired() {
+    let mut host = Host::new(Incarnation::FIRST);
+    let seam = |sequence, op| group(dot(9, sequence), [(lost_right(), op)]);
+    host.merge(&[seam(1, Op::Write { replaces: Vec::new(), value: "granted".into() })]);
+    host.merge(&[seam(2, Op::HandBack((0..1).into()))]);
+    assert_eq!(host.take(late(use_of_lost_right(1, Op::Spend((0..1).into()))), false).0, 1);
+    assert_eq!(host.take(seam(3, Op::Retire), false), (0, Units::default()));
+    assert_eq!(host.row(&lost_right()).usage.unwrap().twice, (0..1).into());
+}
+
+#[test]
+fn a_right_that_comes_after_all_takes_over_what_a_salvaged_device_has_sold() {
+    let [mut host, mut other] = [(); 2].map(|()| Host::new(Incarnation::FIRST));
+    let grant =
+        group(dot(9, 1), [(lost_right(), Op::Write { replaces: Vec::new(), value: "granted".into() })]);
+    let sale = |unit: u64| use_of_lost_right(unit + 1, Op::Spend((unit..unit + 1).into()));
+    let uploaded =
+        [0, 1].map(|unit| host.state.after_word_of_lost_grants(sale(unit), true).unwrap()).concat();
+    assert_eq!(uploaded.len(), 6, "each has word for the lender, and a note");
+    other.merge(&[vec![grant.clone()], uploaded.clone()].concat());
+    let order = [&uploaded[..5], &[grant], &uploaded[5..]].concat();
+    assert_eq!(host.merge(&order).double_spends, 0);
+    assert_eq!((host.row(&lost_right()), host.digest()), (other.row(&lost_right()), other.digest()));
 }
 
 /// Numbers that are the same in every run.

@@ -11,12 +11,15 @@
 //! The units of such a right are frozen, and seams see no spends. So the server that takes one adds word of it for the
 //! lender to the same group. Nothing then depends on the device, which may be revoked, or a restored copy.
 //!
-//! A right can also be lost with a cut. Its [late](super::late) use then finds no right, and raises the alarm, as it should:
-//! the seam takes those units to be free. If the cut comes after all, the right finds that alarm in its row. So late uses
-//! are also kept in a row of their own, from which the right takes them over as if it had come first.
-//! The lender is told of such a sale too, but in a group of its own: the copy of the sale that comes on time has no word.
+//! A right can also be lost with a cut. Its [late](super::late) use then finds no right, and the row must take it for a
+//! second one, since it would be if the right were retired. If the cut comes after all, the right finds that in its row. So late
+//! uses are also kept in a row of their own, from which the right takes them over as if it had come first.
+//!
+//! The server that takes such a use tells the lender of a sale, and it is the lender that finds any second buyer. It also notes
+//! beside the right that it has taken the use [on trust](Right::used_on_trust), so that nobody calls it a double spend. Both
+//! are groups of their own: the copy of the use that comes on time has neither.
 
-use seamline_core::rights::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return};
+use seamline_core::rights::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return, Right};
 use seamline_core::{Dot, Edit, Group, Incarnation, Op, Row, Units, Usage, codec, fail_point};
 
 use super::{State, late};
@@ -34,8 +37,15 @@ pub(super) fn is_used_before_granted(key: &str, row: &Row, op: &Op) -> bool {
 }
 
 /// Makes first uses of those that were taken for second ones, for lack of their right.
-pub(super) fn take_over(row: &mut Row, late_uses: Option<Box<Usage>>) {
-    if let (Some(alarm), Some(mut usage)) = (&row.usage, late_uses) {
+pub(super) fn take_over(row: &mut Row, late_uses: Option<Box<Usage>>, trusted: &Row) {
+    let on_trust = Right::used_on_trust(row, Some(trusted));
+    if let Some(alarm) = row.usage.as_ref().filter(|_| late_uses.is_some() || !on_trust.is_empty()) {
+        let mut usage = late_uses.unwrap_or_default();
+        // A salvaged device's uses need not be late.
+        if let Some(trusted) = &trusted.usage {
+            usage.spent = &usage.spent | &(&trusted.spent & &on_trust);
+            usage.handed_back = &usage.handed_back | &(&trusted.handed_back & &on_trust);
+        }
         usage.twice = &usage.twice | &(&alarm.twice - &usage.used());
         row.usage = Some(usage);
     }
@@ -70,21 +80,27 @@ pub fn with_late_sales(edits: Vec<Edit>, incarnation: Incarnation) -> Vec<Edit> 
 }
 
 impl State {
-    /// A group for the lane, after word for the lender of each of its sales whose right was lost with a cut.
+    /// A group for the lane, after word of each of its uses whose right was lost with a cut. That may be so if the group is
+    /// late, or if it is new and `is_salvaged`, since its device may then have forgotten its last cut.
     ///
     /// A word's dot comes of what it says, so it is merged once, however many servers send it.
-    pub fn after_word_of_lost_grants(&self, group: Group) -> Result<Vec<Group>> {
-        let (mut groups, may_have_any) =
-            (Vec::new(), late::is_late(&group) && !fail_point!("lost-grant-stays-on-sale"));
+    pub fn after_word_of_lost_grants(&self, group: Group, is_salvaged: bool) -> Result<Vec<Group>> {
+        let (mut groups, may_have_any) = (Vec::new(), is_salvaged || late::is_late(&group));
+        let dot = |kind, said: Vec<u8>| Dot { writer: group.dot.writer.derive(kind, &said), sequence: 1 };
         for Edit { key, op, .. } in group.edits.iter().filter(|_| may_have_any) {
-            if let Op::Spend(units) = op
+            if let Op::Spend(units) | Op::HandBack(units) = op
                 && let Some(grant) =
                     Grant::of_right_key(key).filter(|it| !it.is_from_before(self.incarnation))
                 && self.row(group.home, key)?.versions.is_empty()
             {
-                let word = Return::late_sale(grant, units.clone());
-                let dot = Dot { writer: group.dot.writer.derive("sale", &codec::encode(&word)), sequence: 1 };
-                groups.push(Group { dot, home: word.grant.lender, edits: vec![word.edit()] });
+                if matches!(op, Op::Spend(_)) && !fail_point!("lost-grant-stays-on-sale") {
+                    let word = Return::late_sale(grant, units.clone());
+                    let dot = dot("sale", codec::encode(&word));
+                    groups.push(Group { dot, home: word.grant.lender, edits: vec![word.edit()] });
+                }
+                let note = Edit { scope: group.home, key: Right::trusted_key(key), op: op.clone() };
+                let dot = dot("trusted", codec::encode(&(group.dot.sequence, &note)));
+                groups.push(Group { dot, home: group.home, edits: vec![note] });
             }
         }
         groups.push(group);

@@ -40,7 +40,12 @@ pub(crate) fn a_seat_that_an_outbox_sold_on_a_lost_grant_is_not_sold_again() -> 
     play(include_str!("../../traces/claims/lost-grant.txt"), Rule::NoOversell)
 }
 
-/// The same, but the sale has left the outbox.
+#[cfg_attr(test, test)]
+pub(crate) fn a_till_that_sold_once_on_a_lost_grant_is_not_accused() -> Verdict {
+    play(include_str!("../../traces/claims/lost-sales.txt"), Rule::Alarm)
+}
+
+/// As two scenes above, but the sale has left the outbox.
 #[cfg_attr(test, test)]
 pub(crate) fn a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again() -> Verdict {
     let script = include_str!("../../traces/claims/lost-grant.txt").replace("route till\n", "");
