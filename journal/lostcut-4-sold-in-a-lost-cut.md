@@ -24,12 +24,16 @@ After a lost cut a device uploads all that it has kept, before any newer edit. N
 **Older groups.** 4 MiB were too few for a busy device while the third host was away. So before it drops any, a device now [consults](../crates/device/src/replica/third_disk.rs) its home's hosts, and keeps all that three of them have not confirmed.
 That costs three empty reads for every 4 MiB, repeated every few seconds while a host is away and the device commits, and up to 128 MiB of its disk for that long. No format changes.
 
-**What is left.** Two expected failures, in the device's `lost_cuts::`. A restore of the cluster drops those groups too, on purpose.
+**After a salvage.** A salvage dropped those groups. It cannot wait to be told that its cut is lost, since the cut's name may be among the damage. So it now puts all that are intact back into the outbox, with stand-ins for the rest.
+The server's marks take out again those that it has, before any is sent. A sale that it lacks is taken as [any salvaged one](uploads-4-salvage-and-lost-cut.md), and its lender is told.
+The cost is a larger outbox until the first cut. And if the cluster is restored before that, those edits come back, which another device would have dropped.
 
-- `a_group_is_uploaded_again_however_much_has_followed_it`. Past 128 MiB the oldest are dropped all the same. We first had no bound. But then one dead server fills the disk of every busy gateway, and all of it must go back into the outbox in one write.
-  A finite disk must at some point drop them or stop selling.
-- `a_salvaged_device_uploads_again_what_a_lost_cut_had_covered`. It takes damage to all three disks that have the sale. A fix looks possible, and has not been built: a salvage could number its outbox on from the intact recent groups.
-  It would then lack the stand-ins before them, and so rely on its record of its last cut, which is just what a salvage must not do.
+**What is left.** A restore of the cluster drops those groups on purpose.
 
-**Tests.** The scene `a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again`, with the fail point `lost-cut-loses-its-sales`; the trace `lost-sales`; `lost_cuts::` in the device's scripted tests; `lost_disks::` on real processes; and the simulator's `script::lost_disks`, which plays random trade and loses two disks once or twice.
+- Past 128 MiB the oldest are dropped all the same. We first had no bound. But then one dead server fills the disk of every busy gateway, and all of it must go back into the outbox in one write.
+  A finite disk must at some point drop them or stop selling. `a_group_is_uploaded_again_however_much_has_followed_it` is expected to fail.
+- The device's copy is the third, and can be lost too: by damage, or by a restore of the device. A move to another site drops it, and so does the first cut after a salvage, for the groups before a damaged one.
+
+**Tests.** The scene `a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again`, with the fail point `lost-cut-loses-its-sales`; the trace `lost-sales`; `lost_cuts::` in the device's scripted tests; `lost_disks::` on real processes; and the simulator's `script::lost_disks`, which plays random trade and loses two disks once or twice, with salvages and without.
+For a salvage, the scene `nor_is_it_if_its_till_has_been_salvaged`, with `salvage-drops-covered-groups` and `salvaged-sale-stays-on-sale`.
 The traces `lost-cut-is-given-up` and `lost-cut-comes-after-all` required that the covered group was lost. They now require that it is back, once.

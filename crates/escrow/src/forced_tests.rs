@@ -1051,3 +1051,45 @@ fn a_sold_seat_that_a_restore_lost_is_not_sold_again_once_it_is_added_again() {
     assert!(side.change(StockChange::Add(row("B"))));
     assert!(!sells(&mut side, "B"), "the seat is sold twice");
 }
+
+proptest! {
+    /// A till makes up sales on grants that its next claims may get, at any seam, and sells and refunds as it likes.
+    #[test]
+    fn made_up_lost_grants_lose_no_unit_and_thaw_none(
+        is_restored: bool,
+        steps in prop::collection::vec((0..4u8, 0..3usize, 0..4u64, 0..400u64), 1..16),
+    ) {
+        let (mut side, mut grants) = (Side::with(Supply::Count(400)), Vec::new());
+        if is_restored {
+            side.restore();
+            prop_assert!(side.change(StockChange::Add(Supply::Count(400))));
+        }
+        let free = |side: &mut Side| scopes().iter().fold(Units::default(), |all, &it| &all | &side.item(it).free);
+        side.settle();
+        let (before, everything) = (free(&mut side), Units::from(0..u64::MAX));
+        for (step, seam, ahead, unit) in steps {
+            let lender = scopes()[seam];
+            if step < 3 {
+                let (claimant @ Claimant { holder, .. }, claim) = side.claimant();
+                let number = (side.books[&lender].sequence() + 1 + ahead) << Grant::PLACE_BITS | 1;
+                let (item, incarnation) = (ITEM.into(), side.incarnation);
+                let grant = Grant { scope: root(), item, lender, number, holder, claim, incarnation };
+                side.upload(vec![Return::late_sale(grant.clone(), (unit..unit + 3).into()).edit()]);
+                let claim = Claim::new(claim, lender, name_at(lender), Want::Count(1));
+                side.decide(lender, |draft| draft.claim(claimant, &claim));
+                grants.push(grant);
+                side.top_up(lender, u64::from(step) * 10);
+                for (right, left) in side.rights().into_iter().filter(|(_, left)| !left.is_empty()) {
+                    side.use_up(&right.grant, left, true);
+                    grants.push(right.grant);
+                }
+            } else if let Some(grant) = grants.get(unit as usize % grants.len().max(1)) {
+                side.refund(grant, everything.clone());
+            }
+        }
+        grants.iter().for_each(|grant| side.refund(grant, everything.clone()));
+        let (after, frozen) = (free(&mut side), side.item(root()).frozen);
+        prop_assert!(after.is_subset(&before), "{:?} have thawed", &after - &before);
+        prop_assert_eq!((&after | &frozen).len(), if is_restored { 800 } else { 400 });
+    }
+}

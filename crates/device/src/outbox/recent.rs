@@ -15,7 +15,7 @@ use seamline_core::{codec, fail_point};
 use serde::{Deserialize, Serialize};
 
 use super::{GroupNumber, Queued};
-use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
+use crate::storage::{self, Record, Storage, StorageError, Table, WriteBatch};
 
 /// Some thousands of sales. So much is kept even once it is on three disks.
 const BYTES_KEPT: usize = 4 << 20;
@@ -41,6 +41,19 @@ fn key(number: u64) -> Vec<u8> {
 impl Recent {
     pub fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
         Ok(storage::load(storage, &Table::Recent.key())?.unwrap_or_default())
+    }
+
+    /// The groups among what is left of damaged files, in key order, with their numbers.
+    pub fn salvage(records: &[Record]) -> Vec<(u64, Queued)> {
+        let table = Table::Recent.key();
+        let head = records.iter().find(|(key, _)| *key == table);
+        let numbers = head.and_then(|(_, value)| codec::decode::<Self>(value).ok()).map(|head| head.numbers);
+        let group = |(key, value): &Record| {
+            let (number, group) = (Table::split(key).ok()?.0, codec::decode::<Queued>(value).ok()?);
+            let is_kept = numbers.as_ref().is_none_or(|numbers| numbers.contains(&number));
+            (is_kept && !group.is_stand_in()).then_some((number, group))
+        };
+        records.iter().filter(|(key, _)| key.starts_with(&table)).filter_map(group).collect()
     }
 
     /// Adds groups that are leaving the outbox, the first of which has the number `first`.

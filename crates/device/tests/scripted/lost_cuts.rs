@@ -159,16 +159,61 @@ fn a_group_is_uploaded_again_however_much_has_followed_it() {
     assert!(deliver(&mut bench).contains(&dots[0]), "the oldest group is lost");
 }
 
-/// This is left of it too.
 #[test]
-#[should_panic(expected = "a salvage has dropped it")]
 fn a_salvaged_device_uploads_again_what_a_lost_cut_had_covered() {
     let mut bench = Bench::online();
     let dot = covered(&mut bench, "one", Vec::new());
     let records = bench.backup();
     crate::salvage::salvage(&mut bench, records);
     lose_cut(&mut bench);
-    assert_eq!(deliver(&mut bench), [dot], "a salvage has dropped it");
+    assert_eq!(deliver_salvaged(&mut bench, &[]), [(dot, true)], "a salvage has dropped it");
+}
+
+/// Connects to a server with these marks. Returns what is uploaded, each with whether it has edits.
+fn deliver_salvaged(bench: &mut Bench, marks: &[Dot]) -> Vec<(Dot, bool)> {
+    let hello = bench.accept();
+    bench.receive(ToDevice::Welcome);
+    bench.cut(marks, hello.shapes.iter().map(|watched| (watched.id, Vec::new())).collect());
+    bench.receive(ToDevice::Credit(100));
+    bench.receive(ToDevice::AllHeard);
+    bench.uploads().into_iter().map(|(dot, edits)| (dot, !edits.is_empty())).collect()
+}
+
+/// Nobody tells it to start over, since the name of its last cut is lost. So are the second group, and their numbers.
+#[test]
+fn a_salvaged_device_uploads_just_what_its_server_lacks_of_the_groups_that_were_covered() {
+    for merged in 0..=4 {
+        let mut bench = Bench::online();
+        let mut dots = Vec::from(["a", "b", "c"].map(|key| covered(&mut bench, key, Vec::new())));
+        bench.restart();
+        bench.connect();
+        dots.push(covered(&mut bench, "d", Vec::new()));
+        dots.push(bench.commit(|tx| tx.put(home(), "last", "")).unwrap());
+        let mut records = bench.backup();
+        for key in [b"h".to_vec(), b"r".to_vec(), [&b"r"[..], &2u64.to_be_bytes()].concat()] {
+            records.remove(&key).unwrap();
+        }
+        crate::salvage::salvage(&mut bench, records);
+        let marks = Vec::from_iter(dots[..merged].iter().rev().copied());
+        let due = Vec::from_iter(dots.iter().map(|dot| (*dot, *dot != dots[1])).skip(merged));
+        assert_eq!(deliver_salvaged(&mut bench, &marks), due);
+    }
+}
+
+/// The damaged files also yield records of another numbering, which were deleted long ago.
+#[test]
+fn stale_records_cannot_put_a_salvaged_outbox_out_of_order() {
+    let mut bench = Bench::online();
+    let first = covered(&mut bench, "a", Vec::new());
+    bench.restart();
+    bench.connect();
+    let dots = [first, covered(&mut bench, "b", Vec::new()), covered(&mut bench, "c", Vec::new())];
+    let (mut records, key) = (bench.backup(), |number: u64| [&b"r"[..], &number.to_be_bytes()].concat());
+    records.remove(&b"r"[..]).unwrap();
+    let groups = [1, 2, 3].map(|number| records.remove(&key(number)).unwrap());
+    records.extend((1..).zip([2, 0, 2, 0, 2, 1, 2]).map(|(number, at)| (key(number), groups[at].clone())));
+    crate::salvage::salvage(&mut bench, records);
+    assert_eq!(deliver_salvaged(&mut bench, &[]), dots.map(|dot| (dot, true)));
 }
 
 #[test]

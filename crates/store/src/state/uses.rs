@@ -85,6 +85,7 @@ impl State {
     ///
     /// A word's dot comes of what it says, so it is merged once, however many servers send it.
     pub fn after_word_of_lost_grants(&self, group: Group, is_salvaged: bool) -> Result<Vec<Group>> {
+        let is_salvaged = is_salvaged && !fail_point!("salvaged-sale-stays-on-sale");
         let (mut groups, may_have_any) = (Vec::new(), is_salvaged || late::is_late(&group));
         let dot = |kind, said: Vec<u8>| Dot { writer: group.dot.writer.derive(kind, &said), sequence: 1 };
         for Edit { key, op, .. } in group.edits.iter().filter(|_| may_have_any) {

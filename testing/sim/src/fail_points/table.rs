@@ -116,6 +116,8 @@ pub(super) const GUARDS: &[Guard] = &[
     // The server that takes a sale on a lost grant tells its lender.
     Guard::scene("lost-cut-loses-its-sales", lost_cuts::a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again, &[NoOversell]),
     Guard::scene("lost-grant-stays-on-sale", lost_cuts::a_seat_that_an_outbox_sold_on_a_lost_grant_is_not_sold_again, &[NoOversell]),
+    Guard::scene("salvage-drops-covered-groups", lost_cuts::nor_is_it_if_its_till_has_been_salvaged, &[NoOversell]),
+    Guard::scene("salvaged-sale-stays-on-sale", lost_cuts::nor_is_it_if_its_till_has_been_salvaged, &[NoOversell]),
     // That sale is no double spend.
     Guard::scene("use-of-lost-right-is-a-double-spend", lost_cuts::a_till_that_sold_once_on_a_lost_grant_is_not_accused, &[Alarm]),
 

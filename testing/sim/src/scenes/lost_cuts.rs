@@ -51,3 +51,14 @@ pub(crate) fn a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again() -> Verdict 
     let script = include_str!("../../traces/claims/lost-grant.txt").replace("route till\n", "");
     play(&script.replace("till saved", "till synced\nroute till"), Rule::NoOversell)
 }
+
+/// The same, but the till no longer knows which cut it saw, so nobody tells it to start over.
+#[cfg_attr(test, test)]
+pub(crate) fn nor_is_it_if_its_till_has_been_salvaged() -> Verdict {
+    let script = include_str!("../../traces/claims/lost-grant.txt").replace("route till\n", "");
+    // The sync of a later edit keeps the power cut from putting the sale back.
+    let salvage =
+        "till synced\nroute till\nput till later\nawait till saved\ncrash till\nsalvage till\nstart till";
+    let script = script.replace("till saved", salvage);
+    play(&script.replace("s1 lost_history and ", ""), Rule::NoOversell)
+}

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_core::{Identity, Moment, ServerId};
-use seamline_device::{Output, Replica, Setup, Witness};
+use seamline_device::{Output, Replica, Setup, Storage, Witness, salvage_records};
 use seamline_server::SessionId;
 
 use super::Result;
@@ -14,6 +14,9 @@ use super::network::{Arrival, Network, Node, Wire};
 use super::transcript::{Transcript, describe_to_server};
 use crate::dice::Dice;
 use crate::machine::{Map, OpenMap};
+
+/// Of the record that names a device's last cut.
+pub(super) const LAST_CUT_KEY: &[u8] = b"h";
 
 pub(super) struct Handheld {
     pub identity: Identity,
@@ -84,6 +87,18 @@ impl Handheld {
     pub fn restore(&mut self) -> Result {
         self.require_stopped()?;
         *self.disk.borrow_mut() = self.backup.take().ok_or("there is no backup to restore")?;
+        Ok(())
+    }
+
+    /// Salvages its disk, of which just the records under these keys are lost.
+    pub fn salvage(&mut self, lost: &[&[u8]]) -> Result {
+        self.require_stopped()?;
+        let mut records = self.disk.take().records().clone();
+        records.retain(|key, _| !lost.contains(&&key[..]));
+        // A simulated device has no credentials, but a salvage insists on them.
+        records.insert(b"a".to_vec(), Vec::new());
+        OpenMap(self.disk.clone()).write(&salvage_records(records.into_iter().collect())?)?;
+        self.disk.borrow_mut().sync();
         Ok(())
     }
 

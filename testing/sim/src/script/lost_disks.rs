@@ -11,6 +11,7 @@ use seamline_core::rights::Spend;
 use super::app::Sale;
 use super::cluster::Cluster;
 use super::condition::Condition;
+use super::handheld::LAST_CUT_KEY;
 use super::network::{Node, Rule};
 use super::{Result, parse_need, parse_supply};
 use crate::dice::Dice;
@@ -34,6 +35,7 @@ struct Play {
     unrefunded: BTreeMap<String, Vec<Spend>>,
     /// The tills that have yet to upload what was lost.
     owing: BTreeSet<&'static str>,
+    has_salvages: bool,
 }
 
 impl Play {
@@ -55,7 +57,18 @@ impl Play {
         cluster.route("judge", Vec::new())?;
         let (counts, rows, unrefunded, owing) = Default::default();
         let (dice, online, servers) = (Dice::new(seed), TILLS.into(), (1..=3).map(ServerId).collect());
-        Ok(Self { cluster, dice, names: 0, online, servers, counts, rows, unrefunded, owing })
+        Ok(Self {
+            cluster,
+            dice,
+            names: 0,
+            online,
+            servers,
+            counts,
+            rows,
+            unrefunded,
+            owing,
+            has_salvages: false,
+        })
     }
 
     fn wait(&mut self, condition: &str) -> Result {
@@ -175,10 +188,25 @@ impl Play {
         self.wait("s1 whole and s2 whole and s3 whole")
     }
 
+    /// No group is lost, but the name of the till's last cut may be, and the numbers of its recent groups.
+    fn salvage_and_sync(&mut self, till: &'static str) -> Result {
+        self.cluster.forbidden.retain(|it| !it.to_string().starts_with(&format!("not {till} ")));
+        let lost = Vec::from_iter([LAST_CUT_KEY, b"r"].into_iter().filter(|_| self.dice.percent(50)));
+        self.cluster.crash(&Node::Device(till.into()))?;
+        self.cluster.handheld(till)?.salvage(&lost)?;
+        self.cluster.start(&Node::Device(till.into()))?;
+        self.connect(till, true)?;
+        self.wait(&format!("{till} synced"))
+    }
+
     /// Some tills may still owe what the last loss took.
     fn lose_two_disks(&mut self) -> Result {
         let all = self.dice.shuffled(self.servers.clone());
         let (third, pair) = all.split_first().expect("there are three");
+        if self.has_salvages {
+            let till = self.dice.one_of(TILLS);
+            self.salvage_and_sync(till)?;
+        }
         self.restart(pair, false)?;
         self.cluster.run_for(Duration::from_secs(2))?;
         self.cluster.add_rule(Rule::Partition(vec![*third]))?;
@@ -192,6 +220,9 @@ impl Play {
         for till in self.dice.shuffled(TILLS) {
             self.trade(4)?;
             self.owing.remove(till);
+            if self.has_salvages && self.dice.percent(70) {
+                self.salvage_and_sync(till)?;
+            }
             self.connect(till, true)?;
             if self.dice.percent(70) {
                 self.wait(&format!("{till} synced"))?;
@@ -235,8 +266,8 @@ impl Play {
     }
 }
 
-fn play(seed: u64) -> Result {
-    let mut play = Play::new(seed)?;
+fn play(seed: u64, has_salvages: bool) -> Result {
+    let mut play = Play { has_salvages, ..Play::new(seed)? };
     for _ in 0..=seed % 2 {
         play.trade(20)?;
         play.lose_two_disks()?;
@@ -246,7 +277,16 @@ fn play(seed: u64) -> Result {
 
 #[test]
 fn all_that_tills_have_saved_counts_once_after_two_disks_have_gone_back() {
-    let failure = |seed| play(seed).err().map(|error| format!("seed {seed}: {error}"));
+    play_all(false);
+}
+
+#[test]
+fn so_it_does_if_they_are_salvaged_before_and_after() {
+    play_all(true);
+}
+
+fn play_all(has_salvages: bool) {
+    let failure = |seed| play(seed, has_salvages).err().map(|error| format!("seed {seed}: {error}"));
     let failures = Vec::from_iter((0..48).filter_map(failure));
     assert!(failures.is_empty(), "{failures:#?}");
 }

@@ -70,6 +70,7 @@ pub enum Command {
     BackUp(String),
     Restore(String),
     Swap(String),
+    Salvage(String),
 
     Trace(#[arg(optional)] Vec<String>),
     Advance(String),
@@ -155,6 +156,7 @@ fn carry_out(command: &Command, cluster: &mut Cluster) -> Result {
         Command::Start(names) => names.iter().try_for_each(|name| cluster.start(&cluster.node(name)?)),
         Command::Wipe(name) => cluster.host(parse_server(name)?)?.wipe(),
         Command::Swap(name) => cluster.host(parse_server(name)?)?.swap(),
+        Command::Salvage(device) => cluster.handheld(device)?.salvage(&[handheld::LAST_CUT_KEY]),
         Command::BackUp(name) => match cluster.node(name)? {
             Node::Server(server) => cluster.host(server)?.back_up(),
             Node::Device(device) => cluster.handheld(&device)?.back_up(),
