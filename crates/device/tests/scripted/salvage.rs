@@ -1,6 +1,6 @@
 //! The stand-ins of a salvage take no room, however many groups the run had made.
 
-use seamline_core::protocol::{ToDevice, Watched};
+use seamline_core::protocol::{Cut, ToDevice, Watched};
 use seamline_core::{Edit, RunId, codec};
 use seamline_device::*;
 
@@ -96,4 +96,17 @@ fn a_salvage_drops_a_cut_that_was_written_and_not_applied() {
     let records = bench.backup();
     salvage(&mut bench, records);
     assert!(!bench.replica.view().holds(home(), ""));
+}
+
+/// The disk is as a power cut leaves it once that cut has been shown: the record is synced, and its application is not.
+#[test]
+fn but_it_goes_on_from_that_cut() {
+    let (mut bench, mut bookmark) = (Bench::online(), bookmark());
+    bookmark.position.number += 1;
+    bench.holds_syncs = true;
+    bench.receive(ToDevice::Cut(Cut { bookmark: bookmark.clone(), marks: Vec::new(), shapes: Vec::new() }));
+    let records = bench.backup();
+    bench.holds_syncs = false;
+    salvage(&mut bench, records);
+    assert_eq!(bench.accept().shown, Some(bookmark));
 }
