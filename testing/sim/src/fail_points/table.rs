@@ -343,6 +343,9 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("outdated-leader-is-not-told", legacies::a_starting_voter_tells_a_leader_of_a_later_term, &[Progress]),
     // Nor does it send another voter a decision that it could forget.
     Guard::scene("proposal-is-sent-before-its-sync", legacies::a_force_leaves_out_a_proposal_that_its_author_has_forgotten, &[Convergence]),
+    // Or tell one to a voter that is starting, before or after a restart of its own.
+    Guard::scene("proposal-is-told-before-its-sync", legacies::a_starting_voter_copies_no_proposal_that_its_leader_could_forget, &[Convergence]),
+    Guard::scene("replayed-log-is-told-before-its-sync", legacies::a_starting_voter_copies_no_proposal_that_a_restarted_leader_could_forget, &[Convergence]),
     // A force waits for its cut to have the decisions that the logs have dropped.
     Guard::scene("force-outruns-its-cut", legacies::a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs, &[NoOversell]),
     // A takeover raises no alarm while a member is away, which may have what it waits for.

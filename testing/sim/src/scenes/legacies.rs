@@ -128,16 +128,21 @@ pub(crate) fn a_force_keeps_what_a_restarted_leader_had_emitted() -> Verdict {
 ///
 /// The leader's sync takes 400 ms. If the power goes later than that, its disk comes back as an old copy, and the vouch is false.
 fn force_after_a_forgotten_proposal(power_lasts: Duration) -> Verdict<World> {
+    force_after_a_power_cut(ms(400), |world| world.run_for(power_lasts))
+}
+
+/// The same, with any time for the leader's sync, and anything between its proposal and the power cut.
+fn force_after_a_power_cut(sync_time: Duration, meanwhile: impl Fn(&mut World) -> Verdict) -> Verdict<World> {
     let (site, stock) = (scope("north"), vec![Stock::new(0, scope("north"), false, 4)]);
     let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(4, 2) }, 0)?;
     gather(&mut world)?;
     come_to_rest(&mut world)?;
     let (before, entries) = (world.snapshot(FIRST), seam(&world, FIRST, site).entries);
-    machine(&mut world, FIRST).seam_sync_delay = ms(400);
+    machine(&mut world, FIRST).seam_sync_delay = sync_time;
     world.links.cut(FIRST, THIRD, FOR_GOOD);
     world.with_app(0, |app| app.insist(0, 1))?;
     catch_moment(&mut world, "the leader proposes", |world| seam(world, FIRST, site).entries > entries)?;
-    world.run_for(power_lasts)?;
+    meanwhile(&mut world)?;
     world.take_offline(0, FOR_GOOD);
     world.cut_server_power(FIRST, Duration::ZERO);
     let host = world.hosts.get_mut(&FIRST).expect("the server exists");
@@ -158,6 +163,29 @@ fn force_after_a_forgotten_proposal(power_lasts: Duration) -> Verdict<World> {
 #[cfg_attr(test, test)]
 pub(crate) fn a_force_leaves_out_a_proposal_that_its_author_has_forgotten() -> Verdict {
     require_one_group_for_each_dot(&force_after_a_forgotten_proposal(ms(100))?)
+}
+
+/// These servers restart while the leader's sync is under way, so the second voter asks for the others' logs.
+fn force_after_restarts_and_a_power_cut(restarting: &[ServerId]) -> Verdict {
+    require_one_group_for_each_dot(&force_after_a_power_cut(ms(8000), |world| {
+        let until = world.now + ms(7000);
+        world.take_offline(0, FOR_GOOD);
+        restarting.iter().for_each(|&server| world.stop_server(server, Duration::ZERO));
+        world.run_for(ms(100))?;
+        catch_moment(world, "the second has rejoined", |world| {
+            world.now >= until || seam(world, SECOND, scope("north")).condition != SeamCondition::Starting
+        })
+    })?)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_starting_voter_copies_no_proposal_that_its_leader_could_forget() -> Verdict {
+    force_after_restarts_and_a_power_cut(&[SECOND])
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_starting_voter_copies_no_proposal_that_a_restarted_leader_could_forget() -> Verdict {
+    force_after_restarts_and_a_power_cut(&[FIRST, SECOND])
 }
 
 #[test]
