@@ -354,6 +354,30 @@ fn a_restore_counts_as_stock_what_a_forced_site_sold_and_the_root_withdrew() {
 }
 
 #[test]
+fn a_late_sale_of_what_the_root_withdrew_leaves_no_more_units_than_stock_after_any_restore() {
+    let ([_, north, south], mut old) = (scopes(), Side::with(Supply::Count(400)));
+    let books = [(north, book(north, FORCED_AT).kept_by(WriterId::of_forced_seam(north, FORCED_AT)))].into();
+    let mut forced = Side { rows: old.rows.clone(), books, log: Vec::new(), counter: 1 << 20, ..old };
+    let (sold, held) =
+        (forced.sell(north, Want::Count(2)).unwrap(), forced.claim(north, Want::Count(3)).unwrap());
+    old.log.clear();
+    assert_eq!(old.claim(root(), Want::Count(400)).err(), Some(Outcome::Waiting));
+    old.settle();
+    assert!(old.change(StockChange::Withdraw(Want::Count(400))));
+    forced.books.extend([root(), south].map(|scope| old.books.remove_entry(&scope).unwrap()));
+    old.books.clear();
+    forced.heal(old);
+
+    forced.restore();
+    sell_late(&mut forced, &held.grant, held.units.clone());
+    forced.refund(&held.grant, held.units);
+    forced.restore();
+    forced.refund(&sold.grant, sold.units.clone());
+    let item = forced.item(root());
+    assert_eq!((item.stock, item.free, item.frozen), (2, Units::default(), sold.units));
+}
+
+#[test]
 fn late_sales_and_their_refunds_stand_whichever_epoch_of_a_restored_keeper_took_them() {
     let mut old = Side::with(row("A B C D E"));
     let grants = ["A B C", "D E"].map(|it| old.claim(root(), Want::Seats(seats(it))).unwrap().grant);
