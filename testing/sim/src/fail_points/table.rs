@@ -331,6 +331,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("later-edit-strands-scope", lost_batches::a_site_goes_on_without_a_lost_batch_although_a_later_one_of_that_lane_edits_it, &[Progress]),
     // A router passes on the refusal of a pending sale, although it has given the claim up.
     Guard::scene("late-refusal-is-dropped", patience::pending_sales_are_declined_although_a_commit_outlasts_their_claims, &[Progress]),
+    // A slice's refusal waits for no commit, so the claim has time left for the item's own seam.
+    Guard::scene("slice-refusal-awaits-a-commit", patience::a_pending_sale_gets_past_a_slice_whose_commits_outlast_its_claims, &[Progress]),
     // A grant that comes after a pending sale's turn serves that sale.
     Guard::scene("late-grant-goes-back", patience::a_pending_sale_is_settled_although_a_grant_takes_longer_than_its_turn, &[Progress]),
     // A force first emits the decisions that the present voters have in their logs.
