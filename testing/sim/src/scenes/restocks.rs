@@ -70,22 +70,36 @@ pub(crate) fn nobody_hears_sold_out_from_a_router_that_is_behind() -> Verdict {
     audit(&mut world, false)
 }
 
-/// What is left of stock-20. The old voters see just what they would if the third were dead.
-#[test]
-#[should_panic(expected = "the old voters say \"sold out\" after a restock")]
-fn nobody_hears_sold_out_from_the_old_voters_of_a_forced_seam() {
-    let ask_old_voters = || -> Verdict<_> {
-        let mut world = sold_out(&[1, 2, 4])?;
-        world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5, 6]), false, FOR_GOOD);
+/// What a customer at the old voters hears. The rest of the cluster has forced the seam and restocked the item, or has died.
+#[cfg(test)]
+fn ask_old_voters(voters: &[u16], is_forced: bool) -> Verdict<Result<(), Refusal>> {
+    let mut world = sold_out(voters)?;
+    world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5, 6]), false, FOR_GOOD);
+    world.handhelds[0].confined_to = Some(ServerId(1));
+    world.take_offline(0, world.now);
+    if is_forced {
         world.oracle.sales.forcings.usurped_root = Some(scope("root"));
         world.oracle.sales.forcings.is_split = true;
-        world.handhelds[0].confined_to = Some(ServerId(1));
-        world.take_offline(0, world.now);
         crate::usurping::force(&mut world, scope("root"), ServerId(4))?;
         world.run_for(ms(10_000))?;
         restock(&mut world)?;
-        ask(&mut world)
-    };
-    let answer = ask_old_voters().unwrap();
+    } else {
+        ids(&[3, 4, 5, 6]).into_iter().for_each(|server| world.stop_server(server, FOR_GOOD));
+        world.run_for(ms(10_000))?;
+    }
+    ask(&mut world)
+}
+
+/// What is left of stock-20.
+#[test]
+#[should_panic(expected = "the old voters say \"sold out\" after a restock")]
+fn nobody_hears_sold_out_from_the_old_voters_of_a_forced_seam() {
+    let answer = ask_old_voters(&[1, 2, 4], true).unwrap();
     assert!(answer != Err(Refusal::SoldOut), "the old voters say \"sold out\" after a restock");
+}
+
+/// They see just the same as in the last scene.
+#[test]
+fn two_voters_say_sold_out_although_all_other_servers_are_dead() {
+    assert_eq!(ask_old_voters(&[1, 2, 4], false).unwrap(), Err(Refusal::SoldOut));
 }
