@@ -6,6 +6,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 import pytest
 from conftest import DEADLINE, token
 
@@ -106,3 +107,7 @@ def test_a_value_with_a_number_that_is_not_finite_is_an_error_and_not_a_null(dev
         with pytest.raises(errors.InvalidArgument):
             device.transact(lambda tx: tx.put_json("north", name, value))
     device.transact(lambda tx: tx.put_json("north", name, {"totals": [1.5, None, 10**30]}))
+
+
+def test_a_value_with_raw_json_may_have_a_null(device: Device, name: str) -> None:
+    device.transact(lambda tx: tx.put_json("north", name, {"raw": msgspec.Raw(b"[1]"), "note": None}))

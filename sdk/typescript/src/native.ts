@@ -194,8 +194,11 @@ export const WAIT_MAX_MS = 2 ** 31 - 1;
 
 /** JSON would turn a number that is not finite into `null`, which in a request means the default: for a count, 1. */
 export function toJson(whole: unknown): string {
-  return JSON.stringify(whole, (field, value) => {
-    if (typeof value !== "number" || Number.isFinite(value)) return value;
+  return JSON.stringify(whole, function (this: Record<string, unknown>, field, encoded) {
+    // A date whose number is NaN has made itself `null` by now.
+    const given = this[field];
+    const value = types.isDate(given) || types.isNumberObject(given) ? Number(given) : encoded;
+    if (typeof value !== "number" || Number.isFinite(value)) return encoded;
     throw new SeamlineError("bad_request", `${field || "the value"} is ${value}: give a finite number`);
   });
 }

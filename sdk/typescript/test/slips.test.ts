@@ -75,3 +75,9 @@ test("an endless timeout is endless", async () => {
   await watching;
   await device.sync({ timeout_ms: Infinity });
 });
+
+test("a date that is not valid is an error, and not a null", async () => {
+  await using device = await enrol();
+  await assert.rejects(device.transact((tx) => tx.put("north", randomName(), { at: new Date("soon") as any })), { code: "bad_request" });
+  await device.transact((tx) => tx.put("north", randomName(), { at: new Date(0) as any }));
+});

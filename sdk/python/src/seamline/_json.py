@@ -14,7 +14,8 @@ T = TypeVar("T")
 def encode(value: object) -> bytes:
     """JSON has no NaN and no infinity, and a `null` in their place would be another value."""
     text = msgspec.json.encode(value)
-    parts = [msgspec.to_builtins(value)] if b"null" in text else []
+    # All that can be encoded but has no builtin form is a `Raw`, which is JSON already.
+    parts = [msgspec.to_builtins(value, enc_hook=lambda _: None)] if b"null" in text else []
     while parts:
         part = parts.pop()
         if isinstance(part, float) and not math.isfinite(part):
