@@ -2,6 +2,7 @@
 
 **How it showed.** Two simulated seeds of some 7,500 broke "work goes on": 1047500155 at `97ff130`, and 1047400283 on a build made while [forcing-2](forcing-2-replaced-proposal.md) was being fixed.
 Every sync took up to 2.9 s. A till with several pending sales of an item that was sold out, or nearly, heard `unavailable` for over two minutes. Nothing was lost or sold twice.
+A third, 12000000033, failed in the same way just before the fix: the leader refused every try of one sale, too late for its router.
 
 **Cause.** The refusal of a pending sale waits at the leader for a commit. A router pursues one copy of a claim for 5 s, and dropped an answer that came later. So the till never heard one, nor learnt to wait longer, as it does from a late grant.
 The leader keeps a slow commit as proof for the till's next try, but only one for each till and item. The till's other sales then started a new decision, and `none_now` waits for that too. It went on for as long as the disks were slow.
