@@ -41,7 +41,7 @@ impl Holds {
         now: Moment,
     ) {
         if !self.has_room(device) {
-            self.0.retain(|_, held| now - held.read_at < IDLE_WHEN_FULL_MAX);
+            self.make_room(device, now);
         }
         if self.has_room(device)
             && let Some(cut) = cut()
@@ -70,7 +70,50 @@ impl Holds {
     }
 
     fn has_room(&self, device: DeviceId) -> bool {
-        let its_own = self.0.keys().filter(|(holder, ..)| *holder == device).count();
-        self.0.len() < HELD_MAX && its_own < HELD_PER_DEVICE_MAX
+        self.0.len() < HELD_MAX && self.has_share(device)
+    }
+
+    fn has_share(&self, device: DeviceId) -> bool {
+        self.0.keys().filter(|(holder, ..)| *holder == device).count() < HELD_PER_DEVICE_MAX
+    }
+
+    /// Gives up the cut that has been idle for longest. A device that has used up its share can give up only its own.
+    fn make_room(&mut self, device: DeviceId, now: Moment) {
+        let has_share = self.has_share(device);
+        let idle = self.0.iter().filter(|((holder, ..), held)| {
+            (has_share || *holder == device) && now - held.read_at >= IDLE_WHEN_FULL_MAX
+        });
+        if let Some((&key, _)) = idle.min_by_key(|(_, held)| held.read_at) {
+            self.0.remove(&key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::{LaneId, Position, ServerId};
+    use seamline_store::disk::Result;
+    use seamline_store::storage::Database;
+    use seamline_store::{Frontier, Readiness, State, Step};
+
+    use super::*;
+
+    #[test]
+    fn a_device_that_asks_for_more_than_its_share_ends_no_slow_read_of_another() -> Result<()> {
+        let (directory, scope) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());
+        let mut state = State::open(Box::new(Database::open(directory.path())?), 1)?;
+        state.start_scope(scope, Readiness::Replaying(Frontier::default()))?;
+        state.replay(scope, Vec::new(), Frontier::default())?;
+        let position = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number: 1 };
+        state.apply(Step { position, causes: Vec::new(), groups: Vec::new() })?;
+
+        let (mut holds, start) = (Holds::default(), Moment::default());
+        let (slow, thief, later) = (DeviceId(1), DeviceId(2), start + 2 * IDLE_WHEN_FULL_MAX);
+        holds.begin(slow, 0, || state.snapshot(scope), start);
+        (0..100).for_each(|name| holds.begin(thief, name, || state.snapshot(scope), later));
+        let hold = Hold { name: 0, at: Some(position) };
+        assert!(holds.get(slow, hold, scope, later).is_some(), "its read must begin again");
+        assert_eq!(holds.0.len(), 1 + HELD_PER_DEVICE_MAX);
+        Ok(())
     }
 }
