@@ -11,6 +11,7 @@ use seamline_store::disk::Result;
 
 use super::follower::{Age, Follower, Next};
 use super::late::LateGroups;
+use super::page::Budget;
 use super::watches::Watches;
 use super::window::Window;
 use crate::outbox::Outbox;
@@ -179,7 +180,7 @@ impl Feed {
         &mut self,
         watches: &mut Watches,
         latest: &Age,
-        budget_bytes: &mut usize,
+        budget: &mut Budget,
         current: &Current,
         outbox: &mut Outbox,
     ) -> Result<usize> {
@@ -188,7 +189,7 @@ impl Feed {
             self.followers.values_mut().filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
         let can_wait = |it: &Follower| it.is_in_pass() && it.needs_page(watches.get(&it.shape));
         if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, can_wait(follower)))
-            && let Some(stage) = follower.scan(watches, current.state, latest, budget_bytes)?
+            && let Some(stage) = follower.scan(watches, current.state, latest, budget)?
         {
             let bytes = codec::encoded_len(&stage.rows);
             self.send_stage(stage, current, outbox);

@@ -16,7 +16,7 @@ use seamline_store::disk::Result;
 use seamline_store::{Stamp, State};
 
 use super::changes::Changes;
-use super::page::scan_page;
+use super::page::{Budget, scan_page};
 
 pub(super) struct LookBack {
     /// It has every row that it passed which was last changed after this cut.
@@ -33,16 +33,11 @@ impl LookBack {
         Self { since, began: now, through: None, found: BTreeMap::new(), bytes: 0 }
     }
 
-    /// Scans one page, spending from `budget_bytes`. It breaks at the end of the shape.
-    pub fn scan(
-        &mut self,
-        shape: &Shape,
-        state: &State,
-        budget_bytes: &mut usize,
-    ) -> Result<ControlFlow<()>> {
+    /// Scans one page, spending from `budget`. It breaks at the end of the shape.
+    pub fn scan(&mut self, shape: &Shape, state: &State, budget: &mut Budget) -> Result<ControlFlow<()>> {
         let Self { found, bytes, .. } = self;
         self.through =
-            scan_page(shape, self.through.as_deref(), Some(self.since), state, budget_bytes, |stored| {
+            scan_page(shape, self.through.as_deref(), Some(self.since), state, budget, |stored| {
                 let (rows, rows_bytes) = found.entry(stored.stamp).or_default();
                 rows.push(Arc::new((stored.key.to_owned(), stored.decode()?)));
                 *rows_bytes += stored.bytes();
@@ -107,12 +102,12 @@ mod tests {
 
             let (mut changes, mut look_back) =
                 (Changes::new(state.stamp()), LookBack::new(Stamp(0), state.stamp()));
-            assert!(look_back.scan(&shape, &state, &mut 1)?.is_continue());
+            assert!(look_back.scan(&shape, &state, &mut Budget::of(1))?.is_continue());
             changes.push(Stamp(3), &add(&mut state, &shape, "a")?);
             if is_change_dropped {
                 changes.drop_oldest(Stamp(4));
             }
-            assert!(look_back.scan(&shape, &state, &mut 1000)?.is_break());
+            assert!(look_back.scan(&shape, &state, &mut Budget::of(1000))?.is_break());
             look_back.finish(&mut changes, Stamp(0));
 
             assert_eq!(changes.reaches(Stamp(0)), !is_change_dropped);
