@@ -4,7 +4,8 @@
 //! oldest first, and only then takes them away. So a crash leaves the state as it was after some write, and a
 //! reader may meet a change twice, but never misses one.
 //!
-//! A layer that a snapshot or the filing thread holds is never changed. The next write starts a new one.
+//! A layer that a snapshot or the filing thread holds is never changed. The next write starts a new one. Devices
+//! can ask for snapshots, and every read goes through all the layers, so small ones are copied into one.
 
 use std::cell::Cell;
 use std::hint::black_box;
@@ -26,6 +27,11 @@ const FILTER_KEYS_MIN: usize = 1 << 22;
 /// what a layer can add, and takes about as long as filing one.
 const CENSUS_BYTES_AT_START: usize = 4 << 20;
 const CENSUS_BYTES_PER_FILING: usize = 2 * layer::BYTES_MAX;
+/// With so many layers, the newest are copied into one, up to this size.
+const LAYERS_MAX: usize = 8;
+const FOLDED_BYTES_MAX: usize = 2 << 20;
+/// A smaller layer counts as so large.
+const FOLDED_BYTES_MIN: usize = 16 << 10;
 
 pub struct Database {
     shared: Arc<Shared>,
@@ -117,6 +123,25 @@ impl Shared {
 }
 
 impl Memory {
+    /// Starts a layer that can be written. Unless layers are being filed, it may take the place of some small ones.
+    fn start_layer(&mut self, may_fold: bool) {
+        let (mut top, mut bytes) = (Layer::default(), 0);
+        if may_fold && self.layers.len() >= LAYERS_MAX {
+            // A layer waits until those above it are about as large, so that it is not copied again and again.
+            let small = self.layers.iter().rev().map(|layer| layer.bytes().max(FOLDED_BYTES_MIN));
+            let small = small.take_while(|&more| {
+                let is_alike = bytes == 0 || more <= 2 * bytes;
+                bytes += more;
+                is_alike && bytes <= FOLDED_BYTES_MAX
+            });
+            let count = Some(small.count()).filter(|&count| count > 1).unwrap_or(0);
+            for layer in self.layers.split_off(self.layers.len() - count) {
+                layer.changes(&[], None).for_each(|(key, value)| top.set(key, value));
+            }
+        }
+        self.layers.push(Arc::new(top));
+    }
+
     /// A key's value, if that can be told without RocksDB.
     fn get(&self, key: &[u8]) -> Option<Option<Vec<u8>>> {
         let hash = KeyHash::of(key);
@@ -127,15 +152,22 @@ impl Memory {
 
 impl Store for Database {
     fn write(&mut self, changes: Changes) -> Result<()> {
-        let mut memory = self.shared.memory();
-        let layers = &mut memory.layers;
-        if layers.last_mut().and_then(Arc::get_mut).is_none() {
-            layers.push(Arc::default());
+        // Held only if no filing is under way, and then none begins.
+        let rest = self
+            .filer
+            .as_ref()
+            .is_none_or(JoinHandle::is_finished)
+            .then(|| self.shared.filing.try_lock().ok());
+        let (rest, mut memory) = (rest.flatten(), self.shared.memory());
+        if memory.layers.last_mut().and_then(Arc::get_mut).is_none() {
+            memory.start_layer(rest.is_some());
         }
+        let layers = &mut memory.layers;
         let top = layers.last_mut().and_then(Arc::get_mut).expect("nobody else holds the top layer");
         changes.iter().for_each(|(key, value)| top.set(key, value));
-        let is_full = top.is_full();
-        drop(memory);
+        let is_full = top.is_full()
+            || (rest.is_some() && layers.iter().map(|layer| layer.bytes()).sum::<usize>() > layer::BYTES_MAX);
+        drop((memory, rest));
         if is_full { self.start_filing() } else { Ok(()) }
     }
 
@@ -220,6 +252,38 @@ mod tests {
             ControlFlow::Continue(())
         })?;
         Ok(keys)
+    }
+
+    #[test]
+    fn a_snapshot_between_every_two_writes_does_not_pile_up_layers() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open(directory.path())?;
+        database.write(set("bcdefghijklmnopqrstuvwx"))?;
+        database.syncer()()?;
+        let mut expected = std::collections::BTreeSet::from_iter('b'..='x');
+        for (turn, key) in ('b'..='x').cycle().take(200).enumerate() {
+            let (held, before) = (database.snapshot(), String::from_iter(&expected));
+            let value = (turn % 3 == 0).then(|| vec![key as u8]);
+            _ = if value.is_some() { expected.insert(key) } else { expected.remove(&key) };
+            database.write([(vec![key as u8], value)].into_iter().collect())?;
+            assert_eq!((keys(&*held)?, keys(&database)?), (before, String::from_iter(&expected)));
+            assert!(database.shared.memory().layers.len() <= LAYERS_MAX, "each read goes through them all");
+        }
+        database.syncer()()?;
+        assert_eq!(keys(&database)?, String::from_iter(&expected));
+        Ok(())
+    }
+
+    #[test]
+    fn layers_that_are_full_between_them_are_filed() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open(directory.path())?;
+        for key in 0..5 {
+            let _held = database.snapshot();
+            database.write([(vec![key], Some(vec![0; layer::BYTES_MAX / 4]))].into_iter().collect())?;
+        }
+        assert!(database.filer.is_some(), "they stay in memory");
+        Ok(())
     }
 
     #[test]
