@@ -9,6 +9,7 @@
 )]
 
 mod audit;
+mod audit_turns;
 mod availability;
 mod balance;
 mod book;

@@ -110,7 +110,7 @@ impl Draft<'_> {
             self.write(Loan::closed_key_in(self.scope(), grant), &loan);
         }
         if !twice.is_empty() {
-            self.audit_now(name);
+            self.note_lent_again(name, &loan.places(&twice));
         }
         let rest = Return::late_sale(grant.clone(), sold - &booked);
         match self.dealer_of(grant) {

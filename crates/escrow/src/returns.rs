@@ -27,12 +27,13 @@ impl Draft<'_> {
     /// Acts on versions of a return's or a notice's row that are in the cut, and removes just those. If any are left,
     /// that change to the row brings the leader back to it. Returns how many bytes of loans and rights it had to read.
     pub fn take_returns(&mut self, key: &str) -> usize {
-        self.grant_bytes = 0;
+        (self.grant_bytes, self.has_return_in_hand) = (0, true);
         if key.starts_with(EARLY_REFUND_PREFIX) {
             self.review_early_refund(key);
         } else {
             self.take_versions(key);
         }
+        self.has_return_in_hand = false;
         self.grant_bytes
     }
 
@@ -94,6 +95,9 @@ impl Draft<'_> {
 
     /// Books a sale whose right may be lost, and then the refunds that have waited for it.
     fn take_word_of_sale(&mut self, word: &Return) {
+        // It goes through the item's unlent units, whether or not it takes any.
+        let item = self.item(&self.name_of(&word.grant));
+        self.bytes += item.map_or(0, |item| item.free.ranges().len() + item.frozen.ranges().len());
         let is_from_before_a_restore = self.is_from_before_a_restore(&word.grant);
         if is_from_before_a_restore {
             self.take_late_sale(word);
@@ -147,6 +151,7 @@ impl Draft<'_> {
         if is_frozen && !self.has_room_among_frozen(name, |frozen| frozen | &places) {
             return None;
         }
+        let twice = self.leave_to_audit(name, &places, is_frozen)?;
         let item = self.item_mut(name);
         if was_open && count_out(item, &loan).is_none() {
             self.cut.reject(&open_key);
@@ -155,7 +160,7 @@ impl Draft<'_> {
         let units_before = loan.out.len();
         loan.out = &loan.out - &freed;
         let unlent = if is_frozen { &mut item.frozen } else { &mut item.free };
-        *unlent = &*unlent | &places;
+        *unlent = &*unlent | &(&places - &twice);
         withhold(item);
         let is_open = was_open && !returned.closes && !loan.out.is_empty();
         if is_open {
@@ -180,7 +185,7 @@ impl Draft<'_> {
         if is_settled && !may_lack_right {
             self.retire(&loan);
         }
-        if !fail_point!("unit-out-twice-freed") {
+        if !self.has_return_in_hand && !fail_point!("unit-out-twice-freed") {
             self.audit_if_out_twice(name, &places);
         }
         (!freed.is_empty() && !may_lack_right).then_some((loan.home, freed))

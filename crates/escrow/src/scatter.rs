@@ -34,7 +34,7 @@ const OUTLINE_RUNS_MAX: usize = 1 << 12;
 /// A slice's sets take runs of any length until they have this many.
 const SLICE_RUNS_MAX: usize = 1 << 14;
 
-/// What is in too many runs for a return to be acted on.
+/// Why a return cannot be acted on. Mostly, what is in too many runs.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Obstacle {
     /// The free units of the item with this name.
@@ -43,6 +43,8 @@ pub(super) enum Obstacle {
     Frozen(String),
     /// The loan of a grant, or the refunds that wait for its sales.
     Grant(Grant),
+    /// The item with this name must [wait its turn](super::audit_turns) to be audited.
+    Audit(String),
 }
 
 /// The keys of the returns that are postponed. A new leader finds them again, as it does all returns.
@@ -96,6 +98,7 @@ impl Draft<'_> {
         let is_of_item = |obstacle: &Obstacle| match obstacle {
             Obstacle::Item(item) | Obstacle::Frozen(item) => item == name,
             Obstacle::Grant(grant) => self.name_of(grant) == name,
+            Obstacle::Audit(_) => false,
         };
         let keys = self.book.postponed.iter().filter(|(it, _)| is_of_item(it)).flat_map(|(_, keys)| keys);
         let versions = keys.flat_map(|key| self.cut.row(key).versions);
@@ -140,11 +143,12 @@ impl Draft<'_> {
     /// The keys of the postponed returns that this decision has made room for.
     pub fn resume_returns(&mut self) -> Vec<String> {
         let mut eased = std::mem::take(&mut self.eased);
+        eased.extend(self.next_audit_turn());
         for obstacle in Vec::from_iter(self.book.postponed.keys().cloned()) {
             let has_room = match &obstacle {
                 Obstacle::Item(name) => self.changes_item(name) && self.free_runs(name) <= FREE_RUNS_MAX / 2,
                 Obstacle::Frozen(name) => self.changes_item(name) && self.has_thawed(name),
-                Obstacle::Grant(_) => false,
+                Obstacle::Grant(_) | Obstacle::Audit(_) => false,
             };
             if has_room {
                 eased.push(obstacle);

@@ -672,3 +672,106 @@ fn a_device_with_many_loans_cannot_have_them_read_for_every_request() {
     }
     assert!(cut.read_bytes() < 15 * one_scan, "{} scans", cut.read_bytes() / one_scan);
 }
+
+/// Rows that count single lookups too.
+struct Counted<'a>(&'a BTreeMap<String, Row>, std::cell::Cell<usize>);
+
+impl Counted<'_> {
+    const ROW_BYTES: usize = 256;
+}
+
+impl Rows for Counted<'_> {
+    fn row(&self, key: &str) -> Row {
+        self.1.update(|bytes| bytes + Self::ROW_BYTES);
+        self.0.row(key)
+    }
+
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
+        let rows = self.0.scan(prefix);
+        self.1.update(|bytes| bytes + rows.len() * Self::ROW_BYTES);
+        rows
+    }
+
+    fn read_bytes(&self) -> usize {
+        self.1.get()
+    }
+}
+
+const MADE_UP: u64 = 1000;
+
+impl Seam {
+    /// Acts on some returns in one decision. Returns how many rows that read, and the postponed keys that are due again.
+    fn take_together(&mut self, returns: impl Iterator<Item = Return>, now: Moment) -> (u64, Vec<String>) {
+        self.catch_up(usize::MAX);
+        let post = |Edit { key, op, .. }| {
+            let dot = Dot { writer: WriterId::of_run(OPERATOR, RunId(0)), sequence: 1 };
+            self.cut.entry(key.clone()).or_default().merge(dot, &op);
+            key
+        };
+        let keys = Vec::from_iter(returns.map(|it| it.edit()).map(post));
+        let cut = Counted(&self.cut, Default::default());
+        let mut draft = self.book.draft(&cut);
+        draft.note_time(now);
+        keys.iter().for_each(|key| _ = draft.take_returns(key));
+        draft.audit_returns();
+        let resumed = draft.resume_returns();
+        self.in_flight.extend(draft.finish());
+        ((cut.read_bytes() / Counted::ROW_BYTES) as u64, resumed)
+    }
+
+    /// A till has sold the first of ten units again on each of many grants that it has made up.
+    fn with_made_up_loans() -> (Self, Vec<Grant>, u64) {
+        let mut seam = Seam::with(Supply::Count(10));
+        seam.claim(1, &claim(1, Want::Count(1)));
+        let real = seam.right(1).grant;
+        let made_up = |number| Grant { number, holder: claimant(2).holder, ..real.clone() };
+        let (grants, mut rows) = (Vec::from_iter((1..=MADE_UP).map(made_up)), 0);
+        for grants in grants.chunks(100) {
+            let words = grants.iter().map(|grant| Return::late_sale(grant.clone(), (0..1).into()));
+            rows += seam.take_together(words, Moment::default()).0;
+        }
+        (seam, grants, rows)
+    }
+}
+
+fn return_of_first(grant: &Grant) -> Return {
+    Return::new(grant.clone(), (0..1).into(), false)
+}
+
+#[test]
+fn made_up_sales_of_a_unit_that_is_out_read_no_other_loans() {
+    let (mut seam, _, rows) = Seam::with_made_up_loans();
+    assert!(rows < 20 * MADE_UP, "{rows} rows were read");
+    assert_eq!(seam.values::<Loan>(CLOSED_PREFIX).len() as u64, MADE_UP);
+    assert_eq!(seam.values::<Units>(TWICE_PREFIX), [(0..1).into()]);
+}
+
+#[test]
+fn returns_of_a_unit_that_is_out_twice_share_audits_and_hold_up_no_other() {
+    let ((mut seam, grants, _), start) = (Seam::with_made_up_loans(), Moment::default());
+    let (rows, _) = seam.take_together(grants[..500].iter().map(return_of_first), start);
+    assert!(rows < 20 * MADE_UP, "{rows} rows were read");
+
+    seam.claim(3, &claim(1, Want::Count(9)));
+    let Right { grant, units, .. } = seam.right(3);
+    let rest = || grants[500..].iter().map(return_of_first);
+    let (_, resumed) = seam.take_together(rest().chain([Return::new(grant, units, true)]), start);
+    assert_eq!((seam.item().free, resumed.len()), ((1..10).into(), 0));
+    let out = seam.values::<Loan>(CLOSED_PREFIX).iter().map(|loan| loan.out.len()).sum::<u64>();
+    assert_eq!(out, 500, "they wait until the last audit is paid for");
+
+    let paid_at = seam.book.audit_at().unwrap();
+    assert_eq!(seam.take_together([].into_iter(), paid_at).1.len(), 500);
+    seam.take_together(rest(), paid_at);
+    assert_eq!((seam.item().free, seam.book.audit_at()), ((1..10).into(), None));
+    assert!(seam.values::<Units>(TWICE_PREFIX).is_empty());
+}
+
+/// A known bug, what is left of cuts-9.
+#[test]
+#[should_panic(expected = "one decision reads every loan")]
+fn the_audit_that_a_return_brings_about_is_spread_over_decisions() {
+    let (mut seam, grants, _) = Seam::with_made_up_loans();
+    let (rows, _) = seam.take_together(grants[..1].iter().map(return_of_first), Moment::default());
+    assert!(rows < MADE_UP, "one decision reads every loan");
+}

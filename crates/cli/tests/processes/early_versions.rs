@@ -179,3 +179,18 @@ async fn no_till_puts_frozen_seats_on_sale_through_a_made_up_lost_grant() {
     let report = office.until(json!({ "op": "stock", "item": "arena" }), json!({})).await["items"][0].take();
     assert_eq!((&report["frozen"], &report["free"]), (&json!(8), &json!(0)));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_till_that_makes_up_many_lost_grants_is_slowed() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    let (holder, claim) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1));
+    let spend = |number| {
+        let (scope, item, incarnation) = (north(), "arena".into(), Incarnation::FIRST);
+        let grant = Grant { scope, item, lender: scope, number, holder, claim, incarnation };
+        Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into()) }
+    };
+    upload_late_group(&cluster, &raw, 1, (1..=1000).map(spend).collect()).await;
+    let slowed = cluster.report(1).await.unwrap().status.slowed;
+    assert!(slowed.iter().any(|it| it.device == raw.id), "it makes loans as fast as it likes");
+}

@@ -24,6 +24,8 @@ use crate::access::was_released;
 
 /// A run of units in a right costs as much to merge as reading this many bytes.
 const RUN_BYTES: usize = 12;
+/// What the first use of a right that is not here counts as. It makes a loan for good, and no rate of claims has held it back.
+const UNKNOWN_RIGHT_BYTES: usize = 128 << 10;
 
 /// One session's uses of rights that no cut has yet.
 #[derive(Default)]
@@ -112,6 +114,9 @@ impl Uses {
             None if may_be_gone(key, is_late || self.is_salvaged, holder, current)? => (1, 1),
             _ => return Err(format!("these units of {key} were never granted to this device").into()),
         };
+        if right.is_none() && row.usage.is_none() && !self.is_in_custody && !self.coming.contains_key(key) {
+            current.state.meter.count(0, UNKNOWN_RIGHT_BYTES);
+        }
         let mut usage = *row.usage.unwrap_or_default();
         // The row is not what the device knows if some of its uses are lost or kept apart, or an operator has made one.
         let is_in_doubt = self.is_in_custody

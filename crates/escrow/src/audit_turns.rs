@@ -1,0 +1,122 @@
+//! The bound on the audits that returns bring about.
+//!
+//! A unit that is out twice is free only once it is back from every loan, and to tell that takes reading them all. A
+//! tampered till can put a unit on thousands of made-up loans, and then return each. So one audit serves all of an item's
+//! returns that come together, and audits keep within a budget. Beyond that such returns are postponed, and items take
+//! turns. That delays no other return.
+
+use std::time::Duration;
+
+use seamline_core::rights::Item;
+use seamline_core::{Moment, Units, fail_point};
+
+use super::scatter::Obstacle;
+use super::{Book, Draft};
+
+/// Auditing so much takes about a tenth of a core.
+const AUDIT_BYTES_PER_S: f64 = (2 << 20) as f64;
+/// The budget is saved up for this long.
+const SAVING_TIME: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct AuditTurns {
+    /// When the budget will have paid for the audits so far.
+    paid_at: Moment,
+    /// The last item whose postponed returns had a turn.
+    last_item: String,
+}
+
+/// An audit that must come before the decision is closed. Until then the units that it is about are on no sale.
+pub(super) struct DueAudit {
+    name: String,
+    /// Those that are to be frozen, unless they are still out.
+    frozen: Units,
+}
+
+impl Book {
+    /// When the returns that wait for an audit may have their turn.
+    pub fn audit_at(&self) -> Option<Moment> {
+        self.items_awaiting_audits().next().map(|_| self.audit_turns.paid_at)
+    }
+
+    fn items_awaiting_audits(&self) -> impl Iterator<Item = &String> {
+        let obstacles = self.postponed.range(Obstacle::Audit(String::new())..);
+        obstacles.filter_map(|(it, _)| if let Obstacle::Audit(name) = it { Some(name) } else { None })
+    }
+}
+
+impl Draft<'_> {
+    /// Those of some units that are out twice.
+    pub(super) fn out_twice(&mut self, name: &str, units: &Units) -> Units {
+        &self.noted_twice(name) & units
+    }
+
+    /// All that are. Reading them is work too, since made-up sales can split them finely.
+    pub(super) fn noted_twice(&mut self, name: &str) -> Units {
+        let twice = self.read::<Units>(&Item::twice_key(name)).unwrap_or_default();
+        self.bytes += 4 * twice.ranges().len();
+        twice
+    }
+
+    /// Whether the return in hand may bring an audit about. If not, it is to be postponed.
+    fn has_turn_to_audit(&mut self, name: &str) -> bool {
+        if self.due_audit.as_ref().is_some_and(|due| due.name == name) {
+            return true;
+        }
+        self.audit_returns();
+        let has_turn = self.book.audit_turns.paid_at <= self.book.tallies.now;
+        if !has_turn {
+            self.obstacle = Some(Obstacle::Audit(name.to_owned()));
+        }
+        has_turn
+    }
+
+    /// Leaves it to an audit whether those of the returned units that are out twice are now free, or else frozen.
+    /// Returns them, unless the return in hand is to be postponed.
+    pub(super) fn leave_to_audit(&mut self, name: &str, units: &Units, is_frozen: bool) -> Option<Units> {
+        let can_wait = self.has_return_in_hand && !fail_point!("unit-out-twice-freed");
+        let twice = match &self.due_audit {
+            _ if !can_wait => Units::default(),
+            // That audit will tell of them all, so the list of those that are out twice is not read again.
+            Some(due) if due.name == name => units.clone(),
+            _ => self.out_twice(name, units),
+        };
+        if twice.is_empty() {
+            return Some(twice);
+        } else if !self.has_turn_to_audit(name) {
+            return None;
+        }
+        self.balances.waive();
+        let begin = || DueAudit { name: name.to_owned(), frozen: Units::default() };
+        let due = self.due_audit.get_or_insert_with(begin);
+        if is_frozen {
+            due.frozen = &due.frozen | &twice;
+        }
+        Some(twice)
+    }
+
+    /// Makes the audit that the returns so far call for, so that later requests find their units.
+    pub fn audit_returns(&mut self) {
+        let Some(name) = self.due_audit.as_ref().map(|due| due.name.clone()) else { return };
+        let before = self.cut.read_bytes();
+        self.audit_now(&name);
+        let cost = self.cut.read_bytes().wrapping_sub(before) as f64 / AUDIT_BYTES_PER_S;
+        let (now, paid_at) = (self.book.tallies.now, &mut self.book.audit_turns.paid_at);
+        *paid_at = *paid_at + (now - *paid_at).saturating_sub(SAVING_TIME) + Duration::from_secs_f64(cost);
+    }
+
+    /// The units that an audit of this item, which is beginning, must freeze unless they are still out.
+    pub(super) fn take_due_audit(&mut self, name: &str) -> Units {
+        self.due_audit.take_if(|due| due.name == name).map(|due| due.frozen).unwrap_or_default()
+    }
+
+    /// The item whose postponed returns may now have their audit.
+    pub(super) fn next_audit_turn(&mut self) -> Option<Obstacle> {
+        let book = &mut *self.book;
+        book.audit_at().filter(|&at| at <= book.tallies.now)?;
+        let later = book.items_awaiting_audits().find(|name| **name > book.audit_turns.last_item);
+        let name = later.or(book.items_awaiting_audits().next())?.clone();
+        book.audit_turns.last_item.clone_from(&name);
+        Some(Obstacle::Audit(name))
+    }
+}
