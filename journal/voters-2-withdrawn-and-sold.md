@@ -9,4 +9,6 @@ A restore moves the site's loans to the root. The units stayed withdrawn, and we
 
 **Cost.** None. No frozen unit is withdrawn in its place, since any of those may have been sold after the backup.
 
+The simulator had met this before, in seed 3061000021, and its oracle was wrongly loosened to excuse it. That is undone.
+
 **Test.** `a_restore_counts_as_stock_what_a_forced_site_sold_and_the_root_withdrew`, in `escrow`.

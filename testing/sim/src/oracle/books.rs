@@ -37,9 +37,6 @@ pub(crate) struct Stock {
     most: i64,
     /// What it had [surely gained](Self::surely_gained) when the last backup began.
     backed_up_gain: i64,
-    /// How many units that a forced site has lent had been withdrawn by the root, as the last audit found. A restore
-    /// ends the site's slice, and with it the record that excuses them.
-    pub(super) overdrawn: u64,
 }
 
 /// One item's books, over all the seams that have some of it.
@@ -91,7 +88,6 @@ impl Stock {
             least: created as i64,
             most: created as i64,
             backed_up_gain: 0,
-            overdrawn: 0,
         }
     }
 
@@ -187,21 +183,19 @@ fn loans(scopes: &BTreeMap<Scope, Rows>, was_restored: bool) -> Verdict<BTreeMap
     loans.map(|loan| loan.map(|loan| (loan.grant, loan.out))).collect()
 }
 
-/// Returns how far each item is [overdrawn](Stock::overdrawn).
 pub(super) fn audit(
     scopes: &BTreeMap<Scope, Rows>,
     sales: &Sales,
     is_kept: &dyn Fn(Dot) -> bool,
     holders: &Holders,
-) -> Verdict<Vec<u64>> {
+) -> Verdict {
     let everywhere = |prefix| scopes.values().flat_map(move |rows| with_prefix(rows, prefix));
     let mut out = loans(scopes, false)?;
     let kept: Vec<_> = sales.made.iter().filter(|sale| is_kept(sale.dot)).collect();
     let refunded_on =
         |grant: &Grant| sold_on(grant, kept.iter().copied().filter(|sale| sale.is_refunded(is_kept)));
-    let mut overdrawn = Vec::new();
     for stock in &sales.stock {
-        overdrawn.push(audit_item(stock, &stock.account(scopes)?, &out, &sales.forcings, &refunded_on, 0)?);
+        audit_item(stock, &stock.account(scopes)?, &out, &sales.forcings, &refunded_on)?;
     }
     for sale in sales.made.iter().filter(|sale| sales.is_confirmed(sale) && !sale.is_refunded(is_kept)) {
         let is_out = sale
@@ -236,8 +230,7 @@ pub(super) fn audit(
         }
         audit_right(&right, row, (&sold, &refunded), &out, holders)?;
     }
-    Rule::NoLeak.require(out.is_empty(), || format!("units are out on loans that have no right: {out:?}"))?;
-    Ok(overdrawn)
+    Rule::NoLeak.require(out.is_empty(), || format!("units are out on loans that have no right: {out:?}"))
 }
 
 /// After a restore, each unit must still be in just one place, frozen ones included.
@@ -276,14 +269,7 @@ pub(super) fn require_whole(
             *units = &*units - &counted;
             counted = &counted | &(&*units & &twice);
         }
-        audit_item(
-            stock,
-            &stock.account(scopes)?,
-            &out,
-            &sales.forcings,
-            &|_| Units::default(),
-            stock.overdrawn,
-        )?;
+        audit_item(stock, &stock.account(scopes)?, &out, &sales.forcings, &|_| Units::default())?;
     }
     Ok(())
 }
@@ -323,15 +309,13 @@ fn require_not_cancelled(grant: &Grant, scopes: &BTreeMap<Scope, Rows>, forcings
 }
 
 /// Each unit is free at exactly one seam, or out on exactly one loan, as far as no [`Forcings`] excuse it.
-/// Returns how many more there are than its stock.
 fn audit_item(
     stock: &Stock,
     item: &Account,
     out: &BTreeMap<Grant, Units>,
     forcings: &Forcings,
     refunded_on: &dyn Fn(&Grant) -> Units,
-    overdrawn_before: u64,
-) -> Verdict<u64> {
+) -> Verdict {
     let name = &stock.item;
     let (mut places, mut excused) = (Vec::from_iter(item.free.values().cloned()), Units::default());
     let loans = out.iter().filter(|(grant, _)| grant.item == *name);
@@ -367,16 +351,14 @@ fn audit_item(
         found = &found | units;
     }
     // The root may have withdrawn a unit that it took to be its own.
-    let (least, most) = (found.len().saturating_sub(overdrawn_before), (&found | &excused).len());
-    Rule::NoLeak.require((least..=most).contains(&item.stock), || {
+    Rule::NoLeak.require((found.len()..=(&found | &excused).len()).contains(&item.stock), || {
         format!("{name} has a stock of {}, but {} units are free or out", item.stock, found.len())
     })?;
     // The two epochs may have added, or withdrawn, the same units.
     let possible = if is_usurped { stock.least..=stock.most } else { stock.possible.clone() };
     Rule::NoLeak.require(possible.contains(&(item.stock as i64)), || {
         format!("{name} has a stock of {}, but its operators were told {possible:?}", item.stock)
-    })?;
-    Ok(most - item.stock)
+    })
 }
 
 fn audit_right(

@@ -134,7 +134,7 @@ impl Oracle {
     }
 
     /// Judges a cluster at rest, given every host's copy of every scope. Returns the groups that it has.
-    pub fn audit(&mut self, copies: Copies, saved: &[Dot], holders: &Holders) -> Verdict<Past> {
+    pub fn audit(&self, copies: Copies, saved: &[Dot], holders: &Holders) -> Verdict<Past> {
         let scopes = agreed_scopes(copies)?;
         let kept = self.check_kept(&scopes, saved)?;
         let is_kept = |dot| self.history.is_in(dot, &kept);
@@ -146,8 +146,7 @@ impl Oracle {
                 format!("{frozen:?} of {} are frozen with no restore", stock.item)
             })?;
         }
-        let overdrawn = books::audit(&scopes, &self.sales, &is_kept, holders)?;
-        self.sales.stock.iter_mut().zip(overdrawn).for_each(|(stock, units)| stock.overdrawn = units);
+        books::audit(&scopes, &self.sales, &is_kept, holders)?;
         Ok(kept)
     }
 
