@@ -1,5 +1,7 @@
 //! A cut is shown only once a power cut cannot take it back.
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use seamline_core::protocol::{Page, ToDevice};
 use seamline_device::*;
 
@@ -96,4 +98,49 @@ fn a_cut_that_a_full_disk_cannot_apply_ends_the_session_and_is_not_shown() {
     news(&mut bench, "ticket", "resold");
     bench.restart();
     assert_eq!(bench.shown(), ["ticket=resold"]);
+}
+
+/// Each state has one number in both rows. Some come as a stage and a cut, and anything may happen in between.
+#[test]
+fn no_order_of_cuts_syncs_and_faults_takes_a_view_back_or_shows_half_of_one() {
+    for seed in 0..200 {
+        let (mut bench, mut random) = (Bench::online(), ChaCha8Rng::seed_from_u64(seed));
+        let row = |key, state: u32| register(key, format!("{state:03}"));
+        bench.cut(&[], vec![(FIRST_SHAPE, vec![row("a", 0), row("b", 0)])]);
+        bench.holds_syncs = true;
+        let (mut shown, mut staged) = (bench.shown(), None);
+        for state in 1..60 {
+            match random.random_range(0..12) {
+                0..=3 => {
+                    let both = || vec![row("a", state), row("b", state)];
+                    let rows = staged.take().map_or_else(both, |state| vec![row("b", state)]);
+                    bench.cut(&[], vec![(FIRST_SHAPE, rows)]);
+                }
+                4 if staged.is_none() => {
+                    bench.stage(random.random(), vec![row("a", state)]);
+                    staged = Some(state);
+                }
+                5..=8 if bench.held_sync.is_some() => end_sync(&mut bench),
+                9 => drop(bench.commit(|tx| tx.add(root(), "scans", 1))),
+                10 | 11 => {
+                    match random.random_range(0..3) {
+                        0 => bench.go_offline(),
+                        1 => bench.restart(),
+                        _ => bench.cut_power(),
+                    }
+                    if bench.held_sync.is_some() {
+                        end_sync(&mut bench);
+                    }
+                    bench.accept();
+                    bench.receive(ToDevice::Welcome);
+                    staged = None;
+                }
+                _ => {}
+            }
+            let now = bench.shown();
+            assert!(now.len() == 2 && now[0][1..] == now[1][1..], "seed {seed} shows {now:?}");
+            assert!(now >= shown, "seed {seed} goes from {shown:?} to {now:?}");
+            shown = now;
+        }
+    }
 }
