@@ -94,7 +94,7 @@ impl Draft<'_> {
         }
     }
 
-    fn read_in<T: Booked>(&self, scope: Scope, key: &str) -> Option<T> {
+    pub(super) fn read_in<T: Booked>(&self, scope: Scope, key: &str) -> Option<T> {
         T::decode_in(self.cut, key, decided_value(&self.cut.row_in(scope, key))?)
     }
 }

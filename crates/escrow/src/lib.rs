@@ -25,6 +25,7 @@ mod keepers;
 mod level;
 mod loan_counts;
 mod lost_grants;
+mod lost_seats;
 mod recalls;
 mod refunds;
 mod returns;

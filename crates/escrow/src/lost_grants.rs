@@ -117,6 +117,7 @@ impl Draft<'_> {
             _ if rest.sold.is_empty() => {}
             Some(keeper) => self.put(keeper, rest.key(), Some(codec::encode(&rest).into())),
             None => {
+                self.note_lost_seats(name, &rest.sold);
                 let (scope, item, units) = (grant.scope, &grant.item, rest.sold);
                 tracing::error!(%scope, item, ?units, "alarm: a sale on a lost grant is of units that are gone");
             }

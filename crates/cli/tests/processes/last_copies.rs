@@ -211,6 +211,33 @@ async fn a_sale_counts_as_sold_although_its_lender_is_restored_from_old_rows() {
     office.until_stock("tour", "arena", json!({ "sold": 1, "frozen": 1 })).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sold_seat_that_its_lenders_old_rows_lack_is_not_on_sale_when_it_is_added_again() {
+    let tables =
+        format!("[[scope]]\nname = \"stock\"\nhosts = [4, 5, 6]\nstock = true\n[tuning]\n{SHORT_LOGS}");
+    let mut cluster = Cluster::start_with(6, &tables).await;
+    cluster.order("replace-after --never").await;
+    let (mut till, other) =
+        tokio::join!(Staff::join(&cluster, "till", north()), cluster.device("other", north()));
+    let items = |seat| json!([{ "item": "arena", "seats": [[seat]] }]);
+    till.until(json!({ "op": "create_items", "scope": "tour", "items": items("1A") }), json!({})).await;
+    write_past_floor(&cluster, &other, &[6]).await;
+    cluster.stop(6).await;
+    let add = |key| json!({ "op": "add_stock", "scope": "tour", "key": key, "items": items("2A") });
+    till.until(add("first"), json!({})).await;
+    till.sell("added", &[json!({ "scope": "tour", "item": "arena", "seats": ["2A"], "price": 5 })]).await;
+    till.sync().await;
+    write_past_floor(&cluster, &other, &[1, 2, 3]).await;
+    lose_the_other_hosts_of_south(&mut cluster).await;
+    back_up_regardless(&cluster).await;
+    restore(&mut cluster, 6, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
+
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    office.until(add("again"), json!({})).await;
+    office.until_stock("tour", "arena", json!({ "stock": 2, "free": 0 })).await;
+}
+
 #[tokio::test]
 async fn no_new_cluster_is_made_over_one_whose_authority_is_kept_elsewhere() {
     let cluster = Cluster::configure(3).await;

@@ -195,3 +195,44 @@ async fn a_late_sale_that_names_the_root_as_lender_of_a_kept_item_is_in_the_keep
     assert_eq!((&report["free"], &report["sold"]), (&json!(0), &json!(2)));
     assert_ne!(report["alarms"], json!([]));
 }
+
+/// One seat is added to an item after the backup, and another comes with a new item, which a stock scope keeps.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn seats_that_were_added_after_the_backup_and_sold_offline_are_not_sold_when_they_are_added_again() {
+    let mut cluster =
+        Cluster::start_with(3, "[[scope]]\nname = \"depot\"\nhosts = [1, 2, 3]\nstock = true").await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    let add = async |staff: &mut Staff| {
+        let items = |item| json!([{ "item": item, "seats": [["3A", "3B"]] }]);
+        staff.until(json!({ "op": "add_stock", "key": "row 3", "items": items("arena") }), json!({})).await;
+        staff
+            .until(json!({ "op": "create_items", "scope": "tour", "items": items("final") }), json!({}))
+            .await;
+    };
+    add(&mut till).await;
+    till.hold("3A").await;
+    let hold = json!({ "op": "hold", "scope": "tour", "item": "final", "seats": ["3A"] });
+    till.until(hold, json!({ "outcome": "held" })).await;
+    till.go_offline(&cluster).await;
+    let of_final = json!({ "scope": "tour", "item": "final", "seats": ["3A"], "price": 5 });
+    till.sell("late", &[line("3A", 10), of_final]).await;
+    restore_all(&mut cluster, 3, "old").await;
+    till.go_online(&cluster, &[1]).await;
+    till.sync().await;
+    // The root gets its word by way of the stock scope.
+    for scope in ["north", "depot", "tour"] {
+        till.until(json!({ "op": "fetch", "scope": scope, "prefixes": ["$return/"] }), json!({ "rows": [] }))
+            .await;
+    }
+
+    add(&mut till).await;
+    till.until_stock("north", "arena", json!({ "stock": 10, "free": 0 })).await;
+    till.until_stock("tour", "final", json!({ "stock": 2, "free": 0 })).await;
+    let told = output_of(&mut cluster.command("release-frozen", "--cluster . --accept-selling-twice")).await;
+    assert!(told.contains("1 seats of final stay frozen") && told.contains("north: 9 frozen"), "{told}");
+    till.until_stock("north", "arena", json!({ "frozen": 1 })).await;
+    till.until_stock("tour", "final", json!({ "frozen": 1 })).await;
+    till.sell("unsold", &[line("3B", 10)]).await;
+}

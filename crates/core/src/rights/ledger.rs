@@ -17,6 +17,8 @@ pub const OPEN_PREFIX: &str = "$open/";
 pub const CLOSED_PREFIX: &str = "$closed/";
 /// What the key of every item's list of units that are out in two places starts with.
 pub const TWICE_PREFIX: &str = "$twice/";
+/// What the key of every item's list of [lost seats](Item::lost_seats_key) starts with.
+pub const LOST_SEATS_PREFIX: &str = "$lost-seats/";
 
 /// An item's stock. Each unit of it is free, frozen, out on exactly one [`Loan`], or in one site's [`Slice`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +143,12 @@ impl Item {
     /// The key of the [`Units`] of an item that ever were out in two places, and perhaps some others.
     pub fn once_twice_key(item: &str) -> String {
         format!("$once-twice/{item}")
+    }
+
+    /// The key of a row that says that an item has a sale of seats which were lost from its map. A sale names no labels.
+    /// The row has the [`Units`] that such sales named, and that were not in the map then.
+    pub fn lost_seats_key(item: &str) -> String {
+        format!("{LOST_SEATS_PREFIX}{item}")
     }
 
     /// Which of the stock scopes, in order of name, gets a new item. Only its creation asks: then the row says.

@@ -12,6 +12,7 @@
 //! | `$closed/<item> <number>/<incarnation>/<holder>/<claim>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$twice/<item>` | the item | the seam | the units that are out in two places, while there are any |
 //! | `$once-twice/<item>` | the item | the seam | at least the units that ever were |
+//! | `$lost-seats/<item>` | the item | the seam | the numbers of sold seats that a restore or a lost cut took from its map |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |
 //! | `$return/+<number>/<hash>` | the item | a server | the same, if it tells of a sale from before a restore |
@@ -44,7 +45,8 @@ mod top_up;
 
 pub use claim::{Claim, ClaimId, Refusal, Shortage, Want};
 pub use ledger::{
-    CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, TWICE_PREFIX, Terms,
+    CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, LOST_SEATS_PREFIX, Lent, Loan, OPEN_PREFIX, SeatMap,
+    TWICE_PREFIX, Terms,
 };
 pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use right::{

@@ -1,0 +1,21 @@
+# twice-1: a sold seat that a restore had lost was sold again when it was added again (partly fixed)
+
+**How it showed.** It was first listed as limits-11. By reading [keeping-4](keeping-4-old-lender.md), and then in tests. A seat is added after the backup, and sold. The sale survives the restore, in an outbox or in its site's books. The operator adds the seat again, and it is on sale.
+The same happened to a whole item that was created after the backup, and to seats that were lost with a cut.
+
+**Cause.** A sale of units that the item lacked left only a line in a log.
+
+**Fix.** The item's keeper [notes it](../crates/escrow/src/lost_seats.rs), or the root if the item is lost too. From then on, seats that are added to that item are frozen, until the operator releases them.
+Those in the very places that the sales name are released only by name, and `release-frozen` says so. If the seats were added again first, the sale takes its places as before, and freezes the other free seats that were added since the restore.
+
+We first meant to count as sold whatever comes to be in those places. But a sale names no labels. An operator who adds only the unsold seats, as the runbook says, would lose one. And in another order the sold one would be on sale.
+
+**Cost.** One more row for such an item. Every seat that it is ever given needs a release. A sold seat that is added again shows as frozen and not as sold.
+A tampered till can do that to an item that it may sell, as it could already take all its seats.
+
+**What is left.** If the seats are added again in another order, *and* the sold one is granted before its sale arrives or is released, it has two tickets with no `DoubleSpend`.
+Nothing could stop a sale before the first is heard of. But the alarm could be raised if every spend carried its labels. That changes each sale's encoding, and was not built.
+Seats whose sale is lost too, and counted stock that is added again, rest on the operator's word.
+
+**Tests.** In `escrow`, `a_sold_seat_that_a_restore_lost_is_not_on_sale_when_it_is_added_again` and the two after it. On processes, `seats_that_were_added_after_the_backup_and_sold_offline_are_not_sold_when_they_are_added_again`
+and `a_sold_seat_that_its_lenders_old_rows_lack_is_not_on_sale_when_it_is_added_again`. `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_raises_the_alarm` is expected to fail.
