@@ -15,7 +15,8 @@ Ordinary edits don't, so they cost one sync and not two.
 **What it costs.** A backup from before any later open counts as a restore, even if nothing was sold since, and strands its rights.
 
 **What it doesn't catch.** In the story above, the copy still uploads its outbox, with the sale that was never confirmed. If the same unit was sold
-meanwhile, the servers raise an alarm, although only one customer was ever told yes. Telling such groups apart would take a witness that remembers how every run ended. That is [limits-12](limits-12-backup-in-mid-sale.md).
+meanwhile, the servers raise an alarm, although only one customer was ever told yes. Telling such groups apart would take a witness that remembers how every run ended.
+(Since [mostly fixed](twice-2-copy-from-the-middle-of-a-sale.md).)
 
 **A witness inside the backup.** By default the witness is in the device's directory, so a copy of the directory sold the same unit again, and that is what the
 shortest example did. The witness now records its own file's inode number and time of creation, and by default a copy is not believed. That does not see a rolled-back

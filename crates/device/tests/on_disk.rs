@@ -266,8 +266,46 @@ async fn a_read_of_the_latest_state_waits_until_that_is_saved() {
 async fn the_witness_has_moved_by_the_time_that_a_device_is_open() {
     let directory = tempdir().unwrap();
     enrolled(directory.path()).await.close().await;
-    let witness = || fs::read(directory.path().join("witness")).unwrap();
+    // What follows these bytes changes whenever the files are opened.
+    let witness = || fs::read(directory.path().join("witness")).unwrap()[..32].to_vec();
     let before = witness();
     let _device = Device::open(Options::new(directory.path())).await.unwrap();
     assert_ne!(witness(), before);
+}
+
+/// The original goes on as if that sale had never been begun, and so may sell its units to somebody else.
+#[tokio::test]
+async fn a_copy_from_the_middle_of_a_sale_that_a_power_cut_undid_does_not_bring_it_back() {
+    for has_own_place in [false, true] {
+        let (directory, place) = (tempdir().unwrap(), tempdir().unwrap());
+        let open = async |directory: &Path| {
+            let options = Options::new(directory);
+            let witness = place.path().join("witness");
+            Device::open(if has_own_place { options.witness(witness) } else { options }).await.unwrap()
+        };
+        let sales = |device: &Device| {
+            let has = |name| device.read(|view| view.has_memo(name)).unwrap();
+            (has("saved"), has("unsaved"), device.status().unwrap().outbox_groups)
+        };
+        enrolled(directory.path()).await.close().await;
+        let device = open(directory.path()).await;
+        let home = device.home();
+        let sale = |name| {
+            move |tx: &mut Transaction<'_>| {
+                tx.memo(name);
+                tx.add(home, "sold", 1)
+            }
+        };
+        device.transact(sale("saved")).await.unwrap();
+        let after_the_cut = copy_of(directory.path());
+        let _unsaved = device.commit(sale("unsaved")).unwrap();
+        let backup = copy_of(directory.path());
+        device.close().await;
+
+        let original = open(after_the_cut.path()).await;
+        assert_eq!(sales(&original), (true, false, 1));
+        original.close().await;
+        let copy = open(backup.path()).await;
+        assert_eq!(sales(&copy), (true, false, 1), "the copy uploads a sale that was undone");
+    }
 }

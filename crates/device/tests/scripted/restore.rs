@@ -133,7 +133,7 @@ fn a_sale_that_the_view_has_shown_outlasts_a_power_cut() {
     assert!(!(was_shown && is_sold_again), "a unit whose sale was shown is sold again");
 }
 
-/// A known bug, limits-12.
+/// What is left of twice-2. The device's own files are opened without such a sale, but this storage keeps it.
 #[test]
 #[should_panic(expected = "the unit is in two sales")]
 fn a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed() {
@@ -150,4 +150,22 @@ fn a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed() {
     bench.connect();
     let spends = bench.receipt().iter().any(|edit| matches!(edit.op, seamline_core::Op::Spend(_)));
     assert!(!spends, "the unit is in two sales");
+}
+
+/// The sale is on the disk, and the device dies before its witness moves. An earlier backup then passes for a restart.
+#[test]
+#[should_panic(expected = "uploads a sale of the cap that was sold since")]
+fn a_copy_does_not_bring_back_an_unconfirmed_sale_that_an_earlier_restore_undid() {
+    let mut bench = stocked();
+    let before = bench.backup();
+    bench.holds_syncs = true;
+    bench.sell("cap", 1).unwrap();
+    let ahead = bench.backup();
+
+    bench.holds_syncs = false;
+    bench.restore(before);
+    assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
+    bench.restore(ahead);
+    bench.connect();
+    assert!(bench.uploads().is_empty(), "the copy uploads a sale of the cap that was sold since");
 }
