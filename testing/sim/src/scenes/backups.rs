@@ -1,5 +1,7 @@
 //! A backup has all that had a receipt when it began, or it fails.
 
+use seamline_core::ServerId;
+
 use super::{edit, ids, ms, one_site, stage};
 use crate::plan::scope;
 use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, copies, unfit_server, wait};
@@ -42,22 +44,30 @@ pub(crate) fn a_backup_from_a_host_that_lags_has_every_receipt() -> Verdict {
     })
 }
 
-/// Each side has a host of the site, and gives receipts.
+/// Servers 2 and 3 each host every scope, so either could give a whole backup of its own side.
 #[cfg_attr(test, test)]
 pub(crate) fn no_backup_is_taken_of_one_side_of_a_partition() -> Verdict {
-    // The hosts that a backup reads are drawn, and only few draws leave out a receipt.
-    (0..32).try_for_each(|seed| {
-        let mut plan = one_site(5, 2);
-        plan.topology.scopes.insert(scope("north"), ids(&[2, 3, 4]));
-        let mut world = stage(plan, seed)?;
-        world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5]), false, FOR_GOOD);
-        for (handheld, server) in world.handhelds.iter_mut().zip(ids(&[2, 3])) {
-            handheld.confined_to = Some(server);
-        }
-        (0..2).for_each(|device| world.reset_wires(device));
-        world.run_for(ms(20_000))?;
-        (0..2).try_for_each(|device| edit(&mut world, device))?;
-        world.run_for(ms(2000))?;
-        back_up_and_restore(&mut world)
-    })
+    ids(&[2, 3]).into_iter().try_for_each(|host| back_up_in_a_partition(0, Some(host)))
+}
+
+#[test]
+fn nor_from_any_other_hosts() -> Verdict {
+    (0..32).try_for_each(|seed| back_up_in_a_partition(seed, None))
+}
+
+/// Each side has a host of the site, and gives receipts.
+fn back_up_in_a_partition(seed: u64, host: Option<ServerId>) -> Verdict {
+    let mut plan = one_site(5, 2);
+    plan.topology.scopes.insert(scope("north"), ids(&[2, 3, 4]));
+    let mut world = stage(plan, seed)?;
+    world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5]), false, FOR_GOOD);
+    for (handheld, server) in world.handhelds.iter_mut().zip(ids(&[2, 3])) {
+        handheld.confined_to = Some(server);
+    }
+    (0..2).for_each(|device| world.reset_wires(device));
+    world.run_for(ms(20_000))?;
+    (0..2).try_for_each(|device| edit(&mut world, device))?;
+    world.run_for(ms(2000))?;
+    world.backup_host = host;
+    back_up_and_restore(&mut world)
 }

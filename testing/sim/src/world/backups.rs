@@ -34,7 +34,8 @@ impl World {
     pub fn begin_backup(&mut self) {
         let topology = self.plan.topology.clone();
         let line = |(&scope, number)| {
-            let host = self.dice.pick(&topology.hosts(scope)).expect("every scope has a host");
+            let host = self.backup_host.or_else(|| self.dice.pick(&topology.hosts(scope)));
+            let host = host.expect("every scope has a host");
             // No wire ever has such a number.
             (scope, (host, SessionId(u64::MAX - number)))
         };

@@ -110,6 +110,8 @@ pub(crate) struct World {
     pub links: Links,
     /// A whole backup of the cluster, once there is one.
     pub backup: Option<(Label, Vec<Piece>)>,
+    /// The server from which a backup reads every scope, if that is not to be drawn.
+    pub backup_host: Option<ServerId>,
     wires: Vec<Wire>,
     /// The server that has lost data and is not yet whole again. While there is one, no other loses any.
     casualty: Option<ServerId>,
@@ -135,6 +137,7 @@ impl World {
             terms_at_rest: None,
             links: Links::default(),
             backup: None,
+            backup_host: None,
             wires: Vec::new(),
             casualty: None,
             is_ambush_set: false,
