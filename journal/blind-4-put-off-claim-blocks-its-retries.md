@@ -8,6 +8,6 @@ Each try is a new claim, so the server let none by until then. By that time the 
 
 **Fix.** After 24 turns in a row with no verdict, a pending sale *insists*: it sends the same claim again, which the server has counted already. Not counting such claims would let a device pass its limit.
 
-**Cost.** Such a sale still takes some 20 s. From then on its turns last 5 s, for which it keeps what it has reserved.
+**Cost.** Such a sale still takes some 20 s. From then on its turns last 5 s, for which it keeps what it has reserved. ([Now 20 s](twice-3-insisting-turn-too-short.md), under a role with a limit.)
 
 **Test.** The scene `a_pending_sale_gets_recalled_seats_although_its_role_has_room_for_only_one_claim`, with the fail point `put-off-claim-blocks-its-retries`.

@@ -231,6 +231,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("crowded-sale-stays-ahead", rates::pending_sales_at_a_roles_limit_leave_each_other_some_of_its_rate, &[Progress]),
     // A pending sale that is put off for long keeps to one claim, which its role's limit has counted already.
     Guard::scene("put-off-claim-blocks-its-retries", rates::a_pending_sale_gets_recalled_seats_although_its_role_has_room_for_only_one_claim, &[Progress]),
+    // And for long enough that the limit has stopped counting the last one.
+    Guard::scene("insisting-turn-ends-too-soon", rates::it_is_settled_however_slowly_and_whenever_they_come_back, &[Progress]),
     // The end of a shift cancels the claims that earlier runs made at other sites.
     Guard::scene("shift-forgets-earlier-runs", shifts::a_shift_ends_with_what_the_last_run_claimed_at_another_site, &[NoLeak]),
     // Such a claim waits until the disk has its site.

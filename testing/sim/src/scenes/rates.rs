@@ -60,6 +60,21 @@ pub(crate) fn pending_sales_at_a_roles_limit_leave_each_other_some_of_its_rate()
 /// The till that has the seats hands them back only after the seam has put the claim off, and soon stocks up on them again.
 #[cfg_attr(test, test)]
 pub(crate) fn a_pending_sale_gets_recalled_seats_although_its_role_has_room_for_only_one_claim() -> Verdict {
+    let sales = settle_on_recalled_seats(300, 3000)?;
+    Rule::Progress.require(sales == 1, || "the sale is declined".into())
+}
+
+/// A slower holder's seats come back just while the sale's last claim blocks its next, every time.
+#[cfg_attr(test, test)]
+pub(crate) fn it_is_settled_however_slowly_and_whenever_they_come_back() -> Verdict {
+    let round_trips = [1000, 1200, 1400].into_iter();
+    round_trips
+        .flat_map(|it| [3000, 4000, 5000, 6000].map(|period| (it, period)))
+        .try_for_each(|(it, period)| settle_on_recalled_seats(it, period).map(drop))
+}
+
+/// Returns how many sales were made. A holder that is restarting cannot be asked, so the sale may be declined.
+fn settle_on_recalled_seats(round_trip_ms: u64, restart_ms: u64) -> Verdict<usize> {
     let mut plan = one_site(3, 2);
     let tight = Permissions { units_max: Some(3), ..Roles::default().current(Role::Operator).clone() };
     plan.topology
@@ -72,16 +87,18 @@ pub(crate) fn a_pending_sale_gets_recalled_seats_although_its_role_has_room_for_
     heal(&mut world)?;
     let held = world.with_app(1, |app| Ok(app.run.replica.holdings().remove(0)))?;
     let need = Need::seats(held.scope, &held.item, held.units.iter().map(seat_label));
-    world.handhelds[1].machine.slow_link = SlowLink { until: FOR_GOOD, round_trip: ms(300), lost_percent: 0 };
+    world.handhelds[1].machine.slow_link =
+        SlowLink { until: FOR_GOOD, round_trip: ms(round_trip_ms), lost_percent: 0 };
     world.with_app(0, |app| app.defer_needs(vec![need]))?;
     for _ in 0..20 {
-        world.run_for(ms(3000))?;
+        world.run_for(ms(restart_ms))?;
         // A new run asks at once, however often the last was put off.
         if world.with_app(1, |app| Ok(app.run.replica.holdings().is_empty()))? {
             world.stop_device(1, ms(0));
         }
     }
-    Rule::Progress.require(world.oracle.sales.made.len() == 1, || "the sale stays pending".into())?;
+    let (sales, status) = (world.oracle.sales.made.len(), world.handhelds[0].status(world.now));
+    Rule::Progress.require(status.is_some_and(|it| it.pending == 0), || "the sale stays pending".into())?;
     heal(&mut world)?;
-    audit(&mut world, false)
+    audit(&mut world, false).map(|()| sales)
 }
