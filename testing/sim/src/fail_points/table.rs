@@ -463,7 +463,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A right that a restore lost is not taken for a retired one.
     Guard::seeds("lost-right-taken-for-retired", General, &[Alarm]),
     // A device is given a late group's mark only once all before it in its outbox are merged.
-    Guard::seeds("late-mark-passes-unmerged", Twins, &[Durability, Convergence]),
+    Guard::scene("late-mark-passes-unmerged", outboxes::late_groups_stay_in_the_outbox_until_they_are_merged, &[Durability, Convergence]),
 
     // == Tickets ==
     // A refund reaches the gate list of every day of a pass.

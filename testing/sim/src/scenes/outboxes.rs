@@ -5,12 +5,12 @@ use seamline_core::{Dot, ServerId};
 use seamline_device::{Error, Record, Storage, salvage_records};
 use seamline_server::{DeviceAnswer, DeviceCall, Order, Overview, Progress, Ruling};
 
-use super::{catch_moment, ids, ms, one_site, put, stage};
+use super::{catch_moment, ids, ms, one_site, put, server_of, stage};
 use crate::machine::OpenMap;
 use crate::oracle::agreed_scopes;
 use crate::ousting::insist;
 use crate::plan::scope;
-use crate::steps::{FOR_GOOD, copies, finish_changes, heal};
+use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, copies, finish_changes, heal, unfit_server, wait};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
@@ -56,6 +56,29 @@ fn require_sold(world: &mut World, expected: i64) -> Verdict {
     let mut statuses = world.hosts.values().filter_map(|host| host.status(world.now));
     let is_calm = statuses.all(|it| it.counters.forged_groups + it.counters.digests_differed == 0);
     Rule::Soundness.require(is_calm, || "an honest device was taken for a forger".into())
+}
+
+/// The till's first cut from the restored cluster comes while its late groups are still on their way. Its server dies at
+/// each moment of that, so the till must still have them for the next.
+#[cfg_attr(test, test)]
+pub(crate) fn late_groups_stay_in_the_outbox_until_they_are_merged() -> Verdict {
+    for lifetime_ms in 0..40 {
+        let mut world = stage(one_site(3, 1), 0)?;
+        world.take_offline(TILL, FOR_GOOD);
+        sell(&mut world, 0..40, 50_000)?;
+        crate::disaster::lose_nothing(&mut world)?;
+        let backup = world.backup.take().expect("it was waited for");
+        world.restore_cluster(backup)?;
+        wait(&mut world, RECOVERY_TIME_MAX, unfit_server)?;
+        go_online(&mut world);
+        catch_moment(&mut world, "the till is back", |world| server_of(world, TILL).is_some())?;
+        let server = server_of(&world, TILL).expect("it was waited for");
+        world.run_for(ms(lifetime_ms))?;
+        world.cut_server_power(server, ms(5000));
+        world.run_for(ms(30_000))?;
+        require_sold(&mut world, 40)?;
+    }
+    Ok(())
 }
 
 fn records(world: &World) -> Vec<Record> {
@@ -180,7 +203,7 @@ mod tests {
 
     use super::*;
     use crate::scenes::edit;
-    use crate::steps::{RECOVERY_TIME_MAX, audit, unfit_server, wait};
+    use crate::steps::audit;
 
     /// More than two greetings name.
     const RUNS: usize = 2 * RUNS_MAX + 6;

@@ -252,16 +252,19 @@ pub(crate) fn a_voter_that_returns_as_its_seam_is_forced_decides_nothing() -> Ve
 /// Both voters restart while the charter waits in the fourth server's lane, and are vouched for.
 #[cfg_attr(test, test)]
 pub(crate) fn a_promise_to_a_force_outlasts_a_power_cut() -> Verdict {
-    let mut world = stuck_behind_a_backlog(0, ServerId(4))?;
-    force_while_claiming(&mut world, ServerId(4), |world, step| {
-        for voter in [SECOND, THIRD] {
-            match step {
-                10 => world.cut_server_power(voter, Duration::ZERO),
-                11..300 => vouch_for(world, voter),
-                _ => {}
+    // The charter waits for some 200 steps. Voters that restart at the very start of that may be asked again.
+    [10, 20, 40, 80].into_iter().try_for_each(|cut_step| {
+        let mut world = stuck_behind_a_backlog(0, ServerId(4))?;
+        force_while_claiming(&mut world, ServerId(4), |world, step| {
+            for voter in [SECOND, THIRD] {
+                if step == cut_step {
+                    world.cut_server_power(voter, Duration::ZERO);
+                } else if (cut_step..300).contains(&step) {
+                    vouch_for(world, voter);
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        })
     })
 }
 
