@@ -212,9 +212,9 @@ fn empty_disks_found_a_seam_only_when_told_to() {
         restart.outcome()
     };
     let (empty, founder) = (|| found(None), || Recollection { founding: true, ..found(None) });
-    let mut used = storm_then_calm(3).machines.remove(0).disk;
-    // As the copy will be, since two voters then have those entries.
-    used.shared = used.log.last_index();
+    let used = storm_then_calm(3).machines.remove(0).disk;
+    // Two voters then have those entries.
+    let copy = Memory { shared: used.log.last_index(), ..used.clone() };
 
     assert_eq!(outcome(empty(), empty(), empty()), None);
     let alone = Memory { unmet: VOTERS[1..].to_vec(), ..Memory::default() };
@@ -222,7 +222,7 @@ fn empty_disks_found_a_seam_only_when_told_to() {
     assert_eq!(outcome(found(Some(alone)), empty(), empty()), None, "the others may have gone on without it");
     assert_eq!(outcome(empty(), found(Some(Memory::default())), empty()), Some(Memory::default()));
     assert_eq!(outcome(empty(), found(Some(used.clone())), empty()), None);
-    assert_eq!(outcome(founder(), found(Some(used.clone())), empty()), Some(used));
+    assert_eq!(outcome(founder(), found(Some(used)), empty()), Some(copy));
 }
 
 #[test]

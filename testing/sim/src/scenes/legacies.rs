@@ -162,7 +162,9 @@ fn force_after_a_power_cut(sync_time: Duration, meanwhile: impl Fn(&mut World) -
 
 #[cfg_attr(test, test)]
 pub(crate) fn a_force_leaves_out_a_proposal_that_its_author_has_forgotten() -> Verdict {
-    require_one_group_for_each_dot(&force_after_a_forgotten_proposal(ms(100))?)
+    let mut world = force_after_a_forgotten_proposal(ms(100))?;
+    require_one_group_for_each_dot(&world)?;
+    require_same_rows(&mut world)
 }
 
 /// These servers restart while the leader's sync is under way, so the second voter asks for the others' logs.
