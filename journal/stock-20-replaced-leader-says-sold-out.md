@@ -23,7 +23,15 @@ The simulator's oracle used to ask only that an item might have been sold out at
 from when any server's books showed it free. A unit that a site lent from its slice counts once the item's own books show it free. Neither counts once a run has cut off the voters that it will force.
 
 **Still open.** If a seam is forced while a majority of its old voters still run behind a partition, they vouch for each other. They go on saying "sold out" after the forced seam has added stock, until they hear of it.
-The runbook says to stop them first. `nobody_hears_sold_out_from_the_old_voters_of_a_forced_seam` is expected to fail.
+The runbook and the command say to stop them first, and why. `nobody_hears_sold_out_from_the_old_voters_of_a_forced_seam` and `nobody_hears_sold_out_although_the_root_is_forced_without_any_of_its_voters` are expected to fail.
 
-No rule can mend that and keep the other promises. Those voters see exactly what they would if all the others were dead, and then an item that is all sold must be called "sold out".
-Asking every voter, and not a majority, would end the false answer, since a force bars at least one. But then no customer would hear "sold out", and no pending sale be declined as sold, while any one voter is down.
+No system could let them tell. No message crosses the partition, so they see exactly what they would if all the others were dead, and must answer alike: `two_voters_say_sold_out_although_all_other_servers_are_dead`.
+Nor can the force wait for them, since it exists for voters that are dead. A lease would end in both cases too. All that a system can do is to say "sold out" in neither case. That is possible, so this stays a bug and is no law.
+
+**The attempt.** We built that: "sold out" needed every voter's check, and became `none_now` if only a majority had answered within 500 ms. It mended the first scene, and broke none of the simulator's older ones. It was not kept:
+
+- It did not mend the second. Any majority of the members can force the root, with none of its voters among them.
+- With one voter merely dead, every customer heard `none_now` of an item that was all sold. So an everyday fault would lose the answer, for the sake of a force that was made against its instructions.
+- A pending sale is declined for good by either word.
+
+A whole fix must ask some server of every set that could force: half of all members for the root, and every host for another scope. Each that backs a force must also remember it, as voters do. That has not been built.

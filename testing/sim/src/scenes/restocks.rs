@@ -13,7 +13,10 @@ use crate::world::World;
 
 /// The customer's till is in the north, and the operator in the south. The item's seam has these voters.
 fn sold_out(voters: &[u16]) -> Verdict<World> {
-    let mut plan = Plan::calm(2);
+    sold_out_in(Plan::calm(2), voters)
+}
+
+fn sold_out_in(mut plan: Plan, voters: &[u16]) -> Verdict<World> {
     plan.topology.scopes.insert(scope("root"), ids(voters));
     plan.stock = vec![Stock::new(0, scope("root"), false, 1)];
     let mut world = stage(plan, 0)?;
@@ -72,9 +75,9 @@ pub(crate) fn nobody_hears_sold_out_from_a_router_that_is_behind() -> Verdict {
 
 /// What a customer at the old voters hears. The rest of the cluster has forced the seam and restocked the item, or has died.
 #[cfg(test)]
-fn ask_old_voters(voters: &[u16], is_forced: bool) -> Verdict<Result<(), Refusal>> {
-    let mut world = sold_out(voters)?;
-    world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5, 6]), false, FOR_GOOD);
+fn ask_old_voters(mut world: World, old: &[u16], is_forced: bool) -> Verdict<Result<(), Refusal>> {
+    let rest = Vec::from_iter(world.servers().into_iter().filter(|server| !old.contains(&server.0)));
+    world.links.divide(&ids(old), &rest, false, FOR_GOOD);
     world.handhelds[0].confined_to = Some(ServerId(1));
     world.take_offline(0, world.now);
     if is_forced {
@@ -84,7 +87,7 @@ fn ask_old_voters(voters: &[u16], is_forced: bool) -> Verdict<Result<(), Refusal
         world.run_for(ms(10_000))?;
         restock(&mut world)?;
     } else {
-        ids(&[3, 4, 5, 6]).into_iter().for_each(|server| world.stop_server(server, FOR_GOOD));
+        rest.into_iter().for_each(|server| world.stop_server(server, FOR_GOOD));
         world.run_for(ms(10_000))?;
     }
     ask(&mut world)
@@ -94,12 +97,23 @@ fn ask_old_voters(voters: &[u16], is_forced: bool) -> Verdict<Result<(), Refusal
 #[test]
 #[should_panic(expected = "the old voters say \"sold out\" after a restock")]
 fn nobody_hears_sold_out_from_the_old_voters_of_a_forced_seam() {
-    let answer = ask_old_voters(&[1, 2, 4], true).unwrap();
+    let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), &[1, 2], true).unwrap();
     assert!(answer != Err(Refusal::SoldOut), "the old voters say \"sold out\" after a restock");
 }
 
 /// They see just the same as in the last scene.
 #[test]
 fn two_voters_say_sold_out_although_all_other_servers_are_dead() {
-    assert_eq!(ask_old_voters(&[1, 2, 4], false).unwrap(), Err(Refusal::SoldOut));
+    let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), &[1, 2], false).unwrap();
+    assert_eq!(answer, Err(Refusal::SoldOut));
+}
+
+/// So it would not be enough to ask every voter.
+#[test]
+#[should_panic(expected = "the old voters say \"sold out\" after a restock")]
+fn nobody_hears_sold_out_although_the_root_is_forced_without_any_of_its_voters() {
+    let mut plan = Plan::calm(2);
+    plan.topology.servers.insert(ServerId(7), plan.topology.servers[&ServerId(6)].clone());
+    let answer = ask_old_voters(sold_out_in(plan, &[1, 2, 3]).unwrap(), &[1, 2, 3], true).unwrap();
+    assert!(answer != Err(Refusal::SoldOut), "the old voters say \"sold out\" after a restock");
 }
