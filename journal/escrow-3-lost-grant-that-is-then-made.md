@@ -9,4 +9,4 @@ The units of the made-up sale were now on no loan, and neither free nor frozen, 
 
 **Cost.** One small row for each such holder, at each lender.
 
-**Tests.** `forced_tests::no_seat_vanishes_through_a_lost_grant_that_is_then_made` and `nor_is_a_frozen_one_put_on_sale`, in `escrow`.
+**Tests.** `forced_tests::no_seat_vanishes_through_a_lost_grant_that_is_then_made` and `nor_is_a_frozen_one_put_on_sale`, in `escrow`. `made_up_lost_grants_lose_no_unit_and_thaw_none` plays such thefts at random, at sites too.

@@ -12,7 +12,9 @@ A loan now also encodes each run by its distance from the last, so returns canno
 So is `a_refund_is_taken_however_scattered_the_free_units_are`, for the bound on an item's free units.
 
 - No encoding removes it. A refund must free a unit once, so the seam must remember which units are back, and that takes a bit for each.
-- Nor does a cap on grants. A claim is all or nothing and has one right, so a cap would refuse a large sale, which is worse.
+- We built a cap on grants: the seam judges the whole claim, but lends at most 1,048,576 units, and the till claims the rest. On real processes over loopback, a sale of 32 times that took 0.4 s and one of 256 times took 3 s, where each had taken 0.01 s.
+  One of 2,048 times was refused as `unavailable` after 4 s, with all of it in stock. That meets every such sale, and the bug only one with half a million separate gaps, so it was taken out.
+  Several grants in one decision would save the round trips. But a claim has one open loan, and a sale's row names each grant, so that only moves the bound.
 - A full fix is to keep a large loan in pages, and to read only those that a return names. That has not been tried: the merging of two epochs' loans, the restore, the reports and the audit of the books all take a loan to be one row.
 
 **Cost.** The waiting rows, which are retried within the budget for large loans. The format of a loan changes. The largest loan has eight times the runs, so one return of it holds its leader up for about as much longer.

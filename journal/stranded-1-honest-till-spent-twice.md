@@ -13,7 +13,7 @@ We did not go by the row of late uses, which is there already. It cannot tell a 
 
 A [salvaged device](uploads-4-salvage-and-lost-cut.md) that had forgotten its last cut was trusted in the same way, but its lender got no word, so the unit stayed on sale. It gets both now.
 
-**Cost.** One more small group for each use of a lost right, and a row for each such right. No encoding changes.
+**Cost.** One more small group for each use of a lost right, and a row for each such right. The format gains that kind of row.
 A tampered device that uses a missing right's unit once with such a note and once without is counted in `double_spends`, but the console lists it only under `Lost History`.
 
 **Tests.** The traces `lost-grant` and `lost-sales` required the false alarm, and now forbid it; the fail point is `use-of-lost-right-is-a-double-spend`. `lost_disks::` on real processes. In the store,
