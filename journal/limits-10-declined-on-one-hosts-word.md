@@ -8,8 +8,9 @@ This was left of [limits-2](limits-2-pending-declined-unread.md).
 
 **Fix.** It first catches up with every host of its home, as [a gateway does](limits-3-gateway-sells-again.md), and then reads the row, watched or not.
 
-**Cost.** Availability: after a restore of the device or of the cluster, or after lost history, earlier pending sales stay pending while a host of their home is silent, until that is back or replaced.
+**Cost.** Availability: after a restore of the device or of the cluster, or after lost history, earlier pending sales stay pending while a host of their home is silent, until that is back or replaced. If their home is the root, every server is such a host.
 
 A confirmation that no member has is still unknown, as any edit without a receipt is. So is one in a row that the role may not read. The confirmation wins whenever the two meet.
 
 **Test.** `pending::a_restored_copy_declines_nothing_that_a_silent_host_may_have_confirmed`, a scripted test of the device. Two older tests beside it now answer as the three hosts.
+On processes, `selling::a_restored_copy_declines_nothing_that_was_confirmed_across_a_partition`, and for the end of the wait, `a_restored_copys_pending_sale_ends_once_a_dead_host_is_replaced`.

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use seamline_core::limits::{RUNS_MAX, SCATTER_MAX, SEATS_MAX, UPLOAD_GROUPS_UNASKED};
 use seamline_core::protocol::{Goodbye, Hello, ToDevice, ToServer, Upload};
-use seamline_core::rights::{Grant, Right};
-use seamline_core::{Edit, RunId, WriterId};
+use seamline_core::rights::{Grant, Right, Scatter};
+use seamline_core::{Edit, RunId, Usage, WriterId};
 use seamline_device::{Basket, Device, Error, Need, Outcome, SeatMap, Supply};
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpListener, TcpStream};
@@ -103,6 +103,29 @@ async fn a_ticket_for_many_seat_maps_with_every_other_seat_sold_is_delivered() {
 fn scattered_sales(right: &Right) -> impl Iterator<Item = (u64, Vec<Edit>)> {
     let key = right.grant.right_key();
     (1..=3).map(move |sequence| (sequence, vec![scattered_sale(&key, sequence << 16, SCATTER_MAX)]))
+}
+
+/// A known bug, last-2. Each copy's sales pass the check that its library makes, on all that it knows.
+#[tokio::test]
+#[should_panic(expected = "too many runs")]
+async fn a_right_that_two_copies_have_scattered_between_them_blocks_no_outbox() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    let right = right_to_all(&cluster, &office, &raw, north(), 1 << 20).await;
+    let key = right.grant.right_key();
+    let saved = |known: &mut Usage, first: u64, count| {
+        let units = (first..).step_by(2).take(count).collect();
+        let verdict = Scatter::default().add(&key, Some(right.allowed_runs()), known, &units);
+        assert!(verdict.is_ok(), "the library would not save it");
+        known.spent = &known.spent | &units;
+        vec![scattered_sale(&key, first, count)]
+    };
+    let twins_sale = saved(&mut Usage::default(), 1 << 16, SCATTER_MAX);
+    raw.upload_from_runs(&cluster, 77..78, |_| twins_sale.clone()).await;
+    let mut known = Usage::default();
+    for sequence in 1..=3 {
+        raw.upload_at(&cluster, 1, sequence, saved(&mut known, 2 * sequence, 1)).await.unwrap();
+    }
 }
 
 #[tokio::test]

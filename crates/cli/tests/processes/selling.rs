@@ -352,3 +352,46 @@ async fn another_till_can_close_the_pending_sales_of_a_lost_one_but_never_undo_a
     office.until(order, json!({ "order": { "state": "confirmed" } })).await;
     assert_eq!(office.error(abandon).await, "bad_request");
 }
+
+/// A till that is offline, and restored from a copy with a pending sale. If `servers` are given, it settled that there.
+async fn restored_with_a_pending_sale(cluster: &Cluster, mut till: Staff, servers: &[u16]) -> Staff {
+    till.go_offline(cluster).await;
+    assert_has(&till.ask(sell_or_pend("waiting", "1B")).await, json!({ "outcome": "pending" }));
+    let mut till = till.restart(cluster, || copy_directory(cluster, "till", "backup")).await;
+    assert_has(&till.ask(sell("s", &[line("1A", 100)])).await, json!({ "outcome": "confirmed" }));
+    if !servers.is_empty() {
+        till.go_online(cluster, servers).await;
+        till.event(json!({ "event": "settled", "outcome": "confirmed" })).await;
+        till.sync().await;
+        till.go_offline(cluster).await;
+    }
+    let mut till = till.restart(cluster, || copy_directory(cluster, "backup", "till")).await;
+    till.event(json!({ "event": "ready", "restored": true })).await;
+    till
+}
+
+#[tokio::test]
+async fn a_restored_copys_pending_sale_ends_once_a_dead_host_is_replaced() {
+    let mut cluster = Cluster::start(4).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.hold("1A").await;
+    let mut till = restored_with_a_pending_sale(&cluster, till, &[]).await;
+    cluster.kill(3).await;
+    till.go_online(&cluster, &[1]).await;
+    assert_has(&till.ask(json!({ "op": "status" })).await, json!({ "pending": 1 }));
+    cluster.order("replace 3").await;
+    till.event(json!({ "event": "settled", "outcome": "declined" })).await;
+}
+
+#[tokio::test]
+async fn a_restored_copy_declines_nothing_that_was_confirmed_across_a_partition() {
+    let cluster = Cluster::start(4).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.hold("1A").await;
+    cluster.set_linked(&[1, 4], &[2, 3], false);
+    let mut till = restored_with_a_pending_sale(&cluster, till, &[2, 3]).await;
+    till.go_online(&cluster, &[1]).await;
+    cluster.set_linked(&[1, 4], &[2, 3], true);
+    till.until(json!({ "op": "status" }), json!({ "pending": 0 })).await;
+    assert_eq!(till.events_like(&json!({ "event": "settled" })), 0);
+}

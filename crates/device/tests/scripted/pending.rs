@@ -1,7 +1,7 @@
 //! Pending transactions.
 
-use seamline_core::codec;
 use seamline_core::protocol::{KeyedRow, Page, ReadError, RequestId, ToDevice, ToServer};
+use seamline_core::{ServerId, codec};
 use seamline_device::*;
 
 use crate::bench::*;
@@ -238,4 +238,28 @@ fn a_restored_copy_declines_nothing_that_a_silent_host_may_have_confirmed() {
     answer_as(&mut bench, &[3]);
     answer_read(&mut bench, PendingState::Confirmed);
     assert_eq!((bench.replica.can_settle(), bench.replica.status(bench.now).pending), (false, 0));
+}
+
+#[test]
+fn a_restored_copy_waits_for_a_silent_host_only_until_that_is_replaced() {
+    let mut bench = deferred(1);
+    let backup = bench.backup();
+    bench.connect();
+    settle(&mut bench).unwrap();
+
+    bench.restore(backup);
+    bench.connect();
+    answer_as(&mut bench, &[1, 2]);
+    let id = consultation(&mut bench, 3);
+    let mut topology = bench.replica.topology().clone();
+    let info = topology.servers.remove(&ServerId(3)).unwrap();
+    topology.servers.insert(ServerId(4), info);
+    topology.scopes.values_mut().for_each(|hosts| *hosts = [1, 2, 4].map(ServerId).into());
+    topology.version += 1;
+    bench.receive(ToDevice::Topology(topology));
+    bench.receive(ToDevice::Read(id, Err(ReadError::Unavailable(home()))));
+    bench.idle_ms(500);
+    answer_as(&mut bench, &[4]);
+    answer_read(&mut bench, PendingState::Pending);
+    settle(&mut bench).unwrap_err();
 }

@@ -1,6 +1,7 @@
 //! Hosts that meet the same copies of the same groups must end alike, in whatever order those come.
 
 mod bounds;
+mod collisions;
 
 use proptest::prelude::*;
 use seamline_core::rights::{ClaimId, Grant, RIGHT_PREFIX, Right};
