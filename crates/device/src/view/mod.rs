@@ -6,6 +6,7 @@
 //! which only transactions and the wallet read, and whatever comes of a transaction waits for all that it could see.
 
 mod detached;
+mod finite;
 mod overlay;
 mod queries;
 mod read;

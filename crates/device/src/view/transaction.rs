@@ -6,6 +6,7 @@ use seamline_core::rights::{Return, Spend};
 use seamline_core::{Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, Topology, fail_point, key, register};
 use serde::Serialize;
 
+use super::finite::Finite;
 use super::{Entry, Kind, View};
 use crate::Error;
 use crate::storage::{self, Table, WriteBatch};
@@ -63,7 +64,7 @@ impl<'a> Transaction<'a> {
         self.write_over_own(scope, key, row.dots(), Some(self.timed(&value.into())))
     }
 
-    /// Like [`Self::put`], for a value to be stored as JSON, which every SDK can read.
+    /// Like [`Self::put`], for a value to be stored as JSON, which every SDK can read. NaN and infinity are errors.
     pub fn put_json(
         &mut self,
         scope: Scope,
@@ -72,7 +73,11 @@ impl<'a> Transaction<'a> {
     ) -> Result<(), Error> {
         let not_json =
             |error| Error::InvalidArgument(format!("the value for {key:?} cannot be JSON: {error}"));
-        self.put(scope, key, serde_json::to_vec(value).map_err(not_json)?)
+        let json = serde_json::to_vec(value).map_err(not_json)?;
+        if json.windows(4).any(|word| word == b"null") {
+            value.serialize(Finite).map_err(not_json)?;
+        }
+        self.put(scope, key, json)
     }
 
     /// Writes a register in which, of writes that did not see each other, the greatest as bytes wins. It is for a

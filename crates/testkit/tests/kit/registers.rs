@@ -80,3 +80,27 @@ async fn json_of_another_type_is_an_error_that_names_the_key() -> Result<(), Err
     assert!(matches!(wrong, Err(Error::WrongJson(wrong)) if wrong.key == "sizes"));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_number_that_is_not_finite_is_an_error_and_not_a_null() -> Result<(), Error> {
+    #[derive(serde::Serialize)]
+    enum Reading {
+        One(f32),
+        Range(f64, Option<f64>),
+        Named { parts: std::collections::BTreeMap<&'static str, Vec<(u8, f64)>> },
+    }
+    let cluster = Cluster::start().await;
+    let ada = watching(&cluster, "ada").await?;
+    let north = ada.home();
+    let parts = [("left", vec![(1, 0.5), (2, f64::NEG_INFINITY)])].into();
+    for reading in
+        [Reading::One(f32::NAN), Reading::Range(0.0, Some(f64::INFINITY)), Reading::Named { parts }]
+    {
+        let put = ada.transact(|tx| tx.put_json(north, "reading", &reading)).await;
+        assert!(matches!(put, Err(Error::InvalidArgument(why)) if why.contains("finite")));
+    }
+    assert!(values(&ada, "reading")?.is_empty());
+    ada.transact(|tx| tx.put_json(north, "reading", &(Reading::Range(0.5, None), u128::MAX))).await?;
+    assert_eq!(values(&ada, "reading")?, [format!(r#"[{{"Range":[0.5,null]}},{}]"#, u128::MAX)]);
+    Ok(())
+}
