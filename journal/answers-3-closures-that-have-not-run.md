@@ -11,6 +11,6 @@
 **Fix.** Those closures are a misuse, those values are an error, and nothing is written. An endless `timeout_ms` or `wait_ms` is 24 days.
 
 **Cost.** A closure may not return a task, a future or a `Job`, even a harmless one. One that starts a task and returns something else cannot be told: the task's edits then fail as a misuse.
-Rust's `put_json` still writes what `serde_json` makes of NaN, which is `null`. The gateway and JSON lines get the text, in which `"count":null` is the default, as the gateway's description says.
+Rust's `put_json` is [slips-1](slips-1-put-json-nan.md), and `"count":null` is [slips-2](slips-2-null-count.md).
 
 **Test.** The last three in `slips.test.ts`, the last two in `test_slips.py`, and Kotlin's "a lambda that only starts a coroutine commits nothing".

@@ -1,6 +1,10 @@
-//! Integers beyond 64 bits, which JSON allows and a [`Value`] would round.
+//! What JSON allows and a [`Value`] would change: integers beyond 64 bits, and a key that comes twice.
 
-use serde::Deserialize;
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::de::{Error, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
@@ -9,22 +13,31 @@ use crate::failure::Failure;
 #[derive(Deserialize)]
 struct RawRequest<'a> {
     #[serde(borrow)]
+    id: Option<&'a RawValue>,
+    #[serde(borrow, default)]
     edits: Vec<RawEdit<'a>>,
 }
 
 #[derive(Deserialize)]
+#[serde(expecting = "an edit")]
 struct RawEdit<'a> {
     #[serde(borrow)]
     json: Option<&'a RawValue>,
 }
 
+/// Any JSON in which no object has a key twice.
+struct Unambiguous;
+
 /// Parses a request. If an edit's `json` has such an integer, its text becomes the edit's `value`, just as it was sent.
 pub fn parse_request(text: &str) -> Result<Map<String, Value>, Failure> {
     let mut request: Map<_, _> = serde_json::from_str(text)
         .map_err(|error| Failure::bad_request(format!("not a JSON object: {error}")))?;
-    if let Some(Value::Array(edits)) = request.get_mut("edits")
-        && let Ok(raw) = serde_json::from_str::<RawRequest<'_>>(text)
-    {
+    serde_json::from_str::<Unambiguous>(text).map_err(Failure::bad_request)?;
+    let raw: RawRequest<'_> = serde_json::from_str(text).map_err(Failure::bad_request)?;
+    if raw.id.is_some_and(|id| has_huge_integer(id.get().as_bytes())) {
+        return Err(Failure::bad_request("the id does not fit in 64 bits: send it as a string"));
+    }
+    if let Some(Value::Array(edits)) = request.get_mut("edits") {
         for (edit, RawEdit { json }) in edits.iter_mut().zip(raw.edits) {
             if let Some(json) = json.map(RawValue::get).filter(|json| has_huge_integer(json.as_bytes()))
                 && let Some(edit) =
@@ -36,6 +49,17 @@ pub fn parse_request(text: &str) -> Result<Map<String, Value>, Failure> {
         }
     }
     Ok(request)
+}
+
+/// The id of a request that could not be parsed, or null if that cannot be read either.
+pub fn id_of(text: &str) -> Value {
+    #[derive(Deserialize)]
+    struct Named {
+        id: Box<RawValue>,
+    }
+    let id = serde_json::from_str(text).ok().map(|Named { id }| id);
+    let id = id.filter(|id| text.trim_start().starts_with('{') && !has_huge_integer(id.get().as_bytes()));
+    id.and_then(|id| serde_json::from_str(id.get()).ok()).unwrap_or_default()
 }
 
 /// Whether some valid JSON has such an integer.
@@ -51,4 +75,57 @@ pub(crate) fn has_huge_integer(json: &[u8]) -> bool {
         let is_integer = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
         is_integer && token.parse::<i64>().is_err() && token.parse::<u64>().is_err()
     })
+}
+
+impl<'de> Deserialize<'de> for Unambiguous {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self)
+    }
+}
+
+impl<'de> Visitor<'de> for Unambiguous {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("any JSON")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self, A::Error> {
+        let mut keys = BTreeSet::new();
+        while let Some((key, Self)) = map.next_entry::<String, Self>()? {
+            if let Some(key) = keys.replace(key) {
+                return Err(A::Error::custom(format!("give {key:?} only once: it comes again")));
+            }
+        }
+        Ok(self)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Self, A::Error> {
+        while list.next_element::<Self>()?.is_some() {}
+        Ok(self)
+    }
+
+    fn visit_unit<E>(self) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_bool<E>(self, _: bool) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_i64<E>(self, _: i64) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_u64<E>(self, _: u64) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_f64<E>(self, _: f64) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_str<E>(self, _: &str) -> Result<Self, E> {
+        Ok(self)
+    }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use seamline_device::{Need, Scope, SeatMap, StockChange, StockChanges, Supply, Want};
 use seamline_tickets::{Customer, Drawer, Money, Name, Offer, SaleName};
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
@@ -103,6 +104,7 @@ pub enum Op {
         stall: Option<Name>,
         events: Option<bool>,
         initial: Option<bool>,
+        #[serde(default, deserialize_with = "number")]
         interval_ms: Option<u64>,
     },
     WatchAudit {
@@ -189,6 +191,7 @@ pub struct Watch {
     pub prefix: String,
     pub events: Option<bool>,
     pub initial: Option<bool>,
+    #[serde(default, deserialize_with = "number")]
     pub interval_ms: Option<u64>,
 }
 
@@ -197,6 +200,7 @@ pub struct Watch {
 pub struct Spend {
     pub needs: Vec<Units>,
     pub edits: Vec<Edit>,
+    #[serde(default, deserialize_with = "number")]
     pub wait_ms: Option<u32>,
     pub pending: bool,
 }
@@ -207,8 +211,10 @@ pub struct Spend {
 pub struct Units {
     scope: Option<Scope>,
     item: String,
+    #[serde(default, deserialize_with = "number")]
     count: Option<u64>,
     seats: Option<Vec<String>>,
+    #[serde(default, deserialize_with = "number")]
     together: Option<u64>,
 }
 
@@ -217,6 +223,7 @@ pub struct Units {
 pub struct Hold {
     #[serde(flatten)]
     pub units: Units,
+    #[serde(default, deserialize_with = "number")]
     pub wait_ms: Option<u32>,
 }
 
@@ -240,6 +247,7 @@ pub struct Items {
 #[serde(deny_unknown_fields)]
 pub struct Item {
     item: String,
+    #[serde(default, deserialize_with = "number")]
     count: Option<u64>,
     seats: Option<SeatMap>,
 }
@@ -260,6 +268,7 @@ pub struct Sell {
     pub gate_site: Option<Scope>,
     pub gate_day: Option<Name>,
     pub customer: Option<Customer>,
+    #[serde(default, deserialize_with = "number")]
     pub wait_ms: Option<u32>,
     pub pending: Option<bool>,
     pub codes: Option<bool>,
@@ -296,6 +305,7 @@ pub struct Upgrade {
     pub line: Option<Name>,
     pub to: Line,
     pub new_line: Option<Name>,
+    #[serde(default, deserialize_with = "number")]
     pub wait_ms: Option<u32>,
     pub codes: Option<bool>,
     pub cashier: Option<String>,
@@ -309,6 +319,7 @@ pub struct Upgrade {
 pub struct Scan {
     pub code: Option<String>,
     pub sale: Option<SaleName>,
+    #[serde(default, deserialize_with = "number")]
     pub count: Option<u64>,
     pub day: Option<Name>,
     pub scan: Option<Name>,
@@ -399,6 +410,12 @@ impl Line {
             is_unlimited: unlimited == Some(true),
         })
     }
+}
+
+/// A number that may be left out. It may not be `null`, or a sender's NaN would mean the default.
+fn number<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Option<T>, D::Error> {
+    let advice = "a number is null, as NaN is in JSON: give a number, or leave the field out";
+    Option::deserialize(deserializer)?.map(Some).ok_or_else(|| D::Error::custom(advice))
 }
 
 /// A pending transaction keeps its edits in the binary encoding, where this is text already.

@@ -141,6 +141,7 @@ export class Gate {
 function within({ timeout_ms }: Timeout = {}, watching: Promise<unknown>): Promise<unknown> {
   if (timeout_ms === undefined || timeout_ms > WAIT_MAX_MS) return watching;
   return new Promise((resolve, reject) => {
+    if (Number.isNaN(timeout_ms)) reject(new SeamlineError("bad_request", "timeout_ms is NaN: give a number"));
     const timer = setTimeout(reject, timeout_ms, new SeamlineError("unavailable", "the rows have not arrived yet: the first time needs a server"));
     watching.then(resolve, reject).finally(() => clearTimeout(timer));
   });

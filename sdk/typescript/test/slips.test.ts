@@ -81,3 +81,14 @@ test("a date that is not valid is an error, and not a null", async () => {
   await assert.rejects(device.transact((tx) => tx.put("north", randomName(), { at: new Date("soon") as any })), { code: "bad_request" });
   await device.transact((tx) => tx.put("north", randomName(), { at: new Date(0) as any }));
 });
+
+test("nor is NaN let through in a date, in a box, as null or as a timeout", async () => {
+  await using device = await enrol<Record<string, unknown>>();
+  const [till, day] = [new Till(device), randomName()];
+  for (const value of [new Date(NaN), new Number(NaN)]) {
+    await assert.rejects(device.transact((tx) => tx.put("north", day, { value })), { code: "bad_request" });
+  }
+  const passedOn = JSON.parse(JSON.stringify({ ...BEER, count: NaN }));
+  await assert.rejects(till.sell(`north/${day}/bar/1`, [passedOn]), { code: "bad_request" });
+  await assert.rejects(till.watchOrders(day, undefined, { timeout_ms: NaN }), { code: "bad_request" });
+});

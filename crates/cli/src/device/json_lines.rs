@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_api::dialogue::Dialogue;
-use seamline_api::numbers::parse_request;
+use seamline_api::numbers::{id_of, parse_request};
 use seamline_api::request::Request;
 use serde_json::Value;
 use tokio::task::JoinSet;
@@ -23,8 +23,11 @@ pub async fn serve(dialogue: &Rc<Dialogue>, mut input: Input) -> io::Result<()> 
         if line.as_ref().is_ok_and(|line| line.trim().is_empty()) {
             continue;
         }
-        let (id, request) = match line.and_then(|line| parse_request(&line)) {
-            Ok(mut object) => (object.remove("id").unwrap_or_default(), Request::from_object(object)),
+        let (id, request) = match line.map(|line| (parse_request(&line), line)) {
+            Ok((Ok(mut object), _)) => {
+                (object.remove("id").unwrap_or_default(), Request::from_object(object))
+            }
+            Ok((Err(failure), line)) => (id_of(&line), Err(failure)),
             Err(failure) => (Value::Null, Err(failure)),
         };
         under_way.spawn_local(Rc::clone(dialogue).answer(id, request));

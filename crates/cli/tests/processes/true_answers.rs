@@ -204,3 +204,72 @@ async fn an_item_whose_loans_never_hold_still_is_not_reported_as_sold() {
         );
     }
 }
+
+/// JavaScript writes NaN as `null`.
+#[tokio::test]
+async fn a_null_in_place_of_a_number_is_an_error_and_not_the_default() {
+    let cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    till.sell("party", &[json!({ "item": "arena", "together": 2, "price": 1 })]).await;
+    for field in ["count", "together"] {
+        let line = json!({ "item": "arena", field: null, "price": 1 });
+        let answer = shop.post("/v1/sales", field, &json!({ "sale": sale("s"), "lines": [line] })).await;
+        assert_eq!(answer.error(), (400, "bad_request"));
+        let units = json!({ "item": "arena", field: null });
+        assert_eq!(shop.post("/v1/stock/withdrawals", field, &units).await.error(), (400, "bad_request"));
+        for request in [
+            json!({ "op": "sell", "sale": sale("s"), "lines": [line] }),
+            json!({ "op": "upgrade", "sale": sale("party"), "to": line }),
+            json!({ "op": "spend", "needs": [units] }),
+            json!({ "op": "hold", "item": "arena", field: null }),
+            json!({ "op": "withdraw", "item": "arena", field: null }),
+            json!({ "op": "release", "item": "arena", field: null }),
+            json!({ "op": "scan", "sale": sale("party"), "day": "fri", "count": null }),
+            json!({ "op": "spend", "needs": [{ "item": "arena" }], "wait_ms": null }),
+        ] {
+            let error = till.whole_error(request.clone()).await;
+            assert!(
+                error["code"] == "bad_request" && error.to_string().contains("NaN"),
+                "{request}: {error}"
+            );
+        }
+    }
+    till.until_stock("north", "arena", json!({ "stock": 8, "sold": 2 })).await;
+}
+
+#[tokio::test]
+async fn a_request_that_would_be_read_as_another_is_an_error() {
+    const HUGE: &str = "1000000000000000000000000000001";
+    let cluster = Cluster::start(3).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    let twice = r#"{"sale":"north/fri/main/s","lines":[{"item":"arena","count":1,"price":9,"price":1}]}"#;
+    let (sold, expected) = (shop.post_once("/v1/sales", "twice", &twice).await, (400, "bad_request"));
+    assert_eq!(sold.error(), expected);
+
+    let edit = format!(r#"{{"set":"account/a","json":{HUGE}}}"#);
+    let bodies = [
+        format!(r#""edits":[],"edits":[{edit}]"#),
+        format!(r#""edits":[{{"set":"account/a","json":0,"js\u006fn":{HUGE}}}]"#),
+        format!(r#""edits":[{edit},[null,"account/b",null,null,null,null,null,0,false,null,null]]"#),
+        r#""edits":[{"set":"account/a","json":[{"paid":1,"paid":2}]}]"#.to_owned(),
+    ];
+    let mut lines = format!("{{\"id\":{HUGE},\"op\":\"status\"}}\n");
+    for (id, body) in bodies.iter().enumerate() {
+        assert_eq!(shop.post_once("/v1/commits", "key", &format!("{{{body}}}")).await.error(), expected);
+        lines += &format!("{{\"id\":{id},\"op\":\"commit\",{body}}}\n");
+    }
+    let token = cluster.token("till", north()).await.to_string();
+    let mut command = cluster.device_command("till");
+    command.args(["--token", &token, "--json"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut process = command.spawn().unwrap();
+    process.stdin.take().unwrap().write_all(lines.as_bytes()).await.unwrap();
+    let output = in_time("the device to exit", process.wait_with_output()).await.unwrap().stdout;
+    let output = serde_json::Deserializer::from_slice(&output).into_iter::<Value>().map(Result::unwrap);
+    let refused = output.filter(|line| line["error"]["code"] == "bad_request");
+    let mut ids = Vec::from_iter(refused.map(|answer| answer["id"].to_string()));
+    ids.sort();
+    assert_eq!(ids, ["0", "1", "2", "3", "null"]);
+    office.until_stock("north", "arena", json!({ "sold": 0 })).await;
+}
