@@ -1,5 +1,8 @@
 //! A read that is going well is not given up for taking long.
 
+use std::fs;
+
+use reqwest::Method;
 use seamline_core::rights::StockChange;
 use seamline_device::Supply;
 use serde_json::json;
@@ -22,4 +25,26 @@ async fn a_stock_report_ends_however_long_its_pages_take() {
     futures::future::join_all((0..7).map(create)).await;
     let report = office.ask(json!({ "op": "stock", "scope": "north" })).await;
     assert_eq!(report["items"].as_array().unwrap().len(), 4900);
+}
+
+/// Between them the reports have 500 kB to read, so the last ends after some 25 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_gateways_reports_end_however_long_their_pages_take() {
+    let cluster = Cluster::start_tuned(3, "device_bytes_per_s = 20000\npage_bytes = 2000").await;
+    let mut office = Staff::join(&cluster, "office", south()).await;
+    let row = |number| json!({ "set": format!("ledger/fri/{number}"), "value": "x".repeat(1000) });
+    office.ask(json!({ "op": "commit", "edits": Vec::from_iter((0..50).map(row)) })).await;
+    office.sync().await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    let roles = fs::read_to_string(cluster.path("roles.toml")).unwrap();
+    let roles = roles.replace(r#""@home:account/","#, r#""@sites:ledger/", "@home:account/","#);
+    fs::write(cluster.path("roles.toml"), roles).unwrap();
+    cluster.order("set-roles roles.toml").await;
+    let is_there = async || shop.get("/v1/rows?scope=south&prefix=ledger/").await.body["next"].is_string();
+    eventually("the ledger", is_there).await;
+
+    let report = |_| Answer::to(shop.request(Method::GET, "/v1/takings?site=south&day=fri"));
+    for answer in futures::future::join_all((0..10).map(report)).await {
+        assert_has(&answer.unwrap().body, json!({ "total": 0 }));
+    }
 }
