@@ -111,3 +111,14 @@ def test_a_value_with_a_number_that_is_not_finite_is_an_error_and_not_a_null(dev
 
 def test_a_value_with_raw_json_may_have_a_null(device: Device, name: str) -> None:
     device.transact(lambda tx: tx.put_json("north", name, {"raw": msgspec.Raw(b"[1]"), "note": None}))
+
+
+def test_a_generator_expression_that_has_yet_to_edit_sells_nothing(device: Device, name: str) -> None:
+    shirt = Need(scope="tour", item="t-shirt")
+    with pytest.raises(errors.Misuse):
+        device.spend(
+            [shirt],
+            lambda tx, spent: (tx.put("north", name, it.voucher) for it in spent),  # type: ignore[func-returns-value]
+            wait=DEADLINE,
+        )
+    assert list(device.transact(lambda tx: (letter for letter in tx.dot)).value)

@@ -53,6 +53,23 @@ def test_a_closure_that_raises_writes_nothing(device: Device, name: str, failure
     assert device.read(lambda view: view.scan("north", name)) == []
 
 
+@pytest.mark.parametrize("failure", [ValueError, SystemExit])
+def test_a_closure_raises_only_once_all_that_it_saw_is_saved(device: Device, name: str, failure: type[BaseException]) -> None:
+    """A read would wait for the disk by itself. The status does not."""
+
+    def refuse(tx: Transaction) -> None:
+        raise failure(tx.count("north", name))
+
+    hold(device, name)
+    for count in range(1, 50):
+        device.received(DEADLINE)  # or the status would name the wait for a receipt
+        device.commit(lambda tx: tx.add("north", name, 1))
+        with pytest.raises(failure, match=str(count)):
+            device.transact(refuse)
+        assert device.status().waiting_for != "this device's disk"
+        assert device.read(lambda view: view.count("north", name)) == count
+
+
 def test_misusing_a_closure_is_an_error_and_not_a_hang(device: Device, name: str) -> None:
     with pytest.raises(errors.Misuse):
         device.transact(lambda _: device.status())

@@ -113,7 +113,7 @@ class Device:
         """Commits a closure's edits as one group, and returns once that is saved. It needs no network."""
         try:
             commit = self.commit(transaction)
-        except Exception:
+        except BaseException:
             # The closure sees groups that are not saved yet, and its failure may tell of them.
             wait_for(self._raw.all_saved())
             raise

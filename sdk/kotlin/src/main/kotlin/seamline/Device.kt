@@ -63,7 +63,7 @@ class Device private constructor(internal val raw: RawDevice) {
     suspend fun <T> transact(edits: Transaction.() -> T): Commit<T> {
         val commit = try {
             commit(edits)
-        } catch (failure: Exception) {
+        } catch (failure: Throwable) {
             // The lambda sees groups that are not saved yet, and its failure may tell of them.
             offload { raw.allSaved() }
             throw failure

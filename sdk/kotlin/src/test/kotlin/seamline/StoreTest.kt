@@ -1,9 +1,13 @@
 package seamline
 
 import kotlin.test.*
+import kotlin.test.assertFails
+import kotlin.test.assertNotEquals
 import kotlin.time.Duration.Companion.milliseconds
 import kotlinx.coroutines.*
 import kotlinx.coroutines.flow.produceIn
+import kotlinx.serialization.SerializationException
+import kotlinx.serialization.json.JsonPrimitive
 
 class StoreTest : ClusterTest() {
     @Test
@@ -65,6 +69,25 @@ class StoreTest : ClusterTest() {
         assertFailsWith<SeamlineException.Misuse> { kept.put("north", name, "late") }
         device.rehearse { put("north", name, "rehearsed") }
         assertEquals(emptyList(), device.read { scan("north", name) })
+    }
+
+    /** A read would wait for the disk by itself. The status does not. */
+    @Test
+    fun `a lambda throws only once all that it saw is saved`() = withDevices { device, _ ->
+        device.watch("north", name)
+        device.held("north", name)
+        for (failure in listOf<(String) -> Throwable>(::IllegalStateException, { AssertionError(it) })) repeat(50) {
+            device.received() // or the status would name the wait for a receipt
+            device.commit { add("north", name, 1) }
+            assertFails { device.transact<Unit> { throw failure("${count("north", name)}") } }
+            assertNotEquals("this device's disk", device.status().waitingFor)
+        }
+    }
+
+    @Test
+    fun `a number that is not finite is not stored`() = withDevices { device, _ ->
+        assertFailsWith<SerializationException> { device.transact { putJson("north", name, listOf(Double.NaN)) } }
+        assertFailsWith<SerializationException> { device.transact { putJson("north", name, JsonPrimitive(Double.NaN)) } }
     }
 
     @Test
