@@ -8,4 +8,4 @@
 
 **Cost.** The protocol is stricter, and `openapi.json` says so. A client that writes `null` for what it leaves out must now leave these out. Inside an edit's `json`, a `null` is still a value.
 
-**Test.** `true_answers::a_null_in_place_of_a_number_is_an_error_and_not_the_default`, and the last of `slips.test.ts`.
+**Test.** `true_answers::a_null_in_place_of_a_number_is_an_error_and_not_the_default`, and "nor is NaN let through …" in `slips.test.ts`.
