@@ -20,5 +20,6 @@ To bound that list, sales beyond it would have to wait unnoted, and their units 
 
 **Cost.** A return that has a unit which is out twice may wait half a second for each megabyte that the last audit read. After a restore or a lost cut, a device uploads sales on 200 lost rights a second at most.
 
-**Tests.** In the escrow, `made_up_sales_of_a_unit_that_is_out_read_no_other_loans` and `returns_of_a_unit_that_is_out_twice_share_audits_and_hold_up_no_other`. On real processes, `a_till_that_makes_up_many_lost_grants_is_slowed`.
+**Tests.** In the escrow, `made_up_sales_of_a_unit_that_is_out_read_no_other_loans`, `returns_of_a_unit_that_is_out_twice_share_audits_and_hold_up_no_other` and
+`a_long_list_of_units_that_are_out_twice_does_not_fill_a_decision_for_each_return`. On real processes, `a_till_that_makes_up_many_lost_grants_is_slowed`.
 `the_audit_that_a_return_brings_about_is_spread_over_decisions` is expected to fail.

@@ -48,7 +48,9 @@ impl Book {
 impl Draft<'_> {
     /// Those of some units that are out twice.
     pub(super) fn out_twice(&mut self, name: &str, units: &Units) -> Units {
-        &self.noted_twice(name) & units
+        let known = self.last_twice.take_if(|(item, _)| item == name);
+        let known = known.unwrap_or_else(|| (name.to_owned(), self.noted_twice(name)));
+        &self.last_twice.insert(known).1 & units
     }
 
     /// All that are. Reading them is work too, since made-up sales can split them finely.

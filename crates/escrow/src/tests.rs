@@ -767,6 +767,21 @@ fn returns_of_a_unit_that_is_out_twice_share_audits_and_hold_up_no_other() {
     assert!(seam.values::<Units>(TWICE_PREFIX).is_empty());
 }
 
+#[test]
+fn a_long_list_of_units_that_are_out_twice_does_not_fill_a_decision_for_each_return() {
+    let mut seam = Seam::with(Supply::Count(10));
+    seam.claim(1, &claim(1, Want::Count(10)));
+    let grant = seam.right(1).grant;
+    let keys = Vec::from_iter((0..10).map(|unit| seam.post(&grant, (unit..unit + 1).into(), false)));
+    let twice: Units = (100..).step_by(2).take(20_000).collect();
+    seam.decide(|draft| draft.note_twice(ITEM, &twice));
+    seam.decide(|draft| {
+        keys.iter().for_each(|key| _ = draft.take_returns(key));
+        assert!(!draft.is_half_full(), "it is read for each");
+    });
+    assert_eq!(seam.item().free, (0..10).into());
+}
+
 /// A known bug, what is left of cuts-9.
 #[test]
 #[should_panic(expected = "one decision reads every loan")]
