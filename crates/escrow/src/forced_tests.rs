@@ -270,6 +270,22 @@ fn a_refund_that_empties_a_loan_in_one_epoch_stands_although_the_other_has_writt
 }
 
 #[test]
+fn so_does_one_whose_units_were_lent_again_and_are_handed_back_just_as_the_epochs_meet() {
+    let mut old = Side::with(row("A B C"));
+    let sale = old.sell(root(), Want::Count(3)).unwrap();
+    let mut forced = old.divide();
+    old.refund(&sale.grant, sale.units.lowest(1));
+    forced.refund(&sale.grant, sale.units.clone());
+    forced.home = root();
+    let Right { grant, units, .. } = forced.claim(root(), Want::Count(3)).unwrap();
+    let hand_back = Edit { scope: root(), key: grant.right_key(), op: Op::HandBack(units.clone()) };
+    let dot = Dot { writer: WriterId::of_run(DeviceId(0), RunId(u64::MAX)), sequence: 1 };
+    forced.merge(Group { dot, home: root(), edits: vec![Return::new(grant, units, true).edit(), hand_back] });
+    forced.heal(old);
+    assert_eq!(forced.item(root()).free, sale.units);
+}
+
+#[test]
 fn so_does_one_of_a_loan_that_the_old_voters_made_after_the_forcing() {
     let mut old = Side::with(row("A B C"));
     let mut forced = old.divide();
