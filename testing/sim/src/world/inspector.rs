@@ -1,6 +1,6 @@
 //! Reads all that one server holds, through the device protocol and with no time passing.
 
-use seamline_core::protocol::{Hello, Page, Read, RequestId, ToDevice, ToServer};
+use seamline_core::protocol::{Hello, KeyedRow, Page, Read, RequestId, ToDevice, ToServer};
 use seamline_core::rights::{self, Item};
 use seamline_core::{DeviceId, Identity, LifeId, Role, Scope, ServerId, key};
 use seamline_server::{Action, Event, Finding, Inquiry, SessionId};
@@ -31,16 +31,14 @@ impl World {
     pub(super) fn note_freed_units(&mut self) {
         for books in self.oracle.sales.awaited_books() {
             let (key, prefixes) = (Item::key(&books.1), vec![rights::Page::prefix(&books.1)]);
-            let inquiry =
-                Inquiry::Read(Read { scope: books.0, keys: vec![key.clone()], prefixes, after: None });
+            let read = Read { scope: books.0, keys: vec![key.clone()], prefixes, after: None };
             for host in self.hosts.values_mut() {
                 let now = host.machine.clock.read(self.now);
-                let finding = host.server.as_mut().map(|server| server.inquire(&inquiry, now));
-                if let Some(Ok(Finding::Page(page))) = finding
-                    && page.stopped_at.is_none()
-                    && let Some(head) = page.rows.iter().find(|keyed| keyed.0 == key).map(|keyed| &keyed.1)
+                if let Some(rows) = host.server.as_mut().and_then(|server| {
+                    read_whole(read.clone(), |read| server.inquire(&Inquiry::Read(read), now).ok())
+                }) && let Some(head) = rows.iter().find(|keyed| keyed.0 == key).map(|keyed| &keyed.1)
                     && let Some(version) = head.decided()
-                    && let pages = page.rows.iter().filter(|keyed| keyed.0 != key).map(|keyed| &keyed.1)
+                    && let pages = rows.iter().filter(|keyed| keyed.0 != key).map(|keyed| &keyed.1)
                     && let Some(item) = Item::from_rows(head, pages)
                 {
                     self.oracle.sales.on_books(&books, version.dot.sequence, &item);
@@ -92,5 +90,18 @@ impl World {
         page.ok_or_else(|| {
             Rule::Progress.broken(format!("server {id} does not answer a read of its own scope: {said:?}"))
         })
+    }
+}
+
+/// All the pages of a read. No time passes between them, so they are of one state.
+fn read_whole(mut read: Read, mut ask: impl FnMut(Read) -> Option<Finding>) -> Option<Vec<KeyedRow>> {
+    let mut rows = Vec::new();
+    loop {
+        let Finding::Page(page) = ask(read.clone())? else { return None };
+        rows.extend(page.rows);
+        if page.stopped_at.is_none() {
+            return Some(rows);
+        }
+        read.after = page.stopped_at;
     }
 }
