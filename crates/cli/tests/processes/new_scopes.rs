@@ -26,12 +26,12 @@ async fn a_device_that_knows_a_later_topology_must_wait() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_server_that_lacks_a_new_scope_never_says_that_its_item_is_unknown() {
-    let (cluster, east) = (Cluster::start(3).await, "east".parse::<Scope>().unwrap());
+    let (cluster, east) = (Cluster::start(4).await, "east".parse::<Scope>().unwrap());
     let (office, till) = tokio::join!(cluster.operator("office", north()), cluster.device("till", north()));
     cluster.move_to(&office, 1).await;
     cluster.move_to(&till, 1).await;
-    cluster.set_linked(&[3], &[1, 2], false);
-    cluster.order("add-scope east --hosts 1,2,3").await;
+    cluster.set_linked(&[3], &[1, 2, 4], false);
+    cluster.order("add-scope east --hosts 1,2,4").await;
     eventually("the item", async || office.create_item(east, "cap", Supply::Count(5)).await.is_ok()).await;
     eventually("the till to hear", async || till.topology().unwrap().scopes.contains_key(&east)).await;
 
@@ -44,6 +44,6 @@ async fn a_server_that_lacks_a_new_scope_never_says_that_its_item_is_unknown() {
         matches!(outcome, Outcome::Confirmed(_))
     };
     assert!(!is_sold().await);
-    cluster.set_linked(&[3], &[1, 2], true);
+    cluster.set_linked(&[3], &[1, 2, 4], true);
     eventually("a sale through the server that was behind", is_sold).await;
 }
