@@ -15,7 +15,7 @@ Each return of a unit that is out twice brought an audit about too, and those di
 **What is left.** One audit still reads all of an item's loans in one turn, at some tens of microseconds each. So if an item has thousands of loans, honest or made up, a return of a unit that is out twice takes a turn of over 100 ms.
 A device can bring that about only after an alarm, and for about a tenth of the time. To spread an audit over decisions, its loans would have to stand still meanwhile, or each unit's loans be counted in the books. Neither was built.
 
-A till can also split the list of units that are out twice into 200,000 runs. Each made-up sale then fills a decision's room for returns, and 1,000 of them kept an honest hand-back waiting for 20 s. Customers are served meanwhile.
+A till can also split the list of units that are out twice into 200,000 runs. Each made-up sale then fills a decision's room for returns, and 1,000 of them kept an honest hand-back waiting for 7 to 25 s. `release --unordered` of that till had not ended after four minutes, and why was not found.
 To bound that list, sales beyond it would have to wait unnoted, and their units could be freed and sold a third time.
 
 **Cost.** A return that has a unit which is out twice may wait half a second for each megabyte that the last audit read. After a restore or a lost cut, a device uploads sales on 200 lost rights a second at most.

@@ -225,6 +225,20 @@ fn a_crowded_row_shows_its_greatest_versions_and_then_the_next() -> Result<()> {
     Ok(())
 }
 
+/// A known bug, cuts-11. The step may cost twice what the removal of 4,096 versions does, which took under 50 ms.
+#[test]
+#[should_panic(expected = "one step removes them all")]
+fn the_removal_of_a_whole_crowd_is_spread_over_steps() {
+    let moved_bytes = |count| -> Result<usize> {
+        let mut host = Host::new()?;
+        host.step((0..count).map(|writer| blind_write(writer, "x", vec![1])).collect())?;
+        let replaces = host.state.row(scope(), "x")?.dots();
+        Ok(host.step(vec![group(dot(count, 1), [("x".into(), Op::Remove { replaces })])])?.1)
+    };
+    let [some, all] = [4096, ROW_VERSIONS_SHOWN_MAX].map(|count| moved_bytes(count).unwrap());
+    assert!(all < 2 * some, "one step removes them all");
+}
+
 #[test]
 fn a_row_of_any_size_is_shown_and_copied_in_bounded_pieces() -> Result<()> {
     let (mut source, mut copy) = (Host::new()?, Host::new()?);
