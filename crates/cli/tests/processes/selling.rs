@@ -388,6 +388,13 @@ async fn a_restored_copy_declines_nothing_that_was_confirmed_across_a_partition(
     let cluster = Cluster::start(4).await;
     let mut till = Staff::open_shop(&cluster, "till", north()).await;
     till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    // Either side must have all that the till has seen, or it would not serve it.
+    let courier = cluster.device("courier", north()).await;
+    for server in [1, 2, 3, 1, 2] {
+        cluster.move_to(&courier, server).await;
+        in_time("a sync", courier.sync()).await.unwrap();
+    }
     cluster.set_linked(&[1, 4], &[2, 3], false);
     let mut till = restored_with_a_pending_sale(&cluster, till, &[2, 3]).await;
     till.go_online(&cluster, &[1]).await;
