@@ -47,6 +47,8 @@ pub(crate) struct Oracle {
     /// The groups that got receipts since the last restore, and how many of them before the last backup began.
     received: Vec<Dot>,
     received_before_backup: usize,
+    /// The receipts of the clusters that restores have replaced.
+    received_before_restores: BTreeSet<Dot>,
     was_restored: bool,
     /// After a restore that has lost something, groups may show without those causes.
     loss: Option<Loss>,
@@ -70,6 +72,10 @@ impl Oracle {
         if let Some(past) = self.history.past_through(dot) {
             self.promised.join(past);
         }
+    }
+
+    pub fn had_receipt_before_a_restore(&self, dot: Dot) -> bool {
+        self.received_before_restores.contains(&dot)
     }
 
     pub fn on_backup_begun(&mut self) {
@@ -200,6 +206,7 @@ impl Oracle {
                 .iter()
                 .any(|run| run.writer == dot.writer && (run.first..=run.last).contains(&dot.sequence))
         };
+        self.received_before_restores.extend(&self.received);
         let received = self.received.drain(..).take(std::mem::take(&mut self.received_before_backup));
         let lacking = history
             .missing(&self.due_in_backup, &kept)
