@@ -1,23 +1,25 @@
 # What the fixes cost
 
-`9136af7` against `415a14a`, alternately, three runs each, on a machine of 32 cores that ran nothing else. Both were built without LTO, and driven by the later one's lab.
+`9136af7` against `c337ec6`, alternately, three runs each, on a machine of 32 cores that ran nothing else. Both were built without LTO, and driven by the later one's lab.
 The workload is `peak.toml` made smaller: 1,000 devices, 2,000 actions a second for 30 s, 40,000 items and 50,000 sales loaded first. No run broke a promise or leaked a unit.
-The lab called the servers starved in all six (7% of their time, where it allows 5%), so the times are partly the machine's. The fixes after `415a14a` were not measured.
+The lab called the servers starved in all six (7 to 11% of their time, where it allows 5%), so the times are partly the machine's. The fixes after `c337ec6` were not measured.
 
-| median (range) | before | after | |
-| --- | ---: | ---: | ---: |
-| a sale at the till, p50 | 2.50 ms (2.49 to 2.51) | 4.12 ms (3.86 to 4.17) | +65% |
-| the same, p99 | 54.9 ms (54.4 to 55.0) | 59.4 ms (56.5 to 59.7) | +8% |
-| tap to gate, p50 | 43.0 ms (42.9 to 43.2) | 45.5 ms (44.8 to 45.6) | +6% |
-| the same, p99 | 168 ms (167 to 169) | 170 ms (169 to 171) | +1% |
-| server CPU for a sale | 1,476 µs (1,471 to 1,494) | 1,621 µs (1,519 to 1,635) | +10% |
-| bytes on the links, for the same sales | 3.50 MB/s (3.48 to 3.51) | 3.72 MB/s (3.71 to 3.77) | +6% |
-| causal metadata for a group | 15.7 B | 15.7 B | |
-| a server's disk | 60 MB (55 to 60) | 65 MB (64 to 65) | +7% |
-| written to disk, by all processes | 44 MB/s (44 to 45) | 73 MB/s (73 to 73) | +65% |
+| median (range) | before | after | | at `415a14a`, in an earlier series |
+| --- | ---: | ---: | ---: | ---: |
+| a sale at the till, p50 | 2.7 ms (2.7 to 3.2) | **126 ms** (118 to 183) | ×46 | 4.1 ms |
+| the same, p99 | 55 ms (54 to 59) | **783 ms** (679 to 935) | ×14 | 59 ms |
+| a sale that claims at its site, p50 | 42 ms (42 to 44) | **426 ms** (410 to 576) | ×10 | |
+| tap to gate, p50 | 44 ms (44 to 46) | **392 ms** (391 to 533) | ×9 | 46 ms |
+| the same, p99 | 169 ms (167 to 176) | **1,267 ms** (1,039 to 1,389) | ×7.5 | 170 ms |
+| server CPU for a sale | 1,675 µs (1,660 to 1,923) | 1,651 µs (1,610 to 1,681) | | +10% |
+| bytes on the links, for the same sales | 3.48 MB/s (3.47 to 3.49) | 3.86 MB/s (3.85 to 3.88) | +11% | +6% |
+| causal metadata for a group | 15.7 B | 20.9 B | +33% | 15.7 B |
+| a server's disk | 60 MB (56 to 61) | 71 MB (71 to 72) | +18% | +7% |
+| written to disk, by all processes | 44 MB/s (44 to 44) | 128 MB/s (119 to 129) | ×2.9 | +65% |
 
-By reading, the till's time and the writes come of [three syncs for a sale](device-7-torn-witness.md). A phone's flash is slower than this disk, and was not measured.
-The rest should mostly be [a fingerprint of each group](security-4-forgotten-forgery.md), which is never collected, and spends that name their item.
+**The times are far worse, and tap to gate now misses its target in this run.** All 1,000 devices and the servers share one disk, and they sync far more often:
+[a device syncs every cut before it shows it](shown-4-view-goes-back.md), a sale takes [three syncs](device-7-torn-witness.md), and a seam's decision [up to three in a row](forcing-2-replaced-proposal.md).
+A real handheld has a disk to itself, but its flash is slower, and was not measured. The bytes should mostly be [salted names of versions](lostcut-1-unchecked-versions.md), [fingerprints](security-4-forgotten-forgery.md), and spends that name their item.
 
 **The format** has changed on the wire, on both kinds of disk and in backups. There is no upgrade.
 
@@ -35,3 +37,13 @@ The rest should mostly be [a fingerprint of each group](security-4-forgotten-for
 | a site's takings need a server | always | tickets-5 |
 | `fetch_for_update` fails | its rows take several pages, and keep changing | device-10 |
 | a catch-up is held to 8 MiB a second | always | security-10 |
+| a device's view stands still | its disk cannot sync | shown-4 |
+| a large read or stock report fails as changing | its server cannot hold a cut for it | shown-5 |
+| "sold out" waits for the seam's voters | always | stock-20 |
+| a customer who allows it waits up to 19.5 s | the units are at a site that is down | answers-2 |
+| a force cannot be taken back | it has asked a voter | promises-8 |
+| the end of a shift waits for another site | an earlier run had claimed there | blind-3 |
+| a restored copy's pending sales wait | a host of its home is silent | limits-10 |
+| new seats of an item must be released | a restore had lost some that were sold | twice-1 |
+| a device keeps up to 128 MiB of received edits | a host of its home is away | lostcut-4 |
+| a device uploads 200 sales a second | they are on rights that a restore lost | cuts-9 |
