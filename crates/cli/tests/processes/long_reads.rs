@@ -23,6 +23,10 @@ async fn a_stock_report_ends_however_long_its_pages_take() {
         eventually("the items", async || loader.change_stock(north(), changes.clone()).await.is_ok()).await;
     };
     futures::future::join_all((0..7).map(create)).await;
+    // The loaders' servers have the items, but the office's may be a cut behind those.
+    for part in 0..7 {
+        office.until_stock("north", &format!("{part}-{:0>100}", 0), json!({ "stock": 1 })).await;
+    }
     let report = office.ask(json!({ "op": "stock", "scope": "north" })).await;
     assert_eq!(report["items"].as_array().unwrap().len(), 4900);
 }
