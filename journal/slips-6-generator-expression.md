@@ -6,6 +6,6 @@
 
 **Fix.** One that has yet to use the transaction is a `Misuse`. It could only have failed later.
 
-**Cost.** None. A `map` or a function that the closure returns is still a value like any other: what it will do cannot be told.
+**Cost.** None. A `map` or a function that the closure returns is [again-1](again-1-lazy-edits.md).
 
 **Test.** `test_a_generator_expression_that_has_yet_to_edit_sells_nothing`.

@@ -1,9 +1,11 @@
 """An app's slip, or its retry, costs no money and loses no edit."""
 
 import asyncio
+import functools
+import itertools
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -122,3 +124,51 @@ def test_a_generator_expression_that_has_yet_to_edit_sells_nothing(device: Devic
             wait=DEADLINE,
         )
     assert list(device.transact(lambda tx: (letter for letter in tx.dot)).value)
+
+
+def _through_a_helper(tx: Transaction, key: str) -> object:
+    def write(value: str) -> None:
+        tx.put("north", key, value)
+
+    return (write(value) for value in "ab")  # type: ignore[func-returns-value]
+
+
+def _through_a_method(tx: Transaction, key: str) -> object:
+    put: Callable[..., object] = tx.put
+    return (put("north", key, value) for value in "ab")
+
+
+LAZY_EDITS: dict[str, Callable[[Transaction, str], object]] = {
+    "map": lambda tx, key: map(lambda value: tx.put("north", key, value), "ab"),
+    "map of a method": lambda tx, key: map(tx.put, ["north"], [key], "a"),
+    "starmap": lambda tx, key: itertools.starmap(tx.put, [("north", key, "a")]),
+    "function": lambda tx, key: lambda: tx.put("north", key, "a"),
+    "partial": lambda tx, key: functools.partial(tx.put, "north", key, "a"),
+    "in a tuple": lambda tx, key: (tx.dot, map(tx.put, ["north"], [key], "a")),
+    "in a dictionary": lambda tx, key: {"rows": [map(tx.put, ["north"], [key], "a")]},
+    "generator with a helper": _through_a_helper,
+    "generator with a method": _through_a_method,
+}
+
+
+@pytest.mark.parametrize("form", LAZY_EDITS)
+def test_a_result_that_has_yet_to_edit_commits_no_half(device: Device, name: str, form: str) -> None:
+    def half(tx: Transaction) -> object:
+        tx.put("north", name, "the first half")
+        return LAZY_EDITS[form](tx, f"{name}/rest")
+
+    with pytest.raises(errors.Misuse):
+        device.transact(half)
+    assert device.fetch("north", prefixes=[name]).entries == []
+
+
+def test_a_lazy_result_that_does_not_use_the_transaction_is_a_value(device: Device, name: str) -> None:
+    kept: list[Transaction] = []
+
+    def whole(tx: Transaction) -> tuple[Iterator[str], Callable[[], str], Transaction]:
+        kept.append(tx)
+        tx.put("north", name, "whole")
+        return map(str.upper, [name]), lambda: name, tx
+
+    letters, function, _ = device.transact(whole).value
+    assert (list(letters), function()) == ([name.upper()], name)

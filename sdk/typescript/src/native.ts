@@ -189,6 +189,12 @@ export function checkNotAsync(value: any): void {
   throw new SeamlineError("misuse", "a closure cannot be async: wait for what it needs before calling the device");
 }
 
+/** Passes on what a transaction's closure has returned, unless that may be edits that it has yet to make. */
+export function notLazy<T>(value: T): T {
+  if (typeof value !== "function" && Object.prototype.toString.call(value) !== "[object Iterator Helper]") return value;
+  throw new SeamlineError("misuse", "a transaction's closure cannot return a function or a lazy iterator: its edits would be missing");
+}
+
 /** The longest wait that a request or a timer can have: 24 days. */
 export const WAIT_MAX_MS = 2 ** 31 - 1;
 

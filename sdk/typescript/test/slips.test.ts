@@ -92,3 +92,23 @@ test("nor is NaN let through in a date, in a box, as null or as a timeout", asyn
   await assert.rejects(till.sell(`north/${day}/bar/1`, [passedOn]), { code: "bad_request" });
   await assert.rejects(till.watchOrders(day, undefined, { timeout_ms: NaN }), { code: "bad_request" });
 });
+
+test("a closure that returns its edits as a function or a lazy iterator commits no half", async () => {
+  await using device = await enrol();
+  const key = randomName();
+  await device.watch("north", key, PATIENT);
+  type Edits = { put(scope: string, key: string, value: string): void };
+  const rest = (edits: Edits) => () => edits.put("north", `${key}/rest`, "the second half");
+  // As `[1].values().map(…)` is, from Node 22 on.
+  const iterator = (edits: Edits) => ({ next: () => ({ done: false, value: rest(edits)() }), [Symbol.toStringTag]: "Iterator Helper" });
+  for (const lazily of [rest, iterator]) {
+    const half = (edits: Edits) => (edits.put("north", key, "the first half"), lazily(edits));
+    await assert.rejects(device.transact(half), { code: "misuse" });
+    assert.throws(() => device.rehearse(half), { code: "misuse" });
+    await assert.rejects(device.spend([SHIRT], half, WAIT), { code: "misuse" });
+    await assert.rejects(device.spendOrDefer([SHIRT], half, WAIT), { code: "misuse" });
+  }
+  assert.deepEqual(device.read((view) => view.scan("north", key)), []);
+  assert.equal(device.read(() => () => 1)(), 1);
+  assert.deepEqual([...(await device.transact(() => [1].values())).value], [1]);
+});

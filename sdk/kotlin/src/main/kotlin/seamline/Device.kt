@@ -102,7 +102,7 @@ class Device private constructor(internal val raw: RawDevice) {
     suspend fun shapes(): List<Shape> = offload { raw.shapes() }
 
     /** Reads from one state of the view, however many keys that takes. */
-    suspend fun <T> read(reads: View.() -> T): T = Closure { reads() }.during { raw.read(it); it.value }
+    suspend fun <T> read(reads: View.() -> T): T = Closure(mayEdit = false) { reads() }.during { raw.read(it); it.value }
 
     /**
      * All the rows under some watched prefixes, and then those that change. Never half a group.

@@ -3,6 +3,7 @@ package seamline
 
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.Job
+import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.withContext
 
 /**
@@ -93,7 +94,7 @@ internal fun RawGiven.settlement(): Settlement {
 }
 
 /** An app's lambda, as Rust calls it. */
-internal class Closure<T>(private val body: Transaction.(RawGiven) -> T) : RawClosure {
+internal class Closure<T>(private val mayEdit: Boolean = true, private val body: Transaction.(RawGiven) -> T) : RawClosure {
     private var result: Result<T>? = null
 
     /** What the lambda returned, once it has. */
@@ -102,9 +103,12 @@ internal class Closure<T>(private val body: Transaction.(RawGiven) -> T) : RawCl
     override fun run(loan: RawLoan, given: RawGiven): Boolean =
         runCatching { Transaction(loan).body(given).also(::checkHasRun) }.also { result = it }.isSuccess
 
-    /** The edits of a coroutine that the lambda has only started would be missing. */
+    /** The edits of a coroutine that the lambda has only started would be missing, and so would those of a lazy result. */
     private fun checkHasRun(value: T) {
         if (value is Job) throw SeamlineException.Misuse("a lambda cannot end with launch or async: do that after the call")
+        if (mayEdit && (value is Sequence<*> || value is Flow<*> || value is Lazy<*> || value is Function<*>)) {
+            throw SeamlineException.Misuse("a transaction cannot end with a sequence, a flow or a lambda: its edits would be missing")
+        }
     }
 
     /** Makes the call that runs this, and throws whatever the lambda did. */

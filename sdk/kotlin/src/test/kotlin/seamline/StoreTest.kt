@@ -5,6 +5,8 @@ import kotlin.test.assertFails
 import kotlin.test.assertNotEquals
 import kotlin.time.Duration.Companion.milliseconds
 import kotlinx.coroutines.*
+import kotlinx.coroutines.flow.flowOf
+import kotlinx.coroutines.flow.map
 import kotlinx.coroutines.flow.produceIn
 import kotlinx.serialization.SerializationException
 import kotlinx.serialization.json.JsonPrimitive
@@ -52,6 +54,22 @@ class StoreTest : ClusterTest() {
                 CoroutineScope(Job()).async { delay(50); put("north", "$name/second", "half") }
             }
         }
+    }
+
+    @Test
+    fun `a lambda that returns its edits unmade commits nothing`() = withDevices { device, _ ->
+        device.watch("north", name)
+        device.held("north", name)
+        val lazily = listOf<Transaction.() -> Any>(
+            { sequenceOf("a").map { put("north", "$name/second", it) } },
+            { flowOf("a").map { put("north", "$name/second", it) } },
+            { lazy { put("north", "$name/second", "a") } },
+            { { put("north", "$name/second", "a") } },
+        )
+        for (rest in lazily) {
+            assertFailsWith<SeamlineException.Misuse> { device.transact { put("north", "$name/first", "half"); rest() } }
+        }
+        assertEquals(emptyList(), device.read { scan("north", name).asSequence() }.toList())
     }
 
     @Test
