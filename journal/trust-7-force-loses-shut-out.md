@@ -4,7 +4,7 @@
 
 **Cause.** The command put back only the distrust of its certificates.
 
-**Fix.** It repeats the whole order. If the force has lost the server's removal too, that is refused, and the command fails and names the server.
+**Fix.** It repeats the whole order. [again-3](again-3-force-keeps-a-peer.md) has the cases that this left out.
 
 **Cost.** None.
 

@@ -8,6 +8,7 @@ use seamline_server::Overview;
 
 use crate::harness::*;
 use crate::placement::{FORCE, change};
+use crate::restoring::{back_up, found};
 
 pub fn identity_of(cluster: &Cluster, server: u16) -> ServerIdentity {
     ServerIdentity::from_pem(&cluster.secret(&format!("server-{server}.pem"))).unwrap()
@@ -113,18 +114,29 @@ async fn a_removed_server_that_is_started_again_can_be_shut_out() {
         .await;
 }
 
-/// The directory is made to look as it does if the two voters that agreed the shut-out died before any other server heard.
 #[tokio::test]
 async fn a_forced_root_that_has_lost_a_shut_out_gets_it_again() {
-    let mut cluster = Cluster::start(6).await;
+    force_the_root_with_a_shut_out_lost_after(6, "replace 6").await;
+}
+
+/// That takes a majority that was made up with empty disks.
+#[tokio::test]
+async fn a_forced_root_that_has_lost_the_removal_too_gets_both_again() {
+    force_the_root_with_a_shut_out_lost_after(7, "drain 6").await;
+}
+
+/// The directory is made to look as it does if the two voters that agreed the shut-out died before any other server heard.
+async fn force_the_root_with_a_shut_out_lost_after(servers: u16, last_heard: &str) {
+    let mut cluster = Cluster::start(servers).await;
     cluster.kill(6).await;
-    cluster.order("replace 6").await;
+    cluster.order(last_heard).await;
     cluster.kill(2).await;
     cluster.kill(3).await;
     cluster.let_name_reach("operator", &[1]);
     eventually("the rest to serve with no leader", async || {
         let overview: Overview = serde_json::from_str(&change(&cluster, "show --json").await).unwrap();
-        overview.leader(tour()).is_none() && overview.present.values().filter(|it| it.is_serving).count() == 3
+        overview.leader(tour()).is_none()
+            && overview.present.values().filter(|it| it.is_serving).count() == usize::from(servers) - 3
     })
     .await;
     let mut config: toml::Table = toml::from_str(&cluster.secret("cluster.toml")).unwrap();
@@ -134,4 +146,35 @@ async fn a_forced_root_that_has_lost_a_shut_out_gets_it_again() {
 
     change(&cluster, &format!("force-seam tour {FORCE}")).await;
     eventually("its links to be refused", async || !is_taken_for_a_peer(&cluster, 6).await).await;
+}
+
+/// The operator restores with an old configuration, in which that server is still a member.
+#[tokio::test]
+async fn a_restore_that_has_lost_a_removal_does_not_let_the_old_key_back_in() {
+    let mut cluster = Cluster::start(4).await;
+    back_up(&cluster).await;
+    fs::write(cluster.path("old.toml"), cluster.secret("cluster.toml")).unwrap();
+    cluster.kill(4).await;
+    cluster.order("replace 4").await;
+    cluster.order("shut-out 4").await;
+    let stolen = Dialer::new(identity_of(&cluster, 4).credentials(), None).unwrap();
+
+    output_of(&mut cluster.command("restore", "backup.bin --cluster . --into restored --config old.toml"))
+        .await;
+    let mut names = vec!["cluster.toml".to_owned(), "server-4.pem".to_owned()];
+    for server in 1..=3 {
+        cluster.kill(server).await;
+        fs::remove_dir_all(cluster.path(&format!("data-{server}"))).unwrap();
+        names.extend([format!("server-{server}.pem"), format!("data-{server}")]);
+    }
+    for name in names {
+        fs::rename(cluster.path("restored").join(&name), cluster.path(&name)).unwrap();
+    }
+    found(&mut cluster, &[1, 2, 3]).await;
+    assert!(is_taken_for_a_peer(&cluster, 4).await, "its new key is a member's");
+    if let Ok((_frames, mut pulses)) =
+        stolen.connect::<Bytes, ()>(ServerId(1), &cluster.address(1).to_string()).await
+    {
+        assert!(in_time("a pulse, or the end", pulses.receive()).await.is_err(), "its old key is a peer's");
+    }
 }

@@ -382,6 +382,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("overruled-revocation-is-lost", schisms::what_the_old_voters_ruled_about_devices_outlasts_the_force, &[Durability]),
     // No order replaces their placement before that.
     Guard::scene("order-replaces-overruled-placement", schisms::what_the_old_voters_ruled_about_devices_outlasts_the_force, &[Durability]),
+    // A removed server whose key is distrusted is shut out, although a force has overruled that order.
+    Guard::scene("overruled-shut-out-is-lost", schisms::a_shut_out_that_only_the_old_voters_had_outlasts_the_force, &[Durability]),
     // And a revocation that a reinstatement has answered stays answered.
     Guard::scene("overruled-revocation-counts-again", schisms::what_the_old_voters_ruled_about_devices_outlasts_the_force, &[Durability]),
     // A unit that a forced seam finds to be out twice is not freed by its return from one place.

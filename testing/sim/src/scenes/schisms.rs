@@ -292,6 +292,33 @@ pub(crate) fn what_the_old_voters_ruled_about_devices_outlasts_the_force() -> Ve
     Ok(())
 }
 
+/// Two voters agree to shut a removed server out just as they are cut off, and the root is forced without them.
+#[cfg_attr(test, test)]
+pub(crate) fn a_shut_out_that_only_the_old_voters_had_outlasts_the_force() -> Verdict {
+    let (mut world, root, leaver) = (stage(one_site(6, 1), 0)?, scope("root"), ServerId(6));
+    let is_removed = |overview: &Overview| overview.placement.removed.contains_key(&leaver);
+    let is_shut_out = |overview: &Overview| overview.placement.shut_out.contains(&leaver);
+    world.run_for(Duration::from_secs(10))?;
+    insist(&mut world, ServerId(1), &Order::RemoveServer(leaver), is_removed)?;
+    world.run_for(Duration::from_secs(10))?;
+    let leader = show(&mut world, ServerId(1)).leader(root).expect("the root is led");
+    let old = [leader, all_but(&world, leader)[0]];
+    let rest: Vec<_> = world.servers().into_iter().filter(|server| !old.contains(server)).collect();
+    world.give_order(leader, &Order::ShutOut(leaver));
+    world.links.divide(&old, &rest, false, FOR_GOOD);
+    world.run_for(Duration::from_secs(3))?;
+    insist(&mut world, rest[0], &Order::ForceSeam(root, Epoch::default()), |it| it.is_in_force(root))?;
+    assert!(is_shut_out(&show(&mut world, leader)) && !is_shut_out(&show(&mut world, rest[0])));
+
+    world.mend_servers();
+    world.run_for(Duration::from_secs(20))?;
+    for server in (1..=5).map(ServerId) {
+        let is_kept = is_shut_out(&show(&mut world, server));
+        Rule::Durability.require(is_kept, || format!("server {server} takes it for a peer again"))?;
+    }
+    Ok(())
+}
+
 /// Two voters agree to remove a member, and die. The others have heard of that, but have no batch that says so.
 #[cfg_attr(test, test)]
 pub(crate) fn a_force_is_ratified_although_the_last_change_of_members_is_in_no_cut() -> Verdict {
