@@ -1,6 +1,7 @@
 //! A read that is going well is not given up for taking long.
 
 use std::fs;
+use std::time::Duration;
 
 use reqwest::Method;
 use seamline_core::rights::StockChange;
@@ -34,6 +35,16 @@ async fn a_stock_report_ends_however_long_its_pages_take() {
 /// Between them the reports have 500 kB to read, so the last ends after some 25 s.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_gateways_reports_end_however_long_their_pages_take() {
+    take_ten_slow_reports(false).await;
+}
+
+/// They are more than a host holds cuts for, since all are one device's.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_gateways_reports_take_turns_while_their_rows_change() {
+    take_ten_slow_reports(true).await;
+}
+
+async fn take_ten_slow_reports(do_rows_change: bool) {
     let cluster = Cluster::start_tuned(3, "device_bytes_per_s = 20000\npage_bytes = 2000").await;
     let mut office = Staff::join(&cluster, "office", south()).await;
     let row = |number| json!({ "set": format!("ledger/fri/{number}"), "value": "x".repeat(1000) });
@@ -48,7 +59,20 @@ async fn the_gateways_reports_end_however_long_their_pages_take() {
     eventually("the ledger", is_there).await;
 
     let report = |_| Answer::to(shop.request(Method::GET, "/v1/takings?site=south&day=fri"));
-    for answer in futures::future::join_all((0..10).map(report)).await {
+    let trade = async {
+        let edits = [11, 2, 3].map(|number| json!({ "set": format!("ledger/fri/{number}"), "value": "y" }));
+        loop {
+            if do_rows_change {
+                office.ask(json!({ "op": "commit", "edits": edits })).await;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let answers = tokio::select! {
+        answers = futures::future::join_all((0..10).map(report)) => answers,
+        () = trade => unreachable!("trade goes on"),
+    };
+    for answer in answers {
         assert_has(&answer.unwrap().body, json!({ "total": 0 }));
     }
 }
