@@ -126,7 +126,7 @@ A review of `9136af7` found about a hundred, and attacks on their fixes found mo
 Those that are still open are in [the README](../README.md#known-bugs). See also [what the fixes cost](cost-of-the-fixes.md), and [what servers refuse](what-servers-refuse.md).
 
 - answers: [1](answers-1-long-reads.md), [2](answers-2-patient-customer.md), [3](answers-3-closures-that-have-not-run.md), [4](answers-4-refund-on-many-days.md), [5](answers-5-rush-at-a-stock-scope.md), [6](answers-6-basket-in-several-turns.md)
-- audit: [1](audit-1-first-read.md)
+- audit: [1](audit-1-first-read.md), [2](audit-2-killed-in-a-sync.md)
 - blind: [1](blind-1-basket-above-the-rate.md), [2](blind-2-pending-sales-at-the-limit.md), [3](blind-3-shift-forgets-other-sites.md), [4](blind-4-put-off-claim-blocks-its-retries.md)
 - bounds: [1](bounds-1-fingerprints.md), [2](bounds-2-notes.md), [3](bounds-3-absent-member.md), [4](bounds-4-repeated-refunds.md), [5](bounds-5-wide-salt.md), [6](bounds-6-pending-row.md)
 - cuts: [1](cuts-1-endless-pass.md), [2](cuts-2-chasing-pieces.md), [3](cuts-3-unread-rows.md), [4](cuts-4-hidden-versions.md), [5](cuts-5-capped-lane.md), [6](cuts-6-piece-over-a-frame.md), [7](cuts-7-held-cuts-evicted.md), [8](cuts-8-large-reads-unpaid.md), [9](cuts-9-made-up-loans.md), [10](cuts-10-layers-pile-up.md), [11](cuts-11-dearest-removal.md)

@@ -4,6 +4,8 @@ Each server has an ext4 file system of its own, and the devices share one. A cut
 file system down without flushing it, which drops what they had not synced. The records are kept outside.
 """
 
+import contextlib
+import glob
 import os
 import signal
 import time
@@ -12,6 +14,7 @@ from ..rig.cluster import Cluster
 from ..rig.drivers import Driver
 from ..rig.hardware import Disk, Ext4Disk
 from ..rig.processes import SCOPES
+from ..rig.threads import wait_until
 from .devices import HOME
 
 SHORT = ["--cuts", "8", "--devices", "2", "--tills", "1"]
@@ -28,6 +31,16 @@ def treat_servers(turn, cluster):
         cluster.servers[number].start()
 
 
+def is_alive(group):
+    """Whether a process group still has a thread. One that is killed during a sync keeps its locks until that ends."""
+    for path in glob.glob("/proc/[0-9]*/task/*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError), open(path, "rb") as file:
+            state, _, its_group = file.read().rpartition(b")")[2].split()[:3]
+            if int(its_group) == group and state not in (b"Z", b"X"):
+                return True
+    return False
+
+
 def work_and_lose_power(turn, cluster, drivers):
     loads = [driver.start_load(start_new_session=True) for driver in drivers]
     try:
@@ -38,6 +51,7 @@ def work_and_lose_power(turn, cluster, drivers):
         for load in loads:
             os.killpg(load.pid, signal.SIGKILL)
             load.wait()
+        wait_until(lambda: not any(is_alive(load.pid) for load in loads), "the killed devices are gone")
 
 
 def add_options(parser):
