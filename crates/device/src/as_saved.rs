@@ -27,6 +27,10 @@ impl<S: Storage> AsSaved<S> {
         &self.storage
     }
 
+    pub fn latest_mut(&mut self) -> &mut S {
+        &mut self.storage
+    }
+
     /// Writes a group's batch, and keeps it out of sight until [`Self::note_saved`].
     pub fn write_group(&mut self, number: GroupNumber, batch: &WriteBatch) -> Result<(), StorageError> {
         let mut earlier = Vec::new();

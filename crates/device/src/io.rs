@@ -17,6 +17,8 @@ const UNSYNCED_BYTES_MAX: usize = 256 << 10;
 
 pub(crate) struct Io<S> {
     storage: AsSaved<S>,
+    /// Whether the open's own writes are only in memory. They reach the disk with the first write that succeeds.
+    is_read_only: bool,
     unsynced_bytes: usize,
     is_sync_wanted: bool,
     syncs_begun: u64,
@@ -31,6 +33,7 @@ impl<S: Storage> Io<S> {
     pub fn new(storage: S) -> Self {
         Self {
             storage: AsSaved::new(storage),
+            is_read_only: false,
             unsynced_bytes: 0,
             is_sync_wanted: true,
             syncs_begun: 0,
@@ -50,9 +53,20 @@ impl<S: Storage> Io<S> {
         &self.storage
     }
 
+    /// Has no sync begin until a write has succeeded. Returns the storage, which must stop holding writes.
+    pub fn begin_read_only(&mut self) -> &mut S {
+        self.is_read_only = true;
+        self.storage.latest_mut()
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only
+    }
+
     pub fn write(&mut self, batch: &WriteBatch) -> Result<(), Error> {
         self.check_running()?;
         self.storage.write(batch).inspect_err(|error| self.note_error(error))?;
+        self.is_read_only = false;
         self.unsynced_bytes += batch.bytes();
         self.is_sync_wanted |= self.unsynced_bytes > UNSYNCED_BYTES_MAX;
         Ok(())
@@ -69,6 +83,7 @@ impl<S: Storage> Io<S> {
     pub fn save_group(&mut self, number: GroupNumber, batch: &WriteBatch) -> Result<(), Error> {
         self.check_running()?;
         self.storage.write_group(number, batch).inspect_err(|error| self.note_error(error))?;
+        self.is_read_only = false;
         self.want_sync();
         Ok(())
     }
@@ -83,6 +98,9 @@ impl<S: Storage> Io<S> {
 
     /// Whether a sync is wanted. If so, the caller must start one.
     pub fn take_sync_request(&mut self) -> bool {
+        if self.is_read_only {
+            return false;
+        }
         if self.is_sync_wanted {
             self.unsynced_bytes = 0;
             self.syncs_begun += 1;

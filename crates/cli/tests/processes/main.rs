@@ -20,6 +20,7 @@ mod faults;
 mod forged_books;
 mod formats;
 mod founding;
+mod full_disks;
 mod gateway;
 mod gateway_changes;
 mod gateway_keys;

@@ -122,9 +122,7 @@ async fn the_block_with_the_devices_key_is_not_the_only_one() {
     assert!(count(&reader, north(), "sold") > SALES / 2);
 }
 
-/// A known bug, limits-14.
 #[tokio::test]
-#[should_panic(expected = "it does not open")]
 async fn a_device_opens_on_a_full_disk() {
     let cluster = Cluster::start(3).await;
     sell_offline(&cluster).await.close().await;

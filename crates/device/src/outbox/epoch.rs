@@ -68,7 +68,8 @@ impl HolderEpoch {
         ClaimId(self.earlier_runs << CLAIM_BITS_PER_RUN)
     }
 
-    fn is_abreast_of(&self, witness: Witness) -> bool {
+    /// Whether a witness vouches for it.
+    pub fn is_abreast_of(&self, witness: Witness) -> bool {
         (witness.run == self.witness.run && witness.groups <= self.witness.groups)
             || Some(witness) == self.inherited
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use seamline_core::Scope;
 use serde_json::{Value, json};
+use tokio::process::Command;
 use tokio::time::sleep;
 
 use super::handheld::Handheld;
@@ -97,6 +98,16 @@ impl Staff {
     pub async fn reopen(cluster: &Cluster, name: &str) -> Self {
         let handheld =
             in_time("a restart", Handheld::start(&mut cluster.device_command(name))).await.unwrap();
+        Self { name: name.to_owned(), handheld }
+    }
+
+    /// The same where it can write no further than this into any file.
+    pub async fn reopen_on_full_disk(cluster: &Cluster, name: &str, bytes: u64) -> Self {
+        let (device, mut command) = (cluster.device_command(name), Command::new("prlimit"));
+        let device = device.as_std();
+        command.arg(format!("--fsize={bytes}:")).arg(device.get_program()).args(device.get_args());
+        command.current_dir(cluster.path("")).kill_on_drop(true);
+        let handheld = in_time("a restart", Handheld::start(&mut command)).await.expect("it does not open");
         Self { name: name.to_owned(), handheld }
     }
 

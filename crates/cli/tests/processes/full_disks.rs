@@ -1,0 +1,122 @@
+//! A till that is opened on a full disk shows and uploads its sales, and sells again once there is room.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+/// Enough to overwrite the witness, and for nothing else.
+const SECTOR_BYTES: u64 = 512;
+
+/// A till that holds the seats 1A to 1C, and has sold 1A offline.
+async fn sell_offline(cluster: &Cluster) -> Staff {
+    let mut till = Staff::open_shop(cluster, "till", north()).await;
+    for seat in ["1A", "1B", "1C"] {
+        till.hold(seat).await;
+    }
+    till.sync().await;
+    till.go_offline(cluster).await;
+    till.sell("1A", &[line("1A", 10)]).await;
+    till
+}
+
+fn sell(seat: &str) -> Value {
+    json!({ "op": "sell", "sale": sale(seat), "lines": [line(seat, 10)] })
+}
+
+fn order(seat: &str) -> Value {
+    json!({ "op": "order", "sale": sale(seat) })
+}
+
+/// Leaves the till as a kill does that comes just before the witness hears of the sale of 1B. Backs it up before that sale.
+async fn kill_in_a_sale(cluster: &Cluster) {
+    let mut till = sell_offline(cluster).await;
+    copy_files(cluster, "till", "backup");
+    let witness = fs::read(cluster.path("till.witness")).unwrap();
+    till.sell("1B", &[line("1B", 10)]).await;
+    till.stop().await;
+    fs::write(cluster.path("till.witness"), witness).unwrap();
+}
+
+fn copy_files(cluster: &Cluster, from: &str, to: &str) {
+    fs::remove_dir_all(cluster.path(to)).ok();
+    fs::create_dir(cluster.path(to)).unwrap();
+    for file in fs::read_dir(cluster.path(from)).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), cluster.path(to).join(file.file_name())).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_till_on_a_full_disk_shows_and_uploads_its_sales_and_keeps_its_rights() {
+    let cluster = Cluster::start(3).await;
+    sell_offline(&cluster).await.stop().await;
+    // The till's topology is now out of date, and it cannot store the new one.
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    Staff::join(&cluster, "thief", north()).await.stop().await;
+    cluster.order("revoke thief").await;
+
+    Staff::reopen_on_full_disk(&cluster, "till", 0).await.stop().await;
+    let mut till = Staff::reopen_on_full_disk(&cluster, "till", 0).await;
+    assert_has(&till.ask(order("1A")).await["order"], json!({ "state": "confirmed" }));
+    assert_eq!(till.error(sell("1B")).await, "failed");
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    till.until(
+        json!({ "op": "status" }),
+        json!({ "unreceived_groups": 0, "waiting_for": "this device's disk" }),
+    )
+    .await;
+    office.until(order("1A"), json!({ "order": { "state": "confirmed" } })).await;
+
+    limit_file_size(till.process_id(), None).await;
+    till.sync().await;
+    till.go_offline(&cluster).await;
+    till.sell("1B", &[line("1B", 10)]).await;
+    let mut till = till.restart(&cluster, || {}).await;
+    till.sell("1C", &[line("1C", 10)]).await;
+    till.go_online(&cluster, &[1, 2, 3]).await;
+    office.until_stock("north", "arena", json!({ "sold": 3 })).await;
+}
+
+#[tokio::test]
+async fn a_till_on_a_full_disk_sells_offline_as_soon_as_there_is_room() {
+    let cluster = Cluster::start(3).await;
+    sell_offline(&cluster).await.stop().await;
+    let mut till = Staff::reopen_on_full_disk(&cluster, "till", 0).await;
+    limit_file_size(till.process_id(), None).await;
+    assert_eq!(till.ask(sell("1B")).await["outcome"], "confirmed");
+    let mut till = till.restart(&cluster, || {}).await;
+    assert_eq!(till.ask(sell("1C")).await["outcome"], "confirmed");
+    for seat in ["1A", "1B"] {
+        assert_has(&till.ask(order(seat)).await["order"], json!({ "state": "confirmed" }));
+    }
+}
+
+#[tokio::test]
+async fn a_backup_cannot_sell_again_what_was_first_shown_on_a_full_disk() {
+    let cluster = Cluster::start(3).await;
+    kill_in_a_sale(&cluster).await;
+    let mut till = Staff::reopen_on_full_disk(&cluster, "till", SECTOR_BYTES).await;
+    assert_has(&till.ask(order("1B")).await["order"], json!({ "state": "confirmed" }));
+    let mut till = till.restart(&cluster, || copy_files(&cluster, "backup", "till")).await;
+    assert_eq!(till.ask(sell("1B")).await["outcome"], "refused");
+}
+
+/// A known bug, limits-14.
+#[tokio::test]
+#[should_panic(expected = "it does not open")]
+async fn a_till_that_was_killed_in_a_sale_opens_where_nothing_can_be_overwritten() {
+    let cluster = Cluster::start(3).await;
+    kill_in_a_sale(&cluster).await;
+    Staff::reopen_on_full_disk(&cluster, "till", 0).await;
+}
+
+/// A known bug, limits-14.
+#[tokio::test]
+#[should_panic(expected = "it does not open")]
+async fn a_restored_copy_opens_on_a_full_disk() {
+    let cluster = Cluster::start(3).await;
+    sell_offline(&cluster).await.stop().await;
+    fs::remove_file(cluster.path("till.witness")).unwrap();
+    Staff::reopen_on_full_disk(&cluster, "till", SECTOR_BYTES).await;
+}

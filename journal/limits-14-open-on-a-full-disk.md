@@ -1,0 +1,27 @@
+# limits-14: a device did not open on a full disk
+
+**How it showed.** A till was closed or killed with sales in its outbox, and its disk filled. It would not open, so it could neither show nor upload them.
+
+**Cause.** An open files the old journal and records a new run. And SQLite needs room for an index of its log even to read.
+
+**Fix.** An open that fails for its disk is followed by one that takes no room. That reads the database through a connection that makes no file, and keeps the old journal and its own writes in memory.
+Every write first tries to file those, and the device tries one each second. The sync after the first that succeeds begins the run as usual, with the same rights.
+
+Until then no disk knows of the run, so the next could reuse its claim ids. It asks only for sessions that upload, as a device with too many runs does. Of a newer topology it takes only where the hosts are.
+
+A kill may have come between a sale and its witness. If that sale were shown, a backup from before it could sell its units again. So this open first ends the last run's sync, which only overwrites the note and the witness.
+
+A reserve file would have been less code. But it must be as large as a flush, some 20 MiB, and whatever is filling the disk takes the room as soon as it is given up.
+
+**What is left.** These fail to open, as before, and lose nothing. Each has an expected failure.
+
+| case | why |
+| --- | --- |
+| A restored copy, or a device that has lost its witness. | It must record its new holder before the app is told of it. |
+| A device that was killed in the middle of a sale or an open, on a disk that cannot even overwrite, as one that copies on write may not. | The sale can be neither witnessed nor, for good, undone. |
+
+Nor can a device on a full disk follow a restore of the cluster, or give up a lost cut. It uploads once it has room.
+
+**Cost.** None with room, and no encoding changes. On a disk that is nearly full, each try may merge the whole journal before it fails, and holds the device meanwhile. Each open on a full disk uploads the whole outbox again.
+
+**Test.** `salvage::a_device_opens_on_a_full_disk` was the expected failure. `full_disks::` has the rest, on processes, and `crates/device-store/src/tests.rs` has two of a read-only store.
