@@ -6,6 +6,15 @@
 
 **Fix.** A refund also writes one row in each book if its lines times its lists come to over 64.
 
-**Cost.** None. That row names each line on each list, so 256 lines on some 380 different days are still too large for one group. The error says so, and such a sale can be refunded by parts.
+That row still named each line on each list, so 256 lines on 450 days came to 642,604 bytes. And a refund took an edit for each grant in each line, so 256 lines from the same five grants came to 1,284. Three more changes:
 
-**Test.** `passes::a_sale_that_upgrades_have_put_on_many_days_can_be_refunded_at_once`.
+- An upgrade's line goes only on the basket's lists and on those of its own days, and an ending only on the lists that have its line.
+- A large refund frees each grant's units with one edit, as the sale spent them.
+- No encoding holds any number of days or grants. So a large sale or upgrade rehearses the refund of its whole order, and fails with `TooLargeToRefund` if that would not fit a group.
+
+**What is left.** Tills that do not see each other can between them upgrade one order past that bound, and refunds of scattered places can take one a little past it. It must then be refunded by lines or places. The error says to split it.
+
+**Cost.** The list of a day that only one upgrade is for no longer shows other upgrades' lines, which did not admit there. An order of over 64 lines, days and runs of units takes about twice as long to sell or upgrade.
+A sale within 8 edits or 32 KiB of the largest refund is now refused. No encoding changes.
+
+**Test.** `passes::a_sale_that_upgrades_have_put_on_many_days_can_be_refunded_at_once`, and the four tests after it. The last, `an_order_that_two_tills_have_upgraded_unseen_can_be_refunded_at_once`, is expected to fail.

@@ -85,6 +85,7 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::Price
         | E::DrawerTooLarge
         | E::TooManyDays
+        | E::TooLargeToRefund
         | E::Unlimited
         | E::TooManyCodes
         | E::NoPlaces

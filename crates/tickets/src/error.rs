@@ -26,6 +26,8 @@ pub enum Error {
     DrawerTooLarge,
     #[error("a sale admits on at most {DAYS_MAX} days: sell the rest separately")]
     TooManyDays,
+    #[error("that would make the order too large to refund at once: sell it separately")]
+    TooLargeToRefund,
     #[error(
         "a line with no stock limit needs an item's name and a count of at least 1, and cannot have seats"
     )]

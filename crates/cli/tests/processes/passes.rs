@@ -76,6 +76,90 @@ async fn a_sale_that_upgrades_have_put_on_many_days_can_be_refunded_at_once() {
     assert!(!lines.is_empty() && lines.iter().all(|line| line["ended"] == true), "{ticket}");
 }
 
+/// Upgrades a line to 32 days that no other has.
+fn upgrade_to_own_days(line: usize) -> Value {
+    let days = Value::from_iter((0..32).map(|day| format!("d{line}-{day}")));
+    json!({ "op": "upgrade", "sale": sale("s"), "line": line.to_string(), "to": pass(days) })
+}
+
+#[tokio::test]
+async fn the_largest_sale_can_be_refunded_at_once_although_it_is_on_hundreds_of_days() {
+    let cluster = Cluster::start(3).await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    desk.sell("s", &vec![pass(json!(["fri", "sat"])); 256]).await;
+    for line in 1..=14 {
+        desk.ask(upgrade_to_own_days(line)).await;
+    }
+    assert_eq!(desk.ask(json!({ "op": "refund", "sale": sale("s") })).await["total"], 2560);
+    for day in ["fri", "sat", "d1-0", "d14-31"] {
+        desk.ask(json!({ "op": "watch_gate", "day": day, "events": false })).await;
+        let ticket = desk.ask(json!({ "op": "ticket", "sale": sale("s"), "day": day })).await;
+        let lines = ticket["ticket"]["lines"].as_array().unwrap();
+        assert!(!lines.is_empty() && lines.iter().all(|line| line["ended"] == true), "{ticket}");
+    }
+}
+
+#[tokio::test]
+async fn a_sale_whose_lines_each_draw_on_several_grants_can_be_refunded_at_once() {
+    let cluster = Cluster::start(3).await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    let seat = |row: usize, number: usize| format!("{row}-{number}");
+    let rows = Vec::from_iter((0..5).map(|row| Vec::from_iter((0..256).map(|number| seat(row, number)))));
+    desk.until(json!({ "op": "create_items", "items": [{ "item": "arena", "seats": rows }] }), json!({}))
+        .await;
+    for row in &rows {
+        desk.until(json!({ "op": "hold", "item": "arena", "seats": row }), json!({ "outcome": "held" }))
+            .await;
+    }
+    let column = |number| Vec::from_iter((0..5).map(|row| seat(row, number)));
+    let lines = (0..256).map(|number| json!({ "item": "arena", "seats": column(number), "price": 1 }));
+    desk.sell("s", &Vec::from_iter(lines)).await;
+    desk.until_stock("north", "arena", json!({ "sold": 1280 })).await;
+    assert_eq!(desk.ask(json!({ "op": "refund", "sale": sale("s") })).await["total"], 1280);
+    desk.until_stock("north", "arena", json!({ "sold": 0 })).await;
+}
+
+#[tokio::test]
+async fn no_upgrade_makes_an_order_too_large_to_refund_at_once() {
+    let cluster = Cluster::start(3).await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    desk.sell("s", &vec![pass(json!(["fri"])); 40]).await;
+    let mut last = Value::Null;
+    for line in 1..=40 {
+        last = desk.whole_error(upgrade_to_own_days(line)).await;
+    }
+    assert_eq!(desk.ask(json!({ "op": "refund", "sale": sale("s") })).await["total"], 400);
+    assert!(last["message"].as_str().unwrap().contains("too large to refund"), "{last}");
+}
+
+/// A known bug, answers-4.
+#[tokio::test]
+#[should_panic(expected = "only line by line")]
+async fn an_order_that_two_tills_have_upgraded_unseen_can_be_refunded_at_once() {
+    let cluster = Cluster::start(3).await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    let mut rival = Staff::join(&cluster, "rival", north()).await;
+    desk.sell("s", &vec![pass(json!(["fri"])); 40]).await;
+    desk.sync().await;
+    rival.sync().await;
+    rival.until(json!({ "op": "order", "sale": sale("s") }), json!({})).await;
+    rival.ask(json!({ "op": "set_offline", "offline": true })).await;
+    for line in 1..=20 {
+        desk.ask(upgrade_to_own_days(line)).await;
+        rival.ask(upgrade_to_own_days(20 + line)).await;
+    }
+    desk.sync().await;
+    rival.ask(json!({ "op": "set_offline", "offline": false })).await;
+    let count_lines = async || {
+        let order = rival.ask(json!({ "op": "order", "sale": sale("s") })).await;
+        order["order"]["lines"].as_array().unwrap().len() == 80
+    };
+    eventually("all the upgrades", count_lines).await;
+    let one = json!({ "op": "refund", "sale": sale("s"), "places": [1] });
+    assert_eq!(rival.ask(one).await["total"], 10);
+    assert!(rival.error(json!({ "op": "refund", "sale": sale("s") })).await.is_null(), "only line by line");
+}
+
 #[tokio::test]
 async fn a_bad_line_at_the_end_of_a_long_catalog_creates_nothing_in_any_scope() {
     let cluster = Cluster::start(3).await;

@@ -33,6 +33,10 @@ impl<'a> View<'a> {
         Self { storage, shapes, overlay, unsaved: None, draft: Overlay::default() }
     }
 
+    pub(super) fn without_draft(&self) -> Self {
+        Self { draft: Overlay::default(), ..*self }
+    }
+
     /// Whether a key, or every key with that prefix, can be read.
     pub fn holds(&self, scope: Scope, key: &str) -> bool {
         self.shapes.holding(scope, key).is_some()

@@ -3,7 +3,9 @@
 use std::ops::Deref;
 
 use seamline_core::rights::{Return, Spend};
-use seamline_core::{Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, Topology, fail_point, key, register};
+use seamline_core::{
+    Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, Topology, check_edits, fail_point, key, register,
+};
 use serde::Serialize;
 
 use super::finite::Finite;
@@ -139,6 +141,19 @@ impl<'a> Transaction<'a> {
         for part in Return::in_parts(&spend.grant, &spend.units, false) {
             self.push(if is_known { part.refund_edit() } else { part.relayed_refund_edit(*root) });
         }
+    }
+
+    /// Checks the edits that a later transaction would make, as its commit would for their number and size. It keeps none.
+    /// They do not see this transaction's.
+    pub fn check_later(
+        &self,
+        later: impl FnOnce(&mut Transaction<'_>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let names = (self.dot, self.version);
+        let mut transaction = Transaction::new(self.view.without_draft(), self.topology, names, self.unix_ms);
+        later(&mut transaction)?;
+        // Only the use of a right depends on the home, and no transaction makes one itself.
+        Ok(check_edits(&transaction.edits, self.topology.root, self.topology).map(drop)?)
     }
 
     /// Leaves a memo on this device alone, saved with the group or not at all. It is how a device that writes

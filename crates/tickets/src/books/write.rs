@@ -1,9 +1,14 @@
 //! Every write to the books. What touches stock or money goes into all four, in the caller's one group.
 //!
 //! Each write is to a key that ends in a fresh stamp, so none needs to read first, and none replaces anything.
+//!
+//! A line is on the gate lists of its sale's basket, and on those of its own days. Its endings go to just those lists.
+
+use std::collections::BTreeMap;
 
 use seamline_core::byline::Byline;
-use seamline_core::{DeviceId, Units, fail_point};
+use seamline_core::rights::Spend;
+use seamline_core::{DeviceId, InvalidGroup, Units, fail_point};
 use seamline_device::{Error, Identity, Transaction};
 use serde::Serialize;
 
@@ -12,12 +17,16 @@ use super::line::{AddedRow, EndRow, Ending};
 use super::parts::StockRow;
 use super::row::{self, Nested};
 use super::{Admission, Book, GateList, Line, Order, OrderRow, PaymentRow, Purchase, ScanRow, Slot, Taken};
-use crate::{Customer, Drawer, Money, Name, Receipt, SaleName};
+use crate::{Customer, Drawer, Money, Name, Receipt, SaleName, State};
 
 /// A refund of more lines ends them all with one row in each book. A row for each line and each day would not fit in a group.
 const OWN_ROWS_LINES_MAX: usize = 8;
 /// So does one that would write more rows than this into gate lists. Each upgrade can put a sale on further days.
 const OWN_LIST_ROWS_MAX: usize = 64;
+/// An order with no more lines, days and runs of units than this, all told, is far from too large to refund.
+const SMALL_ORDER_PARTS_MAX: usize = 64;
+/// What a real refund may take beyond its rehearsal, for its drawer, its day and a longer stamp: rows, and bytes in each.
+const REFUND_MARGIN: (usize, usize) = (8, 4 << 10);
 
 /// A gate list that a sale is on, and the [`EndRow::basket_day`] of its rows there.
 type Listing = (GateList, Option<Name>);
@@ -29,6 +38,12 @@ pub struct Writer<'a, 'view> {
     pub sale: &'a SaleName,
     pub gate: &'a GateList,
     pub drawer: &'a Drawer,
+}
+
+/// What an exchange ends of one line.
+struct Ended<'a> {
+    line: &'a Line<Purchase>,
+    ending: Ending,
 }
 
 /// A refund or an upgrade.
@@ -81,16 +96,20 @@ impl Writer<'_, '_> {
         let parts = ended.iter().map(|(line, places)| line.part(places)).collect();
         let receipt = self.receipt(Vec::from_iter(sold), parts);
         let mut payment = self.payment(receipt.total());
-        let mut endings = Vec::new();
+        let (mut endings, mut freed) = (Vec::new(), Vec::new());
         for ((line, places), part) in ended.iter().zip(&receipt.ended) {
             let ending = Ending::of(line, places);
-            // However many tills do this, the units are freed once.
-            let freed = if fail_point!("refund-frees-whole-line") { line } else { part };
-            freed.detail.spends.iter().for_each(|spend| self.transaction.refund(spend));
+            freed.extend(&if fail_point!("refund-frees-whole-line") { line } else { part }.detail.spends);
             payment.ended.insert(line.id.clone(), (-part.detail.cost(), ending.clone()));
-            endings.push((line.id.clone(), ending));
+            endings.push(Ended { line, ending });
         }
         let is_large = endings.len() > OWN_ROWS_LINES_MAX || endings.len() * lists.len() > OWN_LIST_ROWS_MAX;
+        // However many tills do this, the units are freed once.
+        if freed.len() > OWN_ROWS_LINES_MAX {
+            one_for_each_grant(&freed).iter().for_each(|spend| self.transaction.refund(spend));
+        } else {
+            freed.iter().for_each(|spend| self.transaction.refund(spend));
+        }
         let lines_per_row = if is_large { endings.len() } else { 1 };
         for endings in endings.chunks(lines_per_row) {
             self.end(endings, &stamp, &lists)?;
@@ -122,16 +141,49 @@ impl Writer<'_, '_> {
         Ok(receipt)
     }
 
-    fn add_line(
-        &mut self,
-        Line { id, places, detail, .. }: &Line<Purchase>,
-        lists: &[Listing],
-    ) -> Result<(), Error> {
+    /// Fails if an order with these lines could no longer be refunded in one group, once it has a sale's or an upgrade's.
+    pub fn check_refundable(&self, lines: &[Line<Purchase>], receipt: &Receipt) -> Result<(), crate::Error> {
+        let runs = |line: &Line<Purchase>| {
+            let units = line.detail.spends.iter().map(|spend| &spend.units);
+            units.chain([&line.ended_places]).map(|units| units.ranges().count()).sum::<usize>()
+        };
+        let parts = lines.iter().chain(&receipt.sold).map(|line| 1 + line.detail.days.len() + runs(line));
+        if parts.sum::<usize>() <= SMALL_ORDER_PARTS_MAX {
+            return Ok(());
+        }
+        let Self { author, sale, gate, drawer, .. } = *self;
+        let order = Order {
+            sale: sale.clone(),
+            state: State::Confirmed,
+            gate: gate.clone(),
+            customer: Customer::new(),
+            lines: [lines, &receipt.sold].concat(),
+            notes: BTreeMap::new(),
+        };
+        let stays = |line: &&Line<Purchase>| receipt.ended.iter().all(|ended| ended.id != line.id);
+        let ended = order.valid_lines().filter(stays).map(|line| (line, line.valid_places())).collect();
+        let rehearsal = self.transaction.check_later(|transaction| {
+            let stamp = stamp(author.device, transaction);
+            let mut books = Writer { transaction, author, sale, gate, drawer };
+            let (rows, padding) = (REFUND_MARGIN.0, "-".repeat(REFUND_MARGIN.1));
+            (0..rows).try_for_each(|_| books.put(Book::Orders, &Slot::Note(stamp.clone()), &padding))?;
+            books.exchange(Exchange { order: &order, ended, sold: None, day: None, stamp }).map(drop)
+        });
+        match rehearsal {
+            Err(Error::InvalidGroup(
+                InvalidGroup::TooLarge(_) | InvalidGroup::TooManyEdits(_) | InvalidGroup::ValueTooLarge(_),
+            )) => Err(crate::Error::TooLargeToRefund),
+            result => Ok(result?),
+        }
+    }
+
+    fn add_line(&mut self, line: &Line<Purchase>, lists: &[Listing]) -> Result<(), Error> {
+        let Line { id, places, detail, .. } = line;
         let slot = Slot::Added(id.clone());
         if let Some(detail) = taken(detail) {
             self.put(Book::Stock, &slot, &AddedRow { places: places.clone(), detail, basket_day: None })?;
         }
-        for (list, basket_day) in lists {
+        for (list, basket_day) in lists.iter().filter(|listing| is_on(line, listing)) {
             if let Some(detail) = admission(detail, self.gate, list) {
                 let row = AddedRow { places: places.clone(), detail, basket_day: basket_day.clone() };
                 self.put(Book::Gate(list), &slot, &row)?;
@@ -141,18 +193,27 @@ impl Writer<'_, '_> {
     }
 
     /// Voids all or part of some lines, with one row in each book.
-    fn end(&mut self, endings: &[(Name, Ending)], stamp: &Name, lists: &[Listing]) -> Result<(), Error> {
-        let Some(((line, ending), others)) = endings.split_first() else { return Ok(()) };
-        let slot = Slot::Ended { line: line.clone(), stamp: stamp.clone() };
-        let mut row =
-            EndRow { ending: ending.clone(), basket_day: None, others: others.iter().cloned().collect() };
-        self.put(Book::Orders, &slot, &row)?;
-        self.put(Book::Stock, &slot, &row)?;
-        for (list, basket_day) in if fail_point!("refund-misses-other-days") { &lists[..1] } else { lists } {
-            row.basket_day.clone_from(basket_day);
-            self.put(Book::Gate(list), &slot, &row)?;
+    fn end(&mut self, endings: &[Ended<'_>], stamp: &Name, lists: &[Listing]) -> Result<(), Error> {
+        self.end_in(Book::Orders, endings.iter(), stamp, None)?;
+        self.end_in(Book::Stock, endings.iter(), stamp, None)?;
+        for listing in if fail_point!("refund-misses-other-days") { &lists[..1] } else { lists } {
+            let listed = endings.iter().filter(|ended| is_on(ended.line, listing));
+            self.end_in(Book::Gate(&listing.0), listed, stamp, listing.1.clone())?;
         }
         Ok(())
+    }
+
+    fn end_in<'a>(
+        &mut self,
+        book: Book<'_>,
+        endings: impl Iterator<Item = &'a Ended<'a>>,
+        stamp: &Name,
+        basket_day: Option<Name>,
+    ) -> Result<(), Error> {
+        let mut endings = endings.map(|Ended { line, ending }| (line.id.clone(), ending.clone()));
+        let Some((line, ending)) = endings.next() else { return Ok(()) };
+        let row = EndRow { ending, basket_day, others: endings.collect() };
+        self.put(book, &Slot::Ended { line, stamp: stamp.clone() }, &row)
     }
 
     fn receipt(&self, sold: Vec<Line<Purchase>>, ended: Vec<Line<Purchase>>) -> Receipt {
@@ -206,6 +267,19 @@ pub fn write_scan(
 
 pub fn stamp(author: DeviceId, transaction: &Transaction<'_>) -> Name {
     Name::stamp(author, transaction.dot().writer)
+}
+
+/// Whether a line has an entry in one of its sale's lists.
+fn is_on(line: &Line<Purchase>, (list, basket_day): &Listing) -> bool {
+    basket_day.is_none() || line.detail.days.contains(&list.day)
+}
+
+/// The same units, without their seats' labels. A sale takes an edit for each grant, and so must its refund.
+fn one_for_each_grant(spends: &[&Spend]) -> Vec<Spend> {
+    let mut runs = BTreeMap::<_, Vec<_>>::new();
+    spends.iter().for_each(|spend| runs.entry(&spend.grant).or_default().extend(spend.units.ranges()));
+    let runs = runs.into_iter().map(|(grant, runs)| (grant.clone(), Units::from_iter(runs)));
+    runs.map(|(grant, units)| Spend { grant, units, seats: Vec::new() }).collect()
 }
 
 fn taken(purchase: &Purchase) -> Option<Taken> {
