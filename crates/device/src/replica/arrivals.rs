@@ -100,7 +100,6 @@ fn follows_cuts(message: &ToDevice) -> bool {
         | ToDevice::Skipped(_)
         | ToDevice::OfferAgain(_)
         | ToDevice::Trims(_)
-        | ToDevice::Flooded(_)
         | ToDevice::AllHeard => true,
         ToDevice::Waiting
         | ToDevice::Welcome

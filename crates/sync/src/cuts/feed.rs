@@ -9,7 +9,6 @@ use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
 use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point, invariant};
 use seamline_store::disk::Result;
 
-use super::floods::Floods;
 use super::follower::{Age, Follower, Next};
 use super::late::LateGroups;
 use super::page::Budget;
@@ -34,7 +33,6 @@ pub(super) struct Feed {
     /// Whether a cut is owed even if it is empty.
     pub is_owed: bool,
     pub window: Window,
-    pub floods: Floods,
     pub cut_at: Moment,
     /// When the oldest unsent row that the device wants at once was merged.
     pub news_at: Option<Moment>,
@@ -78,7 +76,6 @@ impl Feed {
             after_cut: Vec::new(),
             is_owed: true,
             window: Window::default(),
-            floods: Floods::default(),
             cut_at: now,
             news_at: None,
             news_sent_at: None,
@@ -130,7 +127,7 @@ impl Feed {
         let mut served = Served { has_more: false, needs_scan: false };
         let (mut ready, mut stages, mut is_whole) = (Vec::new(), Vec::new(), true);
         let mut room_bytes = CUT_BYTES_MAX;
-        for (&id, follower) in self.followers.iter_mut().filter(|(_, it)| it.pause.is_none()) {
+        for (&id, follower) in &mut self.followers {
             if room_bytes == 0 {
                 is_whole = false;
                 break;
@@ -188,8 +185,8 @@ impl Feed {
         outbox: &mut Outbox,
     ) -> Result<usize> {
         self.has_kept_up = false;
-        let unpaused = self.followers.values_mut().filter(|follower| follower.pause.is_none());
-        let behind = unpaused.filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
+        let behind =
+            self.followers.values_mut().filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
         let can_wait = |it: &Follower| it.is_in_pass() && it.needs_page(watches.get(&it.shape));
         if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, can_wait(follower)))
             && let Some(stage) = follower.scan(watches, current.state, latest, budget)?
@@ -202,7 +199,7 @@ impl Feed {
     }
 
     fn send_stage(&mut self, stage: Stage, current: &Current, outbox: &mut Outbox) {
-        self.window.on_stage_sent(codec::encoded_len(&stage.rows), current.now);
+        self.window.on_sent(current.now);
         outbox.counts.rows_sent += stage.rows.len() as u64;
         outbox.tell_device(self.session, ToDevice::Stage(stage));
     }

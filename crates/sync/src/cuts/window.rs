@@ -14,9 +14,6 @@ pub(super) struct Window {
     /// How many the device has stored, and when each of the rest was sent.
     applied: u64,
     sent_at: VecDeque<Moment>,
-    /// The size of each stage among those, by its number, and of all that the device has stored.
-    stages: VecDeque<(u64, usize)>,
-    pub stored_bytes: u64,
     quickest_round_trip: Option<Duration>,
     /// Of the last message that the device had to report at once.
     last_round_trip: Duration,
@@ -36,20 +33,11 @@ impl Window {
         self.sent_at.push_back(now);
     }
 
-    pub fn on_stage_sent(&mut self, bytes: usize, now: Moment) {
-        self.on_sent(now);
-        self.stages.push_back((self.applied + self.sent_at.len() as u64, bytes));
-    }
-
     /// Returns whether that made room where there was none.
     pub fn on_applied(&mut self, count: u64, now: Moment) -> bool {
         let had_room = self.has_room();
         let stored = count.saturating_sub(self.applied).min(self.sent_at.len() as u64);
         self.applied += stored;
-        while let Some(&(_, bytes)) = self.stages.front().filter(|(number, _)| *number <= self.applied) {
-            self.stored_bytes += bytes as u64;
-            self.stages.pop_front();
-        }
         if let Some(sent_at) = self.sent_at.drain(..stored as usize).next_back() {
             let round_trip = now - sent_at;
             self.last_round_trip = if stored >= CUT_WINDOW / 2 { round_trip } else { Duration::ZERO };

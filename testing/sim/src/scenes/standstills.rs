@@ -320,33 +320,6 @@ pub(crate) fn a_detached_read_of_a_busy_scope_is_answered_at_a_far_server() -> V
     })
 }
 
-#[test]
-fn a_till_gives_up_a_flooded_shape_that_can_wait_to_get_rights_and_takes_it_up_again() -> Verdict {
-    let mut plan = one_site(1, 7);
-    (plan.tuning.page_bytes, plan.tuning.recent_bytes) = (4096, 1 << 20);
-    plan.stock = vec![crate::oracle::Stock::new(0, scope("north"), false, 8)];
-    let need = seamline_device::Need::count(scope("north"), &plan.stock[0].item, 1);
-    let mut world = stage(plan, 0)?;
-    let shape = Shape::new(scope("north"), "list/");
-    world.with_app(GATE, |app| Ok(app.run.replica.watch(shape, ms(500))))?.unwrap();
-    world.run_for(ms(2000))?;
-    world.plan.device_delay = ms(300);
-    for turn in 0..2000 {
-        write(&mut world, WRITER + turn % 6, [format!("list/{}", turn % 300)].into_iter(), 60_000)?;
-        world.run_for(ms(10))?;
-        if turn == 1000 {
-            assert!(turns_shown(&mut world)?.is_some(), "it keeps the shape while it needs no right");
-            world.with_app(GATE, |app| app.defer_needs(vec![need.clone()]))?;
-        }
-    }
-    assert_eq!(world.oracle.sales.made.len(), 1, "a flooded shape holds up a right");
-    assert_eq!(turns_shown(&mut world)?, None, "it shows old rows beside a later cut");
-    world.plan.device_delay = ms(10);
-    world.run_for(ms(60_000))?;
-    assert_eq!(turns_shown(&mut world)?, Some(2000));
-    Ok(())
-}
-
 /// A known bug, limits-16. No link could keep up with that shape, but the right does not depend on it.
 #[test]
 #[should_panic(expected = "a flooded shape holds up a right")]
