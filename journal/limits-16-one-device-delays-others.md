@@ -4,7 +4,22 @@
 
 **Cause.** Rights come in cuts, and a cut is of all the device's shapes. That is what keeps a resale from showing before its refund. But most rights depend on nothing in the flooded shape.
 
-**Why it is open.** [cuts-1](cuts-1-endless-pass.md) and [cuts-2](cuts-2-chasing-pieces.md) mended the cases in which the link is fast enough. For the rest, the device would have to give the shape up until it has caught up, and tell the app that it is not held. That was not built.
+**Why it is open.** [cuts-1](cuts-1-endless-pass.md) and [cuts-2](cuts-2-chasing-pieces.md) mended the cases in which the link is fast enough. For the rest, the device would have to give the shape up until it has caught up.
+
+**What was tried.** That was built, in the commit "limits-16: Let a till give up a flooded shape that can wait, to get its rights", and reverted. A server named each shape that changed faster than a full link carried it.
+A device whose claim had waited two seconds then dropped that shape's rows, unless it watched it promptly as a gate does, and the server sent no more of it during the flood.
+In this scene, with an interval, the till sold during the flood, and had the shape again afterwards.
+
+But the harm is worse than the bug. Such a till cannot read what it watched, even after a restart, which breaks promise 33. And the till in our examples awaits `watch_orders` as it starts, which waits until the shape is held.
+So one tampered device could leave a site's tills unable to start offline, and to sell even what they hold. Today a flood takes nothing from a till that it already has.
+
+| not built | why not |
+| --- | --- |
+| Keep the old rows, and send the rights ahead. | The till would show its resale beside the first sale, with no refund. |
+| Send ahead only units that were free at the device's last cut. | It may be the fix. But a seam does not know since when a unit is free, and the device would need a second resume token. |
+| Slow the writers. | They may be on other servers, and a floor that spares honest backlogs is above a poor radio. A tampered watcher could also slow honest writers. |
+
+An operator can end it by revoking the device.
 
 There is no quota of rows, so such a device also [delays the alarms](security-7-outrun-audit.md) that are found by searching. And its dearest uploads have held an honest sale up for more than the 100 ms that we aim at, on a busy machine and a build with
 little optimisation: see [cuts-4](cuts-4-hidden-versions.md) and [uploads-3](uploads-3-dear-groups.md). Those are times, which only the `hostile` benchmark measures.
