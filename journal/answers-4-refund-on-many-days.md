@@ -8,7 +8,7 @@
 
 That row still named each line on each list, so 256 lines on 450 days came to 642,604 bytes. And a refund took an edit for each grant in each line, so 256 lines from the same five grants came to 1,284. Three more changes:
 
-- An upgrade's line goes only on the basket's lists and on those of its own days, and an ending only on the lists that have its line.
+- An upgrade's line goes only on the basket's lists and on those of its own days, and a large refund names a line only on the lists that have it.
 - A large refund frees each grant's units with one edit, as the sale spent them.
 - No encoding holds any number of days or grants. So a large sale or upgrade rehearses the refund of its whole order, and fails with `TooLargeToRefund` if that would not fit a group.
 

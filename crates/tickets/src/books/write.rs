@@ -2,7 +2,7 @@
 //!
 //! Each write is to a key that ends in a fresh stamp, so none needs to read first, and none replaces anything.
 //!
-//! A line is on the gate lists of its sale's basket, and on those of its own days. Its endings go to just those lists.
+//! A line is on the gate lists of its sale's basket, and on those of its own days. A large refund ends it on just those.
 
 use std::collections::BTreeMap;
 
@@ -112,7 +112,7 @@ impl Writer<'_, '_> {
         }
         let lines_per_row = if is_large { endings.len() } else { 1 };
         for endings in endings.chunks(lines_per_row) {
-            self.end(endings, &stamp, &lists)?;
+            self.end(endings, &stamp, &lists, is_large)?;
         }
         for line in &receipt.sold {
             self.add_line(line, &lists)?;
@@ -193,11 +193,17 @@ impl Writer<'_, '_> {
     }
 
     /// Voids all or part of some lines, with one row in each book.
-    fn end(&mut self, endings: &[Ended<'_>], stamp: &Name, lists: &[Listing]) -> Result<(), Error> {
+    fn end(
+        &mut self,
+        endings: &[Ended<'_>],
+        stamp: &Name,
+        lists: &[Listing],
+        is_large: bool,
+    ) -> Result<(), Error> {
         self.end_in(Book::Orders, endings.iter(), stamp, None)?;
         self.end_in(Book::Stock, endings.iter(), stamp, None)?;
         for listing in if fail_point!("refund-misses-other-days") { &lists[..1] } else { lists } {
-            let listed = endings.iter().filter(|ended| is_on(ended.line, listing));
+            let listed = endings.iter().filter(|ended| !is_large || is_on(ended.line, listing));
             self.end_in(Book::Gate(&listing.0), listed, stamp, listing.1.clone())?;
         }
         Ok(())
