@@ -6,6 +6,7 @@ mod log;
 #[cfg(test)]
 mod model;
 mod node;
+mod passes;
 mod restart;
 #[cfg(test)]
 mod tests;
@@ -13,5 +14,6 @@ mod wire;
 
 pub use log::{Change, Entry, Memory};
 pub use node::{Node, TICK};
+pub use passes::{Passes, Stamp};
 pub use restart::{Recollection, Restart, StartId};
 pub use wire::RaftMessage;

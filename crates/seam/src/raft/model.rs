@@ -35,8 +35,8 @@ struct Seam {
 #[derive(Clone, Copy, PartialEq)]
 enum Forcing {
     Whole,
-    /// The same, but a voter that has led may lose its disk only in the last crash.
-    WholeWhileLeadersRemember,
+    TakeEntriesOfEarlierLives,
+    KeepAnswersOfEarlierLives,
     KeepTheWholeLog,
     NoteNoCommit,
     PromiseNothing,
@@ -91,12 +91,15 @@ struct Voter {
     has_voted: bool,
     log: EntryTerms,
     role: Role,
-    /// These four only if the seam may be forced. What matters then is which logs a voter has really had.
+    /// These five only if the seam may be forced. What matters then is which logs a voter has really had.
     shared: u8,
     old_disk: (u8, EntryTerms, u8),
     has_promised: bool,
     /// One bit for each term that any of its lives has led. Nobody sends entries to itself.
     led: u8,
+    /// One bit for each term whose leader it has answered in a later life. [`Passes`](super::Passes) has it refuse those
+    /// entries in all its own later lives too, with no help from its disk.
+    refused: u8,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -118,6 +121,8 @@ struct Answer {
     log: EntryTerms,
     shared: u8,
     is_leading: bool,
+    /// Only if the seam may be forced.
+    life: u8,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -183,10 +188,7 @@ impl Model for Seam {
             if state.crashes < self.crashes {
                 add(Step::Crash);
                 let forgetful = state.voters.iter().filter(|voter| voter.is_forgetful()).count();
-                let is_spared = self.forcing == Some(Forcing::WholeWhileLeadersRemember)
-                    && voter.led != 0
-                    && state.crashes + 1 < self.crashes;
-                if forgetful - usize::from(voter.is_forgetful()) < self.forgetful_at_once && !is_spared {
+                if forgetful - usize::from(voter.is_forgetful()) < self.forgetful_at_once {
                     let has_had = |step: &Step| matches!(*step, Step::LoseDisk { term, log } if term == 0 || (term, log) == (voter.old_disk.0, voter.old_disk.1));
                     state
                         .old_disks(voter)
@@ -220,7 +222,9 @@ impl Model for Seam {
                 state.send(Message::Campaign { term, candidate: me, life, log });
             }
             Step::Propose => state.propose(&mut voter)?,
-            Step::Receive(Message::Append { term, .. }) if voter.led & (1 << term) != 0 => return None,
+            Step::Receive(Message::Append { term, .. }) if (voter.led | voter.refused) & (1 << term) != 0 => {
+                return None;
+            }
             Step::Receive(message) => {
                 state
                     .receive(me, &mut voter, message)
@@ -253,7 +257,12 @@ impl Model for Seam {
             Step::Hear(other) => {
                 let answer = Some(&state.voters[usize::from(other)]).filter(|it| !it.has_promised)?.answer();
                 // The rule is safe without waiting for a leader whose term is over. Only a force needs that.
-                let answer = Answer { is_leading: answer.is_leading && self.forcing.is_some(), ..answer };
+                let answer = if self.forcing.is_some() {
+                    answer
+                } else {
+                    Answer { is_leading: false, life: 0, ..answer }
+                };
+                self.hear_of_life(&mut state.voters[usize::from(other)], me, &voter);
                 match &mut voter.role {
                     Role::Starting { heard: Some(first), .. } => {
                         let answers = [*first, (other, answer)];
@@ -265,7 +274,7 @@ impl Model for Seam {
                 }
             }
         }
-        self.follow_force(&mut state, (&before, &mut voter), step);
+        self.follow_force(&mut state, me, (&before, &mut voter), step);
         state.voters[usize::from(me)] = voter;
         Some(state)
     }
@@ -276,8 +285,20 @@ impl Model for Seam {
 }
 
 impl Seam {
+    /// What a voter makes of a question from one that is starting.
+    fn hear_of_life(&self, voter: &mut Voter, asker_id: u8, asker: &Voter) {
+        if self.forcing != Some(Forcing::TakeEntriesOfEarlierLives) {
+            voter.refused |= asker.led;
+        }
+        if let Role::Starting { heard, .. } = &mut voter.role
+            && self.forcing.is_some_and(|forcing| forcing != Forcing::KeepAnswersOfEarlierLives)
+        {
+            heard.take_if(|(from, answer)| *from == asker_id && answer.life < asker.life);
+        }
+    }
+
     /// Keeps up what only a force needs of a voter that has taken a step, and judges any force.
-    fn follow_force(&self, state: &mut State, (before, voter): (&Voter, &mut Voter), step: Step) {
+    fn follow_force(&self, state: &mut State, me: u8, (before, voter): (&Voter, &mut Voter), step: Step) {
         match step {
             _ if self.forcing.is_none() => voter.shared = 0,
             Step::Receive(Message::Append { log, .. }) => {
@@ -301,6 +322,14 @@ impl Seam {
         state.is_broken |= state.kept.is_some_and(|(kept, were_sound)| {
             !kept.starts_with(state.committed) && (were_sound || !state.committed.starts_with(kept))
         });
+        // Nor if any one voter were to force the seam by itself.
+        if self.forcing.is_some() {
+            let others = VOTERS.into_iter().zip(&state.voters).filter(|&(other, _)| other != me);
+            state.is_broken |= others.map(|(_, other)| other).chain([&*voter]).any(|alone| {
+                let kept = EntryTerms::of(decided(&[&alone.memory()], 3));
+                !kept.starts_with(state.committed) && !state.committed.starts_with(kept)
+            });
+        }
     }
 
     fn restart(&self, state: &mut State, voter: &mut Voter, is_forgetful: bool) {
@@ -396,7 +425,13 @@ impl Voter {
     }
 
     fn answer(&self) -> Answer {
-        Answer { term: self.term, log: self.log, shared: self.shared, is_leading: self.role == Role::Leader }
+        Answer {
+            term: self.term,
+            log: self.log,
+            shared: self.shared,
+            is_leading: self.role == Role::Leader,
+            life: self.life,
+        }
     }
 
     /// Applies the production rule.
@@ -535,19 +570,18 @@ const FORCED: Seam = Seam { forcing: Some(Forcing::Whole), vouches: Vouches::Int
 fn a_force_overrules_nothing_with_sound_disks_and_gives_no_dot_to_two_decisions_with_a_lost_one() {
     assert!(is_safe(FORCED));
     assert!(is_safe(Seam { terms: 1, crashes: 2, ..FORCED }));
-    assert!(is_safe(Seam {
-        entries: 1,
-        crashes: 2,
-        forcing: Some(Forcing::WholeWhileLeadersRemember),
-        ..FORCED
-    }));
 }
 
-/// What is left of forcing-2.
 #[test]
-#[should_panic(expected = "one dot names two decisions")]
 fn a_force_gives_no_dot_to_two_decisions_although_a_leader_has_forgotten_one() {
     assert!(is_safe(Seam { entries: 1, crashes: 2, ..FORCED }), "one dot names two decisions");
+}
+
+#[test]
+fn a_voter_must_take_neither_entries_nor_an_answer_from_an_earlier_life_of_one_that_it_has_answered() {
+    for forcing in [Forcing::TakeEntriesOfEarlierLives, Forcing::KeepAnswersOfEarlierLives] {
+        assert!(!is_safe(Seam { entries: 1, crashes: 2, forcing: Some(forcing), ..FORCED }));
+    }
 }
 
 #[test]

@@ -83,6 +83,11 @@ impl fmt::Display for RaftMessage {
 }
 
 impl RaftMessage {
+    /// Whether it could add to a log, or to the part of one that is shared.
+    pub fn is_append(&self) -> bool {
+        self.kind == Kind::Append
+    }
+
     pub(super) fn from_library(message: eraftpb::Message, start: StartId, base: Base) -> Option<Self> {
         let &(kind, _) = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type)?;
         let base = message.snapshot.as_ref().map_or(base, base_from_library);

@@ -350,6 +350,9 @@ pub(super) const GUARDS: &[Guard] = &[
     // Or tell one to a voter that is starting, before or after a restart of its own.
     Guard::scene("proposal-is-told-before-its-sync", legacies::a_starting_voter_copies_no_proposal_that_its_leader_could_forget, &[Convergence]),
     Guard::scene("replayed-log-is-told-before-its-sync", legacies::a_starting_voter_copies_no_proposal_that_a_restarted_leader_could_forget, &[Convergence]),
+    // A voter takes no entry from an earlier start of one that it has answered, nor keeps that start's answer.
+    Guard::scene("entry-outlives-its-start", legacies::a_voter_takes_no_proposal_that_its_leader_has_since_lost, &[Convergence]),
+    Guard::scene("answer-outlives-its-start", legacies::a_starting_voter_copies_no_proposal_that_its_leader_has_since_lost, &[Convergence]),
     // A force waits for its cut to have the decisions that the logs have dropped.
     Guard::scene("force-outruns-its-cut", legacies::a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs, &[NoOversell]),
     // A takeover raises no alarm while a member is away, which may have what it waits for.

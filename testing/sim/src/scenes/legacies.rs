@@ -190,6 +190,84 @@ pub(crate) fn a_starting_voter_copies_no_proposal_that_a_restarted_leader_could_
     force_after_restarts_and_a_power_cut(&[FIRST, SECOND])
 }
 
+/// The leader syncs a proposal that reaches nobody yet, and `meanwhile` comes. It then loses its disk and rejoins, and
+/// `afterwards` comes. It commits another grant with the third voter, and the second forces the seam alone.
+fn force_after_a_lost_disk<T>(
+    meanwhile: impl Fn(&mut World) -> Verdict<T>,
+    afterwards: impl Fn(&mut World, T) -> Verdict,
+) -> Verdict {
+    let (site, stock) = (scope("north"), vec![Stock::new(0, scope("north"), false, 4)]);
+    let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(4, 2) }, 0)?;
+    gather(&mut world)?;
+    come_to_rest(&mut world)?;
+    let (before, entries) = (world.snapshot(FIRST), seam(&world, FIRST, site).entries);
+    world.links.cut(FIRST, THIRD, FOR_GOOD);
+    world.links.hold(FIRST, SECOND);
+    world.with_app(0, |app| app.insist(0, 1))?;
+    catch_moment(&mut world, "the leader proposes", |world| seam(world, FIRST, site).entries > entries)?;
+    world.run_for(ms(100))?;
+    world.take_offline(0, FOR_GOOD);
+    let kept = meanwhile(&mut world)?;
+    world.cut_server_power(FIRST, Duration::ZERO);
+    world.hosts.get_mut(&FIRST).expect("the server exists").volumes.seams = before.seams;
+    world.links.cut(FIRST, THIRD, Duration::ZERO);
+    catch_moment(&mut world, "the leader has rejoined", |world| has_rejoined(world, FIRST))?;
+    afterwards(&mut world, kept)?;
+    world.links.divide(&[FIRST, THIRD], &ids(&[2, 4]), false, FOR_GOOD);
+    world.handhelds[1].confined_to = Some(THIRD);
+    world.run_for(ms(10_000))?;
+    world.with_app(1, |app| app.insist(0, 2))?;
+    world.run_for(ms(5000))?;
+    force(&mut world, SECOND)?;
+    world.mend_servers();
+    world.run_for(ms(30_000))?;
+    require_one_group_for_each_dot(&world)?;
+    require_same_rows(&mut world)
+}
+
+fn has_rejoined(world: &World, server: ServerId) -> bool {
+    world.hosts[&server].server.is_some()
+        && seam(world, server, scope("north")).condition != SeamCondition::Starting
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_voter_takes_no_proposal_that_its_leader_has_since_lost() -> Verdict {
+    force_after_a_lost_disk(
+        |world| Ok(world.links.take_held(FIRST, SECOND)),
+        |world, late| {
+            // The second does not listen to a leader for a second after that has gone out of service.
+            world.links.divide(&[SECOND], &all_but(world, SECOND), false, FOR_GOOD);
+            for _ in 0..20 {
+                world.links.cut(FIRST, SECOND, Duration::ZERO);
+                late.iter().for_each(|message| world.deliver_to_peer(FIRST, SECOND, message.clone()));
+                world.links.cut(FIRST, SECOND, FOR_GOOD);
+                world.run_for(ms(100))?;
+            }
+            Ok(())
+        },
+    )
+}
+
+/// The second voter has the leader's answer from before the loss, and gets the third's only after it.
+#[cfg_attr(test, test)]
+pub(crate) fn a_starting_voter_copies_no_proposal_that_its_leader_has_since_lost() -> Verdict {
+    force_after_a_lost_disk(
+        |world| {
+            world.links.take_held(FIRST, SECOND);
+            world.links.cut(THIRD, SECOND, FOR_GOOD);
+            world.stop_server(SECOND, Duration::ZERO);
+            catch_moment(world, "the leader has answered", |world| {
+                world.hosts[&SECOND].server.is_some()
+                    && seam(world, SECOND, scope("north")).waiting_for == [THIRD]
+            })
+        },
+        |world, ()| {
+            world.links.cut(THIRD, SECOND, Duration::ZERO);
+            catch_moment(world, "the second has rejoined", |world| has_rejoined(world, SECOND))
+        },
+    )
+}
+
 #[test]
 fn hosts_raise_an_alarm_and_agree_again_if_a_force_has_kept_a_replaced_proposal() -> Verdict {
     let mut world = force_after_a_forgotten_proposal(ms(600))?;

@@ -52,6 +52,8 @@ struct Link {
     cut_until: Duration,
     /// In fair weather a link keeps its order, as one connection does.
     last_arrival: Duration,
+    /// If a scene is holding messages back, those so far.
+    held: Option<Vec<PeerMessage>>,
 }
 
 /// What befalls each message until a time.
@@ -84,6 +86,16 @@ impl Links {
                 self.cut(other, one, until);
             }
         }
+    }
+
+    /// Keeps all that one server sends to another in the network, until it is taken.
+    pub fn hold(&mut self, from: ServerId, to: ServerId) {
+        self.links.entry((from, to)).or_default().held = Some(Vec::new());
+    }
+
+    /// Lets later messages pass those that were held, which the scene delivers when it likes.
+    pub fn take_held(&mut self, from: ServerId, to: ServerId) -> Vec<PeerMessage> {
+        self.links.entry((from, to)).or_default().held.take().unwrap_or_default()
     }
 
     /// Limits the bulk that a server receives.
@@ -123,6 +135,10 @@ impl World {
         let decoded = link.decoder.decode(&frame);
         let message =
             decoded.map_err(|error| Rule::Soundness.broken(format!("{message:?} became {error}")))?;
+        if let Some(held) = &mut link.held {
+            held.push(message);
+            return Ok(());
+        }
 
         let delay =
             if self.plan.topology.are_near(from, to) { self.plan.near_delay } else { self.plan.far_delay };
@@ -146,7 +162,7 @@ impl World {
     }
 
     /// A message may reach a later process than the one that it was meant for.
-    pub(super) fn deliver_to_peer(&mut self, from: ServerId, to: ServerId, message: PeerMessage) {
+    pub fn deliver_to_peer(&mut self, from: ServerId, to: ServerId, message: PeerMessage) {
         if self.links.links[&(from, to)].cut_until <= self.now {
             self.tell_server(to, Event::Peer(from, message));
         }
