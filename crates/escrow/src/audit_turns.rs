@@ -46,20 +46,6 @@ impl Book {
 }
 
 impl Draft<'_> {
-    /// Those of some units that are out twice.
-    pub(super) fn out_twice(&mut self, name: &str, units: &Units) -> Units {
-        let known = self.last_twice.take_if(|(item, _)| item == name);
-        let known = known.unwrap_or_else(|| (name.to_owned(), self.noted_twice(name)));
-        &self.last_twice.insert(known).1 & units
-    }
-
-    /// All that are. Reading them is work too, since made-up sales can split them finely.
-    pub(super) fn noted_twice(&mut self, name: &str) -> Units {
-        let twice = self.read::<Units>(&Item::twice_key(name)).unwrap_or_default();
-        self.bytes += 4 * twice.ranges().len();
-        twice
-    }
-
     /// Whether the return in hand may bring an audit about. If not, it is to be postponed.
     fn has_turn_to_audit(&mut self, name: &str) -> bool {
         if self.due_audit.as_ref().is_some_and(|due| due.name == name) {
@@ -99,6 +85,7 @@ impl Draft<'_> {
 
     /// Makes the audit that the returns so far call for, so that later requests find their units.
     pub fn audit_returns(&mut self) {
+        self.list_lent_again();
         let Some(name) = self.due_audit.as_ref().map(|due| due.name.clone()) else { return };
         let before = self.cut.read_bytes();
         self.audit_now(&name);

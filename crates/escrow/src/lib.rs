@@ -45,6 +45,7 @@ mod stock;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod twice_lists;
 mod unrest;
 
 pub use availability::{Availability, Verdict, check_claim, check_top_up};

@@ -136,7 +136,8 @@ impl Draft<'_> {
         if freed.is_empty() && !(was_open && returned.closes) {
             return None;
         }
-        if !freed.is_empty() && self.must_postpone(name) {
+        let places = loan.places(&freed);
+        if !self.has_room_among_free(name, &places) {
             return None;
         }
         if !self.make_room_in_loan(&loan, &(&loan.out - &freed)) {
@@ -147,7 +148,6 @@ impl Draft<'_> {
         let may_have_been_frozen = loan.terms == Terms::Lost && self.cut.incarnation().is_restored();
         let is_whole = self.item(name).is_some_and(|item| item.slice.is_none());
         let is_frozen = is_from_before_a_restore || (may_have_been_frozen && is_whole);
-        let places = loan.places(&freed);
         if is_frozen && !self.has_room_among_frozen(name, |frozen| frozen | &places) {
             return None;
         }

@@ -6,6 +6,7 @@
 //!
 //! So while an item's free units are in very many runs, its returns are *postponed*. Their rows stay, and are taken up
 //! once grants have used up half of those runs. Nobody goes short meanwhile, since each run is a free unit.
+//! A return that leaves them in fewer runs is taken all the same, or what a thief has scattered could not be released.
 //! A return that would split its own loan too finely is postponed too, and tried again whenever that loan has changed.
 //!
 //! An item's frozen units are bounded likewise, against late sales that are made up. A sale that would split them
@@ -106,8 +107,20 @@ impl Draft<'_> {
         outline(words.map(|word| span(&word.sold)).collect())
     }
 
-    /// Whether an item can take no units back for now. If so, the return in hand is to be postponed.
-    pub(super) fn must_postpone(&mut self, name: &str) -> bool {
+    /// Whether an item can take these units back. If not, the return in hand is to be postponed.
+    pub(super) fn has_room_among_free(&mut self, name: &str, units: &Units) -> bool {
+        let joins_runs = |free: &Units| {
+            let neighbours =
+                units.ranges().flat_map(|run| run.start.checked_sub(1).into_iter().chain([run.end]));
+            neighbours.filter(|&unit| free.contains(unit)).count() > units.ranges().len()
+        };
+        units.is_empty()
+            || self.item(name).is_some_and(|item| joins_runs(&item.free))
+            || !self.must_postpone(name)
+    }
+
+    /// Whether an item's free units may be split no further for now. If so, the return in hand is to be postponed.
+    fn must_postpone(&mut self, name: &str) -> bool {
         let is_scattered = self.free_runs(name) >= FREE_RUNS_MAX;
         self.obstacle = is_scattered.then(|| Obstacle::Item(name.to_owned()));
         is_scattered

@@ -475,6 +475,14 @@ fn every_other_unit_of_a_grant_of_a_million_can_be_refunded_and_sold_again() {
     with_every_other_unit_resold(16, 16);
 }
 
+#[test]
+fn a_refund_that_joins_scattered_free_units_does_not_wait_for_them_to_be_sold() {
+    let (mut seam, grant) = with_every_other_unit_resold(2, 0);
+    seam.upload(refund_of_every_other(&grant, 0));
+    seam.upload(Return::new(grant, (0..2 * RUNS).into(), false).refund_edit());
+    assert_eq!(seam.item().free, (0..2 * RUNS).into());
+}
+
 /// Also left of limits-6.
 #[test]
 #[should_panic(expected = "a refund waits for the free units to be sold")]
@@ -700,15 +708,19 @@ impl Rows for Counted<'_> {
 const MADE_UP: u64 = 1000;
 
 impl Seam {
-    /// Acts on some returns in one decision. Returns how many rows that read, and the postponed keys that are due again.
-    fn take_together(&mut self, returns: impl Iterator<Item = Return>, now: Moment) -> (u64, Vec<String>) {
+    fn post_all(&mut self, returns: impl Iterator<Item = Return>) -> Vec<String> {
         self.catch_up(usize::MAX);
         let post = |Edit { key, op, .. }| {
             let dot = Dot { writer: WriterId::of_run(OPERATOR, RunId(0)), sequence: 1 };
             self.cut.entry(key.clone()).or_default().merge(dot, &op);
             key
         };
-        let keys = Vec::from_iter(returns.map(|it| it.edit()).map(post));
+        returns.map(|it| it.edit()).map(post).collect()
+    }
+
+    /// Acts on some returns in one decision. Returns how many rows that read, and the postponed keys that are due again.
+    fn take_together(&mut self, returns: impl Iterator<Item = Return>, now: Moment) -> (u64, Vec<String>) {
+        let keys = self.post_all(returns);
         let cut = Counted(&self.cut, Default::default());
         let mut draft = self.book.draft(&cut);
         draft.note_time(now);
@@ -780,6 +792,26 @@ fn a_long_list_of_units_that_are_out_twice_does_not_fill_a_decision_for_each_ret
         assert!(!draft.is_half_full(), "it is read for each");
     });
     assert_eq!(seam.item().free, (0..10).into());
+}
+
+#[test]
+fn a_list_of_units_out_twice_that_is_larger_than_a_decision_leaves_room_for_many_sales_and_their_returns() {
+    let mut seam = Seam::with(Supply::Count(100));
+    seam.claim(1, &claim(1, Want::Count(100)));
+    let real = seam.right(1).grant;
+    let long: Units = (1000..).step_by(2).take(300_000).collect();
+    seam.decide(|draft| draft.note_twice(ITEM, &long));
+    let made_up = |unit| Grant { number: 1 + unit, holder: claimant(2).holder, ..real.clone() };
+    let sales = (0..100).map(|unit| Return::late_sale(made_up(unit), (unit..unit + 1).into()));
+    let keys = seam.post_all(sales.chain([Return::new(real.clone(), (0..60).into(), false)]));
+    seam.decide(|draft| {
+        for key in &keys {
+            assert!(!draft.is_half_full(), "the list has used up the room for returns");
+            draft.take_returns(key);
+        }
+    });
+    assert_eq!(seam.values::<Units>(TWICE_PREFIX), [(60..100).into()]);
+    assert!(seam.item().free.is_empty());
 }
 
 /// A known bug, what is left of cuts-9.

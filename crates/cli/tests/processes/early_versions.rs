@@ -194,3 +194,39 @@ async fn a_till_that_makes_up_many_lost_grants_is_slowed() {
     let slowed = cluster.report(1).await.unwrap().status.slowed;
     assert!(slowed.iter().any(|it| it.device == raw.id), "it makes loans as fast as it likes");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_till_that_has_split_the_list_of_units_out_twice_can_be_released() {
+    const UNITS: u64 = 400_000;
+    const SALES: u64 = 1000;
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    let create = json!({ "op": "create_items", "items": [{ "item": "cup", "count": UNITS }] });
+    office.until(create, json!({})).await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    let (holder, claim) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1));
+    let spend = |number, units| {
+        let (scope, item, incarnation) = (north(), "cup".into(), Incarnation::FIRST);
+        let grant = Grant { scope, item, lender: scope, number, holder, claim, incarnation };
+        Edit { scope, key: grant.right_key(), op: Op::Spend(units) }
+    };
+    upload_late(&cluster, &raw, 1, spend(1, (0..UNITS).into())).await;
+    office.until_stock("north", "cup", json!({ "free": 0 })).await;
+    for part in 0..20 {
+        let units = (part * UNITS / 20..(part + 1) * UNITS / 20).step_by(2).collect();
+        upload_late(&cluster, &raw, 2 + part, spend(2 + part, units)).await;
+    }
+    let sales = (0..SALES).map(|sale| spend(100 + sale, (2 * sale + 1..2 * sale + 2).into()));
+    upload_late_group(&cluster, &raw, 22, sales.collect()).await;
+    let t = std::time::Instant::now();
+    let all = UNITS + UNITS / 2 + SALES;
+    until_alarm(&cluster, &format!("Stock Without Order: raw. It spent {all} units")).await;
+    eprintln!("BOOKED {:?}", t.elapsed());
+
+    cluster.order("revoke raw").await;
+    cluster.order("discard raw").await;
+    output_of(&mut cluster.command("cluster", "release raw --cluster . --unordered --accept-selling-twice"))
+        .await;
+    eprintln!("RELEASED {:?}", t.elapsed());
+    office.until_stock("north", "cup", json!({ "free": UNITS, "sold": 0 })).await;
+}
