@@ -1,6 +1,6 @@
 //! The bound on the audits that returns bring about.
 //!
-//! A unit that is out twice is free only once it is back from every loan, and to tell that takes reading them all. A
+//! A unit that is out twice is free only once it is back from every loan, and to tell that takes [reading them all](super::census). A
 //! tampered till can put a unit on thousands of made-up loans, and then return each. So one audit serves all of an item's
 //! returns that come together, and audits keep within a budget. Beyond that such returns are postponed, and items take
 //! turns. That delays no other return.
@@ -52,7 +52,8 @@ impl Draft<'_> {
             return true;
         }
         self.audit_returns();
-        let has_turn = self.book.audit_turns.paid_at <= self.book.tallies.now;
+        let is_paid = self.book.audit_turns.paid_at <= self.book.tallies.now;
+        let has_turn = self.has_census(name) || (is_paid && self.charged(|draft| draft.advance_census(name)));
         if !has_turn {
             self.obstacle = Some(Obstacle::Audit(name.to_owned()));
         }
@@ -87,11 +88,17 @@ impl Draft<'_> {
     pub fn audit_returns(&mut self) {
         self.list_lent_again();
         let Some(name) = self.due_audit.as_ref().map(|due| due.name.clone()) else { return };
+        self.charged(|draft| draft.audit_now(&name));
+    }
+
+    /// Takes what some work reads out of the budget.
+    fn charged<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
         let before = self.cut.read_bytes();
-        self.audit_now(&name);
+        let outcome = work(self);
         let cost = self.cut.read_bytes().wrapping_sub(before) as f64 / AUDIT_BYTES_PER_S;
         let (now, paid_at) = (self.book.tallies.now, &mut self.book.audit_turns.paid_at);
         *paid_at = *paid_at + (now - *paid_at).saturating_sub(SAVING_TIME) + Duration::from_secs_f64(cost);
+        outcome
     }
 
     /// The units that an audit of this item, which is beginning, must freeze unless they are still out.
@@ -99,13 +106,13 @@ impl Draft<'_> {
         self.due_audit.take_if(|due| due.name == name).map(|due| due.frozen).unwrap_or_default()
     }
 
-    /// The item whose postponed returns may now have their audit.
+    /// Reads on for the item whose turn it is. Returns it, if its postponed returns may now have their audit.
     pub(super) fn next_audit_turn(&mut self) -> Option<Obstacle> {
         let book = &mut *self.book;
         book.audit_at().filter(|&at| at <= book.tallies.now)?;
         let later = book.items_awaiting_audits().find(|name| **name > book.audit_turns.last_item);
         let name = later.or(book.items_awaiting_audits().next())?.clone();
         book.audit_turns.last_item.clone_from(&name);
-        Some(Obstacle::Audit(name))
+        self.charged(|draft| draft.advance_census(&name)).then_some(Obstacle::Audit(name))
     }
 }

@@ -14,6 +14,7 @@ mod availability;
 mod balance;
 mod book;
 mod cancellations;
+mod census;
 mod claims;
 mod dealing;
 mod decrees;

@@ -700,6 +700,12 @@ impl Rows for Counted<'_> {
         rows
     }
 
+    fn scan_after(&self, prefix: &str, after: Option<&str>, rows_max: usize) -> Vec<(String, Row)> {
+        let rows = self.0.scan_after(prefix, after, rows_max);
+        self.1.update(|bytes| bytes + rows.len() * Self::ROW_BYTES);
+        rows
+    }
+
     fn read_bytes(&self) -> usize {
         self.1.get()
     }
@@ -721,6 +727,22 @@ impl Seam {
     /// Acts on some returns in one decision. Returns how many rows that read, and the postponed keys that are due again.
     fn take_together(&mut self, returns: impl Iterator<Item = Return>, now: Moment) -> (u64, Vec<String>) {
         let keys = self.post_all(returns);
+        self.take_keys(&keys, now)
+    }
+
+    /// Acts on returns, and lets time pass until none waits for an audit. Returns how many rows each decision read.
+    fn take_patiently(&mut self, returns: impl Iterator<Item = Return>, mut now: Moment) -> Vec<u64> {
+        let (mut keys, mut all_rows) = (self.post_all(returns), Vec::new());
+        while !keys.is_empty() || self.book.audit_at().is_some() {
+            now = self.book.audit_at().map_or(now, |at| at.max(now));
+            let (rows, resumed) = self.take_keys(&keys, now);
+            all_rows.push(rows);
+            keys = resumed;
+        }
+        all_rows
+    }
+
+    fn take_keys(&mut self, keys: &[String], now: Moment) -> (u64, Vec<String>) {
         let cut = Counted(&self.cut, Default::default());
         let mut draft = self.book.draft(&cut);
         draft.note_time(now);
@@ -761,7 +783,7 @@ fn made_up_sales_of_a_unit_that_is_out_read_no_other_loans() {
 #[test]
 fn returns_of_a_unit_that_is_out_twice_share_audits_and_hold_up_no_other() {
     let ((mut seam, grants, _), start) = (Seam::with_made_up_loans(), Moment::default());
-    let (rows, _) = seam.take_together(grants[..500].iter().map(return_of_first), start);
+    let rows: u64 = seam.take_patiently(grants[..500].iter().map(return_of_first), start).iter().sum();
     assert!(rows < 20 * MADE_UP, "{rows} rows were read");
 
     seam.claim(3, &claim(1, Want::Count(9)));
@@ -773,8 +795,7 @@ fn returns_of_a_unit_that_is_out_twice_share_audits_and_hold_up_no_other() {
     assert_eq!(out, 500, "they wait until the last audit is paid for");
 
     let paid_at = seam.book.audit_at().unwrap();
-    assert_eq!(seam.take_together([].into_iter(), paid_at).1.len(), 500);
-    seam.take_together(rest(), paid_at);
+    seam.take_patiently([].into_iter(), paid_at);
     assert_eq!((seam.item().free, seam.book.audit_at()), ((1..10).into(), None));
     assert!(seam.values::<Units>(TWICE_PREFIX).is_empty());
 }
@@ -814,11 +835,65 @@ fn a_list_of_units_out_twice_that_is_larger_than_a_decision_leaves_room_for_many
     assert!(seam.item().free.is_empty());
 }
 
+#[test]
+fn the_audit_that_a_return_brings_about_is_spread_over_decisions() {
+    let (mut seam, grants, _) = Seam::with_made_up_loans();
+    let rows = seam.take_patiently(grants[..1].iter().map(return_of_first), Moment::default());
+    assert!(rows.iter().all(|&rows| rows < MADE_UP / 2), "one decision reads every loan");
+    assert_eq!(
+        seam.values::<Loan>(CLOSED_PREFIX).iter().map(|loan| loan.out.len()).sum::<u64>(),
+        MADE_UP - 1
+    );
+}
+
 /// A known bug, what is left of cuts-9.
 #[test]
 #[should_panic(expected = "one decision reads every loan")]
-fn the_audit_that_a_return_brings_about_is_spread_over_decisions() {
+fn the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decisions() {
     let (mut seam, grants, _) = Seam::with_made_up_loans();
-    let (rows, _) = seam.take_together(grants[..1].iter().map(return_of_first), Moment::default());
-    assert!(rows < MADE_UP, "one decision reads every loan");
+    seam.catch_up(usize::MAX);
+    seam.book = Book::new(scope(), seam.book.sequence()).kept_by(WriterId([1; 10]));
+    // The audit of the force itself is over.
+    seam.decide(|draft| draft.item(ITEM).is_some());
+    let rows = seam.take_patiently(grants[..1].iter().map(return_of_first), Moment::default());
+    assert!(rows.iter().all(|&rows| rows < MADE_UP), "one decision reads every loan");
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(8))]
+
+    /// Each of 300 units is sold on three made-up grants, and most are returned. The cut lags.
+    #[test]
+    fn a_unit_is_free_just_when_no_loan_has_it_however_loans_change_while_they_are_read(
+        order in Just(Vec::from_iter(0..900_u64)).prop_shuffle(),
+        lags in prop::collection::vec(0..3_usize, 1..9),
+    ) {
+        let mut seam = Seam::with(Supply::Count(301));
+        seam.claim(1, &claim(1, Want::Count(301)));
+        let real = seam.right(1).grant;
+        seam.give_back(&real, (0..300).into(), false);
+        let grant = |number: u64| Grant { number: 1 + number, holder: claimant(2).holder, ..real.clone() };
+        let unit = |number| Units::from(number % 300..number % 300 + 1);
+        let sales = seam.post_all(order.iter().map(|&it| Return::late_sale(grant(it), unit(it))));
+        let returns = seam.post_all(order[..800].iter().map(|&it| Return::new(grant(it), unit(it), false)));
+        seam.take_keys(&sales[..400], Moment::default());
+        let (mut sales, mut returns) = (sales[400..].chunks(10), returns.chunks(10));
+        let (mut keys, mut now) = (Vec::new(), Moment::default());
+        for &lag in lags.iter().cycle() {
+            keys.extend(sales.next().into_iter().chain(returns.next()).flatten().cloned());
+            if keys.is_empty() && seam.book.audit_at().is_none() {
+                break;
+            }
+            now = now + std::time::Duration::from_secs(1);
+            keys = seam.take_keys(&keys, now).1;
+            seam.catch_up(lag);
+
+            let draft = &mut seam.book.draft(&seam.cut);
+            let loans = [OPEN_PREFIX, CLOSED_PREFIX].into_iter().flat_map(|it| draft.read_all::<Loan>(it));
+            let (out, twice) = audit::once_and_twice(loans.map(|loan| loan.out));
+            prop_assert_eq!(draft.read::<Units>(&Item::twice_key(ITEM)).unwrap_or_default(), twice);
+            prop_assert_eq!(&draft.item(ITEM).unwrap().free, &(&Units::from(0..301) - &out));
+        }
+        prop_assert_eq!(seam.values::<Loan>(CLOSED_PREFIX).iter().map(|loan| loan.out.len()).sum::<u64>(), 100);
+    }
 }
