@@ -236,7 +236,7 @@ pub(crate) fn a_voter_takes_no_proposal_that_its_leader_has_since_lost() -> Verd
         |world| Ok(world.links.take_held(FIRST, SECOND)),
         |world, late| {
             // The second does not listen to a leader for a second after that has gone out of service.
-            world.links.divide(&[SECOND], &all_but(world, SECOND), false, FOR_GOOD);
+            world.links.divide(&[SECOND], &[FIRST, THIRD], false, FOR_GOOD);
             for _ in 0..20 {
                 world.links.cut(FIRST, SECOND, Duration::ZERO);
                 late.iter().for_each(|message| world.deliver_to_peer(FIRST, SECOND, message.clone()));
