@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use seamline_core::rights::Item;
 use seamline_core::{Moment, Units, fail_point};
 
 use super::scatter::Obstacle;

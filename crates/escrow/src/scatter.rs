@@ -6,7 +6,7 @@
 //!
 //! So while an item's free units are in very many runs, its returns are *postponed*. Their rows stay, and are taken up
 //! once grants have used up half of those runs. Nobody goes short meanwhile, since each run is a free unit.
-//! A return that leaves them in fewer runs is taken all the same, or what a thief has scattered could not be released.
+//! A return that adds no run to them is taken all the same, or what a thief has scattered could not be released.
 //! A return that would split its own loan too finely is postponed too, and tried again whenever that loan has changed.
 //!
 //! An item's frozen units are bounded likewise, against late sales that are made up. A sale that would split them
@@ -112,7 +112,7 @@ impl Draft<'_> {
         let joins_runs = |free: &Units| {
             let neighbours =
                 units.ranges().flat_map(|run| run.start.checked_sub(1).into_iter().chain([run.end]));
-            neighbours.filter(|&unit| free.contains(unit)).count() > units.ranges().len()
+            neighbours.filter(|&unit| free.contains(unit)).count() >= units.ranges().len()
         };
         units.is_empty()
             || self.item(name).is_some_and(|item| joins_runs(&item.free))

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use seamline_console::{Console, Error, Unordered};
@@ -15,6 +15,8 @@ use super::operator::{Operator, PATIENCE, POLL_INTERVAL};
 /// How much is refunded at a time.
 const CALL_GRANTS_MAX: usize = 512;
 const CALL_BYTES_MAX: usize = 48 << 10;
+/// When nothing has come back for this long, the next part is tried.
+const PART_PATIENCE: Duration = Duration::from_secs(1);
 const UNORDERED_WARNING: &str = "If any of its orders were removed from the books, their units are listed too, \
 although customers have them.";
 
@@ -89,8 +91,12 @@ async fn patiently<T, F: Future<Output = Result<T, Error>>>(read: impl Fn() -> F
 }
 
 /// Asks for the refunds until the loans show them. A repeat frees nothing more.
+///
+/// A seam postpones a refund that would scatter an item's free units further, and only a later one may join them up. So a
+/// part that does not move is set aside for the next round.
 async fn refund(operator: &mut Operator<'_>, console: &Arc<Console>, mut left: Vec<Unordered>) -> Result<()> {
     let count = |part: &[Unordered]| part.iter().map(|it| u128::from(it.units.len())).sum::<u128>();
+    let (mut moved_at, mut set_aside) = (Instant::now(), Vec::new());
     while let Some(&Unordered { device, home, .. }) = left.last() {
         let mut bytes = 0;
         let fitting = left.iter().rev().take(CALL_GRANTS_MAX).take_while(|it| {
@@ -98,8 +104,7 @@ async fn refund(operator: &mut Operator<'_>, console: &Arc<Console>, mut left: V
             bytes <= CALL_BYTES_MAX
         });
         let mut part = left.split_off(left.len() - fitting.count().max(1));
-        let mut moved_at = Instant::now();
-        while !part.is_empty() {
+        loop {
             let spent = part.iter().map(|it| (it.grant.clone(), it.units.clone())).collect();
             operator.ask_home(home, DeviceCall::Refund(device, spent)).await?;
             sleep(POLL_INTERVAL).await;
@@ -108,10 +113,17 @@ async fn refund(operator: &mut Operator<'_>, console: &Arc<Console>, mut left: V
             if count(&part) < before {
                 moved_at = Instant::now();
             }
+            if part.is_empty() || moved_at.elapsed() >= PART_PATIENCE {
+                break;
+            }
+        }
+        set_aside.append(&mut part);
+        if left.is_empty() {
             ensure!(
-                moved_at.elapsed() < PATIENCE,
+                set_aside.is_empty() || moved_at.elapsed() < PATIENCE,
                 "some units are not back on sale yet. Check that every seam has a leader, and run this again"
             );
+            left = std::mem::take(&mut set_aside);
         }
     }
     Ok(())
