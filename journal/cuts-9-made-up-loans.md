@@ -12,14 +12,28 @@ Each return of a unit that is out twice brought an audit about too, and those di
 - One audit serves all of an item's returns that come together. Audits have a budget, and beyond it those returns are postponed, which delays no other (`escrow/src/audit_turns.rs`).
 - The first use of a right that the server does not have is charged as a millisecond. So a device makes up 200 loans a second, where it made up 13,000, and is named.
 
-**What is left.** One audit still reads all of an item's loans in one turn, at some tens of microseconds each. So if an item has thousands of loans, honest or made up, a return of a unit that is out twice takes a turn of over 100 ms.
-A device can bring that about only after an alarm, and for about a tenth of the time. To spread an audit over decisions, its loans would have to stand still meanwhile, or each unit's loans be counted in the books. Neither was built.
+**A list that is split.** A till could also split the list of units that are out twice into 200,000 runs. 1,000 made-up sales then kept an honest hand-back waiting for 7 to 25 s, and `release --unordered` of that till had not ended after
+four minutes. There were three causes, each hidden by the one before.
 
-A till can also split the list of units that are out twice into 200,000 runs. Each made-up sale then fills a decision's room for returns, and 1,000 of them kept an honest hand-back waiting for 7 to 25 s. `release --unordered` of that till had not ended after four minutes, and why was not found.
-To bound that list, sales beyond it would have to wait unnoted, and their units could be freed and sold a third time.
+- Reading the list used up a decision's room for returns. So each sale had a decision to itself, and each refund a whole audit. The command saw a unit come back every so often, and so never gave up. Now a decision reads
+  a list once, adds all its sales at once, and does not count its longest list (`escrow/src/twice_lists.rs`). The alarm names only the units that are new.
+- The first refunds freed every other unit, and then the [bound on scattered free units](limits-6-scattered-refunds.md) postponed those that would have joined them up. Now a return that adds no run is taken.
+- The command waited for one part of its refunds before it sent the next, although the next might be the one to make room. Now it sets a part aside after a second, and goes round again.
 
-**Cost.** A return that has a unit which is out twice may wait half a second for each megabyte that the last audit read. After a restore or a lost cut, a device uploads sales on 200 lost rights a second at most.
+**The audit's reading.** An audit read all of an item's loans in one turn, at some tens of microseconds each. Now the leader reads some 256 in each decision, and keeps what is out on each in memory (`escrow/src/census.rs`).
+Loans that it writes meanwhile go straight in, so none has to stand still. Counting each unit's loans in the books was the other option, but a count that a force had made wrong could sell a unit twice.
 
-**Tests.** In the escrow, `made_up_sales_of_a_unit_that_is_out_read_no_other_loans`, `returns_of_a_unit_that_is_out_twice_share_audits_and_hold_up_no_other` and
-`a_long_list_of_units_that_are_out_twice_does_not_fill_a_decision_for_each_return`. On real processes, `a_till_that_makes_up_many_lost_grants_is_slowed`.
-`the_audit_that_a_return_brings_about_is_spread_over_decisions` is expected to fail.
+**What is left.** A seam that was ever forced still reads them in one turn, since its loans can have a second writer. So does any seam when a site gives back a unit that is out twice, since a site's notices cannot be postponed.
+With thousands of loans that takes over 100 ms.
+
+The list has no bound, and is written whole. At 200,000 runs, a turn that audits it took 50 to 140 ms on a busy machine, in a build that was not fully optimised. To bound it, sales beyond it would have to wait unnoted, and their units could be
+freed and sold a third time.
+
+**Cost.** A return that has a unit which is out twice may wait half a second for each megabyte that its audit or the last one reads. After a restore or a lost cut, a device uploads sales on 200 lost rights a second at most.
+A decision can hold two long lists, where it held one. A release whose seam has no leader tries each part once before it gives up.
+
+**Tests.** In the escrow, `made_up_sales_of_a_unit_that_is_out_read_no_other_loans`, `returns_of_a_unit_that_is_out_twice_share_audits_and_hold_up_no_other`,
+`a_long_list_of_units_that_are_out_twice_does_not_fill_a_decision_for_each_return`, `a_list_of_units_out_twice_that_is_larger_than_a_decision_leaves_room_for_many_sales_and_their_returns`,
+`the_audit_that_a_return_brings_about_is_spread_over_decisions` and `a_unit_is_free_just_when_no_loan_has_it_however_loans_change_while_they_are_read`.
+On real processes, `a_till_that_makes_up_many_lost_grants_is_slowed` and `a_till_that_has_split_the_list_of_units_out_twice_can_be_released`.
+`the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decisions` is expected to fail.

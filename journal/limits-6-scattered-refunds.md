@@ -5,6 +5,7 @@
 **Cause.** The bound keeps a loan's row small, and the return was simply dropped. So was a refund that waited for its sale, past the same bound.
 
 **Fix.** Such a return is postponed, as one is while an item's free units are too scattered. Its row stays, and it is tried again whenever its loan changes, or a new leader begins. A return that adds no run is always taken.
+The same now holds for an item's free units, where even a refund that joined them up [used to wait](cuts-9-made-up-loans.md).
 
 A loan now also encodes each run by its distance from the last, so returns cannot add more bytes to it than its grant has units. They may add 1 MiB, which is about what 65,536 runs could take before. So no refund of a grant of up to 1,048,576 units waits for its loan.
 
@@ -20,3 +21,4 @@ So is `a_refund_is_taken_however_scattered_the_free_units_are`, for the bound on
 **Cost.** The waiting rows, which are retried within the budget for large loans. The format of a loan changes. The largest loan has eight times the runs, so one return of it holds its leader up for about as much longer.
 
 **Tests.** In `escrow`: `tests::every_other_unit_of_a_huge_grant_can_be_refunded_and_sold_again`, `every_other_unit_of_a_grant_of_a_million_can_be_refunded_and_sold_again`, and `refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them`, which now begins at the new bound.
+And `a_refund_that_joins_scattered_free_units_does_not_wait_for_them_to_be_sold`.
