@@ -218,15 +218,12 @@ async fn a_till_that_has_split_the_list_of_units_out_twice_can_be_released() {
     }
     let sales = (0..SALES).map(|sale| spend(100 + sale, (2 * sale + 1..2 * sale + 2).into()));
     upload_late_group(&cluster, &raw, 22, sales.collect()).await;
-    let t = std::time::Instant::now();
     let all = UNITS + UNITS / 2 + SALES;
     until_alarm(&cluster, &format!("Stock Without Order: raw. It spent {all} units")).await;
-    eprintln!("BOOKED {:?}", t.elapsed());
 
     cluster.order("revoke raw").await;
     cluster.order("discard raw").await;
     output_of(&mut cluster.command("cluster", "release raw --cluster . --unordered --accept-selling-twice"))
         .await;
-    eprintln!("RELEASED {:?}", t.elapsed());
     office.until_stock("north", "cup", json!({ "free": UNITS, "sold": 0 })).await;
 }
