@@ -254,25 +254,7 @@ impl Model for Seam {
                 restart.are_the_unheard_gone = true;
                 voter.take_part(restart.outcome()?);
             }
-            Step::Hear(other) => {
-                let answer = Some(&state.voters[usize::from(other)]).filter(|it| !it.has_promised)?.answer();
-                // The rule is safe without waiting for a leader whose term is over. Only a force needs that.
-                let answer = if self.forcing.is_some() {
-                    answer
-                } else {
-                    Answer { is_leading: false, life: 0, ..answer }
-                };
-                self.hear_of_life(&mut state.voters[usize::from(other)], me, &voter);
-                match &mut voter.role {
-                    Role::Starting { heard: Some(first), .. } => {
-                        let answers = [*first, (other, answer)];
-                        voter.resume(me, &answers)?;
-                    }
-                    _ if self.rule == Rule::AskOnlyOne => voter.resume(me, &[(other, answer)])?,
-                    Role::Starting { heard, .. } => *heard = Some((other, answer)),
-                    _ => return None,
-                }
-            }
+            Step::Hear(other) => self.hear(&mut state, (me, &mut voter), other)?,
         }
         self.follow_force(&mut state, me, (&before, &mut voter), step);
         state.voters[usize::from(me)] = voter;
@@ -285,6 +267,25 @@ impl Model for Seam {
 }
 
 impl Seam {
+    /// A starting voter asks another. Returns none if nothing comes of it.
+    fn hear(&self, state: &mut State, (me, voter): (u8, &mut Voter), other: u8) -> Option<()> {
+        let answer = Some(&state.voters[usize::from(other)]).filter(|it| !it.has_promised)?.answer();
+        // The rule is safe without waiting for a leader whose term is over. Only a force needs that.
+        let answer =
+            if self.forcing.is_some() { answer } else { Answer { is_leading: false, life: 0, ..answer } };
+        self.hear_of_life(&mut state.voters[usize::from(other)], me, voter);
+        match &mut voter.role {
+            Role::Starting { heard: Some(first), .. } => {
+                let answers = [*first, (other, answer)];
+                voter.resume(me, &answers)?;
+            }
+            _ if self.rule == Rule::AskOnlyOne => voter.resume(me, &[(other, answer)])?,
+            Role::Starting { heard, .. } => *heard = Some((other, answer)),
+            _ => return None,
+        }
+        Some(())
+    }
+
     /// What a voter makes of a question from one that is starting.
     fn hear_of_life(&self, voter: &mut Voter, asker_id: u8, asker: &Voter) {
         if self.forcing != Some(Forcing::TakeEntriesOfEarlierLives) {
