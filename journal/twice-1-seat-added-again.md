@@ -13,9 +13,17 @@ We first meant to count as sold whatever comes to be in those places. But a sale
 **Cost.** One more row for such an item. Every seat that it is ever given needs a release. A sold seat that is added again shows as frozen and not as sold.
 A tampered till can do that to an item that it may sell, as it could already take all its seats.
 
-**What is left.** If the seats are added again in another order, *and* the sold one is granted before its sale arrives or is released, it has two tickets with no `DoubleSpend`.
-Nothing could stop a sale before the first is heard of. But the alarm could be raised if every spend carried its labels. That changes each sale's encoding, and was not built.
+**The alarm.** If the seats are added again in another order, *and* the sold one is granted before its sale arrives or is released, it has two tickets. Nothing could stop a sale before the first is heard of, but no `DoubleSpend` was raised.
+Worse, the [audit](ticket-audit.md) found the first ticket's label in the wrong place, and told the operator to revoke its honest till as tampered with.
+
+The audit now [remembers the seats](../crates/console/src/audit/lost_seats.rs) of valid tickets from before a restore that are not on their loans. If there are any, it walks the orders again, and raises `DoubleSpend` for each that has two valid tickets, with both sales.
+And a first ticket whose seats were all added since the restore, or that is right in all its others, has an alarm that says so and accuses nobody. That costs a second walk while such a ticket is valid, and nothing in a sale.
+
+**What is left.** An app that spends seats and writes no orders gets no alarm, since only orders have labels. Every spend would have to carry them, which changes each sale's encoding and was not built.
+The search is only for tickets from before a restore. A sale on a right that was lost with a cut raises `LostHistory`. After a second restore, whose backup has the seats that were added again, the first ticket's alarm is the old one.
 Seats whose sale is lost too, and counted stock that is added again, rest on the operator's word.
 
 **Tests.** In `escrow`, `a_sold_seat_that_a_restore_lost_is_not_on_sale_when_it_is_added_again` and the two after it. On processes, `seats_that_were_added_after_the_backup_and_sold_offline_are_not_sold_when_they_are_added_again`
-and `a_sold_seat_that_its_lenders_old_rows_lack_is_not_on_sale_when_it_is_added_again`. `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_raises_the_alarm` is expected to fail.
+and `a_sold_seat_that_its_lenders_old_rows_lack_is_not_on_sale_when_it_is_added_again`.
+For the alarm, in `restored_books::`, `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_has_an_alarm` and `a_lost_seat_that_is_released_and_sold_again_has_an_alarm_until_it_has_one_ticket`.
+In `escrow`, `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_raises_the_alarm` is expected to fail.

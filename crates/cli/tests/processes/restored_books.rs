@@ -236,3 +236,84 @@ async fn seats_that_were_added_after_the_backup_and_sold_offline_are_not_sold_wh
     till.until_stock("tour", "final", json!({ "frozen": 1 })).await;
     till.sell("unsold", &[line("3B", 10)]).await;
 }
+
+/// Adds a row to an item of the site's, and creates one of the tour's, which a stock scope keeps.
+async fn add_row(staff: &mut Staff, seats: [&str; 2]) {
+    let items = |item| json!([{ "item": item, "seats": [seats] }]);
+    staff.until(json!({ "op": "add_stock", "key": "row 3", "items": items("arena") }), json!({})).await;
+    staff.until(json!({ "op": "create_items", "scope": "tour", "items": items("final") }), json!({})).await;
+}
+
+fn both_seats_3a() -> [Value; 2] {
+    [line("3A", 10), json!({ "scope": "tour", "item": "final", "seats": ["3A"], "price": 5 })]
+}
+
+/// A restored cluster that lacks those seats, and an offline till that has sold both 3A.
+async fn lose_sold_seats() -> (Cluster, Staff) {
+    let mut cluster =
+        Cluster::start_with(3, "[[scope]]\nname = \"depot\"\nhosts = [1, 2, 3]\nstock = true").await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    add_row(&mut till, ["3A", "3B"]).await;
+    till.hold("3A").await;
+    let hold = json!({ "op": "hold", "scope": "tour", "item": "final", "seats": ["3A"] });
+    till.until(hold, json!({ "outcome": "held" })).await;
+    till.go_offline(&cluster).await;
+    till.sell("late", &both_seats_3a()).await;
+    restore_all(&mut cluster, 3, "old").await;
+    (cluster, till)
+}
+
+async fn deliver_late_sales(cluster: &Cluster, till: &mut Staff) {
+    till.go_online(cluster, &[1]).await;
+    till.sync().await;
+    for scope in ["north", "depot", "tour"] {
+        till.until(json!({ "op": "fetch", "scope": scope, "prefixes": ["$return/"] }), json!({ "rows": [] }))
+            .await;
+    }
+}
+
+/// Waits for just so many alarms of seats with two tickets, beside the one for the first ticket, which accuses nobody.
+async fn until_sold_twice(cluster: &Cluster, items: &[&str]) {
+    eventually("the alarms", async || {
+        let shown = cluster.alarms().await;
+        println!("{shown}");
+        let is_named = |item| {
+            let start = format!("Double Spend: {item}. It has two valid tickets for 1 seat, such as 3A in");
+            shown.lines().any(|it| it.contains(&start) && it.contains("/late") && it.contains("/again"))
+        };
+        shown.starts_with(&format!("Alarms: {}\n", items.len() + 1))
+            && shown.contains("expected if the restore lost the seat")
+            && items.iter().all(is_named)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_has_an_alarm() {
+    let (cluster, mut till) = lose_sold_seats().await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    add_row(&mut office, ["3B", "3A"]).await;
+    office.sell("again", &both_seats_3a()).await;
+    deliver_late_sales(&cluster, &mut till).await;
+    until_sold_twice(&cluster, &["north:arena", "tour:final"]).await;
+
+    till.until(json!({ "op": "refund", "sale": sale("late") }), json!({})).await;
+    eventually("the alarms to end", async || cluster.alarms().await.starts_with("Alarms: 0\n")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_seat_that_is_released_and_sold_again_has_an_alarm_until_it_has_one_ticket() {
+    let (cluster, mut till) = lose_sold_seats().await;
+    deliver_late_sales(&cluster, &mut till).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    add_row(&mut office, ["3B", "3A"]).await;
+    until_sold_twice(&cluster, &[]).await;
+
+    office.until(release("3A"), json!({})).await;
+    office.sell("again", &[line("3A", 10)]).await;
+    until_sold_twice(&cluster, &["north:arena"]).await;
+    office.until(json!({ "op": "refund", "sale": sale("again") }), json!({})).await;
+    until_sold_twice(&cluster, &[]).await;
+}

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::rights::{Grant, Item, Loan, Right, SeatMap, Slice, Spend, Terms};
+use seamline_core::rights::{Grant, Head, Item, Loan, Right, SeatMap, Slice, Spend, Terms};
 use seamline_core::{Row, Scope, Units, codec};
 use seamline_tickets::Sold;
 use serde::de::DeserializeOwned;
@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use super::{Auditor, Charge, Flaw, Folio, Sources};
 use crate::Error;
 use crate::devices::Fleet;
+use crate::lines::lock;
 
 type RowKey = (Scope, String);
 type Evidence = BTreeMap<RowKey, Row>;
@@ -77,6 +78,10 @@ impl Auditor<'_> {
         for case in &cases {
             let flaw = self.flaw(sources, case, &rows);
             charges[case.folio].extend(flaw.map(|it| (case.sold.seller().to_owned(), it)));
+            if matches!(flaw, Some(Flaw::AddedAgain | Flaw::NotSpent | Flaw::NotOut)) {
+                let old = case.valid.iter().filter(|spend| self.is_from_before_a_restore(&spend.grant));
+                old.for_each(|spend| lock(&self.lost_seats).add(spend));
+            }
         }
         for case in self.unreturned(sources, &cases).await? {
             charges[case.folio].extend(case.sold.enders().map(|tag| (tag.to_owned(), Flaw::NotReturned)));
@@ -87,10 +92,13 @@ impl Auditor<'_> {
     /// The rows of the catalog, the loans and the seat maps that a line is judged by.
     fn seam_places(&self, case: &Case) -> Vec<RowKey> {
         let mut places = self.catalog_places(&case.sold);
-        for Spend { grant, .. } in &case.valid {
+        for Spend { grant, seats, .. } in &case.valid {
             places.extend(self.loan_places(grant));
             if self.is_from_before_a_restore(grant) {
-                places.extend(self.seat_map_places(grant));
+                places.extend(self.kept_places(grant, SeatMap::key));
+                if !seats.is_empty() {
+                    places.extend(self.kept_places(grant, Item::key));
+                }
             }
         }
         places
@@ -109,7 +117,11 @@ impl Auditor<'_> {
         } else if self.catalog_places(sold).iter().any(|item| rows.get(item).and_then(Row::value).is_some()) {
             Some(if sold.line.detail.unlimited.is_some() { Flaw::Limited } else { Flaw::Namesake })
         } else {
-            valid.iter().find_map(|spend| self.flaw_of_spend(case, spend, rows))
+            // The flaw that may be honest comes last.
+            valid
+                .iter()
+                .filter_map(|spend| self.flaw_of_spend(case, spend, rows))
+                .min_by_key(|it| *it == Flaw::AddedAgain)
         }
     }
 
@@ -117,7 +129,7 @@ impl Auditor<'_> {
         let loans = self.loans(&spend.grant, rows);
         let out: Units = loans.iter().flat_map(|loan| loan.out.ranges()).collect();
         if self.is_from_before_a_restore(&spend.grant) {
-            let places = self.seat_map_places(&spend.grant);
+            let places = self.kept_places(&spend.grant, SeatMap::key);
             let SeatMap(map) = places.iter().find_map(|place| values(rows.get(place)).next())?;
             let mut seats = Vec::from_iter((0..).zip(map.iter().flatten()));
             let named = BTreeSet::from_iter(&spend.seats);
@@ -129,12 +141,24 @@ impl Auditor<'_> {
                     seat.1 = label;
                 }
             }
-            return if is_lost {
-                None
-            } else if !has_its_seats(spend, seats) {
-                Some(Flaw::NotSpent)
-            } else {
-                (!spend.units.is_subset(&out)).then_some(Flaw::NotOut)
+            let flaw = |spend: &Spend| {
+                if has_its_seats(spend, seats.iter().copied()) {
+                    (!spend.units.is_subset(&out)).then_some(Flaw::NotOut)
+                } else {
+                    Some(Flaw::NotSpent)
+                }
+            };
+            if is_lost || flaw(spend).is_none() {
+                return None;
+            }
+            let items = self.kept_places(&spend.grant, Item::key);
+            let item = items.iter().find_map(|place| values::<Head>(rows.get(place)).next());
+            let first_new_unit = item.map_or(u64::MAX, |head| head.outline.first_new_unit);
+            let (kept, lost) = split_at(spend, first_new_unit);
+            // A seat that the backup had would be found first, and cannot have been lost.
+            return match seats.iter().find(|(_, label)| lost.contains(label)) {
+                Some(&(place, _)) if place < first_new_unit => Some(Flaw::NotSpent),
+                added_again => flaw(&kept).or(added_again.map(|_| Flaw::AddedAgain)),
             };
         }
         let row = rows.get(&self.right_place(case, &spend.grant, rows));
@@ -183,11 +207,12 @@ impl Auditor<'_> {
             .collect()
     }
 
-    /// A stock scope has a map of its own once seats have been added, which then goes before the listed one.
-    fn seat_map_places(&self, grant: &Grant) -> Vec<RowKey> {
-        let kept_key = SeatMap::key(&Slice::name(grant.scope, &grant.item));
+    /// Where an item's row or its map may be. A stock scope has a map of its own once seats have been added, which then goes
+    /// before the listed one.
+    fn kept_places(&self, grant: &Grant, key: fn(&str) -> String) -> Vec<RowKey> {
+        let kept_key = key(&Slice::name(grant.scope, &grant.item));
         let kept = self.stock_scopes_of(grant).map(|keeper| (keeper, kept_key.clone()));
-        kept.chain([(grant.scope, SeatMap::key(&grant.item))]).collect()
+        kept.chain([(grant.scope, key(&grant.item))]).collect()
     }
 
     /// The stock scopes that may keep a grant's item. They are few, so all are read, and not the listing first.
@@ -217,6 +242,16 @@ impl Auditor<'_> {
 fn has_its_seats<'a>(spend: &Spend, seats: impl IntoIterator<Item = (u64, &'a String)>) -> bool {
     let labels = seats.into_iter().filter(|(unit, _)| spend.units.contains(*unit)).map(|(_, label)| label);
     labels.eq(&spend.seats)
+}
+
+/// The part of a spend whose seats the backup had, and the labels of the rest.
+fn split_at(spend: &Spend, first_new_unit: u64) -> (Spend, BTreeSet<&String>) {
+    if spend.seats.len() as u64 != spend.units.len() {
+        return (spend.clone(), BTreeSet::new());
+    }
+    let units = &spend.units & &Units::from(0..first_new_unit);
+    let (kept, lost) = spend.seats.split_at(units.len() as usize);
+    (Spend { grant: spend.grant.clone(), units, seats: kept.to_vec() }, lost.iter().collect())
 }
 
 /// A seam's row has several values only if the seam was forced, and then what either epoch granted stands.
