@@ -1,21 +1,36 @@
-# trust-3: a gate cannot always tell a removed server's true badges from its false ones (open)
+# trust-3: a gate could not always tell a removed server's true badges from its false ones
 
-This is left of [security-11](security-11-removed-server.md).
+This was left of [security-11](security-11-removed-server.md).
 
-**How it shows.** In two ways.
+**How it showed.** In two ways.
 
-- A gate that has not heard of a shut-out admits codes that were forged with that server's key. It refuses them once it has heard.
-- A till enrols after a backup, the cluster is restored, and the till's server is shut out before the till calls again. The till is not on the roll, so gates refuse its true codes as `revoked`.
-  That lasts until it has called, an operator has reinstated it, and `shut-out` has run again.
+- A gate that had not heard of a shut-out admitted codes that were forged with that server's key.
+- A till enrolled after a backup, the cluster was restored, and the till's server was shut out before the till called again. The till was not on the roll, so gates refused its true codes as `revoked`.
 
-**Cause.** Only a server vouches for a device's key, since the authority is away when a device enrols. In both cases the gate has that server's signature and nothing else.
+**Cause.** Only a server vouched for a device's key, since the authority is away when a device enrols. In both cases the gate had that server's signature and nothing else.
 
-**What we tried.** Without the roll, a gate must believe all of that server's badges or none. The roll is the attempt, and it needs a gate that has heard and a home that remembers.
+**Fix.** A token has a secret key, which the authority signs and no server is shown. When its badge comes, the device signs that and its own key with the secret, and keeps only this *endorsement*. Every code carries it.
+So a server's key forges nothing, whatever the gate has heard. A renewal cannot change the badge that is signed under, and a stolen device cannot endorse another.
 
-A token could hold a secret key that the authority has signed and that no server sees, with which the device signs its own. That would end both cases, so this is a bug and no law. It puts a fourth signature into every code, which then outgrows
-[its QR version](../docs/gates.md#what-a-code-is), and it changes tokens, enrolment and badges. We did not build it.
+For the second case, a gate takes an endorsed badge that is not on the roll if all this holds:
 
-**What no design ends.** To a device that has not heard, the key can also pose as its server, and give it false receipts, rights and rows. Take one cluster in which that server is still a member and is cut off with the device, and one in which
-it was removed and a thief has its key and its disk. The device can be sent the same bytes in both, and in the first it must be served.
+- A restore came between the making of the issuer's key and its shut-out. Otherwise the roll is whole.
+- The token was made no later than that key's incarnation.
+- No other key is known to have used the token. For that, a shut-out after a restore puts every home's *bindings* of device to key in the topology. If a home is silent or there are 24,000, gates go by the roll alone, as before, and the command says so.
 
-**Tests.** In `stolen_servers::`, `a_gate_that_has_not_heard_admits_no_forged_code` and `the_codes_of_a_till_whose_enrolment_is_lost_admit_although_its_issuer_is_shut_out` are expected to fail.
+**What we did not do.** The token's key could sign codes itself, which would make them shorter than before. But used tokens lie in files and shell histories, and each would then print tickets. So the server's signature stays, as the proof that the token was used only once.
+Believing every endorsed badge, with no roll, would have let a used token and a shut-out key pass a gate that refused them before.
+
+**Cost.** The formats of tokens, codes, a device's credentials, the topology, `cluster.toml` and the answer to a roll call change. A code is 208 characters longer, about 670, and takes QR version 17 in place of 13. A token is 131 longer.
+A scan recovers one more key and checks one more signature. After a restore and then a shut-out, the topology grows for good by 12 bytes for each device of the fleet, or 216 KB for 18,000, which every device is sent with each change.
+
+**What no design ends.** Each of these is two histories in which a device is shown the same bytes.
+
+- Whoever has a server's key *and* all of a token can do what an honest enrolment does. A gate that has not heard of the shut-out admits that, as it did before.
+  A gate that has heard now admits it in one case: the key and the token are both from before a restore, and no other key had been known to use the token at the shut-out. That is just what a till with a lost enrolment looks like, so its tickets cannot be admitted without it.
+  The scan raises `TicketWithoutSale`, and a revocation ends it.
+- To a device that has not heard, the key can pose as its server, and give it false receipts, rights and rows. Take one cluster in which that server is still a member and is cut off with the device, and one in which
+  it was removed and a thief has its key and its disk. In the first the device must be served.
+
+**Tests.** In `stolen_servers::`, `a_gate_that_has_not_heard_admits_no_forged_code`, `the_codes_of_a_till_whose_enrolment_is_lost_admit_although_its_issuer_is_shut_out` and `after_a_restore_a_used_token_vouches_only_for_the_key_that_used_it`.
+In `link`, `a_badge_counts_only_if_its_own_token_has_endorsed_it` and `no_server_is_shown_a_tokens_secret`. In `core`, `an_enrolment_passes_for_lost_only_if_a_restore_came_first_and_no_other_key_can_have_used_its_token`.

@@ -31,7 +31,7 @@ async fn main() -> Result<(), Failure> {
 
 async fn idle(number: usize, token: Token, turns: Arc<Semaphore>) -> Result<(), Failure> {
     let turn = turns.acquire().await?;
-    let Enrolled { credentials, topology } = enrol(&token, &DeviceKey::generate(), None).await?;
+    let Enrolled { credentials, topology, .. } = enrol(&token, &DeviceKey::generate(), None).await?;
     let hosts = topology.hosts(token.identity().home);
     let (host, dialer) = (hosts[number % hosts.len()], Dialer::new(&credentials, None)?);
     let (mut sender, mut receiver) =

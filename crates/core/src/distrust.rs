@@ -2,15 +2,19 @@
 //!
 //! Each server signs devices' certificates and badges with a key of its own. Once it is shut out, whoever has that key can
 //! still sign, and date it as they like. So what it has signed counts only for a key that is known to have enrolled.
+//!
+//! But a restore loses enrolments, and those devices' tickets are true. A badge that its device's token has endorsed
+//! is believed in that case, if no other key is known to have used the token.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
 use crate::id::fingerprint;
 use crate::{DeviceId, EditionId, Incarnation, Role, Scope, ServerId, codec};
 
-/// Every device is sent the roll, so it must stay small. This is more than a whole fleet.
+/// Every device is sent the roll and the bindings, so each must stay small. This is more than a whole fleet.
 const ROLL_MAX: usize = 24_000;
 const DAY_S: u64 = 24 * 60 * 60;
 
@@ -27,6 +31,10 @@ pub struct Issuer {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyPrint(pub [u8; 10]);
 
+/// Stands for a device and the key that used its token. The first bytes stand for the device alone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Binding(pub [u8; 12]);
+
 /// A date, as days since 1970.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RollDay(pub u64);
@@ -39,6 +47,10 @@ pub struct Distrust {
     /// The devices that got their badges from those servers by enrolling, and when each was last known to be certified.
     #[serde(with = "as_pairs")]
     pub roll: BTreeMap<KeyPrint, RollDay>,
+    /// The devices that had enrolled at any server, when one was shut out after a restore.
+    pub bindings: BTreeSet<Binding>,
+    /// The last incarnation in which every home gave those.
+    pub bound_in: Option<Incarnation>,
 }
 
 /// Operators' programs are shown the roll as JSON, in which only text can be the key of a map.
@@ -75,6 +87,28 @@ impl KeyPrint {
     }
 }
 
+impl Binding {
+    /// Ids are drawn by the authority, so two in a fleet share this much only by a chance of one in millions for each.
+    const DEVICE_BYTES: usize = 5;
+
+    /// `key_hash` is that of an [enrolment](crate::rights::Enrolment).
+    pub fn new(device: DeviceId, key_hash: &[u8; 32]) -> Self {
+        let (id, mut bytes) = (device.0.to_le_bytes(), [0; 12]);
+        let (of_device, of_key) = bytes.split_at_mut(Self::DEVICE_BYTES);
+        of_device.copy_from_slice(&id[..Self::DEVICE_BYTES]);
+        of_key.copy_from_slice(&fingerprint(&[b"binding", &id, key_hash])[..of_key.len()]);
+        Self(bytes)
+    }
+
+    /// All those of the same device.
+    fn of_any_key(self) -> RangeInclusive<Self> {
+        let (mut first, mut last) = (self, self);
+        first.0[Self::DEVICE_BYTES..].fill(0);
+        last.0[Self::DEVICE_BYTES..].fill(u8::MAX);
+        first..=last
+    }
+}
+
 impl Distrust {
     /// Whether an issuer is shut out.
     pub fn covers(&self, issuer: Issuer) -> bool {
@@ -86,13 +120,28 @@ impl Distrust {
         !self.covers(issuer) || self.roll.contains_key(&key)
     }
 
+    /// Whether this key may have enrolled at an issuer, and be missing from the roll because a restore came before the
+    /// shut-out. It may not if another key has used the token, or if that cannot be ruled out.
+    pub fn may_have_lost(&self, issuer: Issuer, binding: Binding) -> bool {
+        let is_later = |incarnation: &Incarnation| issuer.incarnation < *incarnation;
+        self.servers.get(&issuer.server).is_some_and(is_later)
+            && self.bound_in.as_ref().is_some_and(is_later)
+            && (self.bindings.contains(&binding)
+                || self.has_room_for_bindings() && self.bindings.range(binding.of_any_key()).next().is_none())
+    }
+
+    /// Whether it is sure that no binding was left out.
+    pub fn has_room_for_bindings(&self) -> bool {
+        self.bindings.len() < ROLL_MAX
+    }
+
     /// Shuts an issuer out, with its server's earlier ones.
     pub fn add(&mut self, Issuer { server, incarnation }: Issuer) {
         let last = self.servers.entry(server).or_default();
         *last = incarnation.max(*last);
     }
 
-    /// Adds all of another, as far as the roll has room.
+    /// Adds all of another, as far as there is room.
     pub fn take_in(&mut self, other: &Self) {
         other.servers.iter().for_each(|(&server, &incarnation)| self.add(Issuer { server, incarnation }));
         for (&key, &day) in &other.roll {
@@ -100,6 +149,12 @@ impl Distrust {
                 self.roll.insert(key, day);
             }
         }
+        for &binding in &other.bindings {
+            if self.has_room_for_bindings() {
+                self.bindings.insert(binding);
+            }
+        }
+        self.bound_in = self.bound_in.max(other.bound_in);
     }
 }
 
@@ -112,7 +167,31 @@ mod tests {
         let mut distrust = Distrust::default();
         distrust.add(Issuer { server: ServerId(3), incarnation: Incarnation::default() });
         distrust.roll.insert(KeyPrint([7; 10]), RollDay(20_000));
+        distrust.bindings.insert(Binding([8; 12]));
         let text = serde_json::to_string(&distrust).unwrap();
         assert_eq!(serde_json::from_str::<Distrust>(&text).unwrap(), distrust);
+    }
+
+    #[test]
+    fn an_enrolment_passes_for_lost_only_if_a_restore_came_first_and_no_other_key_can_have_used_its_token() {
+        let (old, new) = (Incarnation::FIRST, Incarnation(Incarnation::FIRST.0 + 1));
+        let issuer = |server, incarnation| Issuer { server: ServerId(server), incarnation };
+        let binding = |device, key| Binding::new(DeviceId(device), &[key; 32]);
+        let (known, rival, unknown) = (binding(1, 1), binding(1, 2), binding(2, 2));
+        let mut distrust = Distrust::default();
+        distrust.add(issuer(2, old));
+        distrust.add(issuer(3, new));
+        distrust.bindings.insert(known);
+        let passes = |it: &Distrust, issuer| [known, rival, unknown].map(|key| it.may_have_lost(issuer, key));
+        assert_eq!(passes(&distrust, issuer(3, old)), [false; 3], "a home has not answered");
+
+        distrust.bound_in = Some(new);
+        assert_eq!(passes(&distrust, issuer(3, old)), [true, false, true]);
+        assert_eq!(passes(&distrust, issuer(3, new)), [false; 3]);
+        assert_eq!(passes(&distrust, issuer(2, old)), [false; 3]);
+
+        let bindings = (3..3 + ROLL_MAX as u64).map(|device| binding(device, 1)).collect();
+        distrust.take_in(&Distrust { bindings, ..Distrust::default() });
+        assert_eq!(passes(&distrust, issuer(3, old)), [true, false, false]);
     }
 }

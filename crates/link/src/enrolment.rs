@@ -2,9 +2,10 @@
 //!
 //! ```text
 //! device (no certificate yet)                  a host of its home
-//!   token, public key             ──▶          checks the signature and the expiry
+//!   token as shown, public key    ──▶          checks the signature and the expiry
 //!                                              has the seam bind the token to that key, unless another has it
 //!                                 ◀──          certificate, topology
+//!   endorses its badge
 //! ```
 //!
 //! The device trusts the root in its token, so it shows the token to nobody outside the cluster. If the
@@ -19,11 +20,13 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
+use crate::notary::Endorsement;
+use crate::signature::SecretKey;
 use crate::token::Warrant;
 use crate::{
     Credentials, DeviceKey, Dialer, InvalidCredentials, Link, LinkError, Proxy, Sender, ServerIdentity,
 };
-use crate::{Token, unix_seconds};
+use crate::{ShownToken, Token, certificate, unix_seconds};
 
 /// All that a caller without a certificate can make a server read.
 const REQUEST_BYTES_MAX: usize = 8 << 10;
@@ -32,7 +35,7 @@ const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 struct Request {
-    token: Token,
+    token: ShownToken,
     public_key: Vec<u8>,
 }
 
@@ -45,6 +48,22 @@ pub struct Enrolled {
     pub credentials: Credentials,
     /// The cluster's layout.
     pub topology: Topology,
+    /// What its [notary](crate::Notary) signs under.
+    pub endorsement: Endorsement,
+}
+
+impl Enrolled {
+    /// Endorses the badge that a server has given in answer to this token. The token is not needed again.
+    pub fn new(
+        token: &Token,
+        credentials: Credentials,
+        topology: Topology,
+    ) -> Result<Self, InvalidCredentials> {
+        let badge = credentials.chain.first().and_then(|own| certificate::badge(own));
+        let badge = badge.ok_or_else(|| InvalidCredentials::because("there is no badge"))?;
+        let endorsement = token.endorse(badge, SecretKey::load(&credentials.key)?.public());
+        Ok(Self { credentials, topology, endorsement })
+    }
 }
 
 /// Why a server did not enrol a device.
@@ -84,7 +103,7 @@ pub enum EnrolError {
 /// Joins the token's cluster, trying each of its hosts once. Only [`EnrolError::Unreachable`] is worth a retry.
 pub async fn enrol(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Result<Enrolled, EnrolError> {
     let dialer = Dialer::for_enrolment(token, proxy.cloned())?;
-    let request = Request { token: token.clone(), public_key: key.public.clone() };
+    let request = Request { token: token.shown().clone(), public_key: key.public.clone() };
     let hosts = token.hosts();
     let first = rand::random_range(0..hosts.len().max(1));
     let (mut failures, mut has_expired) = (Vec::new(), false);
@@ -94,7 +113,7 @@ pub async fn enrol(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Res
             Ok(Ok((chain, topology))) => {
                 let credentials =
                     Credentials { root: token.root().to_vec(), chain, key: key.private.clone() };
-                return Ok(Enrolled { credentials, topology });
+                return Ok(Enrolled::new(token, credentials, topology)?);
             }
             // That host's clock may be wrong, so the others get their say.
             Ok(Err(EnrolRefusal::Expired)) => has_expired = true,

@@ -4,6 +4,7 @@
 //! Authority (the operator's)  ──signs──▶  each ServerIdentity
 //!                             ──signs──▶  each server's device issuer  ──signs──▶  devices' keys
 //!                             ──signs──▶  each Token, and a warrant for the device that it names
+//!                             ──signs──▶  each token's secret key  ──signs──▶  its device's badge
 //!                             ──signs──▶  each later scope, and each edition of a role
 //! ```
 //!
@@ -32,7 +33,7 @@ pub use credentials::{Credentials, DeviceKey, InvalidCredentials};
 pub use enrolment::{Admission, Application, EnrolError, EnrolRefusal, Enrolled, enrol};
 pub use error::LinkError;
 pub use frame::{Link, Receiver, Sender};
-pub use notary::{Notary, Signatory, Unproven};
+pub use notary::{Endorsement, Notary, Signatory, Unproven};
 pub use proxy::{InvalidProxy, Proxy};
 pub use tls::{Acceptor, Dialer, HANDSHAKE_TIMEOUT, protocol};
-pub use token::{InvalidToken, Token, unix_seconds};
+pub use token::{InvalidToken, ShownToken, Token, unix_seconds};

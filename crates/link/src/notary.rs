@@ -1,23 +1,34 @@
 //! Statements that one device signs, and that any other can check with no network, such as a ticket on paper.
 //!
 //! ```text
-//! statement | badge: device, home, role, issuer, the root's signature, the issuer's | the device's signature of both
+//! statement
+//! badge:        device, home, role, editions, issuer, the root's signature of the issuer's key, the issuer's signature
+//! endorsement:  the root's signature of the token's key, that key's signature of the badge
+//! the device's signature of all three
 //! ```
 //!
 //! A chain of certificates would prove the same as a badge, but at many times the size. So a device's issuer signs a badge
-//! too, and the certificate carries it. No key is spelt out: the device's follows from its signature, the issuer's from
-//! its own, and the root has signed that. So whoever checks needs only the root, even for an issuer that is newer than
-//! all it knows.
+//! too, and the certificate carries it. No key is spelt out: the device's, the issuer's and the token's each follow from
+//! their signatures, and the root has signed the last two. So whoever checks needs only the root, even for an issuer that
+//! is newer than all it knows.
+//!
+//! Neither signature of the device's key would do alone. A server's key can be stolen, and sign any badge. A token may be
+//! left lying about once it is used, and only a server knows that it has been.
 
-use seamline_core::{DeviceId, EditionId, Identity, Issuance, Issuer, KeyPrint, Role, Scope, codec};
+use seamline_core::{
+    Binding, DeviceId, Distrust, EditionId, Identity, Incarnation, Issuance, Issuer, KeyPrint, Role, Scope,
+    codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::signature::{Pair, PublicKey, Recoverable, SecretKey};
-use crate::{Credentials, InvalidCredentials, certificate};
+use crate::{Enrolled, InvalidCredentials};
 
 const ISSUER_PREFIX: &str = "seamline issuer 1";
 const BADGE_PREFIX: &str = "seamline badge 2";
-const STATEMENT_PREFIX: &str = "seamline statement 2";
+const MANDATE_PREFIX: &str = "seamline mandate 1";
+const ENDORSEMENT_PREFIX: &str = "seamline endorsement 1";
+const STATEMENT_PREFIX: &str = "seamline statement 3";
 
 /// The start of a key's hash. It says which of the keys that fit a signature has signed, and so tells a statement
 /// that was altered from one by a stranger.
@@ -26,12 +37,12 @@ type Hint = [u8; 3];
 /// Signs statements as one device, and checks those of its cluster's other devices.
 pub struct Notary {
     key: SecretKey,
-    badge: Badge,
+    endorsement: Endorsement,
     root: PublicKey,
 }
 
-/// Who signed a statement, on the word of one of the cluster's servers. The device may have been revoked since, and the
-/// server [shut out](seamline_core::Distrust::believes).
+/// Who signed a statement, on the word of its token and of one of the cluster's servers. The device may have been revoked
+/// since, and the server [shut out](Self::is_believed).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signatory {
     /// The device.
@@ -46,6 +57,10 @@ pub struct Signatory {
     pub issuer: Issuer,
     /// The key that it signed with.
     pub key: KeyPrint,
+    /// The same, whatever its terms.
+    pub binding: Binding,
+    /// The incarnation of the cluster that its token was made for.
+    pub token_incarnation: Incarnation,
 }
 
 /// Why some bytes are not a statement by a device of this cluster.
@@ -74,41 +89,77 @@ pub(crate) struct Badge {
     signature: Recoverable,
 }
 
+/// The root's word that a key is the secret of a device's token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mandate {
+    incarnation: Incarnation,
+    signature: Pair,
+}
+
+/// A device's badge, with its token's word that this is the one that it was traded for. The device keeps no more of its
+/// token, so whoever steals the device can endorse no other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsement {
+    badge: Badge,
+    mandate: Mandate,
+    signature: Recoverable,
+}
+
 impl Notary {
-    /// The notary of the device that has these credentials.
-    pub fn new(credentials: &Credentials) -> Result<Self, InvalidCredentials> {
-        let badge = credentials.chain.first().and_then(|own| certificate::badge(own));
-        let badge = badge.ok_or_else(|| InvalidCredentials::because("there is no badge"))?;
+    /// The notary of a device that has enrolled.
+    pub fn new(Enrolled { credentials, endorsement, .. }: &Enrolled) -> Result<Self, InvalidCredentials> {
         let root = PublicKey::of_certificate(&credentials.root);
         let root = root.ok_or_else(|| InvalidCredentials::because("the root's key is not P-256"))?;
-        Ok(Self { key: SecretKey::load(&credentials.key)?, badge, root })
+        Ok(Self { key: SecretKey::load(&credentials.key)?, endorsement: *endorsement, root })
     }
 
-    /// The statement with about 220 bytes of proof. It is good only for this purpose, such as `"ticket"`.
+    /// The statement with about 350 bytes of proof. It is good only for this purpose, such as `"ticket"`.
     pub fn sign(&self, purpose: &str, statement: &[u8]) -> Vec<u8> {
-        let signature = self.key.sign(&(STATEMENT_PREFIX, purpose, statement, &self.badge));
-        codec::encode(&(statement, &self.badge, signature, hint(self.key.public())))
+        let signature = self.key.sign(&(STATEMENT_PREFIX, purpose, statement, &self.endorsement));
+        codec::encode(&(statement, &self.endorsement, signature, hint(self.key.public())))
     }
 
     /// Checks what [`Self::sign`] made on any device, and returns the statement.
     pub fn verify<'a>(&self, purpose: &str, signed: &'a [u8]) -> Result<(Signatory, &'a [u8]), Unproven> {
-        let (statement, badge, signature, due): (&[u8], Badge, Pair, Hint) =
+        let (statement, endorsement, signature, due): (&[u8], Endorsement, Pair, Hint) =
             codec::decode(signed).map_err(|_| Unproven::Unreadable)?;
-        let message = (STATEMENT_PREFIX, purpose, statement, &badge);
+        let message = (STATEMENT_PREFIX, purpose, statement, &endorsement);
         let mut keys = Recoverable::choices(signature).filter_map(|it| it.signer(&message));
         let key = keys.find(|&key| hint(key) == due).ok_or(Unproven::Altered)?;
+        let Endorsement { badge, mandate, signature: tokens_signature } = endorsement;
         let Commission { issuer, signature } = badge.commission;
         let issuers_key = badge.signature.signer(&(BADGE_PREFIX, badge.holder, key));
         if !issuers_key.is_some_and(|its| self.root.has_signed(&(ISSUER_PREFIX, issuer, its), signature)) {
             return Err(Unproven::Foreign);
         }
         let (device, home, role, (edition, _)) = badge.holder;
-        let key = KeyPrint::new(badge.holder, &key.hash());
-        Ok((Signatory { device, home, role, edition, issuer, key }, statement))
+        let tokens_key = tokens_signature.signer(&(ENDORSEMENT_PREFIX, badge, key));
+        if !tokens_key.is_some_and(|its| mandate.is_for((device, home, role), its, self.root)) {
+            return Err(Unproven::Foreign);
+        }
+        let signatory = Signatory {
+            device,
+            home,
+            role,
+            edition,
+            issuer,
+            key: KeyPrint::new(badge.holder, &key.hash()),
+            binding: Binding::new(device, &key.hash()),
+            token_incarnation: mandate.incarnation,
+        };
+        Ok((signatory, statement))
     }
 }
 
 impl Signatory {
+    /// Whether its badge still counts. If its issuer is shut out, it must be on the roll, unless a restore may have lost
+    /// its enrolment. No issuer has enrolled a token that was made after its own time.
+    pub fn is_believed(self, distrust: &Distrust) -> bool {
+        distrust.believes(self.issuer, self.key)
+            || self.token_incarnation <= self.issuer.incarnation
+                && distrust.may_have_lost(self.issuer, self.binding)
+    }
+
     /// For checking its role. A badge leaves out the device's name, so its id stands in.
     pub fn identity(self) -> Identity {
         Identity { device: self.device, name: self.device.to_string(), home: self.home, role: self.role }
@@ -118,6 +169,28 @@ impl Signatory {
 impl Commission {
     pub(crate) fn new(issuer: Issuer, key: PublicKey, root: &SecretKey) -> Self {
         Self { issuer, signature: root.sign(&(ISSUER_PREFIX, issuer, key)) }
+    }
+}
+
+impl Mandate {
+    pub(crate) fn new(
+        identity: &Identity,
+        incarnation: Incarnation,
+        key: PublicKey,
+        root: &SecretKey,
+    ) -> Self {
+        let holder = (identity.device, identity.home, identity.role);
+        Self { incarnation, signature: root.sign(&(MANDATE_PREFIX, holder, incarnation, key)) }
+    }
+
+    pub(crate) fn is_for(self, holder: (DeviceId, Scope, Role), key: PublicKey, root: PublicKey) -> bool {
+        root.has_signed(&(MANDATE_PREFIX, holder, self.incarnation, key), self.signature)
+    }
+}
+
+impl Endorsement {
+    pub(crate) fn new(badge: Badge, key: PublicKey, (mandate, token): (Mandate, &SecretKey)) -> Self {
+        Self { badge, mandate, signature: token.sign_recoverably(&(ENDORSEMENT_PREFIX, badge, key)) }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Short signatures of anything that can be encoded. Each kind of message starts with a prefix of its own, so none can pass
 //! for another, for a certificate or for TLS's.
 
-use p256::ecdsa::{RecoveryId, Signature, VerifyingKey};
+use p256::ecdsa::{RecoveryId, Signature, SigningKey, VerifyingKey};
 use ring::rand::SystemRandom;
 use ring::signature::{
     ECDSA_P256_SHA256_FIXED, ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, KeyPair, UnparsedPublicKey,
@@ -21,6 +21,9 @@ const KEY_INFO_HEADER: &[u8] =
 /// A public key or a signature, each of which is two numbers.
 pub(crate) type Pair = [[u8; 32]; 2];
 
+/// A secret key at its shortest.
+pub(crate) type Scalar = [u8; 32];
+
 pub(crate) struct SecretKey(EcdsaKeyPair);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +42,15 @@ impl SecretKey {
     pub fn load(pkcs8: &[u8]) -> Result<Self, InvalidCredentials> {
         let key = EcdsaKeyPair::from_pkcs8(&ECDSA_P256_SHA256_FIXED_SIGNING, pkcs8, &SystemRandom::new());
         key.map(Self).map_err(InvalidCredentials::because)
+    }
+
+    /// None for the very few numbers that are no key.
+    pub fn from_scalar(scalar: &Scalar) -> Option<Self> {
+        let point = SigningKey::from_slice(scalar).ok()?.verifying_key().to_sec1_point(false);
+        let (algorithm, random) = (&ECDSA_P256_SHA256_FIXED_SIGNING, SystemRandom::new());
+        EcdsaKeyPair::from_private_key_and_public_key(algorithm, scalar, point.as_bytes(), &random)
+            .ok()
+            .map(Self)
     }
 
     pub fn public(&self) -> PublicKey {

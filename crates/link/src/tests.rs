@@ -2,10 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use seamline_core::{Incarnation, Role, ServerId, ServerInfo, Topology};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use seamline_core::{Incarnation, Role, ServerId, ServerInfo, Topology, codec};
 use tokio::net::TcpListener;
 
 use crate::credentials::generate_key;
+use crate::notary::{Badge, Mandate};
+use crate::signature::Recoverable;
 use crate::*;
 
 const SERVER: ServerId = ServerId(1);
@@ -167,8 +171,7 @@ async fn a_token_signed_by_anyone_but_the_root_is_refused() {
     let cluster = Cluster::new().await;
     let (identity, now) = (cluster.token().identity().clone(), SystemTime::now());
     let root = &cluster.identity.credentials().root;
-    let holder = (identity, cluster.token().warrant());
-    let forged = Token::sign(holder, &cluster.topology, now + DAY, root, &generate_key()).unwrap();
+    let forged = Token::sign(identity, &cluster.topology, now + DAY, root, &generate_key()).unwrap();
     assert!(matches!(cluster.enrol(&forged, now).await, Err(EnrolError::Refused(EnrolRefusal::Forged))));
 }
 
@@ -176,7 +179,10 @@ async fn a_token_signed_by_anyone_but_the_root_is_refused() {
 async fn a_mistyped_token_is_noticed() {
     let text = Cluster::new().await.token().to_string();
     assert_eq!(text[..text.len() - 4].parse::<Token>(), Err(InvalidToken::Damaged));
-    assert_eq!(text.replacen('1', "2", 1).parse::<Token>(), Err(InvalidToken::UnknownFormat));
+    assert_eq!(text.replacen('2', "1", 1).parse::<Token>(), Err(InvalidToken::UnknownFormat));
+    let (place, mut mistyped) = ("seamline2-".len(), text.clone());
+    mistyped.replace_range(place..=place, if text[place..].starts_with('A') { "B" } else { "A" });
+    assert_eq!(mistyped.parse::<Token>(), Err(InvalidToken::Damaged));
 }
 
 #[tokio::test]
@@ -213,7 +219,7 @@ async fn a_frame_of_the_wrong_type_is_an_error() {
 #[tokio::test]
 async fn a_statement_is_believed_only_unchanged_for_its_purpose_and_in_its_cluster() {
     let notary = async |cluster: &Cluster, token: &Token| {
-        Notary::new(&cluster.enrol(token, SystemTime::now()).await.unwrap().credentials).unwrap()
+        Notary::new(&cluster.enrol(token, SystemTime::now()).await.unwrap()).unwrap()
     };
     let (cluster, other) = (Cluster::new().await, Cluster::new().await);
     let token = cluster.token();
@@ -230,4 +236,34 @@ async fn a_statement_is_believed_only_unchanged_for_its_purpose_and_in_its_clust
         assert!(gate.verify("ticket", &altered).is_err(), "byte {index} is not covered");
         assert_eq!(gate.verify("ticket", &signed[..index]), Err(Unproven::Unreadable));
     }
+}
+
+/// The thief has a server's key, all that the server was shown, a statement of the victim's, and a token of its own.
+#[tokio::test]
+async fn a_badge_counts_only_if_its_own_token_has_endorsed_it() {
+    let cluster = Cluster::new().await;
+    let (token, now) = (cluster.token(), SystemTime::now());
+    let victim = cluster.enrol(&token, now).await.unwrap();
+    // This server asks no seam whether a token is used.
+    let forged = cluster.enrol(&token, now).await.unwrap();
+    let with_other_token =
+        Enrolled::new(&cluster.token(), forged.credentials.clone(), forged.topology.clone());
+    let with_victims_badge = Enrolled { endorsement: victim.endorsement, ..forged.clone() };
+    let own_badge = certificate::badge(&forged.credentials.chain[0]).unwrap();
+    let (_, word): (Badge, (Mandate, Recoverable)) =
+        codec::decode(&codec::encode(&victim.endorsement)).unwrap();
+    let with_copy =
+        Enrolled { endorsement: codec::decode(&codec::encode(&(own_badge, word))).unwrap(), ..forged };
+    for forger in [with_other_token.unwrap(), with_victims_badge, with_copy] {
+        let signed = Notary::new(&forger).unwrap().sign("ticket", b"14C");
+        assert_eq!(Notary::new(&victim).unwrap().verify("ticket", &signed), Err(Unproven::Foreign));
+    }
+}
+
+#[tokio::test]
+async fn no_server_is_shown_a_tokens_secret() {
+    let token = Cluster::new().await.token();
+    let text = token.to_string();
+    let secret = BASE64_URL_SAFE_NO_PAD.decode(&text["seamline2-".len()..text.find('.').unwrap()]).unwrap();
+    assert!(!codec::encode(token.shown()).windows(secret.len()).any(|bytes| bytes == secret));
 }

@@ -2,6 +2,13 @@
 //!
 //! The root signs each token, so servers need no list of them. That one is used only once is for its
 //! home's seam to decide.
+//!
+//! ```text
+//! seamline2-SECRET.SHOWN
+//! ```
+//!
+//! Servers are shown only the second part. The first is a key that the root has signed, with which the device
+//! [endorses](crate::Notary) its badge. So a server's key alone can sign no statement for any device.
 
 use std::fmt;
 use std::str::FromStr;
@@ -15,17 +22,25 @@ use seamline_core::{Identity, Role, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
-use crate::signature::{Pair, PublicKey, SecretKey};
+use crate::notary::{Badge, Endorsement, Mandate};
+use crate::signature::{Pair, PublicKey, Scalar, SecretKey};
 
 /// Starts a token's text, and gives its format's version. It is signed with the contents, so that a token's
 /// signature can never be taken for a certificate's.
-const PREFIX: &str = "seamline1.";
+const PREFIX: &str = "seamline2-";
 const WARRANT_PREFIX: &str = "seamline warrant 1";
 const NAME_BYTES_MAX: usize = 64;
 
-/// Permission for one device to join. Until it is used, it is a secret.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// Permission for one device to join. It is a secret, and is best destroyed once it has been used.
+#[derive(Clone, PartialEq, Eq)]
 pub struct Token {
+    shown: ShownToken,
+    secret: Scalar,
+}
+
+/// The part of a [`Token`] that servers see.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShownToken {
     contents: Contents,
     signature: Vec<u8>,
 }
@@ -37,6 +52,7 @@ struct Contents {
     root: Vec<u8>,
     hosts: Vec<(ServerId, String)>,
     warrant: Warrant,
+    mandate: Mandate,
 }
 
 /// The root's word that there is such a device, with that home and role. It goes from the token into every certificate of
@@ -72,7 +88,7 @@ pub enum InvalidToken {
 
 impl Token {
     pub(crate) fn sign(
-        (identity, warrant): (Identity, Warrant),
+        identity: Identity,
         topology: &Topology,
         expires: SystemTime,
         root: &[u8],
@@ -92,33 +108,64 @@ impl Token {
         if hosts.is_empty() {
             return Err(InvalidToken::UnknownScope(identity.home));
         }
+        let signer = SecretKey::load(root_key.serialized_der()).expect("the root's key is P-256");
+        let (secret, key) = std::iter::repeat_with(rand::random)
+            .find_map(|secret| Some((secret, SecretKey::from_scalar(&secret)?)))
+            .expect("nearly every number is a key");
         let contents = Contents {
+            warrant: Warrant::new(&identity, &signer),
+            mandate: Mandate::new(&identity, topology.incarnation, key.public(), &signer),
             identity,
             expires_unix_seconds: unix_seconds(expires),
             root: root.to_vec(),
             hosts,
-            warrant,
         };
         let signature = root_key.sign(&contents.signed_bytes()).expect("a loaded key can sign");
-        Ok(Self { contents, signature })
+        Ok(Self { shown: ShownToken { contents, signature }, secret })
     }
 
     /// Who the device will be.
     pub fn identity(&self) -> &Identity {
-        &self.contents.identity
+        self.shown.identity()
     }
 
     /// The servers to enrol at, with their addresses.
     pub fn hosts(&self) -> &[(ServerId, String)] {
-        &self.contents.hosts
+        &self.shown.contents.hosts
+    }
+
+    /// What to send to them.
+    pub fn shown(&self) -> &ShownToken {
+        &self.shown
+    }
+
+    pub(crate) fn root(&self) -> &[u8] {
+        &self.shown.contents.root
+    }
+
+    pub(crate) fn endorse(&self, badge: Badge, key: PublicKey) -> Endorsement {
+        let secret = SecretKey::from_scalar(&self.secret).expect("a token's secret is a key");
+        Endorsement::new(badge, key, (self.shown.contents.mandate, &secret))
+    }
+
+    /// A token checked against its own root is not yet trusted, but a typing mistake is caught at once.
+    fn is_whole(&self) -> bool {
+        let keys = SecretKey::from_scalar(&self.secret).zip(PublicKey::of_certificate(self.root()));
+        let Identity { device, home, role, .. } = *self.identity();
+        self.shown.is_signed_by(self.root())
+            && keys.is_some_and(|(own, root)| {
+                self.shown.contents.mandate.is_for((device, home, role), own.public(), root)
+            })
+    }
+}
+
+impl ShownToken {
+    pub(crate) fn identity(&self) -> &Identity {
+        &self.contents.identity
     }
 
     pub(crate) fn warrant(&self) -> Warrant {
         self.contents.warrant
-    }
-
-    pub(crate) fn root(&self) -> &[u8] {
-        &self.contents.root
     }
 
     pub(crate) fn is_signed_by(&self, root: &[u8]) -> bool {
@@ -149,18 +196,18 @@ impl FromStr for Token {
 
     fn from_str(text: &str) -> Result<Self, InvalidToken> {
         let encoded = text.trim().strip_prefix(PREFIX).ok_or(InvalidToken::UnknownFormat)?;
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).map_err(|_| InvalidToken::Damaged)?;
-        // A token checked against its own root is not yet trusted, but a typing mistake is caught at once.
-        codec::decode::<Self>(&bytes)
-            .ok()
-            .filter(|token| token.is_signed_by(token.root()))
-            .ok_or(InvalidToken::Damaged)
+        let token = encoded.split_once('.').and_then(|(secret, shown)| {
+            let secret = BASE64_URL_SAFE_NO_PAD.decode(secret).ok()?.try_into().ok()?;
+            Some(Self { shown: codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(shown).ok()?).ok()?, secret })
+        });
+        token.filter(Self::is_whole).ok_or(InvalidToken::Damaged)
     }
 }
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(codec::encode(self)))
+        let shown = BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&self.shown));
+        write!(f, "{PREFIX}{}.{shown}", BASE64_URL_SAFE_NO_PAD.encode(self.secret))
     }
 }
 

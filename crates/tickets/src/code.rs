@@ -1,7 +1,7 @@
 //! Signed codes: what is printed on a ticket, so that a gate can admit its holder without having heard of the sale.
 //!
 //! A code is for one person. It says all that a gate needs, and is signed by the till under the cluster's authority. It
-//! is in capitals and digits, which a QR code packs most tightly, and is about 450 characters long.
+//! is in capitals and digits, which a QR code packs most tightly, and is about 670 characters long.
 //!
 //! A signature says who made a code, not that the sale is real: a dishonest till can sign what it never sold. So the gate
 //! checks the till's role, prefers its list wherever that has the line, and records whose word it took where it does not.
@@ -147,7 +147,7 @@ fn judge_signer(
     pass: &Pass,
     signer: Signatory,
 ) -> Result<Result<(), BadCode>, BadCode> {
-    if !topology.distrust.believes(signer.issuer, signer.key) {
+    if !signer.is_believed(&topology.distrust) {
         return Err(BadCode::Revoked);
     }
     let (identity, tag) = (signer.identity(), signer.device.tag());

@@ -4,12 +4,13 @@
 //! only if it answers, knows that it takes no more devices, and has nothing that two members lack.
 //!
 //! Gates then distrust its badges, but for those on the roll. So the devices that it has enrolled are put on that first.
+//! After a restore, which may have lost some of those, gates are also told which keys have used which tokens.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::join_all;
-use seamline_core::{Distrust, KeyPrint, Position, RollDay, Scope, ServerId, ServerInfo};
+use seamline_core::{Binding, Distrust, KeyPrint, Position, RollDay, Scope, ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Finding, Inquiry, Order};
 use tokio::time::sleep;
@@ -61,10 +62,11 @@ pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Res
     let mut unheard = Vec::from_iter(operator.overview().placement.topology.scopes.keys().copied());
     loop {
         for home in unheard.clone() {
-            for keys in rolls_of(operator, server, home).await {
+            for (keys, bindings) in rolls_of(operator, server, home).await {
                 for (key, day) in keys {
                     more.roll.entry(key).and_modify(|known| *known = day.max(*known)).or_insert(day);
                 }
+                more.bindings.extend(bindings);
                 unheard.retain(|&other| other != home);
             }
         }
@@ -78,8 +80,18 @@ pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Res
         let roll = &operator.overview().placement.topology.distrust.roll;
         more.roll.iter().all(|(key, day)| roll.get(key) >= Some(day))
     };
-    if !is_on_it(operator) {
+    let topology = &operator.overview().placement.topology;
+    more.bound_in = Some(topology.incarnation).filter(|it| it.is_restored() && unheard.is_empty());
+    let mut after = Distrust::clone(&topology.distrust);
+    after.take_in(&more);
+    if after != *topology.distrust {
         operator.until_agreed(&Order::Access(AccessOrder::Distrust(more.clone()))).await?;
+    }
+    if !after.has_room_for_bindings() {
+        println!(
+            "Too many devices have enrolled for gates to be told of them all. Once server {server} is shut out, they refuse \
+             the codes of any device whose enrolment there a restore has lost."
+        );
     }
     for home in &unheard {
         println!(
@@ -96,13 +108,17 @@ pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Res
 }
 
 /// Asks every host, since any one may be behind.
-async fn rolls_of(operator: &Operator<'_>, server: ServerId, home: Scope) -> Vec<Vec<(KeyPrint, RollDay)>> {
+async fn rolls_of(
+    operator: &Operator<'_>,
+    server: ServerId,
+    home: Scope,
+) -> Vec<(Vec<(KeyPrint, RollDay)>, Vec<Binding>)> {
     let (overview, call) = (operator.overview(), OperatorCall::Devices(home, DeviceCall::Roll(server)));
     let ask = async |(&host, info): (&ServerId, &ServerInfo)| match operator
         .ask_once(host, &info.address, &call)
         .await
     {
-        Ok(OperatorAnswer::Devices(DeviceAnswer::Roll(keys))) => Some(keys),
+        Ok(OperatorAnswer::Devices(DeviceAnswer::Roll(keys, bindings))) => Some((keys, bindings)),
         _ => None,
     };
     let hosts = overview.placement.topology.servers.iter().filter(|(id, _)| overview.serves(**id, home));

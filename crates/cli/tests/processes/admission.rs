@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 use crate::harness::*;
 
 const ALL: &[u16] = &[1, 2, 3];
-/// A QR code of version 13, 69 modules wide, holds this many at the error correction that suits paper.
-const QR_CHARACTERS_MAX: usize = 483;
+/// A QR code of version 17, 85 modules wide, holds this many at the error correction that suits paper.
+const QR_CHARACTERS_MAX: usize = 734;
 
 struct Festival {
     office: Staff,

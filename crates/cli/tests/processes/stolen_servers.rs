@@ -82,12 +82,24 @@ async fn certify_as_of(
     let ask = async {
         let (dialer, address) = (Dialer::for_enrolment(token, None).unwrap(), listener.local_addr().unwrap());
         let (mut sender, mut receiver) = dialer.connect(stolen.id(), &address.to_string()).await.unwrap();
-        sender.send(&(token.clone(), public)).await.unwrap();
+        sender.send(&(token.shown(), public)).await.unwrap();
         let answer: Result<(Vec<Vec<u8>>, Topology), EnrolRefusal> = receiver.receive().await.unwrap();
         answer.unwrap().0
     };
     let (root, ..) = parts(stolen.credentials());
     assemble((root, tokio::join!(serve, ask).1, private))
+}
+
+/// Signs another's code afresh.
+fn forge(code: &str, forger: &Enrolled, reader: &Enrolled) -> String {
+    let signed = BASE32_NOPAD.decode(&code.as_bytes()["SL1:".len()..]).unwrap();
+    let (_, pass) = Notary::new(reader).unwrap().verify("ticket", &signed).unwrap();
+    format!("SL1:{}", BASE32_NOPAD.encode(&Notary::new(forger).unwrap().sign("ticket", pass)))
+}
+
+/// What a thief can sign with who has found all of a token as well, which no server is shown.
+async fn impersonate_with_secret(stolen: &ServerIdentity, token: &Token, topology: &Topology) -> Enrolled {
+    Enrolled::new(token, impersonate(stolen, token, topology).await, topology.clone()).unwrap()
 }
 
 /// The root, the chain and the key.
@@ -212,7 +224,7 @@ async fn the_key_of_a_server_that_is_shut_out_mints_no_device() {
 
     // Any certificate will do as a pattern, and a handshake is the way to have one parsed.
     let token = cluster.token("pattern", north()).await;
-    let Enrolled { credentials: pattern, topology } = enrol(&token).await;
+    let Enrolled { credentials: pattern, topology, .. } = enrol(&token).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (dialer, address) =
         (Dialer::new(&pattern, None).unwrap(), listener.local_addr().unwrap().to_string());
@@ -245,7 +257,7 @@ async fn the_key_of_a_server_that_is_shut_out_mints_no_device() {
 async fn it_opens_no_console_also_after_a_restore_of_an_earlier_backup() {
     let mut cluster = Cluster::start(4).await;
     let token = cluster.token("victim", north()).await;
-    let Enrolled { credentials, topology } = enrol(&token).await;
+    let Enrolled { credentials, topology, .. } = enrol(&token).await;
     back_up(&cluster).await;
     assert!(opens_a_console(&cluster, &identity_of(&cluster, 3)).await);
     let stolen = shut_out(&mut cluster).await;
@@ -281,7 +293,7 @@ async fn a_till_that_it_enrolled_still_delivers_and_its_codes_admit_but_no_forge
     let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     let token = cluster.token_as("victim", north(), "till").await;
-    let Enrolled { credentials, topology } = enrol(&token).await;
+    let victim = enrol(&token).await;
     let mut till = till_of_3(&cluster).await;
     till.hold("1A").await;
     till.go_offline(&cluster).await;
@@ -289,10 +301,7 @@ async fn a_till_that_it_enrolled_still_delivers_and_its_codes_admit_but_no_forge
     let mut gate = open_gate(&cluster).await;
 
     let code = sell_with_code(&mut till, "dark", "1A").await;
-    let signed = BASE32_NOPAD.decode(&code.as_bytes()["SL1:".len()..]).unwrap();
-    let (_, pass) = Notary::new(&credentials).unwrap().verify("ticket", &signed).unwrap();
-    let forger = Notary::new(&impersonate(&stolen, &token, &topology).await).unwrap();
-    let forged = format!("SL1:{}", BASE32_NOPAD.encode(&forger.sign("ticket", pass)));
+    let forged = forge(&code, &impersonate_with_secret(&stolen, &token, &victim.topology).await, &victim);
     assert_has(&scan(&mut gate, &forged).await, json!({ "reason": "revoked" }));
     assert_has(&scan(&mut gate, &code).await, json!({ "verdict": "admitted", "on_trust": true }));
 
@@ -304,7 +313,7 @@ async fn a_till_that_it_enrolled_still_delivers_and_its_codes_admit_but_no_forge
 async fn only_a_key_that_has_enrolled_is_renewed_and_then_by_a_member() {
     let mut cluster = Cluster::start(4).await;
     let token = cluster.token("victim", north()).await;
-    let Enrolled { credentials, topology } = enrol_at_3(&cluster, &token).await;
+    let Enrolled { credentials, topology, .. } = enrol_at_3(&cluster, &token).await;
 
     // Or it would outlast the shut-out.
     let impostor = impersonate(&identity_of(&cluster, 3), &token, &topology).await;
@@ -384,6 +393,8 @@ async fn tills_trade_and_the_cluster_changes_with_a_roll_that_is_full() {
     let mut config: toml::Table = toml::from_str(&cluster.secret("cluster.toml")).unwrap();
     let roll = config["roll"].as_array_mut().unwrap();
     roll.extend((roll.len()..24_000).map(|number| toml::Value::from(format!("{number:020x}/20000"))));
+    config
+        .insert("bindings".into(), Vec::from_iter((0..24_000).map(|number| format!("{number:024x}"))).into());
     fs::write(cluster.path("cluster.toml"), config.to_string()).unwrap();
     restore_onto(&mut cluster, &[1, 2, 4]).await;
 
@@ -396,6 +407,7 @@ async fn tills_trade_and_the_cluster_changes_with_a_roll_that_is_full() {
     back_up(&cluster).await;
     let config: toml::Table = toml::from_str(&cluster.secret("cluster.toml")).unwrap();
     assert_eq!(config["roll"].as_array().unwrap().len(), 24_000);
+    assert_eq!(config["bindings"].as_array().unwrap().len(), 24_000);
 }
 
 #[tokio::test]
@@ -419,7 +431,7 @@ async fn a_server_that_a_restore_has_left_out_can_be_shut_out() {
 async fn a_key_that_is_refused_can_deliver_into_quarantine_once_its_device_is_revoked() {
     let mut cluster = Cluster::start(4).await;
     let token = cluster.token("twice", north()).await;
-    let Enrolled { credentials, topology } = enrol(&token).await;
+    let Enrolled { credentials, topology, .. } = enrol(&token).await;
     until_listed(&cluster, &credentials).await;
     let other = impersonate(&shut_out(&mut cluster).await, &token, &topology).await;
     assert!(!can_read(&cluster, &other).await);
@@ -447,11 +459,12 @@ async fn it_gives_a_stolen_device_no_edition_from_before_its_enrolment() {
 
     let gate = enrol(&cluster.token("gate", north()).await).await;
     let is_believed = |credentials| {
-        let signed = Notary::new(credentials).unwrap().sign("ticket", b"");
-        let (signer, _) = Notary::new(&gate.credentials).unwrap().verify("ticket", &signed).unwrap();
-        gate.topology.distrust.believes(signer.issuer, signer.key)
+        let enrolled = Enrolled::new(&token, credentials, founding.clone()).unwrap();
+        let signed = Notary::new(&enrolled).unwrap().sign("ticket", b"");
+        let (signer, _) = Notary::new(&gate).unwrap().verify("ticket", &signed).unwrap();
+        signer.is_believed(&gate.topology.distrust)
     };
-    assert!(is_believed(&credentials) && !is_believed(&backdated));
+    assert!(is_believed(credentials) && !is_believed(backdated));
 }
 
 /// Makes every device that has not been renewed from now on expire.
@@ -569,7 +582,7 @@ async fn it_lends_no_lost_edition_to_a_device_whose_enrolment_is_lost_too() {
     set_clerk(&cluster, "write = [\"@home:c\"]").await;
     until_known(&cluster, &[3]).await;
     let token = cluster.token_as("clerk", north(), "clerk").await;
-    let Enrolled { credentials, topology } = enrol_at_3(&cluster, &token).await;
+    let Enrolled { credentials, topology, .. } = enrol_at_3(&cluster, &token).await;
     let editions = Vec::from_iter(topology.roles.sealed(token.identity().role));
     let stolen = shut_out(&mut cluster).await;
     let mut forgetful = config(&cluster);
@@ -584,9 +597,8 @@ async fn it_lends_no_lost_edition_to_a_device_whose_enrolment_is_lost_too() {
     assert!(can_write(&cluster, &RawDevice::with(&credentials), &editions, "c").await);
 }
 
-/// A known bug, trust-3. Nothing is left that tells this till's badge from one that the key has forged.
+/// Only its token's endorsement tells this till's badge from one that the key has forged.
 #[tokio::test]
-#[should_panic(expected = "an honest ticket is refused")]
 async fn the_codes_of_a_till_whose_enrolment_is_lost_admit_although_its_issuer_is_shut_out() {
     let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
     Staff::open_shop(&cluster, "office", north()).await.sync().await;
@@ -602,14 +614,13 @@ async fn the_codes_of_a_till_whose_enrolment_is_lost_admit_although_its_issuer_i
     assert!(scan["verdict"] == "admitted", "an honest ticket is refused: {scan}");
 }
 
-/// trust-3 too. For all that this gate has heard, server 3 is a member and has enrolled a new till.
+/// For all that this gate has heard, server 3 is a member and has enrolled a new till.
 #[tokio::test]
-#[should_panic(expected = "a forged ticket is admitted")]
 async fn a_gate_that_has_not_heard_admits_no_forged_code() {
     let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
     let _office = Staff::open_shop(&cluster, "office", north()).await;
     let token = cluster.token_as("victim", north(), "till").await;
-    let Enrolled { credentials, topology } = enrol(&token).await;
+    let victim = enrol(&token).await;
     let mut gate = open_gate(&cluster).await;
     gate.go_offline(&cluster).await;
     let mut till = till_of_3(&cluster).await;
@@ -617,13 +628,58 @@ async fn a_gate_that_has_not_heard_admits_no_forged_code() {
     let code = sell_with_code(&mut till, "real", "1A").await;
     let stolen = shut_out(&mut cluster).await;
 
-    let signed = BASE32_NOPAD.decode(&code.as_bytes()["SL1:".len()..]).unwrap();
-    let (_, pass) = Notary::new(&credentials).unwrap().verify("ticket", &signed).unwrap();
-    let forger = Notary::new(&impersonate(&stolen, &token, &topology).await).unwrap();
-    let forged = format!("SL1:{}", BASE32_NOPAD.encode(&forger.sign("ticket", pass)));
-    let before = scan(&mut gate, &forged).await;
+    // The thief lacks the secret of the victim's token, and may have another's.
+    let credentials = impersonate(&stolen, &token, &victim.topology).await;
+    let other = cluster.token_as("other", north(), "gate").await;
+    let forgers = [
+        Enrolled::new(&other, credentials.clone(), victim.topology.clone()).unwrap(),
+        Enrolled { credentials, ..victim.clone() },
+    ];
+    let forged = forgers.map(|forger| forge(&code, &forger, &victim));
+    for forged in &forged {
+        assert_has(&scan(&mut gate, forged).await, json!({ "reason": "foreign" }));
+    }
+    assert_has(&scan(&mut gate, &code).await, json!({ "verdict": "admitted" }));
     gate.go_online(&cluster, &[1, 2, 4]).await;
     gate.sync().await;
-    assert_has(&scan(&mut gate, &forged).await, json!({ "reason": "revoked" }));
-    assert!(before["verdict"] != "admitted", "a forged ticket is admitted");
+    for forged in &forged {
+        assert_has(&scan(&mut gate, forged).await, json!({ "reason": "foreign" }));
+    }
+}
+
+/// The till's answer was lost, and it asked again at server 3 after the backup. A second restore must change nothing.
+#[tokio::test]
+async fn after_a_restore_a_used_token_vouches_only_for_the_key_that_used_it() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let code = sell_with_code(&mut office, "real", "1A").await;
+    let (token, key) = (cluster.token_as("twice", north(), "till").await, DeviceKey::generate());
+    let first = enrol_key_at_3(&cluster, &token, &key).await;
+    let keys = [Enrolment::key(token.identity().device)];
+    office.until(json!({ "op": "fetch", "keys": keys }), json!({ "rows": [{}] })).await;
+    back_up(&cluster).await;
+    set_clerk(&cluster, "").await;
+    until_known(&cluster, &[3]).await;
+    let honest = enrol_key_at_3(&cluster, &token, &key).await;
+    let stolen = identity_of(&cluster, 3);
+    restore(&mut cluster, 4, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4]).await;
+    shut_out(&mut cluster).await;
+    let later = cluster.token_as("later", north(), "till").await;
+
+    for is_restored_again in [false, true] {
+        if is_restored_again {
+            fs::remove_dir_all(cluster.path("restored")).ok();
+            restore_onto(&mut cluster, &[1, 2, 4]).await;
+        }
+        let mut gate = Staff::join_as(&cluster, &format!("gate-{is_restored_again}"), north(), "gate").await;
+        gate.ask(json!({ "op": "watch_gate", "day": "fri" })).await;
+        gate.sync().await;
+        for token in [&token, &later] {
+            let forged =
+                forge(&code, &impersonate_with_secret(&stolen, token, &first.topology).await, &first);
+            assert_has(&scan(&mut gate, &forged).await, json!({ "reason": "revoked" }));
+        }
+        assert_has(&scan(&mut gate, &forge(&code, &honest, &first)).await, json!({ "verdict": "admitted" }));
+    }
 }

@@ -3,13 +3,15 @@
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use seamline_core::codec::{decode, encode};
 use seamline_core::limits::FRAME_BYTES_MAX;
 use seamline_core::protocol::ToServer;
 use seamline_core::{Incarnation, Role, ServerId};
 use seamline_link::{
-    Acceptor, Application, Authority, Credentials, DeviceKey, Dialer, Enrolled, Proxy, ServerIdentity, Token,
-    enrol,
+    Acceptor, Application, Authority, Credentials, DeviceKey, Dialer, Enrolled, Proxy, ServerIdentity,
+    ShownToken, Token, enrol,
 };
 use serde::ser::{Serialize, SerializeTuple, Serializer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, copy, sink};
@@ -115,7 +117,7 @@ impl Port {
         let (stream, _) = self.listener.accept().await.ok()?;
         stream.set_zero_linger().ok()?;
         let (_, link) = self.acceptor.accept(stream).await.ok()?;
-        let (mut sender, mut receiver) = link.split::<Raw, (Token, Vec<u8>)>(FRAME_BYTES_MAX);
+        let (mut sender, mut receiver) = link.split::<Raw, (ShownToken, Vec<u8>)>(FRAME_BYTES_MAX);
         receiver.receive().await.ok()?;
         sender.send(&Raw(bytes.to_vec())).await.ok()?;
         receiver.receive().await.ok().map(drop)
@@ -156,11 +158,11 @@ fn seeds() -> Vec<Vec<u8>> {
         tagged(TEXT, PORT.authority.to_pem()),
         tagged(TEXT, PORT.identity.to_pem()),
         tagged(TEXT, "socks5://user:password@127.0.0.1:1080"),
-        tagged(TOKEN, encode(&PORT.token)),
+        tagged(TOKEN, encode(PORT.token.shown())),
         tagged(ENROLLED, encode(&*DEVICE)),
         tagged(CERTIFICATE, &certificates(&DEVICE.credentials).1[0]),
         tagged(HANDSHAKE, [22, 3, 1, 0, 4, 1, 0, 0, 0]),
-        tagged(APPLICATION, frame(encode(&(&PORT.token, public)))),
+        tagged(APPLICATION, frame(encode(&(PORT.token.shown(), public)))),
         tagged(ANSWER, encode(&Ok::<_, ()>((certificates(&DEVICE.credentials).1, &DEVICE.topology)))),
         tagged(FRAMES, [ToServer::Heartbeat, ToServer::Applied(1)].map(|it| frame(encode(&it))).concat()),
     ]
@@ -176,7 +178,9 @@ fn run(input: &[u8]) {
             ServerIdentity::from_pem(&text).map(|identity| Acceptor::new(&identity)).ok();
         }
         [TOKEN, bytes @ ..] => {
-            let token = decode::<Token>(bytes).ok().and_then(|token| token.to_string().parse().ok());
+            let text = PORT.token.to_string();
+            let (secret, _) = text.split_once('.').expect("a token has two parts");
+            let token = format!("{secret}.{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)).parse().ok();
             drop(token.map(|token| Dialer::for_enrolment(&token, None)));
         }
         [ENROLLED, bytes @ ..] => {
