@@ -378,7 +378,8 @@ impl<S: Storage> Replica<S> {
         self.wallet.reserve(now, &self.uplink, needs, wait)
     }
 
-    /// Starts to get units that the device can keep and sell later. [`Self::release`] it once it is decided.
+    /// Starts to get units that the device can keep and sell later. [`Self::release`] it once it is decided, or
+    /// [`Self::check_deciding`] fails. A refusal waits for a sync, so that a grant which comes after all goes back in any run.
     pub fn hold(&mut self, now: Moment, need: Need, wait: Duration) -> Result<BasketId, Error> {
         let needs = [need];
         Need::check_all(&needs, &self.topology)?;
@@ -389,6 +390,11 @@ impl<S: Storage> Replica<S> {
     /// Whether a basket's needs are met or refused; none while it waits.
     pub fn decision(&self, basket: BasketId) -> Option<Result<(), Refused>> {
         self.wallet.decision(basket).map(|decision| decision.map(drop))
+    }
+
+    /// Fails if a hold will have no [decision](Self::decision), because the disk could not save its refusal.
+    pub fn check_deciding(&self, basket: BasketId) -> Result<(), Error> {
+        Ok(self.wallet.check_deciding(basket)?)
     }
 
     /// Runs a transaction, and commits it in one group with the spending of a basket whose needs are met.

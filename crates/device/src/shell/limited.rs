@@ -184,6 +184,9 @@ impl Device {
     ///
     /// The device's role must allow holds, and says how many. A hold is refused if it would leave too little of the
     /// item for other tills' forecasts.
+    ///
+    /// A refusal is saved before it is returned, so a grant that comes too late always goes back. If the disk fails, this
+    /// returns [`Error::Storage`] instead, and the units may be among the [`Self::holdings`] after a restart.
     pub async fn hold(&self, need: Need, wait: Duration) -> Result<Result<(), Refused>, Error> {
         self.decide(|replica, now| replica.hold(now, need, wait), |_, _, _, decision| decision).await
     }
@@ -232,10 +235,13 @@ impl Device {
         let _cleanup = self.shared().on_drop(Signal::Decided(id), |replica| replica.release(id));
         let mut finish = Some(finish);
         let attempt = |replica: &mut Replica<Store>, now| {
+            if let Err(error) = replica.check_deciding(id) {
+                return Some(Err(error));
+            }
             let decision = replica.decision(id)?;
-            finish.take().map(|finish| finish(replica, now, id, decision))
+            finish.take().map(|finish| Ok(finish(replica, now, id, decision)))
         };
-        self.shared().until(Signal::Decided(id), attempt).await
+        self.shared().until(Signal::Decided(id), attempt).await?
     }
 
     async fn sold<T, E: From<Error>>(

@@ -150,22 +150,76 @@ fn the_late_grant_of_a_refused_hold_goes_back_even_after_a_power_cut() {
     }
 }
 
-/// What is left of stock-13.
+/// Cuts the power as soon as a hold is seen to be refused. No sync ends until the hold has been asked about.
+fn cut_power_at_refusal(bench: &mut Bench, hold: BasketId) {
+    bench.holds_syncs = true;
+    for _ in 0..100 {
+        match (bench.replica.decision(hold), bench.held_sync.take()) {
+            (Some(_), _) => break,
+            (None, Some(witness)) => bench.sync(witness),
+            (None, None) => bench.idle_ms(100),
+        }
+    }
+    assert!(matches!(bench.replica.decision(hold), Some(Err(_))));
+    bench.holds_syncs = false;
+    bench.cut_power();
+    bench.connect();
+}
+
 #[test]
-#[should_panic(expected = "the refused hold is kept")]
 fn the_late_grant_of_a_refused_hold_goes_back_although_the_power_is_cut_at_once() {
     let mut bench = Bench::online();
     let basket = bench.replica.hold(bench.now, Need::count(home(), "mug", 1), WAIT).unwrap();
     let late = bench.claim();
-    bench.holds_syncs = true;
-    while bench.replica.decision(basket).is_none() {
-        bench.idle_ms(100);
-    }
-    bench.holds_syncs = false;
-    bench.cut_power();
-    bench.connect();
+    cut_power_at_refusal(&mut bench, basket);
     bench.grant(&late, 7..8);
     assert_eq!(bench.replica.holdings(), [], "the refused hold is kept");
+}
+
+#[test]
+fn so_does_that_of_a_claim_which_a_smaller_one_had_replaced() {
+    let mut bench = Bench::online();
+    let basket = bench.replica.hold(bench.now, Need::count(home(), "mug", 5), WAIT).unwrap();
+    let late = bench.claim();
+    // The second one's grant has the first hold take the unit that is held by then.
+    let others = [0, 1].map(|unit| {
+        (bench.replica.hold(bench.now, Need::count(home(), "mug", 1), WAIT).unwrap(), bench.claim(), unit)
+    });
+    for (other, claim, unit) in others {
+        bench.grant(&claim, unit..unit + 1);
+        bench.replica.release(other);
+    }
+    bench.idle_ms(3000);
+    assert!(bench.claims().iter().any(|claim| claim.want == Want::Count(4)));
+    bench.idle_ms(1100);
+    cut_power_at_refusal(&mut bench, basket);
+    bench.grant(&late, 5..10);
+    assert_eq!(returned_units(&bench.receipt()), Units::from(5..10));
+}
+
+#[test]
+fn a_hold_whose_refusal_cannot_be_saved_fails_and_its_late_grant_still_goes_back_in_that_run() {
+    for is_full in [false, true] {
+        let mut bench = Bench::online();
+        let basket = bench.replica.hold(bench.now, Need::count(home(), "mug", 1), WAIT).unwrap();
+        let late = bench.claim();
+        bench.holds_syncs = true;
+        bench.disk.0.borrow_mut().is_full = is_full;
+        bench.idle_ms(4100);
+        if !is_full {
+            assert_eq!(bench.replica.check_deciding(basket), Ok(()));
+            bench.replica.synced(bench.now, Err(SyncFailure::Witness("worn out".into())));
+        }
+        assert!(matches!(bench.replica.check_deciding(basket), Err(Error::Storage(_))));
+        assert_eq!(bench.replica.decision(basket), None);
+
+        bench.replica.release(basket);
+        bench.holds_syncs = false;
+        bench.disk.0.borrow_mut().is_full = false;
+        bench.idle_ms(1100);
+        bench.grant(&late, 7..8);
+        assert_eq!(returned_units(&bench.receipt()), Units::from(7..8));
+    }
 }
 
 /// In more runs than one value can name.
