@@ -4,7 +4,7 @@
 
 **Cause.** To [save a sale with one sync](one-sync-for-a-sale.md), the witness file took a frame of several sectors, with a copy of the sale. If only part of it landed, there was no witness.
 
-**Fix.** The journal is synced, then its note, and then a witness of 32 bytes in one sector. The frames are gone. This rests on a disk writing a sector whole.
+**Fix.** The journal is synced, then its note, and then a witness of 32 bytes in one sector. (The note has [since](twice-2-copy-from-the-middle-of-a-sale.md) moved to the end.) The frames are gone. This rests on a disk writing a sector whole.
 
 **Cost.** A sale takes three syncs where it took one. The witness has a new format.
 

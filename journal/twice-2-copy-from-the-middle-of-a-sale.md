@@ -11,9 +11,21 @@ Each is a whole batch, so a sale's memos go with it. And the journal is synced b
 **Cost.** Eight more bytes in the witness's sector, written at each open with no sync. A flush of the database may sync the journal first.
 A copy no longer has a sale that was saved only after the copy was taken, unless its witness is there and the device was never opened since. Such a sale is lost if it had not been uploaded, as are all that came after it.
 
-**What is left.** A device dies after a sale's sync and before its witness moves, and is copied. It is then put back to an *earlier* backup, which passes for a restart and sells the unit, and after that to the later copy.
-That uploads both sales, and raises `DoubleSpend`. Only one customer was told yes. Two ways were weighed, and neither was built. Dropping all that is beyond the witness would take saved edits that use no right with it.
-Dropping just that group from the outbox would leave its memos, so that a retry is told that it was sold. A salvage of a damaged copy also keeps every record that it can read, and a `Storage` of your own has no such check.
+**A second way.** A device dies after a sale's sync and before its witness moves, and is copied. It is then put back to an *earlier* backup, which passes for a restart and sells the unit, and after that to the later copy.
+The journal's note called that sale saved, so the copy kept it. The note was written before the witness, and it covered whatever the sync had found in the journal, also a sale that came after the sync's witness was chosen.
+Now the note is written last, and covers only what had been written when the sync was asked for. A salvage also kept every record that it could read. Now it asks the witness too, and leaves out a copy's unsaved records, unless the note is lost.
 
-**Tests.** `a_copy_from_the_middle_of_a_sale_that_a_power_cut_undid_does_not_bring_it_back` in `crates/device/tests/on_disk.rs`. No test shows the sync before a flush.
-`a_copy_does_not_bring_back_an_unconfirmed_sale_that_an_earlier_restore_undid` in `crates/device/tests/scripted/restore.rs` is expected to fail. So is `a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed`, whose storage is in memory.
+That costs no further sync. But while the witness cannot be written the note stands still, so damage to the cuts that are shown meanwhile passes for a tear.
+
+**What is left.** The database does not say which of its records were saved. So a copy still has a sale that was *filed* and never witnessed: by a flush just before a crash, by an open that crashes too, or by a close while the witness fails. An open on a full disk, which notes the last run's records before it moves the witness, has the same gap.
+With the two restores above, that uploads both sales, and raises `DoubleSpend`. Only one customer was told yes. And a `Storage` of your own has no such check at all. Three ways were weighed, and none was built:
+
+- The witness lists how far each run came, and each unwitnessed group has a record that undoes it, memos and all. That would serve any storage. But a sector holds only some 25 runs. And if the witness was rolled back with a snapshot,
+  a later backup would drop a *confirmed* sale in silence, where it now uploads it.
+- Nothing is filed until it is witnessed. Then `device.db` alone is no backup of a device that was closed with a failing witness, and its journal has no bound.
+- Filing first tells the witness that no earlier backup may pass for a restart. A crash in two opens running gets round that, and it does nothing for a `Storage` of your own.
+
+**Tests.** In `crates/device/tests/on_disk.rs`, `a_copy_from_the_middle_of_a_sale_that_a_power_cut_undid_does_not_bring_it_back` and `a_copy_has_no_sale_that_only_an_earlier_groups_sync_took_to_the_disk`.
+In the device's store, `a_copy_has_no_sale_that_was_synced_and_never_witnessed` and `a_salvage_leaves_out_an_unsaved_sale_only_if_its_files_are_a_copy`. No test shows the sync before a flush.
+`a_copy_has_no_sale_that_was_filed_and_never_witnessed` is expected to fail. So are two in `crates/device/tests/scripted/restore.rs`, whose storage is in memory:
+`a_copy_does_not_bring_back_an_unconfirmed_sale_that_an_earlier_restore_undid` and `a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed`.

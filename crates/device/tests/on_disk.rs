@@ -309,3 +309,28 @@ async fn a_copy_from_the_middle_of_a_sale_that_a_power_cut_undid_does_not_bring_
         assert_eq!(sales(&copy), (true, false, 1), "the copy uploads a sale that was undone");
     }
 }
+
+/// That sync writes the witness from before the sale. There is one thread for the disk, which the test keeps busy.
+#[test]
+fn a_copy_has_no_sale_that_only_an_earlier_groups_sync_took_to_the_disk() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
+    runtime.unwrap().block_on(async {
+        let directory = tempdir().unwrap();
+        let device = enrolled(directory.path()).await;
+        let home = device.home();
+        device.transact(|tx| tx.add(home, "saved", 1)).await.unwrap();
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || released.recv());
+
+        let _earlier = device.commit(|tx| tx.add(home, "earlier", 1)).unwrap();
+        tokio::task::yield_now().await;
+        let _sale = device.commit(|tx| tx.add(home, "sold", 1)).unwrap();
+        let original = directory.path().to_owned();
+        let backup = tokio::task::spawn_blocking(move || copy_of(&original));
+        drop(release);
+        let backup = backup.await.unwrap();
+
+        let copy = Device::open(Options::new(backup.path())).await.unwrap();
+        assert_eq!(copy.status().unwrap().outbox_groups, 2);
+    });
+}

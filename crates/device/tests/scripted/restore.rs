@@ -153,6 +153,7 @@ fn a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed() {
 }
 
 /// The sale is on the disk, and the device dies before its witness moves. An earlier backup then passes for a restart.
+/// Here too, the device's own files are opened without the sale.
 #[test]
 #[should_panic(expected = "uploads a sale of the cap that was sold since")]
 fn a_copy_does_not_bring_back_an_unconfirmed_sale_that_an_earlier_restore_undid() {
