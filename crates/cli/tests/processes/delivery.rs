@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use seamline_core::limits::{RUNS_MAX, SCATTER_MAX, SEATS_MAX, UPLOAD_GROUPS_UNASKED};
-use seamline_core::protocol::{Goodbye, Hello, ToDevice, ToServer, Upload};
+use seamline_core::protocol::{Goodbye, Hello, Read, RequestId, ToDevice, ToServer, Upload};
 use seamline_core::rights::{Grant, Right, Scatter};
 use seamline_core::{Edit, RunId, Usage, WriterId};
 use seamline_device::{Basket, Device, Error, Need, Outcome, SeatMap, Supply};
@@ -391,4 +391,66 @@ async fn a_device_is_told_to_go_on_waiting_while_a_large_group_arrives() {
         session.answer(|message| matches!(message, ToDevice::Credit(_))).await
     };
     eventually("word of the group's progress", async || is_told().await.is_ok()).await;
+}
+
+/// A copy of the device has brought its second group late. An older copy has the first too, and lays on top what is not marked.
+async fn with_a_skipped_group() -> (Cluster, RawDevice) {
+    let cluster = Cluster::start(5).await;
+    let raw = RawDevice::join(&cluster, north()).await;
+    let newer = Hello { late_runs: vec![Range { start: 2, end: 3 }], ..hello(vec![RUN]) };
+    let edits = [north(), south()].map(|scope| add(scope, "sold")).into();
+    upload_after((&cluster, &raw), (&newer, false), 2, vec![edits]).await.unwrap();
+    (cluster, raw)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_page_of_any_scope_tells_an_older_copy_just_which_of_its_groups_came_late() {
+    let (cluster, raw) = with_a_skipped_group().await;
+    for scope in [north(), south()] {
+        let read = Read { scope, keys: vec!["sold".into()], prefixes: Vec::new(), after: None };
+        eventually("a page", async || {
+            let mut session = raw.welcomed(&cluster, 1).await;
+            session.sender.send(&ToServer::Read(RequestId(1), read.clone())).await.ok();
+            let Ok(ToDevice::Read(_, Ok(page))) = session.answer(|it| matches!(it, ToDevice::Read(..))).await
+            else {
+                return false;
+            };
+            assert_eq!(page.marks[0].sequence, 0, "it claims a group that was skipped");
+            assert_eq!(
+                (page.rows[0].1.count, Vec::from_iter(page.late.iter().map(|dot| dot.sequence))),
+                (1, vec![2])
+            );
+            true
+        })
+        .await;
+    }
+}
+
+/// The older copy uploads just the first group, so a cut must mark the second because it came late.
+async fn assert_first_cut_marks_both_groups(late_runs: Vec<Range<u64>>) {
+    let (cluster, raw) = with_a_skipped_group().await;
+    let older = Hello { late_runs, ..hello(vec![RUN]) };
+    let upload = ToServer::Upload(Upload { run: RUN, first: 1, groups: vec![vec![add(north(), "sold")]] });
+    eventually("a cut", async || {
+        let (mut session, _) = raw.greeted_with(&cluster, 1, &older).await;
+        session.sender.send(&upload).await.ok();
+        let Ok(ToDevice::Cut(cut)) = session.answer(|it| matches!(it, ToDevice::Cut(_))).await else {
+            return false;
+        };
+        assert!(cut.marks.iter().any(|mark| mark.sequence == 2), "the second group is counted twice");
+        true
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_cut_has_a_late_group_that_its_device_is_not_given_a_mark_for() {
+    assert_first_cut_marks_both_groups(vec![Range { start: 1, end: 3 }]).await;
+}
+
+/// What is left of limits-8. This copy saw no lost cut, so it does not say which groups it has.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the second group is counted twice")]
+async fn no_cut_has_an_unmarked_late_group_of_a_copy_that_has_not_started_over() {
+    assert_first_cut_marks_both_groups(Vec::new()).await;
 }

@@ -45,7 +45,13 @@ fn a_cut_and_the_answer_behind_it_wait_for_a_sync_that_began_after_it_came() {
     let request = bench.replica.request_read(bench.now, read).unwrap();
     bench.commit(|tx| tx.put(root(), "scan", "in")).unwrap();
     news(&mut bench, "ticket", "void");
-    let page = Page { rows: Vec::new(), stopped_at: None, marks: Vec::new(), standing: None };
+    let page = Page {
+        rows: Vec::new(),
+        stopped_at: None,
+        marks: Vec::new(),
+        late: Default::default(),
+        standing: None,
+    };
     bench.receive(ToDevice::Read(request, Ok(page)));
     for _ in 0..2 {
         assert_eq!(bench.shown(), ["ticket=valid"]);

@@ -121,7 +121,13 @@ fn a_detached_read_counts_no_run_twice_that_the_last_greeting_left_out() {
     let count = RUNS_MAX as i64 + 6;
     let row = Arc::new(("runs".to_owned(), Row { count, ..Row::default() }));
     let marks = hello.runs.iter().map(|&run| Dot { writer: WriterId::of_run(DeviceId(7), run), sequence: 1 });
-    rows.add_page(Page { rows: vec![row.clone()], stopped_at: None, marks: marks.collect(), standing: None });
+    rows.add_page(Page {
+        rows: vec![row.clone()],
+        stopped_at: None,
+        marks: marks.collect(),
+        late: Default::default(),
+        standing: None,
+    });
     assert_eq!(rows.entries()[0].row.count, count);
     bench.cut(&[last], vec![(FIRST_SHAPE, vec![row])]);
     assert_eq!(bench.replica.view().count(home(), "runs"), Ok(count));

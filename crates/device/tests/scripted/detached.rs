@@ -19,7 +19,13 @@ fn add(bench: &mut Bench, key: &str, amount: i64) -> Dot {
 fn page(counts: &[(&str, i64)], stopped_at: Option<&str>, mark: Dot) -> Page {
     let row = |&(key, count): &(&str, i64)| (key.to_owned(), Row { count, ..Row::default() }).into();
     let rows = counts.iter().map(row).collect();
-    Page { rows, stopped_at: stopped_at.map(Into::into), marks: vec![mark], standing: None }
+    Page {
+        rows,
+        stopped_at: stopped_at.map(Into::into),
+        marks: vec![mark],
+        late: Default::default(),
+        standing: None,
+    }
 }
 
 fn counts(rows: &DetachedRows) -> Vec<i64> {
@@ -93,8 +99,29 @@ fn the_pages_of_a_held_cut_have_just_the_groups_from_before_the_read() {
     bench.cut(&[before], Vec::new());
     bench.go_offline();
     bench.connect();
-    rows.add_page(Page { rows: Vec::new(), stopped_at: None, marks: Vec::new(), standing });
+    rows.add_page(Page {
+        rows: Vec::new(),
+        stopped_at: None,
+        marks: Vec::new(),
+        late: Default::default(),
+        standing,
+    });
     entries.extend(rows.take_last_page());
     assert!(rows.is_one_state());
     assert_eq!(Vec::from_iter(entries.iter().map(Entry::count)), [1, 1]);
+}
+
+/// Another copy of the device has brought the second group late, and had lost the first.
+#[test]
+fn a_late_group_shows_once_on_every_page_and_so_does_one_that_it_skipped() {
+    let mut bench = Bench::online();
+    let [_, late] = [1, 10].map(|amount| {
+        bench.commit(|tx| ["far/a", "far/b"].iter().try_for_each(|key| tx.add(root(), key, amount))).unwrap()
+    });
+    let mut rows = open(&mut bench);
+    let (standing, mark) =
+        (Some(Standing { since: 1, at: bookmark().position }), Dot { sequence: 0, ..late });
+    rows.add_page(Page { standing, late: [late].into(), ..page(&[("far/a", 10)], Some("far/a"), mark) });
+    rows.add_page(Page { standing, marks: Vec::new(), ..page(&[("far/b", 10)], None, mark) });
+    assert_eq!(counts(&rows), [11, 11]);
 }

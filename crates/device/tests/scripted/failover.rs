@@ -167,7 +167,13 @@ fn a_detached_read_follows_a_failover_and_fails_offline() {
     bench.wait_ms(1000);
     bench.connect();
     assert!(bench.sent.contains(&ToServer::Read(request, read.clone())));
-    let page = Page { rows: vec![register("k", "x")], stopped_at: None, marks: Vec::new(), standing: None };
+    let page = Page {
+        rows: vec![register("k", "x")],
+        stopped_at: None,
+        marks: Vec::new(),
+        late: Default::default(),
+        standing: None,
+    };
     bench.receive(ToDevice::Read(request, Ok(page.clone())));
     assert_eq!(bench.replica.take_reply(request), Some(Ok(Reply::Page(page))));
 
@@ -181,7 +187,13 @@ fn a_detached_read_follows_a_failover_and_fails_offline() {
 fn reads_wait_their_turn_for_as_long_as_pages_come_and_a_lost_one_still_ends() {
     let mut bench = Bench::online();
     let read = Read { scope: root(), keys: vec!["k".into()], prefixes: Vec::new(), after: None };
-    let page = Page { rows: vec![register("k", "x")], stopped_at: None, marks: Vec::new(), standing: None };
+    let page = Page {
+        rows: vec![register("k", "x")],
+        stopped_at: None,
+        marks: Vec::new(),
+        late: Default::default(),
+        standing: None,
+    };
     let mut ask = || {
         let request = bench.replica.request_read(bench.now, read.clone()).unwrap();
         bench.poll();

@@ -100,7 +100,13 @@ fn consultations(bench: &mut Bench) -> Vec<(RequestId, ServerId)> {
 
 fn answer(bench: &mut Bench, consultations: Vec<(RequestId, ServerId)>, away: Option<ServerId>) {
     for (id, host) in consultations {
-        let page = Page { rows: Vec::new(), stopped_at: None, marks: Vec::new(), standing: None };
+        let page = Page {
+            rows: Vec::new(),
+            stopped_at: None,
+            marks: Vec::new(),
+            late: Default::default(),
+            standing: None,
+        };
         let answer = if Some(host) == away { Err(ReadError::Unavailable(home())) } else { Ok(page) };
         bench.receive(ToDevice::Read(id, answer));
     }

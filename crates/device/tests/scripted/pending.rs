@@ -31,7 +31,7 @@ fn settle(bench: &mut Bench) -> Result<Spends, Refused> {
 }
 
 fn page(rows: Vec<KeyedRow>) -> Page {
-    Page { rows, stopped_at: None, marks: Vec::new(), standing: Default::default() }
+    Page { rows, stopped_at: None, marks: Vec::new(), late: Default::default(), standing: Default::default() }
 }
 
 /// Answers as these hosts, which the device must ask in turn.
@@ -165,6 +165,7 @@ fn a_restored_copy_reads_a_row_that_it_does_not_watch_before_it_declines() {
             rows: vec![register("p", row)],
             stopped_at: None,
             marks: Vec::new(),
+            late: Default::default(),
             standing: Default::default(),
         };
         bench.receive(ToDevice::Read(id, Ok(page)));

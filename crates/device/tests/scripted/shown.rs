@@ -111,7 +111,13 @@ fn a_detached_read_shows_an_unsaved_edit_only_to_a_transaction() {
     let read = Read { scope: root(), keys: Vec::new(), prefixes: vec!["far/".into()], after: None };
     let mut rows = bench.replica.open_detached(&read).unwrap();
     bench.commit(|tx| tx.add(root(), "far/a", 10)).unwrap();
-    rows.add_page(Page { rows: Vec::new(), stopped_at: None, marks: Vec::new(), standing: None });
+    rows.add_page(Page {
+        rows: Vec::new(),
+        stopped_at: None,
+        marks: Vec::new(),
+        late: Default::default(),
+        standing: None,
+    });
     let sum = |entries: Vec<Entry>| entries.iter().map(Entry::count).sum::<i64>();
 
     let seen = bench.replica.commit(bench.now, |tx| Ok::<_, Error>(sum(rows.entries_in(tx))));
