@@ -2,9 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::config::{ClusterDirectory, Config};
+
+pub const ONE_DISK_WARNING: &str = "that configuration has one server, so a receipt would mean one disk: lose it, and all that \
+came after the last backup is gone. List three servers, or add --accept-one-disk";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -14,11 +17,16 @@ pub struct Arguments {
     /// The TOML file that lists the servers and the scopes
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Allow a single server, although edits that have had receipts are then lost with its disk
+    #[arg(long)]
+    accept_one_disk: bool,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let cluster = ClusterDirectory(&arguments.directory);
-    cluster.create(&Config::read(&arguments.config)?)?;
+    let config = Config::read(&arguments.config)?;
+    ensure!(config.topology()?.servers.len() > 1 || arguments.accept_one_disk, ONE_DISK_WARNING);
+    cluster.create(&config)?;
     println!(
         "Made a cluster in {directory}.
 

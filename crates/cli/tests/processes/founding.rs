@@ -1,10 +1,12 @@
 //! Servers that start with nothing on their disks.
 
 use std::fs;
+use std::path::Path;
 
 use seamline_server::SeamCondition;
 
 use crate::harness::*;
+use crate::restoring::back_up;
 
 #[tokio::test]
 async fn a_seam_is_founded_although_its_voters_were_all_stopped_before_they_met() {
@@ -58,14 +60,33 @@ async fn no_server_of_several_founds_a_cluster_of_its_own() {
     assert!(!cluster.path("data-1").exists());
 }
 
+#[tokio::test]
+async fn no_cluster_of_one_server_is_made_until_its_operator_accepts_that_a_receipt_means_one_disk() {
+    let cluster = Cluster::start(3).await;
+    back_up(&cluster).await;
+    fs::write(cluster.path("lone.toml"), only_the_first_server(&cluster.path("draft.toml"))).unwrap();
+    for (command, arguments) in [("init", "founded"), ("restore", "backup.bin --cluster . --into restored")] {
+        let made = cluster.path(arguments.rsplit(' ').next().unwrap());
+        let mut command = cluster.command(command, &format!("{arguments} --config lone.toml"));
+        assert_fails(&mut command, "a receipt would mean one disk").await;
+        assert!(fs::read_dir(&made).into_iter().flatten().next().is_none());
+        output_of(command.arg("--accept-one-disk")).await;
+        assert!(made.join("server-1.pem").exists());
+    }
+}
+
 /// Returns what the file said before.
 fn list_only_the_first_server(cluster: &Cluster) -> String {
     let right = fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-    let mut lone: toml::Table = right.parse().unwrap();
+    fs::write(cluster.path("cluster.toml"), only_the_first_server(&cluster.path("cluster.toml"))).unwrap();
+    right
+}
+
+fn only_the_first_server(config: &Path) -> String {
+    let mut lone: toml::Table = fs::read_to_string(config).unwrap().parse().unwrap();
     lone["server"].as_array_mut().unwrap().truncate(1);
     for scope in lone["scope"].as_array_mut().unwrap() {
         scope["hosts"] = vec![1].into();
     }
-    fs::write(cluster.path("cluster.toml"), lone.to_string()).unwrap();
-    right
+    lone.to_string()
 }
