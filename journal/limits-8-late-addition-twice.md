@@ -8,8 +8,18 @@
 
 **Cost.** One more mark for each late run and scope, so the format changes.
 
-**What is left.** One number cannot say which late groups a scope has. If the device is then restored too, from a copy with earlier groups that the cluster lost, a page claims those as well. That copy's fetches lack those edits until it has uploaded them.
-This was so in its home before, and is now so in any scope. It takes two restores, where the double count took one. [recovery-8](recovery-8-lost-cut.md) notes the reverse, for a second copy that has not started over.
-Cuts are exact, since a greeting lists the late groups. A read at another server would have to carry that list, which was not built.
+**Skipped groups.** One number cannot say which late groups a scope has. If the device was then restored too, from a copy with earlier groups that the cluster had lost, a page claimed those as well, and that copy's fetches lacked its own edits.
+Now a read carries, for each run, the groups that its device may hold and its home has not merged in order. The host looks each one up, as far as the run's last late group, and the page lists those that it has.
 
-**Tests.** In `crates/sync/src/cuts/reads.rs`, `a_page_of_another_scope_says_that_it_has_a_late_group`. `a_page_claims_no_late_group_that_was_skipped` is expected to fail.
+We had thought that cuts were exact. But a cut had the rows of a late group that it could give no mark for, since an earlier one was missing, and the view added it again. Such a cut now waits until the device has uploaded the earlier one.
+
+**Their cost.** A page and a read between servers have more fields, so the format changes. A page may take 8,192 lookups, which are metered. With more groups in doubt, the read is `Unavailable` until the device has uploaded enough.
+An older copy gets no cut, and so no right and no page, until it has uploaded the groups that the other copy skipped. If a server refuses one of those, that lasts for as long as the refusal.
+
+**What is left.** A salvaged device uploads no stand-in before its first cut, so its cuts cannot wait, and its view may show an addition twice until it has uploaded. So may that of a copy which has not started over, as [recovery-8](recovery-8-lost-cut.md) notes.
+Such a copy does not say which groups it holds, so waiting for it to upload might never end. For that reason too, its pages go by the last late group, as before, if that is over 8,192 groups further on. Both would take a greeting that lists every run's groups, and cuts that list theirs.
+
+**Tests.** In `crates/sync/src/cuts/reads.rs`, `a_page_of_another_scope_says_that_it_has_a_late_group`, `a_page_claims_no_late_group_that_was_skipped` and `a_read_has_no_answer_while_too_many_of_its_devices_late_groups_are_in_doubt`.
+On the device, `a_late_group_shows_once_on_every_page_and_so_does_one_that_it_skipped`. On processes, in `delivery::`, `a_page_of_any_scope_tells_an_older_copy_just_which_of_its_groups_came_late`,
+`no_cut_has_a_late_group_that_its_device_is_not_given_a_mark_for` and `a_salvaged_copy_gets_a_cut_before_it_has_uploaded_a_skipped_group`.
+`no_cut_has_an_unmarked_late_group_of_a_copy_that_has_not_started_over` and `a_page_claims_no_skipped_group_of_a_copy_that_has_not_started_over_however_far_behind_it_is` are expected to fail.

@@ -448,6 +448,19 @@ async fn no_cut_has_a_late_group_that_its_device_is_not_given_a_mark_for() {
     assert_first_cut_marks_both_groups(vec![Range { start: 1, end: 3 }]).await;
 }
 
+/// Its first group may be a stand-in, which it uploads only after a cut.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvaged_copy_gets_a_cut_before_it_has_uploaded_a_skipped_group() {
+    let (cluster, raw) = with_a_skipped_group().await;
+    let older = Hello { late_runs: vec![Range { start: 1, end: 3 }], ..hello(vec![RUN]) };
+    eventually("a cut", async || {
+        let (mut session, _) = raw.greeted_with(&cluster, 1, &older).await;
+        session.sender.send(&ToServer::Canvass).await.ok();
+        session.answer(|it| matches!(it, ToDevice::Cut(_))).await.is_ok()
+    })
+    .await;
+}
+
 /// What is left of limits-8. This copy saw no lost cut, so it does not say which groups it has.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the second group is counted twice")]

@@ -3,6 +3,7 @@
 //! A device takes a mark to cover all that its outbox holds before it, and deletes that. But [late](seamline_store::State) groups
 //! merge in any order, and another copy of the device may have brought later ones while this copy has the only earlier
 //! ones. So the device says what it holds, and is given a mark only as far as every one of those groups has been merged.
+//! While a group beyond those marks may have been merged, the device gets no cut, or it would show that group's additions twice.
 //!
 //! A page of a detached read may be of a scope that only some of those groups edit, so no mark can say which it has. It lists them.
 
@@ -25,6 +26,8 @@ pub(super) struct LateGroups {
     runs: Vec<(WriterId, Range<u64>)>,
     /// How many of the runs have none left.
     finished: usize,
+    /// Whether none of the rest had been merged at the last look, and none of the device's groups has been since.
+    is_in_order: bool,
 }
 
 /// One of the runs of a device that reads, with the groups of it that a page may lack.
@@ -68,7 +71,7 @@ pub(super) fn merged_of(
 
 impl LateGroups {
     pub fn new(writers: &[WriterId], sequences: Vec<Range<u64>>) -> Self {
-        Self { runs: writers.iter().copied().zip(sequences).collect(), finished: 0 }
+        Self { runs: writers.iter().copied().zip(sequences).collect(), finished: 0, is_in_order: false }
     }
 
     pub fn has_run(&self, writer: WriterId) -> bool {
@@ -94,6 +97,24 @@ impl LateGroups {
             })
         };
         writers.iter().map(own_run).collect()
+    }
+
+    /// Notes that one of the device's groups has been merged.
+    pub fn note_merged(&mut self) {
+        self.is_in_order = false;
+    }
+
+    /// Whether a group may have been merged that [`Self::advance`] could give no mark for. That ends as the device uploads.
+    pub fn is_overtaken(&mut self, state: &State, home: Scope) -> Result<bool> {
+        if !self.is_in_order {
+            for (writer, sequences) in &self.runs[self.finished..] {
+                if !sequences.is_empty() && state.last_merged(home, *writer)? >= sequences.start {
+                    return Ok(true);
+                }
+            }
+            self.is_in_order = true;
+        }
+        Ok(false)
     }
 
     /// Raises `marks` over the groups that have been merged. Returns false if it must be called again to finish.
