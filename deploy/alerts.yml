@@ -59,6 +59,9 @@ groups:
       - alert: SecondCreation
         expr: increase(seamline_second_creations_total[1h]) > 0
         labels: { severity: ticket }
+      - alert: ScatteredRights
+        expr: increase(seamline_overscattered_sessions_total[1h]) > 0
+        labels: { severity: ticket }
       - alert: DecisionsOverruled
         expr: increase(seamline_overruled_decisions_total[1h]) > 0
         labels: { severity: ticket }

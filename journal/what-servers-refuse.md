@@ -21,7 +21,7 @@ This is every way in which an upload ends a connection. The simulator also fails
 | one right used twice in a group, a use of no units, a return that says nothing | the wallet makes one use of each right, and no empty one | the simulator |
 | units that were never granted to it | its rights came in a cut that the server includes. A salvaged device [waits for that too](uncovered-5-salvage-in-partition.md). A right that was retired or lost is taken on trust, [also from a salvaged device](uploads-4-salvage-and-lost-cut.md) | `releasing::a_lost_devices_units…` |
 | rights granted in too many runs | the library counts the same `GrantedRuns` | `tampering::no_small_group…`, for the server |
-| uses split into too many runs | the library counts the same `Scatter`: [device-2](device-2-scattered-seat-maps.md) | four tests of runs |
+| uses split into too many runs | the library counts the same `Scatter`: [device-2](device-2-scattered-seat-maps.md). What other copies of it have used raises an alarm, but see below | four tests of runs, and three of copies |
 | another group under a merged dot | no run's id is used twice. A stand-in is no forgery, either way round: [device-15](device-15-salvaged-forger.md). Nor is a group that was accepted after a restore: [uncovered-4](uncovered-4-quarantine-across-restore.md) | three tests of forgers |
 | anything from a discarded device | that is the operator's decision, and final | |
 
@@ -33,4 +33,4 @@ There is no longer a limit on a device's runs in quarantine: [security-1](securi
 These were found by reading, and each needs an operator to have lost something first.
 
 - A restore from a `cluster.toml` that lacks a scope or an edition which a device has saved under. The device shows the authority's signature of what is missing, and is refused only until a lost scope has been made again: [uploads-12](uploads-12-edition-lost-twice.md).
-- Two copies of a device that were restored *with their witness* use the same rights. Their uses together can be more scattered than either knows. It takes over 16,384 separate runs of units, and a witness that is kept where the guide says not to: [last-2](last-2-scattered-by-twins.md).
+- Copies of a device that were restored *with their witness* use the same rights. Their uses together can be more scattered than any of them knows. Past 147,456 runs of units in a right, or 524,288 in a group, only quarantine takes them: [last-2](last-2-scattered-by-twins.md).

@@ -39,6 +39,8 @@ pub struct Counters {
     pub outdated_groups: u64,
     /// Groups that created a key which existed, under a role that may not change it. Each is an alarm.
     pub second_creations: u64,
+    /// Sessions that used rights which were in more runs of units than one copy of a device allows. Each is an alarm.
+    pub overscattered_sessions: u64,
     /// Groups of revoked devices that were put into quarantine.
     pub quarantined_groups: u64,
     /// Times that it caught a device giving one dot to two groups. Each is an alarm.

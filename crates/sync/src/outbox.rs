@@ -19,6 +19,7 @@ pub struct Counts {
     pub held_messages: u64,
     pub outdated_groups: u64,
     pub second_creations: u64,
+    pub overscattered_sessions: u64,
     pub quarantined_groups: u64,
     pub forged_groups: u64,
     pub lost_cuts: u64,
@@ -36,6 +37,7 @@ impl Counts {
         totals.held_messages += self.held_messages;
         totals.outdated_groups += self.outdated_groups;
         totals.second_creations += self.second_creations;
+        totals.overscattered_sessions += self.overscattered_sessions;
         totals.quarantined_groups += self.quarantined_groups;
         totals.lost_cuts += self.lost_cuts;
         totals.forged_groups += self.forged_groups;

@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use seamline_core::limits::{RUNS_MAX, SCATTER_MAX, SEATS_MAX, UPLOAD_GROUPS_UNASKED};
+use seamline_core::limits::{GRANT_RUNS_MAX, RUNS_MAX, SCATTER_MAX, SEATS_MAX, UPLOAD_GROUPS_UNASKED};
 use seamline_core::protocol::{Goodbye, Hello, Read, RequestId, ToDevice, ToServer, Upload};
 use seamline_core::rights::{Grant, Right, Scatter};
 use seamline_core::{Edit, RunId, Usage, WriterId};
@@ -15,7 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::harness::*;
 use crate::placement::{FORCE, change, until_leaderless};
 use crate::restoring::{back_up, found, restore};
-use crate::tampering::{right_to_all, scattered_sale};
+use crate::tampering::{hand_back, right_to_all, scattered_sale};
 
 pub async fn set_clerk(cluster: &Cluster, terms: &str) {
     fs::write(cluster.path("roles.toml"), format!("[role.clerk]\n{terms}")).unwrap();
@@ -105,27 +105,82 @@ fn scattered_sales(right: &Right) -> impl Iterator<Item = (u64, Vec<Edit>)> {
     (1..=3).map(move |sequence| (sequence, vec![scattered_sale(&key, sequence << 16, SCATTER_MAX)]))
 }
 
-/// A known bug, last-2. Each copy's sales pass the check that its library makes, on all that it knows.
-#[tokio::test]
-#[should_panic(expected = "too many runs")]
-async fn a_right_that_two_copies_have_scattered_between_them_blocks_no_outbox() {
+/// A sale of every other unit that passes the check which a copy's library makes, on all that it knows.
+fn saved_by_copy(right: &Right, known: &mut Usage, first: u64, count: usize) -> Vec<Edit> {
+    let (key, units) = (right.grant.right_key(), (first..).step_by(2).take(count).collect());
+    let verdict = Scatter::default().add(&key, Some(right.allowed_runs()), known, &units);
+    assert!(verdict.is_ok(), "the library would not save it");
+    known.spent = &known.spent | &units;
+    vec![scattered_sale(&key, first, count)]
+}
+
+/// A device, so many other copies of which have each scattered its right as far as a library would.
+async fn scattered_by_copies(copies: u64) -> (Cluster, Device, RawDevice, Right) {
     let cluster = Cluster::start(3).await;
     let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
     let right = right_to_all(&cluster, &office, &raw, north(), 1 << 20).await;
-    let key = right.grant.right_key();
-    let saved = |known: &mut Usage, first: u64, count| {
-        let units = (first..).step_by(2).take(count).collect();
-        let verdict = Scatter::default().add(&key, Some(right.allowed_runs()), known, &units);
-        assert!(verdict.is_ok(), "the library would not save it");
-        known.spent = &known.spent | &units;
-        vec![scattered_sale(&key, first, count)]
+    for copy in 1..=copies {
+        let sale = saved_by_copy(&right, &mut Usage::default(), copy << 16, SCATTER_MAX);
+        raw.upload_from_runs(&cluster, 76 + copy..77 + copy, |_| sale.clone()).await;
+    }
+    (cluster, office, raw, right)
+}
+
+async fn until_spent(office: &Device, right: &Right, count: usize) {
+    let is_spent = async || {
+        let rows = office.fetch(north(), &[&right.grant.right_key()], &[]).await.unwrap().entries;
+        rows[0].row.usage.as_ref().is_some_and(|it| it.spent.len() == count as u64 && it.twice.is_empty())
     };
-    let twins_sale = saved(&mut Usage::default(), 1 << 16, SCATTER_MAX);
-    raw.upload_from_runs(&cluster, 77..78, |_| twins_sale.clone()).await;
+    eventually("every sale to be in the right's row", is_spent).await;
+}
+
+#[tokio::test]
+async fn a_right_that_two_copies_have_scattered_between_them_blocks_no_outbox() {
+    let (cluster, office, raw, right) = scattered_by_copies(1).await;
+    assert!(!cluster.alarms().await.contains("Scattered Rights"));
     let mut known = Usage::default();
     for sequence in 1..=3 {
-        raw.upload_at(&cluster, 1, sequence, saved(&mut known, 2 * sequence, 1)).await.unwrap();
+        let sale = saved_by_copy(&right, &mut known, 2 * sequence, 1);
+        raw.upload_at(&cluster, 1, sequence, sale).await.unwrap();
     }
+    until_spent(&office, &right, SCATTER_MAX + 3).await;
+    eventually("the alarm", async || cluster.alarms().await.contains("Scattered Rights")).await;
+}
+
+#[tokio::test]
+async fn a_right_that_another_copy_has_had_retired_may_have_been_in_any_number_of_runs() {
+    let (cluster, office, raw, right) = scattered_by_copies(0).await;
+    raw.upload_from_runs(&cluster, 77..78, |_| hand_back(&right)).await;
+    let has_retired = async || {
+        !office.fetch(north(), &[&Right::retired_key(raw.id)], &[]).await.unwrap().entries.is_empty()
+    };
+    eventually("the right to be retired", has_retired).await;
+    let sale = vec![scattered_sale(&right.grant.right_key(), 0, 2 * SCATTER_MAX)];
+    // Server 1 may be a moment behind the office's.
+    eventually("the sale to be taken", async || raw.upload(&cluster, 1, sale.clone()).await.is_ok()).await;
+}
+
+/// So many copies leave a right in more runs than a merge may rewrite.
+const COPIES_TOO_MANY: u64 = (GRANT_RUNS_MAX / SCATTER_MAX + 2) as u64;
+
+#[tokio::test]
+async fn quarantine_takes_an_outbox_however_many_copies_have_scattered_its_right() {
+    let (cluster, office, raw, right) = scattered_by_copies(COPIES_TOO_MANY).await;
+    eventually("the alarm", async || cluster.alarms().await.contains("Scattered Rights")).await;
+    cluster.order("revoke raw").await;
+    eventually("the revocation", async || raw.greeted(&cluster, 1).await.1.is_some()).await;
+    raw.upload(&cluster, 1, saved_by_copy(&right, &mut Usage::default(), 0, 1)).await.unwrap();
+    eventually("the alarm", async || cluster.alarms().await.contains("It has 1 group to accept")).await;
+    cluster.order("accept raw").await;
+    until_spent(&office, &right, COPIES_TOO_MANY as usize * SCATTER_MAX + 1).await;
+}
+
+/// What is left of last-2.
+#[tokio::test]
+#[should_panic(expected = "too many runs")]
+async fn no_outbox_waits_for_an_operator_however_many_copies_have_scattered_its_right() {
+    let (cluster, _office, raw, right) = scattered_by_copies(COPIES_TOO_MANY).await;
+    raw.upload(&cluster, 1, saved_by_copy(&right, &mut Usage::default(), 0, 1)).await.unwrap();
 }
 
 #[tokio::test]

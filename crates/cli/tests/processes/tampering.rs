@@ -1,6 +1,6 @@
 //! A tampered till cannot put a sold unit back on sale unnoticed, nor grow a right's row without limit.
 
-use seamline_core::limits::{GROUP_GRANTED_RUNS_MAX, SCATTER_MAX};
+use seamline_core::limits::{GRANT_RUNS_MAX, GROUP_GRANTED_RUNS_MAX, SCATTER_MAX};
 use seamline_core::protocol::ToServer;
 use seamline_core::rights::{Claim, ClaimId, Grant, Item, Page, Return, Right, Slice, Want};
 use seamline_core::{Dot, Edit, Op, Scope, Units, WriterId};
@@ -21,13 +21,16 @@ pub async fn right_to_all(
 }
 
 async fn right_to(cluster: &Cluster, office: &Device, raw: &RawDevice, scope: Scope, count: u64) -> Right {
-    let want = Want::Count(count);
-    let claim = Claim::new(ClaimId(1), scope, "pass", want);
+    claimed(cluster, office, raw, Claim::new(ClaimId(1), scope, "pass", Want::Count(count))).await
+}
+
+async fn claimed(cluster: &Cluster, office: &Device, raw: &RawDevice, claim: Claim) -> Right {
     let (mut session, mut right) = (raw.welcomed(cluster, 1).await, None);
     eventually("a right", async || {
         session.sender.send(&ToServer::Claims(vec![claim.clone()])).await.unwrap();
         let rights = office.fetch(north(), &[], &[&Right::prefix_of_device(raw.id)]).await.unwrap().entries;
-        right = rights.iter().find_map(|entry| Right::from_row(&entry.row));
+        let mut rights = rights.iter().filter_map(|entry| Right::from_row(&entry.row));
+        right = rights.find(|(right, _)| right.grant.claim == claim.id);
         right.is_some()
     })
     .await;
@@ -38,7 +41,7 @@ fn using(key: &str, op: Op) -> Edit {
     Edit { scope: north(), key: key.to_owned(), op }
 }
 
-fn hand_back(Right { grant, units, .. }: &Right) -> Vec<Edit> {
+pub fn hand_back(Right { grant, units, .. }: &Right) -> Vec<Edit> {
     let returned = Return::new(grant.clone(), units.clone(), true);
     vec![returned.edit(), using(&grant.right_key(), Op::HandBack(units.clone()))]
 }
@@ -90,15 +93,35 @@ async fn no_use_of_a_right_makes_its_row_large_whether_the_right_is_real_or_made
     eventually("the right to be retired", has_retired).await;
     let no_right = using(&Right::prefix_of_device(raw.id), Op::Spend(Units::from(0..1)));
     refused(2, vec![no_right], "never granted").await;
-    for (sequence, first) in [(2, 0), (3, 1 << 20)] {
-        let sale = vec![scattered_sale(&made_up, first, SCATTER_MAX)];
+    // Copies of an honest device can make these uses too, so they are taken until a merge would be too dear.
+    let taken = (GRANT_RUNS_MAX / SCATTER_MAX + 2) as u64;
+    for sequence in 2..2 + taken {
+        let sale = vec![scattered_sale(&made_up, (sequence - 2) << 20, SCATTER_MAX)];
         // Server 1 may be a moment behind the office's.
         let is_taken = async || raw.upload_at(&cluster, 1, sequence, sale.clone()).await.is_ok();
         eventually("a second use to be kept", is_taken).await;
     }
-    refused(4, vec![scattered_sale(&made_up, 1 << 21, 1)], "too many runs").await;
-    let several = (1..=5).map(|number| scattered_sale(&format!("{real}{number}"), 0, SCATTER_MAX));
-    refused(4, several.collect(), "the rights that one group uses").await;
+    refused(2 + taken, vec![scattered_sale(&made_up, taken << 20, 1)], "too many runs").await;
+    eventually("the alarm", async || cluster.alarms().await.contains("Scattered Rights")).await;
+}
+
+#[tokio::test]
+async fn no_group_scatters_many_rights_at_once() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    let mut sales = Vec::new();
+    for number in 1..=5 {
+        let (item, count) = (format!("pass-{number}"), 2 * SCATTER_MAX as u64);
+        in_time("an item", office.create_item(north(), &item, Supply::Count(count))).await.unwrap();
+        let claim = Claim::new(ClaimId(number), north(), &item, Want::Count(count));
+        let right = claimed(&cluster, &office, &raw, claim).await;
+        sales.push(scattered_sale(&right.grant.right_key(), 0, SCATTER_MAX));
+    }
+    // Server 1 may be a moment behind the office's.
+    let is_refused = async || {
+        raw.upload(&cluster, 1, sales.clone()).await.unwrap_err().contains("the rights that one group uses")
+    };
+    eventually("a refusal", is_refused).await;
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 //!
 //! A use takes a few bytes, but its merge rewrites all that its right has been used for. So that has a bound. A device
 //! checks it before it saves, and a server as it takes the group. Both count the rights as they stood just before that
-//! group, so they agree.
+//! group, so they agree unless the device has copies. A server allows for those.
 
 use super::Right;
 use crate::limits::{GRANT_RUNS_MAX, GROUP_SCATTER_MAX, GROUP_USED_RUNS_MAX, SCATTER_MAX};

@@ -7,7 +7,9 @@
 //! device that may have had one can make one up. That only raises the alarm against itself, and the row that holds the
 //! alarm is kept as small as any right's.
 //!
-//! How small is counted just as the device [counts](Scatter) it, so it never refuses what a library has saved.
+//! A library [counts](Scatter) how small, but only on the uses that it knows of. Another copy of the device may have made
+//! more. So a row that passes the library's limit only raises an alarm. Just one that would take too long to merge is
+//! refused, and quarantine, which merges nothing, takes even that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +23,7 @@ use seamline_store::may_be_lost;
 
 use super::Trouble;
 use crate::access::was_released;
+use crate::outbox::Outbox;
 
 /// A run of units in a right costs as much to merge as reading this many bytes.
 const RUN_BYTES: usize = 12;
@@ -38,6 +41,19 @@ pub(super) struct Uses {
     pub is_in_custody: bool,
     /// Whether its device may no longer know its last cut. If that was lost, nobody has told it that its runs are late.
     pub is_salvaged: bool,
+    /// Whether one has found its rights more scattered than any one copy of a device would leave them.
+    is_overscattered: bool,
+}
+
+/// The runs of units in the rights that one group uses, counted for three limits.
+#[derive(Default)]
+struct Scatters {
+    /// Those that the group itself names. Its library has counted at least these.
+    named: Scatter,
+    /// All of them, as a library that knew of every use would count them.
+    known: Scatter,
+    /// All of them, against the most that a merge may rewrite.
+    rewritten: Scatter,
 }
 
 impl Uses {
@@ -58,11 +74,28 @@ impl Uses {
         &mut self,
         edits: &[Edit],
         is_late: bool,
+        holder @ (Identity { device, name, .. }, _): (&Identity, &[SealedEdition]),
+        current: &Current,
+        outbox: &mut Outbox,
+    ) -> Result<(), Trouble> {
+        let was_overscattered = self.is_overscattered;
+        let verdict = self.check_each(edits, is_late, holder, current);
+        if self.is_overscattered && !was_overscattered {
+            tracing::error!(%device, name, "alarm: this device's rights are too scattered for one copy");
+            outbox.counts.overscattered_sessions += 1;
+        }
+        verdict
+    }
+
+    fn check_each(
+        &mut self,
+        edits: &[Edit],
+        is_late: bool,
         holder: (&Identity, &[SealedEdition]),
         current: &Current,
     ) -> Result<(), Trouble> {
-        let (mut used, mut scatter, mut granted) =
-            (BTreeSet::new(), Scatter::default(), GrantedRuns::default());
+        let (mut used, mut scatters, mut granted) =
+            (BTreeSet::new(), Scatters::default(), GrantedRuns::default());
         for edit @ Edit { key, op, .. } in edits {
             match op {
                 Op::Spend(_) | Op::HandBack(_) if !used.insert(key) => {
@@ -75,7 +108,7 @@ impl Uses {
                     granted = granted.with(self.check_use(
                         (edit, units),
                         is_late,
-                        &mut scatter,
+                        &mut scatters,
                         holder,
                         current,
                     )?);
@@ -100,7 +133,7 @@ impl Uses {
         &mut self,
         (Edit { key, op, .. }, units): (&Edit, &Units),
         is_late: bool,
-        scatter: &mut Scatter,
+        scatters: &mut Scatters,
         holder @ (identity, _): (&Identity, &[SealedEdition]),
         current: &Current,
     ) -> Result<usize, Trouble> {
@@ -131,8 +164,16 @@ impl Uses {
         // The merge will go through them all, several times.
         let used_runs = [&usage.spent, &usage.handed_back, &usage.twice].map(|units| units.ranges().len());
         current.state.meter.count(0, (granted_runs + used_runs.iter().sum::<usize>()) * RUN_BYTES);
-        let verdict = scatter.add(key, (!is_in_doubt).then_some(allowed_runs), &usage, units);
-        verdict.map_err(|error| error.to_string())?;
+        let allowed_runs = (!is_in_doubt).then_some(allowed_runs);
+        // A right that another copy has had retired may have been granted in any number of runs.
+        let named = scatters.named.add(key, right.and(allowed_runs), &Usage::default(), units);
+        named.map_err(|error| error.to_string())?;
+        if !self.is_in_custody {
+            self.is_overscattered |= scatters.known.add(key, allowed_runs, &usage, units).is_err();
+            scatters.rewritten.add(key, None, &usage, units).map_err(|error| {
+                format!("{error}. If an operator revokes this device, quarantine takes its outbox")
+            })?;
+        }
 
         let used = if matches!(op, Op::Spend(_)) { &mut usage.spent } else { &mut usage.handed_back };
         *used = &*used | units;
