@@ -16,7 +16,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use seamline_core::codec::FORMAT;
-use seamline_core::limits::FRAME_BYTES_MAX;
+use seamline_core::limits::{DEVICE_RECORD_BYTES_MAX, FRAME_BYTES_MAX};
 use seamline_core::{Incarnation, ServerId};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -81,6 +81,8 @@ impl Dialer {
         };
         config.alpn_protocols = vec![protocol().into()];
         config.resumption = Resumption::disabled();
+        config.max_fragment_size =
+            credentials.and_then(Credentials::identity).map(|_| DEVICE_RECORD_BYTES_MAX);
         Ok(Self {
             connector: Arc::new(config).into(),
             credentials: credentials.cloned().map(Arc::new),

@@ -9,7 +9,7 @@ use seamline_core::protocol::{Goodbye, Hello, Read, RequestId, ToDevice, ToServe
 use seamline_core::rights::{Grant, Right, Scatter};
 use seamline_core::{Edit, RunId, Usage, WriterId};
 use seamline_device::{Basket, Device, Error, Need, Outcome, SeatMap, Supply};
-use tokio::io::{AsyncReadExt, copy};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::*;
@@ -418,6 +418,43 @@ async fn a_late_stand_in_hides_no_earlier_group_that_is_in_quarantine() {
 /// No heartbeat can pass a large group, and a thin link takes longer over one than either end waits in silence.
 #[tokio::test]
 async fn a_device_is_told_to_go_on_waiting_while_a_large_group_arrives() {
+    until_told_to_go_on_waiting(40_000).await;
+}
+
+/// With the handshake, that is all that an uplink of 1 kbit/s carries in the 30 s for which a server waits.
+#[tokio::test]
+async fn a_device_is_told_to_go_on_waiting_once_a_little_of_a_large_group_has_arrived() {
+    until_told_to_go_on_waiting(3750).await;
+}
+
+/// What is left of server-7. A handshake takes more than its 10 s at 1 kbit/s.
+#[tokio::test]
+#[should_panic(expected = "the server hangs up while bytes are arriving")]
+async fn a_device_connects_over_the_thinnest_uplink() {
+    let cluster = Cluster::start(3).await;
+    let raw = RawDevice::join(&cluster, north()).await;
+    let (listener, server) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.address(1));
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        let ((mut caller, _), mut server) =
+            (listener.accept().await.unwrap(), TcpStream::connect(server).await.unwrap());
+        let ((mut up, mut to_caller), (mut down, mut to_server)) = (caller.split(), server.split());
+        let trickle = async {
+            let mut bytes = [0; 25];
+            while let Ok(count @ 1..) = up.read(&mut bytes).await {
+                to_server.write_all(&bytes[..count]).await.ok();
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::select! { () = trickle => {}, _ = copy(&mut down, &mut to_caller) => {} }
+    });
+    let mut session = raw.connect_at(1, address).await;
+    session.sender.send(&ToServer::Hello(hello(vec![RUN]))).await.ok();
+    session.receiver.receive().await.expect("the server hangs up while bytes are arriving");
+}
+
+/// Uploads a large group over connections that carry only so many bytes to the server.
+async fn until_told_to_go_on_waiting(bytes: u64) {
     let cluster = Cluster::start(3).await;
     let raw = RawDevice::join(&cluster, north()).await;
     let (listener, server) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.address(1));
@@ -427,7 +464,7 @@ async fn a_device_is_told_to_go_on_waiting_while_a_large_group_arrives() {
             tokio::spawn(async move {
                 let mut server = TcpStream::connect(server).await.unwrap();
                 let ((up, mut to_caller), (mut down, mut to_server)) = (caller.split(), server.split());
-                let mut first_part = up.take(40_000);
+                let mut first_part = up.take(bytes);
                 tokio::join!(copy(&mut first_part, &mut to_server), copy(&mut down, &mut to_caller))
             });
         }

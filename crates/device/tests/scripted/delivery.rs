@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use seamline_core::limits::{
-    GROUP_BYTES_MAX, RUNS_MAX, SCATTER_MAX, SEATS_MAX, UPLOAD_GROUPS_UNASKED, VALUE_BYTES_MAX,
+    DEVICE_RECORD_BYTES_MAX, GROUP_BYTES_MAX, RUNS_MAX, SCATTER_MAX, SEATS_MAX, UPLOAD_GROUPS_UNASKED,
+    VALUE_BYTES_MAX,
 };
 use seamline_core::protocol::{Page, ToDevice, ToServer};
 use seamline_core::{EditionId, Op, Permissions, codec};
@@ -15,7 +16,6 @@ use crate::bench::*;
 /// How long groups of these sizes take over a thin uplink. The server sees them a TLS record at a time.
 fn seconds_at(kbit_per_s: usize, group_bytes: &[usize]) -> Option<u64> {
     const STEP_MS: u64 = 100;
-    const RECORD_BYTES: usize = 16 << 10;
     let mut bench = Bench::online();
     bench.go_offline();
     for (group, &bytes) in group_bytes.iter().enumerate() {
@@ -47,7 +47,7 @@ fn seconds_at(kbit_per_s: usize, group_bytes: &[usize]) -> Option<u64> {
                 bench.receive(ToDevice::Receipt(Dot { writer: bench.replica.writer(), sequence }));
             }
         }
-        if carried >= reported + RECORD_BYTES {
+        if carried >= reported + DEVICE_RECORD_BYTES_MAX {
             reported = carried;
             bench.receive(ToDevice::Credit(UPLOAD_GROUPS_UNASKED));
         }
@@ -68,9 +68,8 @@ fn the_largest_group_and_a_backlog_of_large_ones_get_through_a_thin_uplink() {
     }
 }
 
-/// What is left of server-7. The link needs 80 s.
+/// The link needs 80 s.
 #[test]
-#[should_panic(expected = "the group never arrives")]
 fn a_large_group_gets_through_the_thinnest_uplink() {
     seconds_at(2, &[20_000]).expect("the group never arrives");
 }
