@@ -1,4 +1,4 @@
-# last-1: a forger can make hosts differ while their digests agree (open)
+# last-1: a forger can make hosts differ while their digests agree (partly fixed)
 
 This was left of [security-5](security-5-equal-digests.md).
 
@@ -9,7 +9,16 @@ The test hands the groups to the stores. A real forger must also get each side p
 
 **Cause.** A sum of hashes that is 128 bits wide falls to Wagner's generalised birthday attack, once the attacker chooses many of its terms.
 
-**What could fix it.** Neither way was built. A sum that withstands the attack is thousands of bits wide, in every scope's digest in all gossip, and changes the format.
-A keyed sum needs a secret that servers share, devices lack, and restores keep, and there is none.
+**Fix.** Every fingerprint is made with a secret key, so a device cannot work out the terms. The key is a hash of the authority's own. Servers that are added, and clusters that are restored, therefore get the same.
+It is the last block of each `server-N.pem`. The root signs it there, since a server that ran with a damaged key would take honest repeats for forgeries.
+The sum is still of the fingerprints as they are stored, so a copy or a backup adds up without the key. A restore needs it to merge the backup's last groups, and has the authority.
 
-**Test.** `hosts_notice_that_they_differ_however_many_groups_a_forger_splits`, in the store's `state/tests/collisions.rs`, is expected to fail.
+**What is left.** The key cannot change, since old fingerprints are kept. Whoever has had a server's identity file knows it for good, and with a tampered device can do the search as before.
+
+Two sums that need no secret were weighed, and neither was built or measured. A lattice sum is about 2 KiB, in the record that each step writes for each scope. A hash of it would not do in gossip while a scope is in doubt,
+since hosts then add to each other's sums. A sum of points on a curve is 32 bytes, but costs some tens of microseconds for each group on the store's thread, in every merge and replay.
+
+**Cost.** The format changes, and so does `server-N.pem`: an older one is refused. Each fingerprint hashes 16 more bytes.
+
+**Tests.** `hosts_notice_that_they_differ_however_many_groups_a_forger_splits`, in the store's `state/tests/collisions.rs`. `identity::fingerprints_are_made_with_a_secret_of_the_clusters_own_which_a_restore_keeps`, on processes.
+`an_identity_whose_fingerprint_key_is_damaged_is_refused`, in `link`. `hosts_notice_that_they_differ_although_the_forger_has_a_servers_identity` is expected to fail.

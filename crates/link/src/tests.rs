@@ -267,3 +267,15 @@ async fn no_server_is_shown_a_tokens_secret() {
     let secret = BASE64_URL_SAFE_NO_PAD.decode(&text["seamline2-".len()..text.find('.').unwrap()]).unwrap();
     assert!(!codec::encode(token.shown()).windows(secret.len()).any(|bytes| bytes == secret));
 }
+
+#[test]
+fn an_identity_whose_fingerprint_key_is_damaged_is_refused() {
+    let identity = Authority::generate().server_identity(SERVER, Incarnation::FIRST);
+    let mut blocks = pem::parse_many(identity.to_pem()).unwrap();
+    let block = blocks.pop().unwrap();
+    let mut contents = block.contents().to_vec();
+    contents[0] ^= 1;
+    blocks.push(pem::Pem::new(block.tag(), contents));
+    let error = ServerIdentity::from_pem(&pem::encode_many(&blocks)).err().unwrap();
+    assert!(error.to_string().contains("the fingerprint key is damaged"), "{error}");
+}

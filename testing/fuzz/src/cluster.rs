@@ -9,10 +9,10 @@ use seamline_core::{
     DeviceId, Identity, Incarnation, Issuance, Moment, Role, Scope, ServerId, ServerInfo, Topology,
 };
 use seamline_device::{Spend, Witness};
-use seamline_store::disk::Result;
 use seamline_server::{
     Action, Event, FOUNDING_VERSION, PeerMessage, Presented, Server, SessionId, Settings, Tuning,
 };
+use seamline_store::disk::Result;
 
 use crate::handheld::Handheld;
 use crate::memory::{Memory, Rows, Volumes};
@@ -71,7 +71,7 @@ pub fn topology(servers: u16) -> Topology {
         revoked: Default::default(),
         distrust: Default::default(),
         sealed_scopes: Default::default(),
-stock_scopes: Default::default(),
+        stock_scopes: Default::default(),
     }
 }
 
@@ -89,8 +89,14 @@ impl Cluster {
         let (topology, now) = (topology(disks.len() as u16), Moment::default());
         let start = |(&id, disk): (&ServerId, &Volumes)| {
             let seed = seed ^ (u64::from(id.0) << 1 | 1);
-            let settings =
-                Settings { id, topology: topology.clone(), found, seed, tuning: Tuning::default() };
+            let settings = Settings {
+                id,
+                topology: topology.clone(),
+                found,
+                seed,
+                fingerprint_key: Default::default(),
+                tuning: Tuning::default(),
+            };
             Server::start(settings, disk.open(), now)
         };
         let servers = topology.servers.keys().zip(disks).map(start).collect::<Result<_>>()?;

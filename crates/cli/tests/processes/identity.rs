@@ -4,12 +4,13 @@ use std::fs;
 use std::time::Duration;
 
 use seamline_core::protocol::ToServer;
-use seamline_core::{Bytes, ServerId, Topology, codec};
+use seamline_core::{Bytes, Dot, FingerprintKey, ServerId, Topology, WriterId, codec};
 use seamline_link::{Credentials, DeviceKey, Dialer, EnrolError, EnrolRefusal, LinkError, ServerIdentity};
 use seamline_server::shell::OperatorCall;
 use seamline_server::{AccessOrder, Order};
 
 use crate::harness::*;
+use crate::restoring::{back_up, restore};
 
 /// The parts of [`Credentials`], as an attacker would take them apart: root, chain and key.
 type Parts = (Vec<u8>, Vec<Vec<u8>>, Vec<u8>);
@@ -135,4 +136,34 @@ async fn a_device_cannot_give_an_operators_orders() {
     let order = OperatorCall::Order(Order::Access(AccessOrder::CertificateLife(Duration::ZERO)));
     RawDevice::join_as(&cluster, north(), "operator").await.rejection_of(&cluster, &order).await;
     assert!(cluster.order("show").await.starts_with("Placement 1."));
+}
+
+#[tokio::test]
+async fn fingerprints_are_made_with_a_secret_of_the_clusters_own_which_a_restore_keeps() {
+    let (mut cluster, other) = (Cluster::start(3).await, Cluster::configure(3).await);
+    let key_of = |cluster: &Cluster, server: u16| {
+        ServerIdentity::from_pem(&cluster.secret(&format!("server-{server}.pem"))).unwrap().fingerprint_key()
+    };
+    let (key, raw) = (key_of(&cluster, 1), RawDevice::join(&cluster, north()).await);
+    assert!(key == key_of(&cluster, 2) && key != key_of(&other, 1));
+
+    let (dot, edits) =
+        (Dot { writer: WriterId::of_run(raw.id, RUN), sequence: 1 }, vec![add(north(), "sold")]);
+    raw.upload(&cluster, 1, edits.clone()).await.unwrap();
+    let has_print = |key: FingerprintKey| {
+        let file = fs::read(cluster.path("backup.bin")).unwrap();
+        let after_title = file.splitn(2, |&byte| byte == b'\n').nth(1).unwrap();
+        let backup = zstd::decode_all(after_title).unwrap();
+        let print = key.fingerprint(dot, &edits);
+        backup.windows(print.len()).any(|bytes| bytes == print)
+    };
+    // A backup may have the group itself, if the host that it asks has yet to merge that.
+    eventually("the group's fingerprint", async || {
+        back_up(&cluster).await;
+        assert!(!has_print(FingerprintKey::default()), "any device can work out a fingerprint");
+        has_print(key)
+    })
+    .await;
+    restore(&mut cluster, 3, "old").await;
+    assert_eq!(key_of(&cluster, 3), key);
 }

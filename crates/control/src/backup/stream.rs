@@ -5,8 +5,8 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 
-use seamline_core::codec;
 use seamline_core::limits::FRAME_BYTES_MAX;
+use seamline_core::{FingerprintKey, codec};
 use seamline_store::disk::Store;
 use serde::de::DeserializeOwned;
 
@@ -62,6 +62,7 @@ impl Backup {
     /// Loads a backup into an empty store. It is read twice, each time from the start that `open` gives.
     pub fn read<R: Read>(
         open: impl Fn() -> io::Result<R>,
+        key: FingerprintKey,
         store: Box<dyn Store>,
     ) -> Result<Self, BackupError> {
         // Merging takes its input on trust, so the checksum is verified first.
@@ -69,6 +70,6 @@ impl Backup {
         while !matches!(reader.next()?.0, Content::End) {}
 
         let (mut reader, label) = Reader::open(open()?)?;
-        Self::assemble(label, std::iter::repeat_with(|| reader.next()), store)
+        Self::assemble(label, std::iter::repeat_with(|| reader.next()), key, store)
     }
 }

@@ -19,7 +19,7 @@ pub struct Digest {
     pub marks: Sum,
     pub rows: Sum,
     /// The sum of its groups' [fingerprints](super::fingerprints). A device can make other sums collide, since their hash
-    /// is quick and public. These are SHA-256, at twice the width. Those that are forgotten still count.
+    /// is quick and public. These have a secret key. Those that are forgotten still count.
     groups: [u8; 16],
     /// The sum over each [`Drawer`], by which a copy or a scrub notices damage there.
     drawers: [Sum; Drawer::ALL.len()],
@@ -139,7 +139,7 @@ impl State {
                 }
                 gain.marks.add(&key, &codec::encode(&sequence));
                 if !self.came_late(scope, group.dot, &marks)? {
-                    add_fingerprint(&mut gain.groups, &fingerprints::of(group));
+                    add_fingerprint(&mut gain.groups, &fingerprints::of(group, self.fingerprint_key));
                 }
             }
             gains.push(gain);

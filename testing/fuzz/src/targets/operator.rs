@@ -5,11 +5,11 @@ use std::io::Write;
 use seamline_core::codec::{FORMAT, decode, encode};
 use seamline_core::protocol::Read;
 use seamline_core::{ServerId, ServerInfo};
-use seamline_store::disk::Result;
 use seamline_server::{
     Backup, Course, DeviceCall, DiskReport, Inquiry, OperatorAnswer, OperatorCall, Order, Search, SessionId,
     Sieve,
 };
+use seamline_store::disk::Result;
 
 use super::Target;
 use crate::cluster::{Cluster, after_visit, home, root, topology};
@@ -97,7 +97,10 @@ fn backup(input: &[u8]) {
     let mut parts = split(input);
     let Some(Ok(label)) = parts.next().map(decode) else { return };
     let pieces = parts.filter_map(|part| decode(part).ok()).map(Ok);
-    let Ok(backup) = Backup::assemble(label, pieces, Box::new(Memory::<Rows>::default())) else { return };
+    let Ok(backup) = Backup::assemble(label, pieces, Default::default(), Box::new(Memory::<Rows>::default()))
+    else {
+        return;
+    };
     let mut restored = topology(1);
     restored.incarnation = backup.label().topology.incarnation.next(Default::default());
     if restored.incarnation > backup.label().topology.incarnation {
@@ -118,7 +121,7 @@ fn file_seeds() -> Vec<Vec<u8>> {
     let contents: Vec<u8> = split(&take_backup().0).flat_map(framed).collect();
     let file = file_of(&contents).expect("it is written to memory");
     assert!(
-        Backup::read(|| Ok(&file[..]), Box::new(Memory::<Rows>::default())).is_ok(),
+        Backup::read(|| Ok(&file[..]), Default::default(), Box::new(Memory::<Rows>::default())).is_ok(),
         "that is the format"
     );
     vec![tagged(WHOLE_FILE, file), tagged(FILE_CONTENTS, contents)]
@@ -130,5 +133,5 @@ fn backup_file(input: &[u8]) {
         [FILE_CONTENTS, contents @ ..] => file_of(contents).expect("it is written to memory"),
         _ => return,
     };
-    Backup::read(|| Ok(&file[..]), Box::new(Memory::<Rows>::default())).ok();
+    Backup::read(|| Ok(&file[..]), Default::default(), Box::new(Memory::<Rows>::default())).ok();
 }

@@ -30,7 +30,14 @@ impl Host {
         let id = self.id;
         let seed = Dice::new(u64::from(id.0) << 32 | self.starts as u64).number();
         let topology = network.topology.clone();
-        let settings = Settings { id, topology, found: self.starts == 0, seed, tuning: self.tuning.clone() };
+        let settings = Settings {
+            id,
+            topology,
+            found: self.starts == 0,
+            seed,
+            fingerprint_key: Default::default(),
+            tuning: self.tuning.clone(),
+        };
         self.server = Some(Server::start(settings, self.volumes.open(), network.now)?);
         transcript.name(LaneId { server: id, nonce: seed }, &id.to_string(), self.starts);
         self.starts += 1;

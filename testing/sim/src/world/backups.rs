@@ -118,7 +118,7 @@ impl World {
                 Ok(())
             }))
         };
-        Backup::assemble(label, pieces.into_iter().map(Ok), open(&Rc::default()))
+        Backup::assemble(label, pieces.into_iter().map(Ok), super::FINGERPRINT_KEY, open(&Rc::default()))
             .and_then(|backup| backup.restore_onto(&topology, equip))
             .map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
         self.coverage.note("backup: restored");

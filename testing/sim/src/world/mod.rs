@@ -44,6 +44,9 @@ use crate::oracle::Oracle;
 use crate::plan::Plan;
 use crate::violation::{Rule, Verdict};
 
+/// Not the default, so that a store which is given no key differs from the rest.
+const FINGERPRINT_KEY: seamline_core::FingerprintKey = seamline_core::FingerprintKey([7; 16]);
+
 /// Far more happenings than even the worst weather keeps on the agenda.
 const UNDER_WAY_PER_DEVICE_MAX: usize = 10_000;
 

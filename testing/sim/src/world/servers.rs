@@ -164,6 +164,7 @@ impl World {
             found: !std::mem::replace(&mut host.was_founded, true)
                 && host.configured.version == FOUNDING_VERSION,
             seed: self.dice.number(),
+            fingerprint_key: super::FINGERPRINT_KEY,
             tuning: self.plan.tuning.clone(),
         };
         host.set_fullness(self.now, &mut self.dice);

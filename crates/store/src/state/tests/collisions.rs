@@ -1,5 +1,6 @@
 //! A forger's search for two sets of groups whose digests are equal. It is Wagner's generalised birthday attack.
 
+use seamline_core::FingerprintKey;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
@@ -10,11 +11,14 @@ const LEVELS: u32 = 11;
 /// A little over `1 << BITS`, so that no level runs short.
 const CANDIDATES: u16 = 2400;
 
+/// The key with which the forger works out fingerprints.
+const FORGERS_KEY: FingerprintKey = FingerprintKey([0; 16]);
+
 /// A sum of fingerprints, and the choice for each group in it.
 type Candidate = (u128, Vec<u16>);
 
 fn fingerprint(group: &Group) -> u128 {
-    u128::from_le_bytes(fingerprints::of(group))
+    u128::from_le_bytes(fingerprints::of(group, FORGERS_KEY))
 }
 
 /// A group that changes no row. Even slots are for one host, and odd ones have their namesakes for the other.
@@ -60,10 +64,19 @@ fn writes_that_sum_alike() -> [Group; 2] {
     pairs.find(|[one, other]| rows(one) == rows(other)).unwrap()
 }
 
-/// A known bug, last-1.
+#[test]
+fn hosts_notice_that_they_differ_however_many_groups_a_forger_splits() {
+    split_between_hosts(FingerprintKey([1; 16]));
+}
+
+/// What is left of last-1.
 #[test]
 #[should_panic(expected = "the hosts differ, and their digests do not")]
-fn hosts_notice_that_they_differ_however_many_groups_a_forger_splits() {
+fn hosts_notice_that_they_differ_although_the_forger_has_a_servers_identity() {
+    split_between_hosts(FORGERS_KEY);
+}
+
+fn split_between_hosts(key: FingerprintKey) {
     let writes = writes_that_sum_alike();
     let apart = fingerprint(&writes[0]).wrapping_sub(fingerprint(&writes[1]));
     let (_, choices) = search(0, LEVELS, apart).remove(0);
@@ -73,6 +86,7 @@ fn hosts_notice_that_they_differ_however_many_groups_a_forger_splits() {
     }
     let [one, other] = [0, 1].map(|side| {
         let mut host = Host::new(Incarnation::FIRST);
+        host.state.set_fingerprint_key(key);
         host.merge(&sides[side]);
         assert!(!host.merge(&sides[1 - side]).forged.is_empty(), "the forgery is not noticed");
         host
