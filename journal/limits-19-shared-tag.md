@@ -1,9 +1,18 @@
-# limits-19: two devices can share the tag that makes a key their own (open)
+# limits-19: two devices can share the tag that makes a key their own (partly fixed)
 
-**How it shows.** By arithmetic: in a fleet of 18,000, some two devices share a tag with a chance of 0.3%. If one of them is tampered with, it can create keys in the other's name, and the audit may name the wrong one.
+**How it showed.** By arithmetic: in a fleet of 18,000, some two devices share a tag with a chance of 0.3%. If one of them is tampered with, it can create keys in the other's name, and the audit may name the wrong one.
 
-**Cause.** A tag is six characters of a random id, and a token is made with no list of the others.
+**Cause.** A tag is six characters of a random id, and a token was made with no list of the others.
 
-**Why it is open.** A longer tag is in every key of every sale, and in each ticket's code. To refuse the second enrolment would take a list in the root. Neither was built.
+**Fix.** The cluster's directory keeps that list, in the file `tags`. Every command that makes a token draws an id again until its tag is new, under a lock, and syncs the list before it shows the token. A restore copies the list.
+Tags, keys and codes are as they were.
 
-**Test.** `no_two_devices_share_a_tag`, in `crates/core/tests/prefixes.rs`, is expected to fail.
+**What is left.** Two copies of a directory know nothing of each other's tokens, and neither does a copy that is put back. Ids are still random for that reason: with a counter, two copies would be sure to collide.
+
+A longer tag would end that, but is in every key of every sale, in each ticket's code, and in every tool that reads them. To refuse the second enrolment would take a list in the root,
+so a site with no uplink could enrol nobody, and a restore would lose part of that list too. Neither was built.
+
+**Cost.** `token`, `import`, and an `export` that is given no token must be able to write in the directory, and sync one file. It grows by 7 bytes for each token.
+
+**Tests.** `no_two_devices_share_a_tag`, in `crates/cli/src/tags.rs`, draws 1,200,000 ids from four threads. It replaces a test of that name which asserted that two chosen ids have different tags, which no tag of six characters can promise.
+`identity::a_directory_lists_the_tags_that_it_has_given_out_and_so_does_a_restored_one`, on processes. `no_two_devices_share_a_tag_although_two_copies_of_a_directory_make_them` is expected to fail.

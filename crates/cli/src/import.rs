@@ -38,9 +38,8 @@ pub async fn run(Arguments { file, cluster }: &Arguments) -> Result<()> {
 /// The operator's device that lives in a cluster's directory, once it is in touch. It enrols on first use.
 pub async fn open_operator(cluster: &Path) -> Result<Device> {
     let directory = ClusterDirectory(cluster);
-    let (authority, topology) = (directory.authority()?, directory.topology()?);
     let expires = SystemTime::now() + TOKEN_LIFETIME;
-    let token = authority.token(&topology, "importer", topology.root, Role::Operator, expires)?;
+    let token = directory.token("importer", directory.topology()?.root, Role::Operator, expires)?;
     let device = Device::open(Options::new(cluster.join("importer")).token(token)).await?;
     timeout(CONNECT_TIME, device.sync()).await.context("no server answers: is the cluster up?")??;
     Ok(device)

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use seamline_core::{Role, Scope};
+use seamline_core::{Identity, Role, Scope};
 
 use crate::config::ClusterDirectory;
 
@@ -40,9 +40,13 @@ pub fn run(&Arguments { ref cluster, home, ref name, count, role, days }: &Argum
     ensure!(!topology.stock_scopes.contains(&home), "{home} is a stock scope: choose a site as the home");
     let expires = SystemTime::now() + DAY * days.into();
     let mut output = io::stdout().lock();
-    for number in 1..=count {
+    for (number, device) in (1..=count).zip(cluster.new_devices(count as usize)?) {
         let name = if count == 1 { name.clone() } else { format!("{name}-{number}") };
-        writeln!(output, "{}", authority.token(&topology, &name, home, role, expires)?)?;
+        writeln!(
+            output,
+            "{}",
+            authority.token_for(&topology, Identity { device, name, home, role }, expires)?
+        )?;
     }
     Ok(())
 }

@@ -17,7 +17,6 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use seamline_core::{ServerId, Topology};
-use seamline_link::Authority;
 use tempfile::TempDir;
 use tokio::process::{ChildStdin, Command};
 use tokio::time::{sleep, timeout};
@@ -63,7 +62,6 @@ struct Cast {
 /// What it takes to bring on one more device.
 struct Troupe {
     directory: PathBuf,
-    authority: Authority,
     topology: Topology,
 }
 
@@ -134,7 +132,7 @@ Ctrl-C stops it all, and deletes that directory.",
 impl Troupe {
     async fn enrol(&self, name: &str, role: &str, wifi: Option<&Wifi>) -> Result<Handheld> {
         let expires = SystemTime::now() + STORY_TIME_MAX;
-        let token = self.authority.token(&self.topology, name, SITE.parse()?, role.parse()?, expires)?;
+        let token = ClusterDirectory(&self.directory).token(name, SITE.parse()?, role.parse()?, expires)?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["device", "--data", name, "--token", &token.to_string()]);
         command.args(wifi.iter().flat_map(|wifi| ["--proxy", &wifi.url]));
@@ -146,13 +144,12 @@ impl Cast {
     async fn set(directory: &Path, pause: Duration) -> Result<Self> {
         let cluster = ClusterDirectory(directory);
         cluster.create(&local_config(SERVER_COUNT, &[SITE.parse()?])?)?;
-        let (authority, topology) = (cluster.authority()?, cluster.topology()?);
+        let topology = cluster.topology()?;
         let servers = topology.servers.keys().map(|&id| Ok((id, Process::start(directory, id)?)));
         let mut servers: BTreeMap<_, _> = servers.collect::<Result<_>>()?;
         try_join_all(servers.values_mut().map(|(server, _)| server.until_serving())).await?;
 
-        let (troupe, wifi) =
-            (Troupe { directory: directory.to_owned(), authority, topology }, Wifi::start().await?);
+        let (troupe, wifi) = (Troupe { directory: directory.to_owned(), topology }, Wifi::start().await?);
         let (office, ada, ben, gate) = tokio::try_join!(
             troupe.enrol("office", "operator", None),
             troupe.enrol("ada", "till", Some(&wifi)),

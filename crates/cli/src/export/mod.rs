@@ -132,5 +132,5 @@ fn token(Arguments { scope, cluster, token, .. }: &Arguments) -> Result<Token> {
         return Ok(token.clone());
     }
     let (directory, expires) = (ClusterDirectory(cluster), SystemTime::now() + TOKEN_LIFETIME);
-    Ok(directory.authority()?.token(&directory.topology()?, "exporter", *scope, Role::Member, expires)?)
+    directory.token("exporter", *scope, Role::Member, expires)
 }

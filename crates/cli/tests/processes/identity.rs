@@ -167,3 +167,18 @@ async fn fingerprints_are_made_with_a_secret_of_the_clusters_own_which_a_restore
     restore(&mut cluster, 3, "old").await;
     assert_eq!(key_of(&cluster, 3), key);
 }
+
+#[tokio::test]
+async fn a_directory_lists_the_tags_that_it_has_given_out_and_so_does_a_restored_one() {
+    let mut cluster = Cluster::start(3).await;
+    let tokens = [cluster.token("one", north()).await, cluster.token("other", north()).await];
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    for list in ["tags", "old-restored/tags"] {
+        let list = fs::read_to_string(cluster.path(list)).unwrap();
+        assert!(
+            tokens.iter().all(|token| list.lines().any(|tag| tag == token.identity().device.tag())),
+            "{list}"
+        );
+    }
+}

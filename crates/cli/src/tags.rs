@@ -1,0 +1,60 @@
+//! The list of the tags that a cluster's directory has given out, so that no two of its devices share one.
+//!
+//! A tag has only 35 bits of a device's id, and some two of 18,000 random ones are equal with a chance of 0.3%. So an id
+//! is drawn again if its tag is on the list. It is on the disk before its token exists. Ids stay random, so a directory
+//! whose list is old or lost is no worse off than with none.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::iter::repeat_with;
+use std::path::Path;
+
+use seamline_core::DeviceId;
+
+/// Draws ids whose tags are not in the list at `path`, and adds those. Several commands may do so at once.
+pub fn draw_devices(path: &Path, count: usize) -> io::Result<Vec<DeviceId>> {
+    let mut file = File::options().read(true).append(true).create(true).open(path)?;
+    file.lock()?;
+    let mut list = Vec::new();
+    file.read_to_end(&mut list)?;
+    let mut taken: HashSet<_> = String::from_utf8_lossy(&list).lines().map(str::to_owned).collect();
+    let drawn = repeat_with(|| DeviceId(rand::random()));
+    let devices: Vec<_> = drawn.filter(|device| taken.insert(device.tag())).take(count).collect();
+    // The line break comes first, so that a line which a crash cut short spoils no other.
+    let lines: String = devices.iter().flat_map(|device| ["\n".to_owned(), device.tag()]).collect();
+    file.write_all(lines.as_bytes())?;
+    file.unlock()?;
+    file.sync_all()?;
+    if let Some(directory) = path.parent().filter(|_| list.is_empty()) {
+        File::open(directory)?.sync_all()?;
+    }
+    Ok(devices)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// So many random ids would have about twelve such pairs, and three quarters of them from two commands.
+    #[test]
+    fn no_two_devices_share_a_tag() {
+        let directory = tempfile::tempdir().unwrap();
+        let draw = || draw_devices(&directory.path().join("tags"), 300_000).unwrap();
+        let devices =
+            std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(draw)).map(|it| it.join().unwrap()));
+        let tags: HashSet<_> = devices.iter().flatten().map(|device| device.tag()).collect();
+        assert_eq!(tags.len(), 1_200_000, "some share a tag");
+    }
+
+    /// What is left of limits-19. So many would have about twenty-five such pairs.
+    #[test]
+    #[should_panic(expected = "some share a tag")]
+    fn no_two_devices_share_a_tag_although_two_copies_of_a_directory_make_them() {
+        let directory = tempfile::tempdir().unwrap();
+        let devices =
+            ["one", "other"].map(|copy| draw_devices(&directory.path().join(copy), 1_200_000).unwrap());
+        let tags: HashSet<_> = devices.iter().flatten().map(|device| device.tag()).collect();
+        assert_eq!(tags.len(), 2_400_000, "some share a tag");
+    }
+}
