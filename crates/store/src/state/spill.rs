@@ -39,9 +39,6 @@ const LOOKUP_BYTES: usize = 1 << 10;
 const PLACE_BYTES: usize = 256;
 /// A value up to this size lies in its place, so that a crowd of them is read by one scan.
 const SHORT_BYTES_MAX: usize = 256;
-/// An edit that names so many versions finds them by a scan, of up to so many stubs for each.
-const SCANNED_DOTS_MIN: usize = 256;
-const SCANNED_STUBS_PER_DOT: usize = 4;
 /// A seam reads a return in every step that changes it. It takes so many versions and bytes at a time, and removes those.
 const RETURNS_SHOWN_MAX: (usize, usize) = (1024, 1 << 20);
 
@@ -248,43 +245,7 @@ impl Spill {
         self.forget(by.writer, |_| true, shelf)?;
         // In the order of their keys, which is the quickest to look up.
         let replaces = BTreeSet::from_iter(replaces);
-        let is_many = self.has_stored && replaces.len() >= SCANNED_DOTS_MIN;
-        let scanned_to = if is_many { self.forget_by_scan(&replaces, shelf)? } else { None };
-        for dot in replaces {
-            if Some(dot.writer) > scanned_to || self.added.contains_key(&dot.writer) {
-                self.forget(dot.writer, |it| it == dot.sequence, shelf)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Forgets stored versions by one scan of their stubs, while that pays. Returns the last writer that it passed.
-    fn forget_by_scan(&mut self, replaces: &BTreeSet<&Dot>, shelf: Shelf) -> Result<Option<WriterId>> {
-        let Some((first, last)) = replaces.first().zip(replaces.last()) else { return Ok(None) };
-        let from = shelf.entry(Part::Stub, &first.writer.0);
-        let to = [shelf.entry(Part::Stub, &last.writer.0), vec![0]].concat();
-        let (mut named, mut left) = (replaces.iter().peekable(), SCANNED_STUBS_PER_DOT * replaces.len());
-        let (mut passed, mut outcome) = (None, Ok(()));
-        shelf.store.scan(&from, &to, &mut |key, entry| {
-            let writer = WriterId(*key.last_chunk().expect("a stub's key ends with its writer"));
-            while let Some(dot) = named.next_if(|dot| dot.writer <= writer) {
-                if dot.writer == writer && !self.dropped.contains_key(&writer) {
-                    match codec::decode::<Stub>(entry) {
-                        Ok(stub) if stub.sequence == dot.sequence => {
-                            self.tally.versions -= 1;
-                            self.tally.bytes -= stub.value_bytes;
-                            self.dropped.insert(writer, stub);
-                        }
-                        Ok(_) => {}
-                        Err(error) => outcome = Err(error),
-                    }
-                }
-            }
-            (passed, left) = (Some(writer), left - 1);
-            if left > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        outcome.map_err(Volume::State.damaged())?;
-        Ok(passed)
+        replaces.iter().try_for_each(|dot| self.forget(dot.writer, |it| it == dot.sequence, shelf))
     }
 
     fn forget(&mut self, writer: WriterId, is_replaced: impl Fn(u64) -> bool, shelf: Shelf) -> Result<()> {
