@@ -5,7 +5,17 @@ An honest sale waited 379, 244 and 168 ms. The machine was busy: with no attack 
 
 **Cause.** [cuts-4](cuts-4-hidden-versions.md) lets one group replace 20,480 versions. Each costs a lookup of its writer's mark, a lookup of its stub and two deletions, and a group is merged whole, in one turn.
 
-**What was tried.** A profile shows one such group taking about 80 ms at each host, with no hot spot: two fifths are in RocksDB, and no function has a tenth. So no small change gains the margin. Nothing below was built.
+**What was tried.** A profile shows one such group taking about 80 ms at each host, with no hot spot: two fifths are in RocksDB, and no function has a tenth. So no small change gains the margin.
+
+One was built all the same, in the commit "cuts-11: Find the versions that a large removal names by one scan", and reverted. It only helps if the named versions lie close together, and the attacker chooses them.
+These are the processor times of one step that removes 20,480 versions, in the store alone, on a busy machine, three runs each:
+
+| out of a crowd of | by lookups | by a scan |
+| --- | --- | --- |
+| 40,960 | 113, 71, 119 ms | 70, 72, 43 ms |
+| 163,840 | 162, 137, 139 ms | 138, 129, 137 ms |
+
+So a larger crowd than the benchmark's makes the turn longer still. Nothing below was built.
 
 | way | why not |
 | --- | --- |
