@@ -95,6 +95,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("needless-notes", bounds::state_stops_growing_under_a_fixed_set_of_keys, &[Quiet]),
     // Hosts compare their rows although writes go on.
     Guard::scene("hosts-compare-only-in-a-lull", busy_forgeries::a_forged_row_goes_although_writes_never_pause, &[Convergence]),
+    // Also a host that has restarted since it met the forgery.
+    Guard::scene("restarted-host-is-never-outvoted", busy_forgeries::so_it_does_although_its_host_restarts_before_it_is_outvoted, &[Convergence]),
     // A host that is outvoted copies the scope afresh.
     Guard::seeds("outvoted-host-never-yields", Forgery, &[Convergence]),
     // An outvoted host keeps its rows until it has the new ones.

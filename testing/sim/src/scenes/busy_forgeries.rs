@@ -32,8 +32,17 @@ fn shown(world: &mut World) -> Verdict<Vec<Vec<u16>>> {
     (0..HOSTS.len()).map(of).collect()
 }
 
-/// One host is given another group than the rest, and shows it. It may then lose its disk.
-fn require_forgery_gone(plan: Plan, gap_ms: u64, odd: u16, loses_disk: bool) -> Verdict {
+/// What becomes of the odd host.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    GoesOn,
+    LosesDisk,
+    /// It meets the other group while the third host is away, so that nobody can outvote it yet.
+    RestartsInDoubt,
+}
+
+/// One host is given another group than the rest, and shows it.
+fn require_forgery_gone(plan: Plan, gap_ms: u64, odd: u16, fate: Fate) -> Verdict {
     let (mut world, north, run) = (stage(plan, gap_ms)?, scope("north"), RunId(1));
     for (device, host) in ids(&HOSTS).into_iter().enumerate() {
         world.handhelds[device].confined_to = Some(host);
@@ -50,10 +59,17 @@ fn require_forgery_gone(plan: Plan, gap_ms: u64, odd: u16, loses_disk: bool) -> 
     }
     write_for(&mut world, gap_ms, 8)?;
     assert_eq!(shown(&mut world)?[usize::from(odd) - 1], [odd], "the odd host shows its row");
-    if loses_disk {
+    if fate == Fate::LosesDisk {
         world.replace_disk(ServerId(odd), Default::default(), ms(1000));
     }
     world.links.rejoin();
+    if fate == Fate::RestartsInDoubt {
+        let others = Vec::from_iter((1..=5).filter(|&server| server != rest[1]));
+        world.links.divide(&ids(&[rest[1]]), &ids(&others), false, FOR_GOOD);
+        write_for(&mut world, gap_ms, 20)?;
+        world.stop_server(ServerId(odd), ms(4000));
+        world.links.rejoin();
+    }
     write_for(&mut world, gap_ms, 20)?;
     let shown = shown(&mut world)?;
     Rule::Convergence.require(shown.iter().all(|rows| rows.len() == 1 && *rows == shown[0]), || {
@@ -69,10 +85,19 @@ fn require_forgery_gone(plan: Plan, gap_ms: u64, odd: u16, loses_disk: bool) -> 
 #[cfg_attr(test, test)]
 pub(crate) fn a_forged_row_goes_although_writes_never_pause() -> Verdict {
     for (gap_ms, odd, delay_ms) in [(100, 3, 1), (10, 2, 40), (2, 1, 1)] {
-        for loses_disk in [false, true] {
+        for fate in [Fate::GoesOn, Fate::LosesDisk] {
             let plan = Plan { near_delay: ms(delay_ms), ..one_site(5, HOSTS.len()) };
-            require_forgery_gone(plan, gap_ms, odd, loses_disk)?;
+            require_forgery_gone(plan, gap_ms, odd, fate)?;
         }
     }
     Ok(())
+}
+
+/// Its new start has met no forgery, and is never at one cut with another host.
+#[cfg_attr(test, test)]
+pub(crate) fn so_it_does_although_its_host_restarts_before_it_is_outvoted() -> Verdict {
+    [(2, 1, 40), (2, 3, 40), (1, 2, 10)].into_iter().try_for_each(|(gap_ms, odd, delay_ms)| {
+        let plan = Plan { near_delay: ms(delay_ms), ..one_site(5, HOSTS.len()) };
+        require_forgery_gone(plan, gap_ms, odd, Fate::RestartsInDoubt)
+    })
 }
