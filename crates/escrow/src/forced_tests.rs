@@ -25,7 +25,8 @@ fn book(scope: Scope, sequence: u64) -> Book {
     Book::new(scope, sequence).sharing_every(Duration::from_millis(100))
 }
 
-struct Cut<'a>(MemoryCut<'a>, Incarnation);
+/// With the stock scope, if there is one.
+struct Cut<'a>(MemoryCut<'a>, Incarnation, Option<Scope>);
 
 impl Rows for Cut<'_> {
     fn row(&self, key: &str) -> Row {
@@ -47,6 +48,14 @@ impl Rows for Cut<'_> {
     fn incarnation(&self) -> Incarnation {
         self.1
     }
+
+    fn keepers(&self) -> Vec<Scope> {
+        self.2.filter(|_| self.0.scope == root()).into_iter().collect()
+    }
+
+    fn catalog(&self) -> Option<Scope> {
+        (self.2 == Some(self.0.scope)).then(root)
+    }
 }
 
 /// A cluster, or one side of its partition.
@@ -61,11 +70,18 @@ struct Side {
     counter: u64,
     now: Moment,
     incarnation: Incarnation,
+    stock_scope: Option<Scope>,
 }
 
 impl Side {
     fn with(supply: Supply) -> Self {
-        let mut side = Self {
+        let mut side = Self::empty(None);
+        assert!(side.change(StockChange::Create(supply)));
+        side
+    }
+
+    fn empty(stock_scope: Option<Scope>) -> Self {
+        Self {
             rows: scopes().map(|scope| (scope, BTreeMap::new())).into(),
             books: scopes().map(|scope| (scope, book(scope, 0))).into(),
             log: Vec::new(),
@@ -73,9 +89,8 @@ impl Side {
             counter: 0,
             now: Moment::default(),
             incarnation: Incarnation::FIRST,
-        };
-        assert!(side.change(StockChange::Create(supply)));
-        side
+            stock_scope,
+        }
     }
 
     /// Keeps the old voters and the north. Returns the side with the forced root and the south.
@@ -115,7 +130,7 @@ impl Side {
 
     fn decide<T>(&mut self, scope: Scope, requests: impl FnOnce(&mut Draft<'_>) -> T) -> T {
         let cut = MemoryCut { scopes: &self.rows, scope, root_and_sites: &scopes(), may_be_forged: false };
-        let cut = Cut(cut, self.incarnation);
+        let cut = Cut(cut, self.incarnation, self.stock_scope);
         let book = self.books.get_mut(&scope).unwrap();
         let mut draft = book.draft(&cut);
         for (key, _) in [NOTICE_PREFIX, RETURN_PREFIX].into_iter().flat_map(|prefix| cut.scan(prefix)) {
@@ -502,6 +517,50 @@ fn nor_if_it_was_lost_with_a_cut() {
     side.upload(word);
     assert!(side.change(StockChange::Add(row("C B"))));
     assert_eq!(["A", "B"].map(|seat| sells(&mut side, seat)), [true, false], "B is sold twice");
+}
+
+/// The word goes from its lender to the root, since no seam has the item. That is created again at any moment.
+#[test]
+fn nor_if_its_whole_item_was_lost_with_a_cut_and_a_stock_scope_keeps_the_new_one() {
+    let depot = scopes()[2];
+    for (lender, moment) in [depot, root()].into_iter().flat_map(|it| (0..3).map(move |at| (it, at))) {
+        let mut lost = Side::empty(Some(lender).filter(|&it| it == depot));
+        assert!(lost.change(StockChange::Create(row("A B"))));
+        let Right { grant, units, .. } = lost.claim(lender, Want::Seats(seats("B"))).unwrap();
+
+        let mut side = Side { counter: lost.counter, ..Side::empty(Some(depot)) };
+        let dot = |run| Dot { writer: WriterId::of_run(DeviceId(0), RunId(run)), sequence: 1 };
+        side.merge(Group { dot: dot(1), home: side.home, edits: late_sale(&grant, units.clone()) });
+        for (step, scope) in [depot, root(), depot, root(), depot].into_iter().enumerate() {
+            if step == moment {
+                let (id, changes) = (RequestId(1), vec![(ITEM.into(), StockChange::Create(row("A B")))]);
+                let request = StockRequest { id, scope: root(), changes, dry_run: false, key: None };
+                // The root has yet to see any return.
+                let rows = side.rows[&root()].clone();
+                side.rows.get_mut(&root()).unwrap().retain(|key, _| !key.starts_with(RETURN_PREFIX));
+                side.decide(root(), |draft| draft.change_stock(DeviceId(0), &request)).unwrap();
+                side.rows.get_mut(&root()).unwrap().extend(rows.scan(RETURN_PREFIX));
+            }
+            side.decide(scope, |_| ());
+        }
+        assert!(!side.item(depot).free.contains(1), "B is on sale again: {lender}, {moment}");
+
+        let edits = vec![Return::new(grant, units, false).refund_edit()];
+        side.merge(Group { dot: dot(2), home: side.home, edits });
+        [root(), depot].into_iter().for_each(|scope| side.decide(scope, |_| ()));
+        let Item { free, frozen, .. } = side.item(depot);
+        assert_eq!((&free | &frozen).len(), 2, "the refund is lost: {lender}, {moment}");
+    }
+}
+
+/// The keeper cannot tell that the map has changed, since the sale's place is in it and nothing was restored.
+#[test]
+#[should_panic(expected = "B is on sale after its sale has arrived")]
+fn a_seat_that_a_cut_lost_is_not_sold_again_although_it_was_first_added_in_another_place() {
+    let (mut side, (_, word)) = (Side::with(row("A")), lose_added_seats());
+    assert!(side.change(StockChange::Add(row("C B"))));
+    side.upload(word);
+    assert!(!sells(&mut side, "B"), "B is on sale after its sale has arrived");
 }
 
 #[test]

@@ -20,10 +20,13 @@ impl Draft<'_> {
         loan.terms == Terms::Lost || self.is_from_before_a_restore(&loan.grant)
     }
 
-    /// The seam that dealt this one the units of one of its grants.
+    /// The seam that dealt this one the units of one of its grants, or that keeps them since their item was lost.
     pub(super) fn dealer_of(&self, grant: &Grant) -> Option<Scope> {
-        let is_of_slice = grant.lender == self.scope() && grant.lender != grant.scope;
-        is_of_slice.then(|| self.keeper_of(grant.scope, &grant.item)).filter(|&keeper| keeper != self.scope())
+        (grant.lender == self.scope()).then(|| self.other_keeper_of(grant)).flatten()
+    }
+
+    fn other_keeper_of(&self, grant: &Grant) -> Option<Scope> {
+        Some(self.keeper_of(grant.scope, &grant.item)).filter(|&keeper| keeper != self.scope())
     }
 
     /// Keeps what a refund that has found no right names of a grant that may be lost, and that its loan has never had.
@@ -113,7 +116,8 @@ impl Draft<'_> {
             self.note_lent_again(name, &loan.places(&twice));
         }
         let rest = Return::late_sale(grant.clone(), sold - &booked);
-        match self.dealer_of(grant) {
+        // The lender sends the root the word of an item that is lost, which may since have been created again.
+        match self.other_keeper_of(grant).filter(|_| [grant.lender, grant.scope].contains(&self.scope())) {
             _ if rest.sold.is_empty() => {}
             Some(keeper) => self.put(keeper, rest.key(), Some(codec::encode(&rest).into())),
             None => {
