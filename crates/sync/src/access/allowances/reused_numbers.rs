@@ -15,9 +15,20 @@ fn north() -> Scope {
     "north".parse().unwrap()
 }
 
+fn hold(id: u64) -> Claim {
+    Claim { for_later: true, ..Claim::new(ClaimId(id), north(), "cap", Want::Count(10)) }
+}
+
 /// Whether a second hold of all that the role allows gets through, after the first and then `meanwhile`. That is given a
 /// way to screen a claim, which says whether it went on unchanged.
 fn can_hold_twice(meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowances, Claim) -> bool)) -> bool {
+    can_hold_after(hold(1), meanwhile)
+}
+
+fn can_hold_after(
+    first: Claim,
+    meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowances, Claim) -> bool),
+) -> bool {
     let identity =
         Identity { device: DEVICE, name: "till".into(), home: north(), role: "till".parse().unwrap() };
     let (incarnation, servers, scopes, stock_scopes, roles, revoked, distrust, sealed_scopes) =
@@ -47,9 +58,8 @@ fn can_hold_twice(meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowance
         let asker = (SessionId(1), &identity, HOLDER);
         allowances.screen(asker, vec![claim.clone()], &current, &mut Outbox::default()).unwrap() == [claim]
     };
-    let hold = |id| Claim { for_later: true, ..Claim::new(ClaimId(id), north(), "cap", Want::Count(10)) };
     let mut allowances = Allowances::default();
-    assert!(passes(&mut allowances, hold(1)));
+    assert!(passes(&mut allowances, first));
     meanwhile(&mut allowances, &passes);
     passes(&mut allowances, hold(2))
 }
@@ -88,4 +98,18 @@ fn a_cancellation_of_the_claims_before_it_makes_none() {
         row.merge(dot, &Op::Write { replaces: Vec::new(), value: codec::encode(&right).into() });
         allowances.holdings.values_mut().for_each(|holdings| holdings.note(&key, &row));
     }));
+}
+
+/// A router passes on the refusal of a pending sale's claim that it has given up, while it pursues the next copy.
+#[test]
+fn the_late_refusal_of_an_earlier_copy_makes_none() {
+    let pending = |id| Claim { is_pending: true, ..hold(id) };
+    for (is_retried, has_room) in [(false, true), (true, false)] {
+        let can = can_hold_after(pending(1), |allowances, passes| {
+            refuse(allowances, Refusal::Unavailable);
+            assert!(!is_retried || passes(allowances, pending(1)));
+            refuse(allowances, Refusal::NoneNow);
+        });
+        assert_eq!(can, has_room);
+    }
 }
