@@ -206,6 +206,36 @@ fn a_salvaged_device_uploads_just_what_its_server_lacks_of_the_groups_that_were_
     }
 }
 
+/// The write that took the second group out of the outbox is lost, so that is still there. The later ones are not.
+#[test]
+fn a_salvage_puts_back_the_groups_that_were_covered_after_a_lost_write() {
+    for has_last in [false, true] {
+        let mut bench = Bench::online();
+        let mut dots = Vec::from(["a", "b", "c", "d"].map(|key| covered(&mut bench, key, Vec::new())));
+        dots.extend(has_last.then(|| bench.commit(|tx| tx.put(home(), "last", "")).unwrap()));
+        let (mut records, key) = (bench.backup(), |table: &[u8]| [table, &2u64.to_be_bytes()].concat());
+        let second = records.remove(&key(b"r")).unwrap();
+        records.insert(key(b"j"), second);
+        crate::salvage::salvage(&mut bench, records);
+        assert_eq!(deliver_salvaged(&mut bench, &[]), Vec::from_iter(dots.iter().map(|dot| (*dot, true))));
+    }
+}
+
+/// A mark for a group that was deleted long ago must not take a newer one out of the outbox.
+#[test]
+fn but_none_of_another_run_after_a_group_that_no_server_has() {
+    let mut bench = Bench::online();
+    let old = covered(&mut bench, "old", Vec::new());
+    bench.restart();
+    let new = bench.commit(|tx| tx.put(home(), "new", "")).unwrap();
+    let (mut records, key) = (bench.backup(), |number: u64| [&b"r"[..], &number.to_be_bytes()].concat());
+    records.remove(&b"r"[..]).unwrap();
+    let stale = records.remove(&key(1)).unwrap();
+    records.insert(key(3), stale);
+    crate::salvage::salvage(&mut bench, records);
+    assert_eq!(deliver_salvaged(&mut bench, &[old]), [(new, true)]);
+}
+
 /// The damaged files also yield records of another numbering, which were deleted long ago.
 #[test]
 fn stale_records_cannot_put_a_salvaged_outbox_out_of_order() {
