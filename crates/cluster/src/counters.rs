@@ -47,7 +47,7 @@ pub struct Counters {
     pub forged_groups: u64,
     /// Times that a removed server brought a group again whose fingerprint was forgotten. Each is an alarm.
     pub unchecked_groups: u64,
-    /// Devices that had seen a cut which no server has any more. Each is an alarm.
+    /// Devices that had seen a cut which no server has any more, and sales that it took on a right that it lacked. Each is an alarm.
     pub lost_cuts: u64,
     /// Requests forwarded to seams, each time that they were sent.
     pub seam_requests: u64,

@@ -59,6 +59,5 @@ pub(crate) fn nor_is_it_if_its_till_has_been_salvaged() -> Verdict {
     // The sync of a later edit keeps the power cut from putting the sale back.
     let salvage =
         "till synced\nroute till\nput till later\nawait till saved\ncrash till\nsalvage till\nstart till";
-    let script = script.replace("till saved", salvage);
-    play(&script.replace("s1 lost_history and ", ""), Rule::NoOversell)
+    play(&script.replace("till saved", salvage), Rule::NoOversell)
 }
