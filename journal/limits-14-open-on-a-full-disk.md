@@ -9,7 +9,7 @@ Every write first tries to file those, and the device tries one each second. The
 
 Until then no disk knows of the run, so the next could reuse its claim ids. It asks only for sessions that upload, as a device with too many runs does. Of a newer topology it takes only where the hosts are.
 
-A kill may have come between a sale and its witness. If that sale were shown, a backup from before it could sell its units again. So this open first ends the last run's sync, which only overwrites the note and the witness.
+A kill may have come between a sale and its witness. If that sale were shown, a backup from before it could sell its units again. So this open first ends the last run's sync, which only overwrites the witness and [then the note](opened-2-noted-before-witnessed.md).
 
 A reserve file would have been less code. But it must be as large as a flush, some 20 MiB, and whatever is filling the disk takes the room as soon as it is given up.
 
