@@ -15,9 +15,9 @@ A copy no longer has a sale that was saved only after the copy was taken, unless
 The journal's note called that sale saved, so the copy kept it. The note was written before the witness, and it covered whatever the sync had found in the journal, also a sale that came after the sync's witness was chosen.
 Now the note is written last, and covers only what had been written when the sync was asked for. A salvage also kept every record that it could read. Now it asks the witness too, and leaves out a copy's unsaved records, unless the note is lost.
 
-That costs no further sync. But while the witness cannot be written the note stands still, so damage to the cuts that are shown meanwhile passes for a tear.
+That costs no further sync. But while the witness cannot be written the note stands still, so [no cut is shown meanwhile](opened-1-cut-shown-while-the-witness-fails.md).
 
-**What is left.** The database does not say which of its records were saved. So a copy still has a sale that was *filed* and never witnessed: by a flush just before a crash, by an open that crashes too, or by a close while the witness fails. An open on a full disk, which notes the last run's records before it moves the witness, has the same gap.
+**What is left.** The database does not say which of its records were saved. So a copy still has a sale that was *filed* and never witnessed: by a flush just before a crash, by an open that crashes too, or by a close while the witness fails.
 With the two restores above, that uploads both sales, and raises `DoubleSpend`. Only one customer was told yes. And a `Storage` of your own has no such check at all. Three ways were weighed, and none was built:
 
 - The witness lists how far each run came, and each unwitnessed group has a record that undoes it, memos and all. That would serve any storage. But a sector holds only some 25 runs. And if the witness was rolled back with a snapshot,

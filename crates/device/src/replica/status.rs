@@ -92,7 +92,7 @@ pub(super) fn waiting_for(
         (!uplink.is_connected(), WaitingFor::Connection),
         (!uplink.is_welcome(), WaitingFor::Welcome),
         (outbox.received() < outbox.saved(), WaitingFor::Receipt),
-        (outbox.saved() < outbox.committed(), WaitingFor::Disk),
+        (outbox.saved() < outbox.committed() || outbox.sync_failure().is_some(), WaitingFor::Disk),
         (!is_caught_up, WaitingFor::CatchUp),
         (!outbox.is_empty(), WaitingFor::Cut),
     ];

@@ -38,6 +38,29 @@ fn a_refund_that_a_gate_has_shown_outlasts_a_power_cut() {
     }
 }
 
+/// Its record is then not noted as saved. So damage to it passes for a tear, and an open with no witness leaves it out.
+#[test]
+fn a_cut_is_not_shown_while_the_witness_fails() {
+    for is_mended in [false, true] {
+        let mut bench = slow_gate();
+        news(&mut bench, "ticket", "void");
+        for _ in 0..2 {
+            bench.held_sync.take().expect("a sync is under way");
+            bench.replica.synced(bench.now, Err(SyncFailure::Witness("worn out".into())));
+            bench.idle_ms(1100);
+        }
+        assert_eq!(bench.replica.status(bench.now).waiting_for, Some(WaitingFor::Disk));
+        if is_mended {
+            end_sync(&mut bench);
+            assert_eq!(bench.shown(), ["ticket=void"]);
+        }
+        let shown = bench.shown();
+        bench.holds_syncs = false;
+        bench.cut_power();
+        assert_eq!(bench.shown(), shown, "the view goes back");
+    }
+}
+
 #[test]
 fn a_cut_and_the_answer_behind_it_wait_for_a_sync_that_began_after_it_came() {
     let mut bench = slow_gate();

@@ -77,18 +77,20 @@ fn each_sync_shows_just_the_sales_that_it_saved() {
 #[test]
 fn a_sale_stays_out_of_sight_while_the_disk_cannot_save_it_and_reads_go_on() {
     let mut bench = slow_till();
+    bench.cut(&[], vec![(FIRST_SHAPE, vec![register("news", "sun")])]);
+    end_sync(&mut bench);
     sell(&mut bench, "order/1");
     bench.held_sync = None;
     bench.replica.synced(bench.now, Err(SyncFailure::Witness("no space left".into())));
     assert!(bench.replica.check_saving().is_err());
     bench.cut(&[], vec![(FIRST_SHAPE, vec![register("news", "rain")])]);
-    // A cut needs only the journal's sync, and the next try gets that far too.
+    // That cut cannot be saved either, so reads go on from the one before.
     bench.idle_ms(1100);
     bench.held_sync.take().expect("a sync is under way");
     bench.replica.synced(bench.now, Err(SyncFailure::Witness("no space left".into())));
     // This makes the overlays afresh.
     bench.replica.watch(Shape::new(root(), "other/"), Duration::ZERO).unwrap();
-    assert_eq!((bench.shown(), held(&bench)), (vec!["news=rain".into()], 2));
+    assert_eq!((bench.shown(), held(&bench)), (vec!["news=sun".into()], 2));
 
     bench.idle_ms(1100);
     end_sync(&mut bench);
