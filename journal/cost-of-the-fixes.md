@@ -46,4 +46,5 @@ A real handheld has a disk to itself, but its flash is slower, and was not measu
 | a restored copy's pending sales wait | a host of its home is silent | limits-10 |
 | new seats of an item must be released | a restore had lost some that were sold | twice-1 |
 | a device keeps up to 128 MiB of received edits | a host of its home is away | lostcut-4 |
+| a device cannot move to another site | fewer than three hosts of its home answer | lostcut-4 |
 | a device uploads 200 sales a second | they are on rights that a restore lost | cuts-9 |

@@ -28,11 +28,15 @@ That costs three empty reads for every 4 MiB, repeated every few seconds while a
 The server's marks take out again those that it has, before any is sent. A sale that it lacks is taken as [any salvaged one](uploads-4-salvage-and-lost-cut.md), and its lender is told.
 The cost is a larger outbox until the first cut. And if the cluster is restored before that, those edits come back, which another device would have dropped.
 
+**Before a move.** A move to another site replaced the device's files as soon as a cut had its groups, which is on two disks. They cannot be carried over, since the new device may not upload in the old one's name.
+So a move now [consults](../crates/device/src/shell/moving.rs) the old home's hosts, and fails with a clear error unless three have it all, or all if there are fewer. The cost is that no device can leave a home while fewer than three of its hosts are up.
+The test is `moving::it_waits_until_three_hosts_have_what_it_wrote`.
+
 **What is left.** A restore of the cluster drops those groups on purpose.
 
 - Past 128 MiB the oldest are dropped all the same. We first had no bound. But then one dead server fills the disk of every busy gateway, and all of it must go back into the outbox in one write.
   A finite disk must at some point drop them or stop selling. `a_group_is_uploaded_again_however_much_has_followed_it` is expected to fail.
-- The device's copy is the third, and can be lost too: by damage, or by a restore of the device. A move to another site drops it, and so does the first cut after a salvage, for the groups before a damaged one.
+- The device's copy is the third, and can be lost too: by damage, or by a restore of the device. The first cut after a salvage drops it too, for the groups before a damaged one.
 
 **Tests.** The scene `a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again`, with the fail point `lost-cut-loses-its-sales`; the trace `lost-sales`; `lost_cuts::` in the device's scripted tests; `lost_disks::` on real processes; and the simulator's `script::lost_disks`, which plays random trade and loses two disks once or twice, with salvages and without.
 For a salvage, the scene `nor_is_it_if_its_till_has_been_salvaged`, with `salvage-drops-covered-groups` and `salvaged-sale-stays-on-sale`.

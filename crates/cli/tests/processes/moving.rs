@@ -62,3 +62,27 @@ async fn it_uploads_its_sales_and_hands_back_its_rights_first() {
     assert_has(&till.ask(json!({ "op": "takings", "day": "fri" })).await, takings.clone());
     office.until(json!({ "op": "takings", "day": "fri", "site": "south" }), takings).await;
 }
+
+/// Its files would otherwise go while they had the third copy of its edits.
+#[tokio::test]
+async fn it_waits_until_three_hosts_have_what_it_wrote() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let _office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    let token = cluster.token_as("till-south", south(), "till").await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    till.sell("s", &[line("1A", 100)]).await;
+    till.stop().await;
+
+    cluster.kill(3).await;
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    assert_fails(&mut moving(&cluster, &token), "only 2 hosts of north").await;
+    let mut till = Staff::reopen(&cluster, "till").await;
+    assert_has(&till.ask(json!({ "op": "takings", "day": "fri" })).await, json!({ "total": 100 }));
+    till.stop().await;
+
+    cluster.restart(3);
+    cluster.until_all_serve().await;
+    assert!(output_of(&mut moving(&cluster, &token)).await.contains("till-south, at south"));
+}

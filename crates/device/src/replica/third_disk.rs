@@ -15,9 +15,9 @@ use crate::uplink::Uplink;
 use crate::{Error, GroupNumber};
 
 /// So many hosts must answer, or all if the home has fewer.
-const DISKS: usize = 3;
+pub(crate) const DISKS: usize = 3;
 /// The root has every server for a host.
-const ASKED_MAX: usize = 5;
+pub(crate) const ASKED_MAX: usize = 5;
 
 #[derive(Default)]
 pub(super) struct ThirdDisk {
