@@ -19,7 +19,12 @@ Worse, the [audit](ticket-audit.md) found the first ticket's label in the wrong 
 The audit now [remembers the seats](../crates/console/src/audit/lost_seats.rs) of valid tickets from before a restore that are not on their loans. If there are any, it walks the orders again, and raises `DoubleSpend` for each that has two valid tickets, with both sales.
 And a first ticket whose seats were all added since the restore, or that is right in all its others, has an alarm that says so and accuses nobody. That costs a second walk while such a ticket is valid, and nothing in a sale.
 
-**What is left.** An app that spends seats and writes no orders gets no alarm, since only orders have labels. Every spend would have to carry them, which changes each sale's encoding and was not built.
+**Without tickets.** An app that spends seats and writes no orders got no alarm, since only orders have labels. Now, when a late sale names a seat that the backup lacked, the seam lists the new seats that are out by then, as any of them may be that one.
+The [audit](../crates/console/src/audit/doubted_seats.rs) raises `DoubleSpend` for those that are still out, unless every such late sale has an order, in which case the search above is exact.
+The cost is two more rows for such an item, another walk of the orders, and an alarm that says "may": it is raised too if the seats were others, and stays while they are sold, even if the first sale is refunded. No encoding changes.
+
+**What is left.** A seat that the operator releases after the sale has arrived is not listed, or following the runbook would raise an alarm for good. So if that was the sold one, in another place, and either sale has no order, there is no `DoubleSpend`.
+Nor is there if only the second sale lacks an order, though the first ticket then has its own alarm. To be exact, every spend would have to carry its labels, which changes each sale's encoding and was not built.
 The search is only for tickets from before a restore. A sale on a right that was lost with a cut raises `LostHistory`. After a second restore, whose backup has the seats that were added again, the first ticket's alarm is the old one.
 After a lost cut, seats that were added again before the sale arrived are not frozen at all, since nothing says which are new. If they are in another order, the sold one stays on sale.
 `a_seat_that_a_cut_lost_is_not_sold_again_although_it_was_first_added_in_another_place` is expected to fail. Freezing all that item's free seats at every sale on a lost grant would stop its trade, and was not built.
@@ -28,4 +33,5 @@ Seats whose sale is lost too, and counted stock that is added again, rest on the
 **Tests.** In `escrow`, `a_sold_seat_that_a_restore_lost_is_not_on_sale_when_it_is_added_again` and the two after it. On processes, `seats_that_were_added_after_the_backup_and_sold_offline_are_not_sold_when_they_are_added_again`
 and `a_sold_seat_that_its_lenders_old_rows_lack_is_not_on_sale_when_it_is_added_again`.
 For the alarm, in `restored_books::`, `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_has_an_alarm` and `a_lost_seat_that_is_released_and_sold_again_has_an_alarm_until_it_has_one_ticket`.
-In `escrow`, `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_raises_the_alarm` is expected to fail.
+Without tickets, `a_lost_seat_that_is_spent_twice_without_tickets_has_an_alarm`, and in `escrow`, `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_is_listed`.
+`a_lost_seat_that_is_released_in_another_place_and_sold_again_is_listed` is expected to fail.

@@ -564,12 +564,38 @@ fn a_seat_that_a_cut_lost_is_not_sold_again_although_it_was_first_added_in_anoth
 }
 
 #[test]
-#[should_panic(expected = "two sales of B raise no alarm")]
-fn a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_raises_the_alarm() {
+fn a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_is_listed() {
     let (mut side, word) = lose_added_seats();
     assert!(side.change(StockChange::Add(row("C B"))) && sells(&mut side, "B"));
     side.upload(word);
-    assert!(!side.rows[&root()].scan(TWICE_PREFIX).is_empty(), "two sales of B raise no alarm");
+    assert_eq!(doubted_seats(&side), [(2..3).into()], "two sales of B raise no alarm");
+}
+
+/// What is left of twice-1 in the README. The seam cannot tell it from the release of C in the test below.
+#[test]
+#[should_panic(expected = "two sales of B raise no alarm")]
+fn a_lost_seat_that_is_released_in_another_place_and_sold_again_is_listed() {
+    let (mut side, word) = lose_added_seats();
+    side.upload(word);
+    assert!(side.change(StockChange::Add(row("C B"))) && side.change(StockChange::ReleaseAll));
+    assert!(sells(&mut side, "B"));
+    assert!(!doubted_seats(&side).is_empty(), "two sales of B raise no alarm");
+}
+
+fn doubted_seats(side: &Side) -> Vec<Units> {
+    let rows = side.rows[&root()].scan(seamline_core::rights::DOUBTED_SEATS_PREFIX);
+    rows.iter().map(|(_, row)| codec::decode(row.value().unwrap()).unwrap()).collect()
+}
+
+#[test]
+fn neither_an_old_seat_nor_one_that_is_released_after_the_lost_sale_is_listed() {
+    let (mut side, word) = lose_added_seats();
+    assert!(side.change(StockChange::ReleaseAll) && sells(&mut side, "A"));
+    assert!(side.change(StockChange::Add(row("B C"))));
+    side.upload(word.clone());
+    assert!(side.change(StockChange::Release(Want::Seats(seats("C")))) && sells(&mut side, "C"));
+    side.upload(word);
+    assert_eq!(doubted_seats(&side), []);
 }
 
 #[test]

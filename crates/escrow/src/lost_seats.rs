@@ -3,10 +3,11 @@
 //! A sale names its seats by their places in the map, and the labels went with the map. So any seat that is added to that
 //! item afterwards may be the one that was sold. Such seats are frozen, until an operator says that they are unsold.
 //! Those in the very places that were sold most likely are not, so they are released only by name.
+//! Those that are lent before the sale arrives cannot be frozen. They are listed, and the console's audit raises the alarm.
 
-use seamline_core::Units;
 use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{Item, Slice};
+use seamline_core::{Units, codec};
 
 use super::Draft;
 
@@ -30,6 +31,29 @@ impl Draft<'_> {
         if self.item(name).is_some_and(is_new) {
             self.doubt_new_seats(name, &Units::default());
         }
+    }
+
+    /// Must follow the booking of a sale from before a restore. If the backup lacked any of its seats, this lists the new
+    /// ones that are out, other than on such sales.
+    pub(super) fn note_seats_lent_meanwhile(&mut self, name: &str, places: &Units) {
+        let Some(item) = self.item(name).filter(|item| item.seated) else { return };
+        let new = Units::from(item.first_new_unit..SEATS_MAX as u64);
+        let lost = places & &new;
+        if lost.is_empty() {
+            return;
+        }
+        let Some(late) = self.add_to_list(Item::late_seats_key(name), &lost) else { return };
+        let lent = &(&self.units_out(name) & &new) - &late;
+        self.add_to_list(Item::doubted_seats_key(name), &lent);
+    }
+
+    /// Returns the whole list, unless it had those units already.
+    fn add_to_list(&mut self, key: String, units: &Units) -> Option<Units> {
+        let listed = self.units_of_all_epochs(&key);
+        self.note_grant_read(codec::encoded_len(&listed));
+        let all = Some(&listed | units).filter(|all| *all != listed)?;
+        self.write(key, &all);
+        Some(all)
     }
 
     fn doubt_new_seats(&mut self, name: &str, lost: &Units) {

@@ -317,3 +317,33 @@ async fn a_lost_seat_that_is_released_and_sold_again_has_an_alarm_until_it_has_o
     office.until(json!({ "op": "refund", "sale": sale("again") }), json!({})).await;
     until_sold_twice(&cluster, &[]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_seat_that_is_spent_twice_without_tickets_has_an_alarm() {
+    let mut cluster =
+        Cluster::start_with(3, "[[scope]]\nname = \"depot\"\nhosts = [1, 2, 3]\nstock = true").await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    add_row(&mut till, ["3A", "3B"]).await;
+    let needs =
+        json!([{ "item": "arena", "seats": ["3A"] }, { "scope": "tour", "item": "final", "seats": ["3A"] }]);
+    let (spend, confirmed) = (json!({ "op": "spend", "needs": needs }), json!({ "outcome": "confirmed" }));
+    till.hold("3A").await;
+    let hold = json!({ "op": "hold", "scope": "tour", "item": "final", "seats": ["3A"] });
+    till.until(hold, json!({ "outcome": "held" })).await;
+    till.go_offline(&cluster).await;
+    assert_has(&till.ask(spend.clone()).await, confirmed.clone());
+    restore_all(&mut cluster, 3, "old").await;
+
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    add_row(&mut office, ["3B", "3A"]).await;
+    office.until(spend, confirmed).await;
+    deliver_late_sales(&cluster, &mut till).await;
+    eventually("the alarms", async || {
+        let shown = cluster.alarms().await;
+        let is_named = |item| shown.contains(&format!("Double Spend: {item}. 1 seat may have two buyers"));
+        ["north:arena", "tour:final"].iter().all(is_named)
+    })
+    .await;
+}

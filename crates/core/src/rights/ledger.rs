@@ -19,6 +19,10 @@ pub const CLOSED_PREFIX: &str = "$closed/";
 pub const TWICE_PREFIX: &str = "$twice/";
 /// What the key of every item's list of [lost seats](Item::lost_seats_key) starts with.
 pub const LOST_SEATS_PREFIX: &str = "$lost-seats/";
+/// What the key of every item's list of [late seats](Item::late_seats_key) starts with.
+pub const LATE_SEATS_PREFIX: &str = "$late-seats/";
+/// What the key of every item's list of [doubted seats](Item::doubted_seats_key) starts with.
+pub const DOUBTED_SEATS_PREFIX: &str = "$doubted-seats/";
 
 /// An item's stock. Each unit of it is free, frozen, out on exactly one [`Loan`], or in one site's [`Slice`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,6 +153,17 @@ impl Item {
     /// The row has the [`Units`] that such sales named, and that were not in the map then.
     pub fn lost_seats_key(item: &str) -> String {
         format!("{LOST_SEATS_PREFIX}{item}")
+    }
+
+    /// The key of the [`Units`] that sales from before a restore have named, of seats that the backup lacked.
+    pub fn late_seats_key(item: &str) -> String {
+        format!("{LATE_SEATS_PREFIX}{item}")
+    }
+
+    /// The key of the [`Units`] that were added since that restore, and were lent already when such a sale arrived. Any of
+    /// them may be its seat.
+    pub fn doubted_seats_key(item: &str) -> String {
+        format!("{DOUBTED_SEATS_PREFIX}{item}")
     }
 
     /// Which of the stock scopes, in order of name, gets a new item. Only its creation asks: then the row says.

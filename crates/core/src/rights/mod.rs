@@ -13,6 +13,8 @@
 //! | `$twice/<item>` | the item | the seam | the units that are out in two places, while there are any |
 //! | `$once-twice/<item>` | the item | the seam | at least the units that ever were |
 //! | `$lost-seats/<item>` | the item | the seam | the numbers of sold seats that a restore or a lost cut took from its map |
+//! | `$late-seats/<item>` | the item | the seam | the numbers that late sales have named, of seats that the backup lacked |
+//! | `$doubted-seats/<item>` | the item | the seam | the new seats that were lent already when such a sale arrived |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |
 //! | `$return/+<number>/<hash>` | the item | a server | the same, if it tells of a sale from before a restore |
@@ -45,8 +47,8 @@ mod top_up;
 
 pub use claim::{Claim, ClaimId, Refusal, Shortage, Want};
 pub use ledger::{
-    CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, LOST_SEATS_PREFIX, Lent, Loan, OPEN_PREFIX, SeatMap,
-    TWICE_PREFIX, Terms,
+    CLOSED_PREFIX, DOUBTED_SEATS_PREFIX, Enrolment, ITEM_PREFIX, Item, LATE_SEATS_PREFIX, LOST_SEATS_PREFIX,
+    Lent, Loan, OPEN_PREFIX, SeatMap, TWICE_PREFIX, Terms,
 };
 pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use right::{
