@@ -227,3 +227,35 @@ async fn a_till_that_has_split_the_list_of_units_out_twice_can_be_released() {
         .await;
     office.until_stock("north", "cup", json!({ "free": UNITS, "sold": 0 })).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_release_says_so_if_a_waiting_sale_has_kept_units_frozen() {
+    const UNITS: u64 = 400_000;
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    let create = json!({ "op": "create_items", "items": [{ "item": "cup", "count": UNITS }] });
+    office.until(create, json!({})).await;
+    office.until_stock("north", "cup", json!({ "free": UNITS })).await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+
+    // Six of these scatter the frozen units as far as they may be, so the seventh waits. The last sale adds no run.
+    let scattered = (0..7).map(|part| (part * 20_000..(part + 1) * 20_000).step_by(2).collect());
+    let (holder, claim) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1));
+    for (number, units) in (1..).zip(scattered.chain([(UNITS - 1..UNITS).into()])) {
+        let (scope, item, incarnation) = (north(), "cup".into(), Incarnation::FIRST);
+        let key = Grant { scope, item, lender: scope, number, holder, claim, incarnation }.right_key();
+        upload_late(&cluster, &raw, number, Edit { scope, key, op: Op::Spend(units) }).await;
+    }
+    office.until_stock("north", "cup", json!({ "sold": 60_001 })).await;
+
+    let mut release = cluster.command("release-frozen", "--cluster . --accept-selling-twice");
+    let output = release.output().await.unwrap();
+    let (said, error) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(!output.status.success() && error.contains("still frozen"), "{said}{error}");
+    office.until_stock("north", "cup", json!({ "sold": 70_001, "frozen": 9999 })).await;
+    assert!(output_of(&mut release).await.contains("Released 9999 units"));
+    office.until_stock("north", "cup", json!({ "frozen": 0 })).await;
+}
