@@ -1,4 +1,4 @@
-# answers-4: a sale that upgrades had put on many days could not be refunded
+# answers-4: a sale that upgrades had put on many days could not be refunded (partly fixed)
 
 **How it showed.** A sale of eight passes had four upgraded, each to 32 other days. Its refund was rejected as 1,049 edits.
 

@@ -37,3 +37,4 @@ A decision can hold two long lists, where it held one. A release whose seam has 
 `the_audit_that_a_return_brings_about_is_spread_over_decisions` and `a_unit_is_free_just_when_no_loan_has_it_however_loans_change_while_they_are_read`.
 On real processes, `a_till_that_makes_up_many_lost_grants_is_slowed` and `a_till_that_has_split_the_list_of_units_out_twice_can_be_released`.
 `the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decisions` is expected to fail.
+So are `the_audit_that_a_sites_notice_brings_about_is_spread_over_decisions` and `one_more_unit_that_is_out_twice_is_noted_in_a_small_decision`.

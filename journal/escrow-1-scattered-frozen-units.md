@@ -1,4 +1,4 @@
-# escrow-1: made-up late sales could scatter an item's frozen units without bound
+# escrow-1: made-up late sales could scatter an item's frozen units without bound (partly fixed)
 
 **How it showed.** By reading, and then in the escrow. After a restore no server can check a sale on a lost right. A tampered till could so sell every other frozen unit, or sell a range and give every other unit back,
 on as many made-up grants as it liked. The leader copies and compares that set in each decision about the item.
@@ -14,3 +14,4 @@ The sale then takes it off sale again, or raises the alarm, as one that comes af
 A thief's waiting sale can span the whole item. Nothing is then released until `release --unordered` has taken that device's units back.
 
 **Tests.** `forced_tests::made_up_late_sales_cannot_scatter_frozen_units_without_end_and_none_that_waits_is_released`, `nor_can_their_refunds` and `a_release_gets_further_however_many_sales_wait`, in `escrow`.
+`a_made_up_sale_that_waits_keeps_no_other_units_frozen` is expected to fail.

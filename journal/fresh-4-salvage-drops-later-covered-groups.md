@@ -1,4 +1,4 @@
-# fresh-4: a salvage dropped intact covered groups, if the damage had hit a cut's write
+# fresh-4: a salvage dropped intact covered groups, if the damage had hit a cut's write (partly fixed)
 
 **How it showed.** Found by attacking the salvage of [lostcut-4](lostcut-4-sold-in-a-lost-cut.md), and shown by a scripted test. The damage took the write that had moved one group out of the outbox. Every group that was covered after it was dropped,
 so those were gone for good if their cut was lost too. If the outbox had newer groups, the salvage also counted them as missing.
@@ -12,3 +12,4 @@ so those were gone for good if their cut was lost too. If the outbox had newer g
 **Cost.** None.
 
 **Test.** `a_salvage_puts_back_the_groups_that_were_covered_after_a_lost_write`, in the device's scripted tests. The one after it shows what must not come back.
+`a_salvage_puts_back_the_groups_of_a_later_run_that_were_covered_after_a_lost_write` is expected to fail.

@@ -1,4 +1,4 @@
-# limits-10: a restored copy declined a pending sale whose confirmation had a receipt
+# limits-10: a restored copy declined a pending sale whose confirmation had a receipt (partly fixed)
 
 This was left of [limits-2](limits-2-pending-declined-unread.md).
 
@@ -14,3 +14,4 @@ A confirmation that no member has is still unknown, as any edit without a receip
 
 **Test.** `pending::a_restored_copy_declines_nothing_that_a_silent_host_may_have_confirmed`, a scripted test of the device. Two older tests beside it now answer as the three hosts.
 On processes, `selling::a_restored_copy_declines_nothing_that_was_confirmed_across_a_partition`, and for the end of the wait, `a_restored_copys_pending_sale_ends_once_a_dead_host_is_replaced`.
+For a role that may not read the row, `a_restored_copy_declines_no_confirmed_sale_whose_row_its_role_may_not_read` is expected to fail.

@@ -20,7 +20,7 @@ A reserve file would have been less code. But it must be as large as a flush, so
 | A restored copy, or a device that has lost its witness. | It must record its new holder before the app is told of it. |
 | A device that was killed in the middle of a sale or an open, on a disk that cannot even overwrite, as one that copies on write may not. | The sale can be neither witnessed nor, for good, undone. |
 
-Nor can a device on a full disk follow a restore of the cluster, or give up a lost cut. It uploads once it has room.
+Nor can a device on a full disk follow a restore of the cluster, or give up a lost cut. It uploads once it has room. `a_till_on_a_full_disk_uploads_to_a_restored_cluster` is expected to fail.
 
 **Cost.** None with room, and no encoding changes. On a disk that is nearly full, each try may merge the whole journal before it fails, and holds the device meanwhile. Each open on a full disk uploads the whole outbox again.
 

@@ -25,3 +25,4 @@ There is no quota of rows, so such a device also [delays the alarms](security-7-
 little optimisation: see [cuts-4](cuts-4-hidden-versions.md) and [uploads-3](uploads-3-dear-groups.md). Those are times, which only the `hostile` benchmark measures.
 
 **Test.** The scene `a_till_gets_rights_although_a_shape_of_its_is_flooded` is expected to fail.
+So is `a_few_devices_cannot_take_every_held_cut`, for the [held cuts](shown-5-torn-fetch.md) that four devices can use up.

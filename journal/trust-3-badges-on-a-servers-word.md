@@ -1,4 +1,4 @@
-# trust-3: a gate could not always tell a removed server's true badges from its false ones
+# trust-3: a gate could not always tell a removed server's true badges from its false ones (partly fixed)
 
 This was left of [security-11](security-11-removed-server.md).
 
@@ -31,6 +31,13 @@ A scan recovers one more key and checks one more signature. After a restore and 
   The scan raises `TicketWithoutSale`, and a revocation ends it.
 - To a device that has not heard, the key can pose as its server, and give it false receipts, rights and rows. Take one cluster in which that server is still a member and is cut off with the device, and one in which
   it was removed and a thief has its key and its disk. In the first the device must be served.
+
+**What is left.** Two things that a design could end.
+
+- Servers do not take an endorsement, as gates do. So a till whose enrolment is lost is `unproven`, and its outbox waits in quarantine until an operator reinstates it.
+- Where gates go by the roll alone, they refuse that till's true codes. One silent home does that to every home's tills, until `shut-out` is run again. So does a full list of bindings, and a full roll does it to any device that it has no room for.
+
+`a_till_whose_enrolment_is_lost_before_the_shut_out_needs_no_operator` and `the_codes_of_a_till_whose_enrolment_is_lost_admit_however_many_devices_have_enrolled` are expected to fail.
 
 **Tests.** In `stolen_servers::`, `a_gate_that_has_not_heard_admits_no_forged_code`, `the_codes_of_a_till_whose_enrolment_is_lost_admit_although_its_issuer_is_shut_out` and `after_a_restore_a_used_token_vouches_only_for_the_key_that_used_it`.
 In `link`, `a_badge_counts_only_if_its_own_token_has_endorsed_it` and `no_server_is_shown_a_tokens_secret`. In `core`, `an_enrolment_passes_for_lost_only_if_a_restore_came_first_and_no_other_key_can_have_used_its_token`.

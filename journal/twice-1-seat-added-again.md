@@ -35,3 +35,4 @@ and `a_sold_seat_that_its_lenders_old_rows_lack_is_not_on_sale_when_it_is_added_
 For the alarm, in `restored_books::`, `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_has_an_alarm` and `a_lost_seat_that_is_released_and_sold_again_has_an_alarm_until_it_has_one_ticket`.
 Without tickets, `a_lost_seat_that_is_spent_twice_without_tickets_has_an_alarm`, and in `escrow`, `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_is_listed`.
 `a_lost_seat_that_is_released_in_another_place_and_sold_again_is_listed` is expected to fail.
+For a second restore, `a_lost_seats_till_is_not_accused_after_a_second_restore` is expected to fail.

@@ -1010,6 +1010,24 @@ fn nor_can_their_refunds() {
     assert!(side.item(root()).frozen.ranges().len() as u64 <= runs);
 }
 
+/// A known bug, what is left of escrow-1.
+#[test]
+#[should_panic(expected = "nothing is released")]
+fn a_made_up_sale_that_waits_keeps_no_other_units_frozen() {
+    let ((mut side, grant), runs) = (restored_with_much(), crate::scatter::FROZEN_RUNS_MAX as u64);
+    for part in 0..2 {
+        let made_up = Grant { number: 100 + part, ..grant.clone() };
+        side.upload(late_sale(&made_up, every_other(part * runs / 2, runs / 2)));
+    }
+    let both_ends = [1..2, 900_000..900_001, 900_002..900_003, 900_004..900_005, (1 << 20) - 1..1 << 20];
+    side.upload(late_sale(&grant, both_ends.into_iter().collect()));
+    let (id, changes) = (RequestId(0), vec![(ITEM.into(), StockChange::ReleaseAll)]);
+    let release = StockRequest { id, scope: root(), changes, dry_run: false, key: None };
+    side.decide(root(), |draft| draft.change_stock(DeviceId(0), &release)).unwrap();
+    side.settle();
+    assert!(side.item(root()).free.contains(800_000), "nothing is released");
+}
+
 #[test]
 fn a_grant_that_was_taken_for_lost_and_comes_after_all_is_one_loan() {
     let mut old = Side::with(row("A B C"));

@@ -859,6 +859,30 @@ fn the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decision
     assert!(rows.iter().all(|&rows| rows < MADE_UP), "one decision reads every loan");
 }
 
+/// A known bug, what is left of cuts-9.
+#[test]
+#[should_panic(expected = "one decision reads every loan")]
+fn the_audit_that_a_sites_notice_brings_about_is_spread_over_decisions() {
+    let (mut seam, ..) = Seam::with_made_up_loans();
+    seam.catch_up(usize::MAX);
+    let slice = Slice { dealt: (0..1).into(), given_back: (0..1).into(), ..Slice::default() };
+    let cut = Counted(&seam.cut, Default::default());
+    seam.book.draft(&cut).take_notice(Notice { from: "south".parse().unwrap(), name: ITEM.into(), slice });
+    assert!(((cut.read_bytes() / Counted::ROW_BYTES) as u64) < MADE_UP, "one decision reads every loan");
+}
+
+/// A known bug, what is left of cuts-9.
+#[test]
+#[should_panic(expected = "it writes the whole list")]
+fn one_more_unit_that_is_out_twice_is_noted_in_a_small_decision() {
+    let mut seam = Seam::with(Supply::Count(10));
+    seam.claim(1, &claim(1, Want::Count(1)));
+    let made_up = Grant { number: 1, holder: claimant(2).holder, ..seam.right(1).grant };
+    seam.decide(|draft| draft.note_twice(ITEM, &(100..).step_by(2).take(200_000).collect()));
+    seam.take_together([Return::late_sale(made_up, (0..1).into())].into_iter(), Moment::default());
+    assert!(codec::encoded_len(&seam.in_flight) < 100_000, "it writes the whole list");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(8))]
 

@@ -1,10 +1,13 @@
 //! A till that is opened on a full disk shows and uploads its sales, and sells again once there is room.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::harness::*;
+use crate::restoring::{back_up, found, restore};
 
 /// Enough to overwrite the witness, and for nothing else.
 const SECTOR_BYTES: u64 = 512;
@@ -119,4 +122,19 @@ async fn a_restored_copy_opens_on_a_full_disk() {
     sell_offline(&cluster).await.stop().await;
     fs::remove_file(cluster.path("till.witness")).unwrap();
     Staff::reopen_on_full_disk(&cluster, "till", SECTOR_BYTES).await;
+}
+
+/// A known bug, limits-14.
+#[tokio::test]
+#[should_panic(expected = "its sale waits for room")]
+async fn a_till_on_a_full_disk_uploads_to_a_restored_cluster() {
+    let mut cluster = Cluster::start(3).await;
+    sell_offline(&cluster).await.stop().await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    let mut till = Staff::reopen_on_full_disk(&cluster, "till", 0).await;
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    let receipt = till.until(json!({ "op": "status" }), json!({ "unreceived_groups": 0 }));
+    timeout(Duration::from_secs(10), receipt).await.expect("its sale waits for room");
 }

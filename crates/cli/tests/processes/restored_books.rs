@@ -347,3 +347,22 @@ async fn a_lost_seat_that_is_spent_twice_without_tickets_has_an_alarm() {
     })
     .await;
 }
+
+/// A known bug, what is left of twice-1.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "its honest till is accused")]
+async fn a_lost_seats_till_is_not_accused_after_a_second_restore() {
+    let (mut cluster, mut till) = lose_sold_seats().await;
+    deliver_late_sales(&cluster, &mut till).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    add_row(&mut office, ["3B", "3A"]).await;
+    until_sold_twice(&cluster, &[]).await;
+    back_up(&cluster).await;
+    restore_all(&mut cluster, 3, "older").await;
+    eventually("the alarm", async || {
+        let shown = cluster.alarms().await;
+        assert!(!shown.contains("tampered"), "its honest till is accused: {shown}");
+        shown.contains("expected if the restore lost the seat")
+    })
+    .await;
+}

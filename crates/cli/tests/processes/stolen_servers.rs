@@ -614,6 +614,56 @@ async fn the_codes_of_a_till_whose_enrolment_is_lost_admit_although_its_issuer_i
     assert!(scan["verdict"] == "admitted", "an honest ticket is refused: {scan}");
 }
 
+/// After the next restore, the cluster has no room for another device's binding.
+fn fill_bindings(cluster: &Cluster) {
+    let mut config: toml::Table = toml::from_str(&cluster.secret("cluster.toml")).unwrap();
+    let bindings = Vec::from_iter((0..24_000).map(|number| format!("{number:024x}")));
+    config.insert("bindings".into(), bindings.into());
+    fs::write(cluster.path("cluster.toml"), config.to_string()).unwrap();
+}
+
+/// A known bug, what is left of trust-3.
+#[tokio::test]
+#[should_panic(expected = "an honest ticket is refused")]
+async fn the_codes_of_a_till_whose_enrolment_is_lost_admit_however_many_devices_have_enrolled() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    Staff::open_shop(&cluster, "office", north()).await.sync().await;
+    back_up(&cluster).await;
+    let mut till = till_of_3(&cluster).await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    let code = sell_with_code(&mut till, "dark", "1A").await;
+    fill_bindings(&cluster);
+    restore(&mut cluster, 4, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4]).await;
+    shut_out(&mut cluster).await;
+    let scan = scan(&mut open_gate(&cluster).await, &code).await;
+    assert!(scan["verdict"] == "admitted", "an honest ticket is refused: {scan}");
+}
+
+/// A known bug, what is left of trust-3. Gates take its endorsed badge, and servers do not.
+#[tokio::test]
+#[should_panic(expected = "it waits for an operator")]
+async fn a_till_whose_enrolment_is_lost_before_the_shut_out_needs_no_operator() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    Staff::open_shop(&cluster, "office", north()).await.sync().await;
+    back_up(&cluster).await;
+    let mut till = till_of_3(&cluster).await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    till.sell("dark", &[line("1A", 10)]).await;
+    restore(&mut cluster, 4, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4]).await;
+    shut_out(&mut cluster).await;
+    cluster.let_name_reach("till", &[1, 2, 4]);
+    eventually("a verdict", async || {
+        let status = till.ask(json!({ "op": "status" })).await;
+        assert!(status["barred"].is_null(), "it waits for an operator: {status}");
+        status["synced"] == true
+    })
+    .await;
+}
+
 /// For all that this gate has heard, server 3 is a member and has enrolled a new till.
 #[tokio::test]
 async fn a_gate_that_has_not_heard_admits_no_forged_code() {

@@ -236,6 +236,23 @@ fn but_none_of_another_run_after_a_group_that_no_server_has() {
     assert_eq!(deliver_salvaged(&mut bench, &[old]), [(new, true)]);
 }
 
+/// A known bug, what is left of fresh-4.
+#[test]
+#[should_panic(expected = "an intact group is dropped")]
+fn a_salvage_puts_back_the_groups_of_a_later_run_that_were_covered_after_a_lost_write() {
+    let mut bench = Bench::online();
+    covered(&mut bench, "a", Vec::new());
+    bench.restart();
+    bench.connect();
+    let later = covered(&mut bench, "b", Vec::new());
+    let (mut records, key) = (bench.backup(), |table: &[u8]| [table, &1u64.to_be_bytes()].concat());
+    let first = records.remove(&key(b"r")).unwrap();
+    records.insert(key(b"j"), first);
+    assert!(records.contains_key(&[&b"r"[..], &2u64.to_be_bytes()].concat()));
+    crate::salvage::salvage(&mut bench, records);
+    assert!(deliver_salvaged(&mut bench, &[]).contains(&(later, true)), "an intact group is dropped");
+}
+
 /// The damaged files also yield records of another numbering, which were deleted long ago.
 #[test]
 fn stale_records_cannot_put_a_salvaged_outbox_out_of_order() {

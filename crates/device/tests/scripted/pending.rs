@@ -264,3 +264,23 @@ fn a_restored_copy_waits_for_a_silent_host_only_until_that_is_replaced() {
     answer_read(&mut bench, PendingState::Pending);
     settle(&mut bench).unwrap_err();
 }
+
+/// A known bug, what is left of limits-10.
+#[test]
+#[should_panic(expected = "a confirmed sale is declined")]
+fn a_restored_copy_declines_no_confirmed_sale_whose_row_its_role_may_not_read() {
+    let mut bench = deferred(1);
+    let backup = bench.backup();
+    bench.connect();
+    settle(&mut bench).unwrap();
+    bench.receipt();
+
+    bench.restore(backup);
+    bench.connect();
+    answer_as(&mut bench, &[1, 2, 3]);
+    let read = |sent| if let ToServer::Read(id, _) = sent { Some(id) } else { None };
+    let id = std::mem::take(&mut bench.sent).into_iter().find_map(read).unwrap();
+    let forbidden = Forbidden::Read("clerk".parse().unwrap(), home(), "p".into());
+    bench.receive(ToDevice::Read(id, Err(ReadError::Forbidden(forbidden))));
+    assert!(!bench.replica.can_settle(), "a confirmed sale is declined");
+}

@@ -98,15 +98,32 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_device_that_asks_for_more_than_its_share_ends_no_slow_read_of_another() -> Result<()> {
-        let (directory, scope) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());
-        let mut state = State::open(Box::new(Database::open(directory.path())?), 1)?;
+    fn state_with_a_cut(directory: &std::path::Path, scope: Scope) -> Result<(State, Position)> {
+        let mut state = State::open(Box::new(Database::open(directory)?), 1)?;
         state.start_scope(scope, Readiness::Replaying(Frontier::default()))?;
         state.replay(scope, Vec::new(), Frontier::default())?;
         let position = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number: 1 };
         state.apply(Step { position, causes: Vec::new(), groups: Vec::new() })?;
+        Ok((state, position))
+    }
 
+    /// A known bug, limits-16.
+    #[test]
+    #[should_panic(expected = "no cut is held for it")]
+    fn a_few_devices_cannot_take_every_held_cut() {
+        let (directory, scope) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());
+        let (state, position) = state_with_a_cut(directory.path(), scope).unwrap();
+        let (mut holds, now, honest) = (Holds::default(), Moment::default(), DeviceId(9));
+        (0..16).for_each(|name| holds.begin(DeviceId(name / 4), name, || state.snapshot(scope), now));
+        holds.begin(honest, 0, || state.snapshot(scope), now);
+        let hold = Hold { name: 0, at: Some(position) };
+        assert!(holds.get(honest, hold, scope, now).is_some(), "no cut is held for it");
+    }
+
+    #[test]
+    fn a_device_that_asks_for_more_than_its_share_ends_no_slow_read_of_another() -> Result<()> {
+        let (directory, scope) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());
+        let (state, position) = state_with_a_cut(directory.path(), scope)?;
         let (mut holds, start) = (Holds::default(), Moment::default());
         let (slow, thief, later) = (DeviceId(1), DeviceId(2), start + 2 * IDLE_WHEN_FULL_MAX);
         holds.begin(slow, 0, || state.snapshot(scope), start);

@@ -113,3 +113,15 @@ fn the_late_refusal_of_an_earlier_copy_makes_none() {
         assert_eq!(can, has_room);
     }
 }
+
+/// A known bug, what is left of fresh-3. The copy that was given up may yet be granted.
+#[test]
+#[should_panic(expected = "it may come to hold twice its limit")]
+fn the_refusal_of_a_holds_second_copy_makes_none() {
+    let can = can_hold_twice(|allowances, passes| {
+        refuse(allowances, Refusal::Unavailable);
+        assert!(passes(allowances, hold(1)));
+        refuse(allowances, Refusal::NoneNow);
+    });
+    assert!(!can, "it may come to hold twice its limit");
+}
