@@ -33,7 +33,6 @@ A real handheld has a disk to itself, but its flash is slower, and was not measu
 | a salvaged device's outbox waits | a host of its home is down | uncovered-5 |
 | a gateway with a new disk does not start | a host of its home is down | limits-3 |
 | a withdrawal or a pending sale waits | it needs the units of a site that is down | stock-4, stock-19 |
-| a restock is answered 2 s later | routers had the item as sold out | stock-5 |
 | a site's takings need a server | always | tickets-5 |
 | `fetch_for_update` fails | its rows take several pages, and keep changing | device-10 |
 | a catch-up is held to 8 MiB a second | always | security-10 |
@@ -48,3 +47,36 @@ A real handheld has a disk to itself, but its flash is slower, and was not measu
 | a device keeps up to 128 MiB of received edits | a host of its home is away | lostcut-4 |
 | a device cannot move to another site | fewer than three hosts of its home answer | lostcut-4 |
 | a device uploads 200 sales a second | they are on rights that a restore lost | cuts-9 |
+| a pending sale keeps its room under its role's limit for 10 s more | its claim was given up, sent again and refused | fresh-3 |
+| a refusal of a hold waits for a sync, or fails if the disk cannot | the hold had made a claim | stock-13 |
+| a device's long read waits its turn | four of its others are under way | again-5 |
+| the gateway's 503 for a report takes 30 s | its server is connected and silent | slips-4 |
+| an older copy of a device gets no cut or page | it has yet to upload groups that another copy skipped | limits-8 |
+| a starting voter must ask another again | it has seen that one restart | forcing-2 |
+| a return waits half a second for each megabyte of its audit | it has a unit that is out twice | cuts-9 |
+| a sale or an upgrade is refused | its order could not be refunded in one group | answers-4 |
+| a request is refused | it has `null` for a number, a key twice, or a closure that returns a function | slips-2, slips-3, again-1 |
+| `init` and `restore` need a flag | there is one server | limits-13 |
+| `token`, `import` and `export` fail | the cluster's directory cannot be written | limits-19 |
+
+## Speed and bytes, after `c337ec6`
+
+These are from each bug's own file. None was measured under load.
+
+| what | costs | bug |
+| --- | --- | --- |
+| a ticket's code | 208 more characters, about 670, and QR version 17 in place of 13 | [trust-3](trust-3-badges-on-a-servers-word.md) |
+| a token; a scan | 131 more characters; one more key recovered and one more signature checked | trust-3 |
+| the topology, after a restore and then a shut-out | 12 bytes for each device, or 216 KB for 18,000, sent to every device with each change | trust-3 |
+| a message between voters | about 20 bytes | [forcing-2](forcing-2-replaced-proposal.md) |
+| a device's large upload | 4% more bytes, in TLS records of 512 | [server-7](server-7-thin-uplink.md) |
+| a group's fingerprint | 16 more bytes hashed | [last-1](last-1-digests-made-equal.md) |
+| a request in JSON lines or the gateway | three scans in place of one | [slips-3](slips-3-key-twice.md) |
+| `put_json` in Rust, of a value with `null` in its text | a second walk | [slips-1](slips-1-put-json-nan.md) |
+| a sale or an upgrade of over 64 lines, days and runs of units | about twice the time | [answers-4](answers-4-refund-on-many-days.md) |
+| a page for a device with late groups | up to 8,192 lookups | [limits-8](limits-8-late-addition-twice.md) |
+| a stock report of a busy item | it is read again more often | [again-2](again-2-loan-later-than-head.md) |
+| the audit, while a lost seat's ticket is valid | a second walk of the orders | [twice-1](twice-1-seat-added-again.md) |
+| a token | one sync, and 7 bytes in the cluster's directory | [limits-19](limits-19-shared-tag.md) |
+| an open on a full disk | the whole outbox is uploaded again | [limits-14](limits-14-open-on-a-full-disk.md) |
+| `release-frozen` | a second stock report | [true-1](true-1-release-that-left-units-frozen.md) |
