@@ -15,11 +15,12 @@ The library sells lowest first, and leaves a gap only for a basket that is still
 | --- | --- |
 | that the group itself names | it is refused. Every library has counted those. A right that is gone is allowed any number, since another copy may have had it retired |
 | in the rights' rows, by the library's limit | it is taken, and raises `ScatteredRights` |
-| in the rights' rows, by what a merge may rewrite: 147,456 in a right, and 524,288 in a group | it is refused, but for quarantine, which merges nothing and takes any number |
+| in the rights' rows, by what a merge may rewrite: 147,456 in a right, and 524,288 in a group | it is refused, but for quarantine, which merges nothing. It takes any number in one right, and 524,288 in a group's others: [keyed-1](keyed-1-unbounded-check.md) |
 
 The last limit is the one that a server in doubt always had, and that any tampered device could get by calling its run late, also with an alarm. So the dearest group is no dearer.
 
 **What is left.** Past that limit the outbox waits until an operator revokes the device, and accepts what it uploads. The alarm and the refusal both say so. Before, that worked only up to the limit.
+A sale that quarantine refuses too waits for good: `tampering::quarantine_takes_a_sale_from_however_many_scattered_rights` is expected to fail.
 It takes ten copies that each scatter one right of one run as far as they may, or two and a sale from over 30 such rights. Three ways to do without the operator were worked through, and none was built:
 
 - *Record a coarser set of units past the limit.* Hosts would differ. Say that one copy sells the even units and another the odd ones. A host that merges them by turns never passes the limit, and is exact.

@@ -221,4 +221,9 @@ impl Usage {
     pub fn used(&self) -> Units {
         &self.spent | &self.handed_back
     }
+
+    /// How many runs of consecutive units it holds. The merge of any use goes through them all.
+    pub fn runs(&self) -> usize {
+        [&self.spent, &self.handed_back, &self.twice].iter().map(|units| units.ranges().len()).sum()
+    }
 }

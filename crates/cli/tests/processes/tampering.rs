@@ -1,10 +1,13 @@
 //! A tampered till cannot put a sold unit back on sale unnoticed, nor grow a right's row without limit.
 
 use seamline_core::limits::{GRANT_RUNS_MAX, GROUP_GRANTED_RUNS_MAX, SCATTER_MAX};
-use seamline_core::protocol::ToServer;
+use seamline_core::protocol::{ToDevice, ToServer, Upload};
 use seamline_core::rights::{Claim, ClaimId, Grant, Item, Page, Return, Right, Slice, Want};
-use seamline_core::{Dot, Edit, Op, Scope, Units, WriterId};
+use seamline_core::{Dot, Edit, Op, RunId, Scope, ServerId, Units, WriterId};
 use seamline_device::{Device, Supply};
+use seamline_link::{Authority, Dialer};
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
+use seamline_server::{DeviceAnswer, DeviceCall};
 
 use crate::harness::*;
 
@@ -122,6 +125,134 @@ async fn no_group_scatters_many_rights_at_once() {
         raw.upload(&cluster, 1, sales.clone()).await.unwrap_err().contains("the rights that one group uses")
     };
     eventually("a refusal", is_refused).await;
+}
+
+/// A revoked device that has made up six rights. Any five of them, once filled, are too much for one merge.
+struct Filler {
+    cluster: Cluster,
+    raw: RawDevice,
+    keys: [String; 6],
+    uploaded: u64,
+}
+
+impl Filler {
+    const RUNS: usize = 120_000;
+
+    /// Fills the rights either before it is revoked, or into quarantine.
+    async fn start(is_revoked_first: bool) -> Self {
+        let cluster = Cluster::start(3).await;
+        let (office, raw) =
+            (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+        cluster.move_to(&office, 1).await;
+        let right = right_to_all(&cluster, &office, &raw, north(), 1).await;
+        raw.upload(&cluster, 1, hand_back(&right)).await.unwrap();
+        let has_retired = async || {
+            !office.fetch(north(), &[&Right::retired_key(raw.id)], &[]).await.unwrap().entries.is_empty()
+        };
+        eventually("the right to be retired", has_retired).await;
+        let keys = std::array::from_fn(|number| format!("{}{number}", right.grant.right_key()));
+        let mut filler = Self { cluster, raw, keys, uploaded: 1 };
+        if is_revoked_first {
+            filler.revoke().await;
+        }
+        for key in filler.keys.clone() {
+            filler.deliver(vec![scattered_sale(&key, 0, Self::RUNS)]).await;
+        }
+        if !is_revoked_first {
+            filler.revoke().await;
+        }
+        filler
+    }
+
+    async fn revoke(&self) {
+        self.cluster.order("revoke raw").await;
+        eventually("the revocation", async || self.raw.greeted(&self.cluster, 1).await.1.is_some()).await;
+    }
+
+    /// Uploads a group from a run of its own, and returns its dot.
+    async fn deliver(&mut self, edits: Vec<Edit>) -> Dot {
+        self.uploaded += 1;
+        let run = RunId(RUN.0 + self.uploaded);
+        self.raw.upload_from_runs(&self.cluster, run.0..run.0 + 1, |_| edits.clone()).await;
+        Dot { writer: WriterId::of_run(self.raw.id, run), sequence: 1 }
+    }
+
+    fn small_uses(&self) -> Vec<Edit> {
+        self.keys.iter().map(|key| scattered_sale(key, 1, 1)).collect()
+    }
+
+    async fn call(&self, call: DeviceCall) -> DeviceAnswer {
+        let authority = Authority::from_pem(&self.cluster.secret("authority.pem")).unwrap();
+        let dialer = Dialer::new(&authority.operator_credentials(), None).unwrap();
+        let (mut calls, mut answers) =
+            dialer.connect(ServerId(1), &self.cluster.address(1).to_string()).await.unwrap();
+        calls.send(&OperatorCall::Devices(north(), call)).await.unwrap();
+        match in_time("an answer", answers.receive()).await.unwrap() {
+            OperatorAnswer::Devices(answer) => answer,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// The first of a run's groups that is still in quarantine.
+    async fn first_kept(&self, writer: WriterId) -> Option<u64> {
+        let DeviceAnswer::Quarantine(runs) = self.call(DeviceCall::Quarantine).await else {
+            panic!("there is no listing")
+        };
+        runs.iter().find(|run| run.writer == writer).map(|run| run.first)
+    }
+}
+
+#[tokio::test]
+async fn no_small_group_of_a_revoked_device_has_its_server_read_any_number_of_large_rights() {
+    let filler @ Filler { cluster, raw, .. } = &Filler::start(false).await;
+    let reason = raw.upload_at(cluster, 1, 2, filler.small_uses()).await.expect_err("it was taken");
+    assert!(reason.contains("the rights that one group uses"), "{reason}");
+    raw.upload_at(cluster, 1, 2, filler.small_uses()[1..].to_vec()).await.unwrap();
+}
+
+/// What is left of last-2. Copies of an honest device could leave real rights so scattered.
+#[tokio::test]
+#[should_panic(expected = "the rights that one group uses")]
+async fn quarantine_takes_a_sale_from_however_many_scattered_rights() {
+    let filler = Filler::start(false).await;
+    filler.raw.upload_at(&filler.cluster, 1, 2, filler.small_uses()).await.unwrap();
+}
+
+#[tokio::test]
+async fn small_groups_that_use_large_rights_are_accepted_a_few_at_a_time() {
+    let filler = Filler::start(false).await;
+    let last = Dot { writer: WriterId::of_run(filler.raw.id, RUN), sequence: 13 };
+    let groups = filler.small_uses().into_iter().cycle().take(12).map(|edit| vec![edit]).collect();
+    let upload = ToServer::Upload(Upload { run: RUN, first: 2, groups });
+    eventually("receipts", async || {
+        let (mut session, _) = filler.raw.greeted(&filler.cluster, 1).await;
+        session.sender.send(&upload).await.is_ok()
+            && session.until(|it| matches!(it, ToDevice::Receipt(dot) if *dot == last)).await.is_ok()
+    })
+    .await;
+    filler.call(DeviceCall::Accept(last)).await;
+    eventually("a page to be merged", async || filler.first_kept(last.writer).await != Some(2)).await;
+    assert_eq!(filler.first_kept(last.writer).await, Some(7), "one merge rewrote too much");
+    filler.cluster.order("accept raw").await;
+    assert_eq!(filler.first_kept(last.writer).await, None);
+}
+
+/// What is left of keyed-2.
+#[tokio::test]
+#[should_panic(expected = "one merge rewrote too much")]
+async fn no_accepted_group_rewrites_any_number_of_rights_that_were_filled_in_quarantine() {
+    let mut filler = Filler::start(true).await;
+    let dear = filler.deliver(filler.small_uses()).await;
+    for sequence in 2..filler.uploaded {
+        let dot = Dot { writer: WriterId::of_run(filler.raw.id, RunId(RUN.0 + sequence)), sequence: 1 };
+        eventually("a right to be filled", async || {
+            filler.call(DeviceCall::Accept(dot)).await;
+            filler.first_kept(dot.writer).await.is_none()
+        })
+        .await;
+    }
+    let answer = filler.call(DeviceCall::Accept(dear)).await;
+    assert!(matches!(answer, DeviceAnswer::Refused(_)), "one merge rewrote too much");
 }
 
 #[tokio::test]

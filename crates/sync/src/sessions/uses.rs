@@ -9,11 +9,12 @@
 //!
 //! A library [counts](Scatter) how small, but only on the uses that it knows of. Another copy of the device may have made
 //! more. So a row that passes the library's limit only raises an alarm. Just one that would take too long to merge is
-//! refused, and quarantine, which merges nothing, takes even that.
+//! refused. Quarantine, which merges nothing, takes even that, but not a group that has many such rows to be read.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::Current;
+use seamline_core::limits::MERGE_USED_RUNS_MAX;
 use seamline_core::rights::{Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right, Scatter};
 use seamline_core::{
     Edit, Identity, InvalidGroup, Op, Permit, SealedEdition, Units, Usage, codec, fail_point,
@@ -45,7 +46,7 @@ pub(super) struct Uses {
     is_overscattered: bool,
 }
 
-/// The runs of units in the rights that one group uses, counted for three limits.
+/// The runs of units in the rights that one group uses, counted for each limit.
 #[derive(Default)]
 struct Scatters {
     /// Those that the group itself names. Its library has counted at least these.
@@ -54,6 +55,10 @@ struct Scatters {
     known: Scatter,
     /// All of them, against the most that a merge may rewrite.
     rewritten: Scatter,
+    /// Those in their rows, which is all that quarantine counts.
+    read: usize,
+    /// Those in the largest row. It is left out, so that quarantine takes a use of any one right.
+    most_read: usize,
 }
 
 impl Uses {
@@ -162,18 +167,24 @@ impl Uses {
             usage.handed_back = &usage.handed_back | &coming.handed_back;
         }
         // The merge will go through them all, several times.
-        let used_runs = [&usage.spent, &usage.handed_back, &usage.twice].map(|units| units.ranges().len());
-        current.state.meter.count(0, (granted_runs + used_runs.iter().sum::<usize>()) * RUN_BYTES);
+        let used_runs = usage.runs();
+        current.state.meter.count(0, (granted_runs + used_runs) * RUN_BYTES);
         let allowed_runs = (!is_in_doubt).then_some(allowed_runs);
         // A right that another copy has had retired may have been granted in any number of runs.
         let named = scatters.named.add(key, right.and(allowed_runs), &Usage::default(), units);
         named.map_err(|error| error.to_string())?;
-        if !self.is_in_custody {
-            self.is_overscattered |= scatters.known.add(key, allowed_runs, &usage, units).is_err();
-            scatters.rewritten.add(key, None, &usage, units).map_err(|error| {
-                format!("{error}. If an operator revokes this device, quarantine takes its outbox")
-            })?;
+        if self.is_in_custody {
+            scatters.read += used_runs;
+            scatters.most_read = scatters.most_read.max(used_runs);
+            if scatters.read - scatters.most_read > MERGE_USED_RUNS_MAX {
+                return Err(InvalidGroup::GroupTooScattered.to_string().into());
+            }
+            return Ok(granted_runs);
         }
+        self.is_overscattered |= scatters.known.add(key, allowed_runs, &usage, units).is_err();
+        scatters.rewritten.add(key, None, &usage, units).map_err(|error| {
+            format!("{error}. If an operator revokes this device, quarantine may take its outbox")
+        })?;
 
         let used = if matches!(op, Op::Spend(_)) { &mut usage.spent } else { &mut usage.handed_back };
         *used = &*used | units;
