@@ -30,7 +30,7 @@ pub(super) struct Census {
     prefixes_read: usize,
     /// The last key that was read under the next.
     after: Option<String>,
-    /// By key. A loan that was removed stays, with no units.
+    /// By key. A loan that was removed stays, with no units, if the cut may yet be read for it.
     out: BTreeMap<String, Units>,
 }
 
@@ -102,7 +102,9 @@ impl Draft<'_> {
     /// Must be told of each of this scope's rows that is written or removed.
     pub(super) fn amend_censuses(&mut self, key: &str, value: Option<&Bytes>) {
         for census in self.book.censuses.values_mut() {
-            if census.prefixes.iter().any(|prefix| key.starts_with(prefix)) {
+            if value.is_none() && census.is_complete() {
+                census.out.remove(key);
+            } else if census.prefixes.iter().any(|prefix| key.starts_with(prefix)) {
                 census.out.insert(key.to_owned(), places_out(self.cut, key, value));
             }
         }

@@ -846,6 +846,19 @@ fn the_audit_that_a_return_brings_about_is_spread_over_decisions() {
     );
 }
 
+#[test]
+fn a_census_that_no_audit_has_used_does_not_grow_with_trade() {
+    let (mut seam, _, _) = Seam::with_made_up_loans();
+    while !seam.decide(|draft| draft.advance_census(ITEM)) {}
+    for id in 1..=100 {
+        seam.claim(3, &claim(id, Want::Count(1)));
+        let Right { grant, units, .. } = seam.right(3);
+        seam.give_back(&grant, units, true);
+    }
+    let loans = seam.decide(|draft| draft.take_census(ITEM)).unwrap().len() as u64;
+    assert!(loans < MADE_UP + 10, "it keeps {loans} loans");
+}
+
 /// A known bug, what is left of cuts-9.
 #[test]
 #[should_panic(expected = "one decision reads every loan")]
@@ -919,5 +932,52 @@ proptest! {
             prop_assert_eq!(&draft.item(ITEM).unwrap().free, &(&Units::from(0..301) - &out));
         }
         prop_assert_eq!(seam.values::<Loan>(CLOSED_PREFIX).iter().map(|loan| loan.out.len()).sum::<u64>(), 100);
+    }
+
+    /// The same beside a till that takes free units and closes its loans, while leaders come and go or the seam is forced.
+    #[test]
+    fn no_unit_is_freed_while_it_is_out_whoever_leads_while_its_loans_are_read(
+        order in Just(Vec::from_iter(0..900_u64)).prop_shuffle(),
+        steps in prop::collection::vec((0..3_usize, 0..16_u8), 60),
+        forced_at in 0..120_u64,
+    ) {
+        let mut seam = Seam::with(Supply::Count(300));
+        seam.claim(1, &claim(1, Want::Count(1)));
+        let real = seam.right(1).grant;
+        seam.give_back(&real, (0..1).into(), true);
+        let grant = |number: u64| Grant { number: 1 + number, holder: claimant(2).holder, ..real.clone() };
+        let unit = |number| Units::from(number % 300..number % 300 + 1);
+        let sales = seam.post_all(order.iter().map(|&it| Return::late_sale(grant(it), unit(it))));
+        seam.take_keys(&sales, Moment::default());
+        let mut returns = order.chunks(15).map(|part| part.iter().map(|&it| Return::new(grant(it), unit(it), false)));
+        let (mut keys, mut now, mut writer) = (Vec::new(), Moment::default(), WriterId::of_seam(scope()));
+        for (step, &(lag, event)) in (1..).zip(&steps) {
+            keys.extend(seam.post_all(returns.next().into_iter().flatten()));
+            if event == 0 || step == forced_at {
+                writer = if step == forced_at { WriterId([1; 10]) } else { writer };
+                seam.book = Book::new(scope(), seam.book.sequence()).kept_by(writer);
+                keys = seam.cut.scan(RETURN_PREFIX).into_iter().map(|(key, _)| key).collect();
+            }
+            if event > 8 && seam.claim(3, &claim(step, Want::Count(1))) == Outcome::Granted && event > 12 {
+                let grant = seam.right(3).grant;
+                keys.push(seam.post(&grant, Units::default(), true));
+            }
+            now = now + std::time::Duration::from_secs(1);
+            keys = seam.take_keys(&keys, now).1;
+            seam.catch_up(lag);
+
+            let draft = &mut seam.book.draft(&seam.cut);
+            let loans = [OPEN_PREFIX, CLOSED_PREFIX].into_iter().flat_map(|it| draft.read_all::<Loan>(it));
+            let (out, _) = audit::once_and_twice(loans.map(|loan| loan.out));
+            prop_assert_eq!(&draft.item(ITEM).unwrap().free, &(&Units::from(0..300) - &out));
+        }
+        while !keys.is_empty() {
+            keys = seam.take_keys(&keys, now).1;
+        }
+        seam.take_patiently([].into_iter(), now);
+        prop_assert!(seam.values::<Return>(RETURN_PREFIX).is_empty());
+        let closed = seam.values::<Loan>(CLOSED_PREFIX);
+        prop_assert!(closed.iter().all(|loan| loan.terms != Terms::Lost || loan.out.is_empty()));
+        prop_assert_eq!(seam.item().open_loans, seam.values::<Loan>(OPEN_PREFIX).len() as u64);
     }
 }
