@@ -14,7 +14,7 @@ So a server's key forges nothing, whatever the gate has heard. A renewal cannot 
 
 For the second case, a gate takes an endorsed badge that is not on the roll if all this holds:
 
-- A restore came between the making of the issuer's key and its shut-out. Otherwise the roll is whole.
+- A restore came between the making of the issuer's key and its [first](starts-1-second-shut-out.md) shut-out. Otherwise the roll is whole.
 - The token was made no later than that key's incarnation.
 - No other key is known to have used the token. For that, a shut-out after a restore puts every home's *bindings* of device to key in the topology. If a home is silent or there are 24,000, gates go by the roll alone, as before, and the command says so.
 

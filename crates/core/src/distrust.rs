@@ -42,8 +42,8 @@ pub struct RollDay(pub u64);
 /// The issuers that are shut out, and what still counts of their work. It only grows.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Distrust {
-    /// For each server, the incarnation up to which its keys do not count.
-    pub servers: BTreeMap<ServerId, Incarnation>,
+    /// Each shut-out: the server, and the incarnation up to which it ended that one's keys.
+    pub servers: BTreeSet<Issuer>,
     /// The devices that got their badges from those servers by enrolling, and when each was last known to be certified.
     #[serde(with = "as_pairs")]
     pub roll: BTreeMap<KeyPrint, RollDay>,
@@ -112,7 +112,11 @@ impl Binding {
 impl Distrust {
     /// Whether an issuer is shut out.
     pub fn covers(&self, issuer: Issuer) -> bool {
-        self.servers.get(&issuer.server).is_some_and(|&last| issuer.incarnation <= last)
+        self.first_shut_out_in(issuer).is_some()
+    }
+
+    fn first_shut_out_in(&self, issuer: Issuer) -> Option<Incarnation> {
+        self.servers.range(issuer..).next().filter(|it| it.server == issuer.server).map(|it| it.incarnation)
     }
 
     /// Whether an issuer's word for a device's key counts.
@@ -120,11 +124,11 @@ impl Distrust {
         !self.covers(issuer) || self.roll.contains_key(&key)
     }
 
-    /// Whether this key may have enrolled at an issuer, and be missing from the roll because a restore came before the
-    /// shut-out. It may not if another key has used the token, or if that cannot be ruled out.
+    /// Whether this key may have enrolled at an issuer, and be missing from the roll because a restore came before its
+    /// first shut-out. It may not if another key has used the token, or if that cannot be ruled out.
     pub fn may_have_lost(&self, issuer: Issuer, binding: Binding) -> bool {
         let is_later = |incarnation: &Incarnation| issuer.incarnation < *incarnation;
-        self.servers.get(&issuer.server).is_some_and(is_later)
+        self.first_shut_out_in(issuer).as_ref().is_some_and(is_later)
             && self.bound_in.as_ref().is_some_and(is_later)
             && (self.bindings.contains(&binding)
                 || self.has_room_for_bindings() && self.bindings.range(binding.of_any_key()).next().is_none())
@@ -136,14 +140,13 @@ impl Distrust {
     }
 
     /// Shuts an issuer out, with its server's earlier ones.
-    pub fn add(&mut self, Issuer { server, incarnation }: Issuer) {
-        let last = self.servers.entry(server).or_default();
-        *last = incarnation.max(*last);
+    pub fn add(&mut self, issuer: Issuer) {
+        self.servers.insert(issuer);
     }
 
     /// Adds all of another, as far as there is room.
     pub fn take_in(&mut self, other: &Self) {
-        other.servers.iter().for_each(|(&server, &incarnation)| self.add(Issuer { server, incarnation }));
+        self.servers.extend(&other.servers);
         for (&key, &day) in &other.roll {
             if self.roll.get(&key).map_or(self.roll.len() < ROLL_MAX, |&known| known < day) {
                 self.roll.insert(key, day);
@@ -189,6 +192,8 @@ mod tests {
         assert_eq!(passes(&distrust, issuer(3, old)), [true, false, true]);
         assert_eq!(passes(&distrust, issuer(3, new)), [false; 3]);
         assert_eq!(passes(&distrust, issuer(2, old)), [false; 3]);
+        distrust.add(issuer(2, new));
+        assert_eq!(passes(&distrust, issuer(2, old)), [false; 3], "it was shut out before the restore too");
 
         let bindings = (3..3 + ROLL_MAX as u64).map(|device| binding(device, 1)).collect();
         distrust.take_in(&Distrust { bindings, ..Distrust::default() });

@@ -733,3 +733,23 @@ async fn after_a_restore_a_used_token_vouches_only_for_the_key_that_used_it() {
         assert_has(&scan(&mut gate, &forge(&code, &honest, &first)).await, json!({ "verdict": "admitted" }));
     }
 }
+
+/// The first shut-out came before the restore, so its roll lacks nobody. The victim's enrolment is lost with the restore.
+#[tokio::test]
+async fn a_second_shut_out_after_a_restore_gives_the_key_no_credit_back() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let code = sell_with_code(&mut office, "real", "1A").await;
+    let stolen = shut_out(&mut cluster).await;
+    back_up(&cluster).await;
+    let token = cluster.token_as("victim", north(), "till").await;
+    let victim = enrol(&token).await;
+    restore_onto(&mut cluster, &[1, 2, 4]).await;
+    cluster.order("shut-out 3").await;
+    until_known(&cluster, &[1, 2, 4]).await;
+
+    let mut gate = open_gate(&cluster).await;
+    let forged = forge(&code, &impersonate_with_secret(&stolen, &token, &victim.topology).await, &victim);
+    assert_has(&scan(&mut gate, &forged).await, json!({ "reason": "revoked" }));
+    assert_has(&scan(&mut gate, &forge(&code, &victim, &victim)).await, json!({ "verdict": "admitted" }));
+}
