@@ -51,6 +51,8 @@ struct Shared {
 struct Memory {
     /// Oldest first.
     layers: Vec<Arc<Layer>>,
+    /// How many of the oldest are a filing's, which takes them away one by one.
+    filing_count: usize,
     /// It has every key that has left the layers.
     filter: Option<Arc<Filter>>,
 }
@@ -65,7 +67,7 @@ impl Database {
         create_private_directory(path).map_err(failed_at(path))?;
         let (rocks, mut filters) = (Rocks::open(path)?, Filters::new(FILTER_KEYS_MIN));
         filters.renew(&rocks, CENSUS_BYTES_AT_START)?;
-        let memory = Memory { layers: Vec::new(), filter: filters.whole.clone() };
+        let memory = Memory { layers: Vec::new(), filing_count: 0, filter: filters.whole.clone() };
         let shared = Shared { rocks, memory: Mutex::new(memory), filing: Mutex::new(filters) };
         Ok(Self { shared: Arc::new(shared), filer: None, skipped_keys: Cell::default() })
     }
@@ -79,6 +81,7 @@ impl Database {
     fn start_filing(&mut self) -> Result<()> {
         self.finish_filing()?;
         let shared = self.shared.clone();
+        shared.memory().hand_to_filing();
         shared.memory().layers.push(Arc::default());
         let filer = thread::Builder::new().name("file state".into()).spawn(move || shared.sync());
         self.filer = Some(filer.map_err(|error| DiskError::Io(error.to_string()))?);
@@ -104,10 +107,12 @@ impl Shared {
 
     fn file(&self) -> Result<()> {
         let mut filters = self.filing.lock().expect("filing does not panic");
-        let layers = self.memory().layers.clone();
+        let layers = self.memory().hand_to_filing();
         for layer in layers {
             self.rocks.write(&layer, &mut filters)?;
-            self.memory().layers.remove(0);
+            let mut memory = self.memory();
+            memory.layers.remove(0);
+            memory.filing_count -= 1;
         }
         Ok(())
     }
@@ -123,12 +128,23 @@ impl Shared {
 }
 
 impl Memory {
-    /// Starts a layer that can be written. Unless layers are being filed, it may take the place of some small ones.
-    fn start_layer(&mut self, may_fold: bool) {
+    /// Returns all the layers, which from now on are neither copied into one nor counted as waiting.
+    fn hand_to_filing(&mut self) -> Vec<Arc<Layer>> {
+        self.filing_count = self.layers.len();
+        self.layers.clone()
+    }
+
+    /// The layers that no filing has yet.
+    fn waiting(&self) -> &[Arc<Layer>] {
+        &self.layers[self.filing_count..]
+    }
+
+    /// Starts a layer that can be written. It may take the place of some small ones.
+    fn start_layer(&mut self) {
         let (mut top, mut bytes) = (Layer::default(), 0);
-        if may_fold && self.layers.len() >= LAYERS_MAX {
+        if self.waiting().len() >= LAYERS_MAX {
             // A layer waits until those above it are about as large, so that it is not copied again and again.
-            let small = self.layers.iter().rev().map(|layer| layer.bytes().max(FOLDED_BYTES_MIN));
+            let small = self.waiting().iter().rev().map(|layer| layer.bytes().max(FOLDED_BYTES_MIN));
             let small = small.take_while(|&more| {
                 let is_alike = bytes == 0 || more <= 2 * bytes;
                 bytes += more;
@@ -152,22 +168,16 @@ impl Memory {
 
 impl Store for Database {
     fn write(&mut self, changes: Changes) -> Result<()> {
-        // Held only if no filing is under way, and then none begins.
-        let rest = self
-            .filer
-            .as_ref()
-            .is_none_or(JoinHandle::is_finished)
-            .then(|| self.shared.filing.try_lock().ok());
-        let (rest, mut memory) = (rest.flatten(), self.shared.memory());
+        let mut memory = self.shared.memory();
         if memory.layers.last_mut().and_then(Arc::get_mut).is_none() {
-            memory.start_layer(rest.is_some());
+            memory.start_layer();
         }
         let layers = &mut memory.layers;
         let top = layers.last_mut().and_then(Arc::get_mut).expect("nobody else holds the top layer");
         changes.iter().for_each(|(key, value)| top.set(key, value));
         let is_full = top.is_full()
-            || (rest.is_some() && layers.iter().map(|layer| layer.bytes()).sum::<usize>() > layer::BYTES_MAX);
-        drop((memory, rest));
+            || memory.waiting().iter().map(|layer| layer.bytes()).sum::<usize>() > layer::BYTES_MAX;
+        drop(memory);
         if is_full { self.start_filing() } else { Ok(()) }
     }
 
@@ -272,6 +282,25 @@ mod tests {
         database.syncer()()?;
         assert_eq!(keys(&database)?, String::from_iter(&expected));
         Ok(())
+    }
+
+    /// As when the disk is slow. The writer must come to wait for it, as it does with no snapshots.
+    #[test]
+    fn layers_do_not_pile_up_during_a_filing_either() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open(directory.path())?;
+        let shared = database.shared.clone();
+        let _under_way = shared.filing.lock().unwrap();
+        let write = |database: &mut Database, key: u8, bytes| {
+            let _held = database.snapshot();
+            database.write([(vec![key], Some(vec![0; bytes]))].into_iter().collect())
+        };
+        (0..200).try_for_each(|key| write(&mut database, key, 1))?;
+        assert!(shared.memory().layers.len() <= LAYERS_MAX, "each read goes through them all");
+        (0..4).try_for_each(|key| write(&mut database, key, layer::BYTES_MAX / 4))?;
+        assert!(database.filer.is_some(), "nothing will make the writer wait");
+        // That filing has not begun, and what it will take counts no more.
+        write(&mut database, 0, 1)
     }
 
     #[test]
