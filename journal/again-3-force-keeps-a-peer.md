@@ -8,7 +8,7 @@
 **Cause.** Of an overruled shut-out, only the distrust was taken in. And the command repeated no removal.
 
 **Fix.** The steward shuts out any removed server whose key is distrusted, once it has no seam to hand over. `force-seam` repeats a lost removal before the shut-out.
-If the drain is lost as well, the command fails and says so, and the server is a member until it is replaced. It is then shut out at once.
+[turns-3](turns-3-force-loses-a-drain.md) has the case in which the drain is lost as well.
 
 A restore that loses the removal does no such harm: that id gets a new key, and the old one is refused.
 

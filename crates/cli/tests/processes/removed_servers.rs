@@ -125,6 +125,12 @@ async fn a_forced_root_that_has_lost_the_removal_too_gets_both_again() {
     force_the_root_with_a_shut_out_lost_after(7, "drain 6").await;
 }
 
+/// That server still hosts `south`.
+#[tokio::test]
+async fn a_forced_root_that_has_lost_even_the_drain_gets_all_three_again() {
+    force_the_root_with_a_shut_out_lost_after(7, "replace-after --never").await;
+}
+
 /// The directory is made to look as it does if the two voters that agreed the shut-out died before any other server heard.
 async fn force_the_root_with_a_shut_out_lost_after(servers: u16, last_heard: &str) {
     let mut cluster = Cluster::start(servers).await;
