@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use reqwest::Method;
 use seamline_core::rights::StockChange;
+use seamline_device::Error;
 use seamline_device::Supply;
 use serde_json::json;
 
@@ -75,4 +76,46 @@ async fn take_ten_slow_reports(do_rows_change: bool) {
     for answer in answers {
         assert_has(&answer.unwrap().body, json!({ "total": 0 }));
     }
+}
+
+/// At 56 kbit/s the first page takes 37 s, and the second changes meanwhile.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_page_gets_through_a_thin_downlink() {
+    let cluster = Cluster::start(3).await;
+    let office = cluster.device("office", north()).await;
+    let write = async |number: u32| {
+        let value = Vec::from_iter((0..1000).map(|_| rand::random::<u8>()));
+        office.transact(|tx| tx.put(north(), &format!("far/{number:03}"), value)).await.unwrap()
+    };
+    futures::future::join_all((0..265).map(write)).await;
+    in_time("the rows", office.sync()).await.unwrap();
+    // A change of server between two pages makes the read begin again, which would double the test's time.
+    cluster.let_name_reach("till", &[1]);
+    cluster.limit_downlink("till", 7000);
+    let till = cluster.device_as("till", north(), "member").await;
+    eventually("the rows", async || {
+        till.fetch(north(), &["far/264"], &[]).await.is_ok_and(|it| it.entries.len() == 1)
+    })
+    .await;
+
+    let trade = async {
+        loop {
+            write(264).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let fetch = async {
+        loop {
+            // It leaves a few connections before its timeout suits the link.
+            match till.fetch(north(), &[], &["far/"]).await {
+                Err(Error::Offline) => tokio::time::sleep(Duration::from_millis(100)).await,
+                answer => return answer.unwrap(),
+            }
+        }
+    };
+    let fetched = tokio::select! {
+        fetched = in_time("both pages", fetch) => fetched,
+        () = trade => unreachable!("trade goes on"),
+    };
+    assert_eq!((fetched.entries.len(), fetched.pages), (265, 2));
 }

@@ -20,6 +20,8 @@ type Halves = (Sender<ToServer>, Receiver<ToDevice>);
 pub(super) enum News {
     Connected,
     Message(ToDevice),
+    /// Some more of a message that is not yet whole.
+    Part,
     Failed(LinkError),
 }
 
@@ -59,7 +61,7 @@ impl Connections {
         loop {
             let talking = async {
                 let Some((&id, halves)) = self.open.iter_mut().next() else { return pending().await };
-                (id, talk(halves, rest_until).await.map_or_else(News::Failed, News::Message))
+                (id, talk(halves, rest_until).await.unwrap_or_else(News::Failed))
             };
             let ended = tokio::select! {
                 biased;
@@ -79,8 +81,7 @@ impl Connections {
     }
 }
 
-/// On a slow link, each part of a large message counts as a heartbeat.
-async fn talk((sender, receiver): &mut Halves, rest_until: Option<Instant>) -> Result<ToDevice, LinkError> {
+async fn talk((sender, receiver): &mut Halves, rest_until: Option<Instant>) -> Result<News, LinkError> {
     loop {
         let listening = async {
             if let Some(until) = rest_until {
@@ -91,7 +92,7 @@ async fn talk((sender, receiver): &mut Halves, rest_until: Option<Instant>) -> R
         tokio::select! {
             biased;
             flushed = sender.flush(), if !sender.is_flushed() => flushed?,
-            message = listening => return Ok(message?.unwrap_or(ToDevice::Heartbeat)),
+            message = listening => return Ok(message?.map_or(News::Part, News::Message)),
         }
     }
 }

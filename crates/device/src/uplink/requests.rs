@@ -76,6 +76,11 @@ impl Requests {
         behind.for_each(|request| request.deadline = now + ANSWER_TIME);
     }
 
+    /// Gives every request the time that a message has spent arriving. It may be the answer, or be ahead of that.
+    pub fn postpone(&mut self, time: Duration) {
+        self.waiting.values_mut().for_each(|request| request.deadline = request.deadline + time);
+    }
+
     pub fn answer(&mut self, id: RequestId, answer: Result<Reply, Error>, outputs: &mut Vec<Output>) {
         if let Some(request) = self.waiting.remove(&id).filter(|request| !request.abandoned) {
             self.answered.insert(id, answer);

@@ -30,6 +30,11 @@ impl Timeout {
         self.counted_at = now;
     }
 
+    /// Time that a large message has spent arriving shows no shorter timeout to be enough.
+    pub fn discount(&mut self, now: Moment, time: Duration) {
+        self.counted_at = now.min(self.counted_at + time);
+    }
+
     /// A server that has welcomed the device has just been heard from.
     pub fn heard(&mut self, now: Moment) {
         if now - self.counted_at >= FORGIVE_INTERVAL + self.get() {

@@ -260,3 +260,34 @@ fn a_server_that_was_only_asked_the_way_is_believed_only_if_it_names_other_hosts
         assert_eq!(bench.replica.topology().version, believed);
     }
 }
+
+/// A TLS record of 16 KiB comes every 3 s, and the page takes two minutes. A receipt waits behind it.
+#[test]
+fn nothing_starts_again_while_a_large_message_arrives_and_a_lost_read_still_ends() {
+    let mut bench = Bench::online();
+    for _ in 0..3 {
+        while bench.is_connected() {
+            bench.wait_ms(100);
+        }
+        bench.connect();
+    }
+    let (connection, read) =
+        (bench.connection, Read { scope: root(), keys: vec!["k".into()], prefixes: Vec::new(), after: None });
+    let [lost, slow] = [(); 2].map(|()| bench.replica.request_read(bench.now, read.clone()).unwrap());
+    bench.replica.receive_part(bench.now, connection);
+    bench.commit(|tx| tx.add(home(), "sold", 1)).unwrap();
+    for _ in 0..40 {
+        bench.wait_ms(3000);
+        bench.replica.receive_part(bench.now, connection);
+    }
+    assert!(!bench.closed.contains(&connection), "{:?}", bench.replica.status(bench.now).last_error);
+    let page =
+        Page { rows: Vec::new(), stopped_at: None, marks: Vec::new(), late: [].into(), standing: None };
+    bench.receive(ToDevice::Read(slow, Ok(page.clone())));
+    assert_eq!(bench.replica.take_reply(slow), Some(Ok(Reply::Page(page))));
+    bench.receipt();
+    bench.wait_ms(3000);
+    assert!(!bench.closed.contains(&connection), "the next large message starts again");
+    bench.idle_ms(31_000);
+    assert_eq!(bench.replica.take_reply(lost), Some(Err(Error::TimedOut)));
+}

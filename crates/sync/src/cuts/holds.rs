@@ -12,8 +12,8 @@ use seamline_store::ScopeSnapshot;
 /// Each may pin what the store had in memory.
 const HELD_MAX: usize = 16;
 const HELD_PER_DEVICE_MAX: usize = 4;
-/// As long as a device waits for a page.
-const IDLE_MAX: Duration = Duration::from_secs(30);
+/// As long as a full page takes to reach a device at 20 kbit/s. Only then does it ask for the next.
+const IDLE_MAX: Duration = Duration::from_secs(120);
 /// A cut that has been idle for this long makes room for another. Were it any cut, too many readers would all fail.
 const IDLE_WHEN_FULL_MAX: Duration = Duration::from_secs(3);
 /// A held cut keeps the store from freeing the rows that have been replaced since.

@@ -109,6 +109,11 @@ impl Cluster {
         self.network.url_for(name)
     }
 
+    /// Slows what comes to a device, on the connections that it makes from now on.
+    pub fn limit_downlink(&self, name: &str, bytes_per_s: u32) {
+        self.network.limit_downlink(name, bytes_per_s);
+    }
+
     /// A command that runs in the cluster's directory.
     pub fn command(&self, subcommand: &str, arguments: &str) -> Command {
         let mut command = seamline(subcommand);

@@ -5,19 +5,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 /// Who cannot reach which server.
 type Cuts = BTreeSet<(String, u16)>;
 
 type Servers = BTreeMap<SocketAddr, (u16, SocketAddr)>;
 
+/// How many bytes a second each connection of a caller brings it, if that is limited.
+type Downlinks = Arc<Mutex<BTreeMap<String, u32>>>;
+
 pub struct Network {
     address: SocketAddr,
     cuts: watch::Sender<Cuts>,
+    downlinks: Downlinks,
 }
 
 impl Network {
@@ -25,12 +32,18 @@ impl Network {
     pub async fn start(servers: Servers) -> Self {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let (address, (cuts, watcher)) = (listener.local_addr().unwrap(), watch::channel(Cuts::new()));
+        let downlinks = Downlinks::default();
+        let shared = downlinks.clone();
         tokio::spawn(async move {
             while let Ok((caller, _)) = listener.accept().await {
-                tokio::spawn(relay(caller, servers.clone(), watcher.clone()));
+                tokio::spawn(relay(caller, servers.clone(), watcher.clone(), shared.clone()));
             }
         });
-        Self { address, cuts }
+        Self { address, cuts, downlinks }
+    }
+
+    pub fn limit_downlink(&self, name: &str, bytes_per_s: u32) {
+        self.downlinks.lock().unwrap().insert(name.to_owned(), bytes_per_s);
     }
 
     pub fn url_for(&self, name: &str) -> String {
@@ -43,7 +56,12 @@ impl Network {
     }
 }
 
-async fn relay(mut caller: TcpStream, servers: Servers, mut cuts: watch::Receiver<Cuts>) -> io::Result<()> {
+async fn relay(
+    mut caller: TcpStream,
+    servers: Servers,
+    mut cuts: watch::Receiver<Cuts>,
+    downlinks: Downlinks,
+) -> io::Result<()> {
     caller.set_nodelay(true)?;
     let (name, target) = read_request(&mut caller).await?;
     let (server, target) = servers[&target];
@@ -52,14 +70,33 @@ async fn relay(mut caller: TcpStream, servers: Servers, mut cuts: watch::Receive
     let mut server = TcpStream::connect(target).await?;
     server.set_nodelay(true)?;
     caller.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await?;
+    let bytes_per_s = downlinks.lock().unwrap().get(&link.0).copied();
     tokio::select! {
         biased;
         _ = cuts.wait_for(|cuts| cuts.contains(&link)) => {}
-        ended = copy_bidirectional(&mut caller, &mut server) => return ended.map(drop),
+        ended = carry(&mut caller, &mut server, bytes_per_s) => return ended,
     }
     let swallow = async |mut stream: TcpStream| copy(&mut stream, &mut sink()).await.ok();
     tokio::join!(swallow(caller), swallow(server));
     Ok(())
+}
+
+async fn carry(caller: &mut TcpStream, server: &mut TcpStream, bytes_per_s: Option<u32>) -> io::Result<()> {
+    let Some(bytes_per_s) = bytes_per_s else { return copy_bidirectional(caller, server).await.map(drop) };
+    let ((mut from_caller, mut to_caller), (mut from_server, mut to_server)) =
+        (caller.split(), server.split());
+    let trickle = async {
+        let mut packet = [0; 1400];
+        while let bytes @ 1.. = from_server.read(&mut packet).await? {
+            sleep(Duration::from_secs(bytes as u64) / bytes_per_s).await;
+            to_caller.write_all(&packet[..bytes]).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        ended = trickle => ended,
+        ended = copy(&mut from_caller, &mut to_server) => ended.map(drop),
+    }
 }
 
 /// The user name and the IPv4 target, as RFCs 1928 and 1929 have them.
