@@ -5,7 +5,7 @@
 **Cause.** The logger reported a failed write with `eprintln!`, which panics. And several threads and tasks had no guard, so a panic ended only them.
 
 **Fix.** The logger drops such a line. The tasks that a server cannot do without now end the process if they panic: syncs, feeds, links, accepting, handshakes and the admin port. Any panic ends `seamline device`.
-A panic in one connection or request still ends only that. The console's background searches have no guard either, since one device's rows must not be able to stop a server.
+A panic in one connection or request still ends only that. The console's background searches [only fail](turns-5-tasks-that-die-unseen.md), since one device's rows must not be able to stop a server.
 
 **Cost.** None.
 

@@ -1,5 +1,8 @@
 //! A request's error: a code for programs, and a message for people.
 
+use std::panic::AssertUnwindSafe;
+
+use futures::FutureExt;
 use seamline_device::{Error as DeviceError, ReadError, StockError};
 use seamline_tickets::Error as TicketError;
 use serde::Serialize;
@@ -34,6 +37,17 @@ impl Failure {
     pub fn bad_request(message: impl ToString) -> Self {
         Self::new(Code::BadRequest, message)
     }
+}
+
+/// For a library, which must not end its app's process. A request that panics fails, or it would never be answered.
+pub async fn despite_a_panic<T>(request: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    let failure = |_| {
+        Failure::new(
+            Code::Failed,
+            "a bug in the library ended this call: a change that it asked for may have been made",
+        )
+    };
+    AssertUnwindSafe(request).catch_unwind().await.map_err(failure)?
 }
 
 impl From<DeviceError> for Failure {
@@ -105,5 +119,16 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::PlaceEnded(_)
         | E::Refunded(_)
         | E::Broken(_) => Code::Conflict,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_that_panics_is_answered() {
+        let answer = despite_a_panic::<()>(async { panic!("a bug") }).now_or_never().unwrap();
+        assert_eq!(answer.unwrap_err().code, Code::Failed);
     }
 }

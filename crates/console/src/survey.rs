@@ -6,9 +6,11 @@
 //! stops where it is, and goes on when someone looks again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::{KeyedRow, Read};
 use seamline_core::rights::{RIGHT_PREFIX, Right, Slice, TWICE_PREFIX};
@@ -169,9 +171,9 @@ impl Console {
     async fn run_pass(self: Arc<Self>, scope: Scope) {
         let began_at = Instant::now();
         let mut surveyor = Surveyor { console: &self, scope, steps: 0 };
-        let findings = surveyor.run().await;
+        let findings = outcome_of(surveyor.run()).await;
         let mut surveys = lock(&self.surveys.scopes);
-        surveys.entry(scope).or_default().finish(findings.ok(), began_at, STEP_PAUSE * surveyor.steps);
+        surveys.entry(scope).or_default().finish(findings, began_at, STEP_PAUSE * surveyor.steps);
     }
 
     /// What the last audit found, and what that takes from the coverage. Starts the next if it is due.
@@ -180,10 +182,11 @@ impl Console {
         if survey.start_if_due() {
             tokio::spawn(self.clone().run_audit());
         }
-        if survey
-            .latest
-            .as_ref()
-            .is_none_or(|(_, began_at)| survey.is_running && began_at.elapsed() > AUDIT_LIFE)
+        if survey.has_failed
+            || survey
+                .latest
+                .as_ref()
+                .is_none_or(|(_, began_at)| survey.is_running && began_at.elapsed() > AUDIT_LIFE)
         {
             coverage.searching =
                 scopes.iter().copied().filter(|it| !coverage.unserved.contains(it)).collect();
@@ -196,12 +199,18 @@ impl Console {
 
     async fn run_audit(self: Arc<Self>) {
         let began_at = Instant::now();
-        self.audit(&self.surveys.audit_so_far).await;
+        let ended = outcome_of(self.audit(&self.surveys.audit_so_far).map(Ok)).await;
         let mut survey = lock(&self.surveys.audit);
         let audit = std::mem::take(&mut *lock(&self.surveys.audit_so_far));
         let pauses = audit::STEP_PAUSE * audit.steps;
-        survey.finish(Some(audit), began_at, pauses);
+        survey.finish(ended.map(|()| audit), began_at, pauses);
     }
+}
+
+/// What a pass found. One that panics has failed like any other. It must not stop the server, since one device's rows could
+/// be the cause, nor count as running for ever, while its last findings pass for the present ones.
+pub(crate) async fn outcome_of<T>(pass: impl Future<Output = Result<T, Error>>) -> Option<T> {
+    AssertUnwindSafe(pass).catch_unwind().await.ok()?.ok()
 }
 
 /// The tickets whose scans call for a closer look.
@@ -458,5 +467,21 @@ impl<T> Examples<T> {
 impl<T> Default for Examples<T> {
     fn default() -> Self {
         Self { count: 0, first: Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_that_panics_has_failed_and_is_no_longer_running() {
+        let (mut survey, mut coverage) = (Survey::default(), Coverage::default());
+        let scope = "north".parse().unwrap();
+        assert!(survey.start_if_due());
+        let found = outcome_of::<()>(async { panic!("a bug") }).now_or_never().unwrap();
+        survey.finish(found, Instant::now(), Duration::ZERO);
+        survey.last_found(scope, &mut coverage);
+        assert_eq!((survey.is_running(), coverage.unserved), (false, vec![scope]));
     }
 }

@@ -178,9 +178,9 @@ impl Console {
 
     async fn run_tally(self: Arc<Self>, subject: Subject) {
         let (began_at, mut steps) = (Instant::now(), 0);
-        let tally = self.tally(subject, &mut steps).await;
+        let tally = crate::survey::outcome_of(self.tally(subject, &mut steps)).await;
         let mut surveys = lock(&self.tallies.subjects);
-        surveys.entry(subject).or_default().finish(tally.ok(), began_at, STEP_PAUSE * steps);
+        surveys.entry(subject).or_default().finish(tally, began_at, STEP_PAUSE * steps);
     }
 
     async fn tally(&self, (scope, device): Subject, steps: &mut u32) -> Result<Tally, Error> {

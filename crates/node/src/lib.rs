@@ -27,6 +27,7 @@ use napi::bindgen_prelude::Function;
 use napi::threadsafe_function::{ThreadsafeFunction, ThreadsafeFunctionCallMode};
 use napi_derive::napi;
 use seamline_api::commands::Reply;
+use seamline_api::failure::despite_a_panic;
 use seamline_api::output::{Message, Output};
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
@@ -86,7 +87,7 @@ impl RawDevice {
         let mut work = Box::pin(Rc::clone(calls).carry_out(id, request));
         let reply = closure::with(&closures, || work.as_mut().now_or_never());
         if reply.is_none() {
-            tasks.spawn_local(async move { output.send(answer(id, work.await)).await });
+            tasks.spawn_local(async move { output.send(answer(id, despite_a_panic(work).await)).await });
         }
         Ok(reply.map(|reply| answer(id, reply).to_string()))
     }
