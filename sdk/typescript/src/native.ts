@@ -203,7 +203,7 @@ export function toJson(whole: unknown): string {
   return JSON.stringify(whole, function (this: Record<string, unknown>, field, encoded) {
     // A date whose number is NaN has made itself `null` by now.
     const given = this[field];
-    const value = types.isDate(given) || types.isNumberObject(given) ? Number(given) : encoded;
+    const value = types.isDate(given) ? Number(given) : types.isNumberObject(encoded) ? Number(encoded) : encoded;
     if (typeof value !== "number" || Number.isFinite(value)) return encoded;
     throw new SeamlineError("bad_request", `${field || "the value"} is ${value}: give a finite number`);
   });

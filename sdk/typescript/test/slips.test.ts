@@ -85,7 +85,7 @@ test("a date that is not valid is an error, and not a null", async () => {
 test("nor is NaN let through in a date, in a box, as null or as a timeout", async () => {
   await using device = await enrol<Record<string, unknown>>();
   const [till, day] = [new Till(device), randomName()];
-  for (const value of [new Date(NaN), new Number(NaN)]) {
+  for (const value of [new Date(NaN), new Number(NaN), { toJSON: () => new Number(NaN) }]) {
     await assert.rejects(device.transact((tx) => tx.put("north", day, { value })), { code: "bad_request" });
   }
   const passedOn = JSON.parse(JSON.stringify({ ...BEER, count: NaN }));
