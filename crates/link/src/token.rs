@@ -22,6 +22,7 @@ use seamline_core::{Identity, Role, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
+use crate::Credentials;
 use crate::notary::{Badge, Endorsement, Mandate};
 use crate::signature::{Pair, PublicKey, Scalar, SecretKey};
 
@@ -127,6 +128,11 @@ impl Token {
     /// Who the device will be.
     pub fn identity(&self) -> &Identity {
         self.shown.identity()
+    }
+
+    /// Whether it is for the cluster that made these.
+    pub fn is_of_cluster(&self, credentials: &Credentials) -> bool {
+        self.root() == credentials.root
     }
 
     /// The servers to enrol at, with their addresses.

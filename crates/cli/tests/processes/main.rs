@@ -17,6 +17,7 @@ mod early_versions;
 mod export;
 mod false_alarms;
 mod faults;
+mod foreign;
 mod forged_books;
 mod formats;
 mod founding;

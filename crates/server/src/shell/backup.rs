@@ -40,9 +40,10 @@ pub struct BackedUp {
     pub set_aside: Vec<(Scope, ServerId)>,
 }
 
-/// Writes a backup of a running cluster to `path`. `dialer` must be an operator's.
+/// Writes a backup of a running cluster to `path`. `dialer` must be an operator's, and `cluster` its authority's name.
 pub async fn take_backup(
     dialer: &Dialer,
+    cluster: &str,
     overview: &Overview,
     path: &Path,
     bytes_per_s: u64,
@@ -79,7 +80,8 @@ pub async fn take_backup(
         let (laggard, _) = course.requests()[0];
         return Err(lines[&laggard].failed("it did not catch up with the others"));
     };
-    let label = label?;
+    let mut label = label?;
+    label.cluster = cluster.to_owned();
     census.hold_against(&course);
     let shortfall = judge(&census)?;
 
