@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use seamline_core::rights::{ClaimId, Grant};
+use seamline_core::rights::{ClaimId, Grant, Item};
 use seamline_core::{Edit, HolderId, Incarnation, LifeId, Op};
 use serde_json::{Value, json};
 
@@ -346,6 +346,39 @@ async fn a_lost_seat_that_is_spent_twice_without_tickets_has_an_alarm() {
         ["north:arena", "tour:final"].iter().all(is_named)
     })
     .await;
+}
+
+/// The late sale is of another seat than the new one, which only its order in the south can tell.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_seats_sale_is_not_taken_to_have_no_ticket_while_its_order_is_out_of_reach() {
+    let mut cluster = Cluster::start(6).await;
+    Staff::open_shop(&cluster, "shop", north()).await.sync().await;
+    let mut till = Staff::join(&cluster, "till", south()).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    let items = json!([{ "item": "arena", "seats": [["3A", "3B"]] }]);
+    let add = json!({ "op": "add_stock", "scope": "north", "key": "row 3", "items": items });
+    till.until(add.clone(), json!({})).await;
+    let hold = json!({ "op": "hold", "scope": "north", "item": "arena", "seats": ["3A"] });
+    till.until(hold, json!({ "outcome": "held" })).await;
+    till.go_offline(&cluster).await;
+    let seat = json!({ "scope": "north", "item": "arena", "seats": ["3A"], "price": 10 });
+    let sell = json!({ "op": "sell", "sale": "south/fri/main/late", "lines": [seat] });
+    assert_has(&till.ask(sell).await, json!({ "outcome": "confirmed" }));
+    restore_all(&mut cluster, 6, "old").await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    office.until(add, json!({})).await;
+    office.sell("other", &[line("3B", 10)]).await;
+    till.go_online(&cluster, &[4]).await;
+    till.sync().await;
+    let doubted = json!({ "op": "fetch", "keys": [Item::doubted_seats_key("arena")] });
+    office.until(doubted, json!({ "rows": [{}] })).await;
+
+    for server in 4..=6 {
+        cluster.kill(server).await;
+    }
+    let shown = cluster.alarms().await;
+    assert!(!shown.contains("Double Spend"), "{shown}");
 }
 
 /// A known bug, what is left of twice-1.

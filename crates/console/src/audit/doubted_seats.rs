@@ -13,7 +13,7 @@ use seamline_core::{Entry, Scope, Units, codec};
 use seamline_stock_report::{RowSource, report_on_items};
 use seamline_tickets::Sold;
 
-use super::{Auditor, Book, Walk};
+use super::{Auditor, Book, Sources, Walk};
 use crate::Error;
 use crate::lines::lock;
 
@@ -28,16 +28,23 @@ struct Doubt {
 }
 
 impl Auditor<'_> {
-    /// The lists are read first, since an order is written before its seam hears of the sale.
+    /// The lists are read first, since an order is written before its seam hears of the sale. That order may be in any
+    /// scope, so nothing is judged unless all are in reach and have caught up.
     pub(super) async fn check_doubted_seats(&self) {
         let doubts = Doubts::default();
         if self.topology.incarnation.is_restored() {
             self.in_each_scope(|scope| self.read_doubts(scope, &doubts)).await;
         }
-        if lock(&doubts).is_empty() {
-            return;
+        let Some(scope) = lock(&doubts).keys().next().map(|&(scope, _)| scope) else { return };
+        match Sources::any(self.console).in_step(scope).await {
+            Ok(sources) if self.can_read(&sources, self.topology.scopes.keys().copied()) => {}
+            Ok(_) => return,
+            Err(error) => return self.note_unserved(scope, &error),
         }
         self.in_each_scope(|scope| self.find_orders_of_late_seats(scope, &doubts)).await;
+        if !lock(self.found).unserved.is_empty() {
+            return;
+        }
         let doubts = std::mem::take(&mut *lock(&doubts));
         let unsettled = doubts.into_iter().filter(|(_, doubt)| !doubt.unordered.is_empty());
         lock(self.found).doubted_seats = unsettled.map(|(item, doubt)| (item, doubt.lent)).collect();
