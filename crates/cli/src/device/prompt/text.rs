@@ -47,14 +47,13 @@ fn answer(answer: &Value) -> Vec<String> {
             lines if lines.is_empty() => vec!["none".into()],
             lines => lines,
         };
-    let headed =
-        |heading| [fill(heading, answer)].into_iter().chain(each(answer, "lines").map(line)).collect();
+    let headed = |heading: &str| {
+        heading.lines().map(|it| fill(it, answer)).chain(each(answer, "lines").map(line)).collect()
+    };
     match answer["outcome"].as_str().or(answer["verdict"].as_str()) {
         Some("confirmed") => headed("sale {sale}\nconfirmed: {total} to pay"),
         Some(outcome @ ("refused" | "declined")) => vec![format!("{outcome}: {}", reason(answer))],
-        Some("pending") => {
-            vec![fill("sale {sale}\npending: not valid at a gate until it is confirmed", answer)]
-        }
+        Some("pending") => headed("sale {sale}\npending: not valid at a gate until it is confirmed"),
         Some("duplicate") => vec!["stop: this ticket has already been used".into()],
         Some("void") => vec!["stop: this was refunded, or is not a ticket".into()],
         Some("wrong_item") => vec!["stop: this ticket is for another entrance".into()],
@@ -160,5 +159,22 @@ fn plain(value: &Value) -> String {
             Vec::from_iter(fields.iter().map(|(name, value)| format!("{name}: {}", plain(value)))).join(", ")
         }
         other => other.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    #[test]
+    fn a_sales_name_and_its_outcome_have_a_line_each() {
+        for (outcome, second) in [
+            ("confirmed", "confirmed: 5 to pay"),
+            ("pending", "pending: not valid at a gate until it is confirmed"),
+        ] {
+            let mut bytes = Vec::new();
+            super::format(&json!({ "ok": { "outcome": outcome, "sale": "a\nb", "total": 5 } }), &mut bytes);
+            assert_eq!(String::from_utf8(bytes).unwrap(), format!("sale a\\nb\n{second}\n"));
+        }
     }
 }
