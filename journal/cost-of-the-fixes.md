@@ -49,6 +49,7 @@ A real handheld has a disk to itself, but its flash is slower, and was not measu
 | a device uploads 200 sales a second | they are on rights that a restore lost | cuts-9 |
 | a pending sale keeps its room under its role's limit for 10 s more | its claim was given up, sent again and refused | fresh-3 |
 | a device gets no news, rights or pages | its witness cannot be written | opened-1 |
+| quarantine refuses a sale for good | its rights are in over 524,288 runs of units, besides the largest | keyed-1 |
 | a refusal of a hold waits for a sync, or fails if the disk cannot | the hold had made a claim | stock-13 |
 | a device's long read waits its turn | four of its others are under way | again-5 |
 | the gateway's 503 for a report takes 30 s | its server is connected and silent | slips-4 |
@@ -80,4 +81,5 @@ These are from each bug's own file. None was measured under load.
 | the audit, while a lost seat is sold | up to two more walks of the orders | [twice-1](twice-1-seat-added-again.md) |
 | a token | one sync, and 7 bytes in the cluster's directory | [limits-19](limits-19-shared-tag.md) |
 | an open on a full disk | the whole outbox is uploaded again | [limits-14](limits-14-open-on-a-full-disk.md) |
+| `accept` | each right is read once more, and a page has about a thousand sales of one right | [keyed-2](keyed-2-dear-acceptance.md) |
 | `release-frozen` | a second stock report | [true-1](true-1-release-that-left-units-frozen.md) |
