@@ -8,27 +8,19 @@ use seamline_store::storage::Database;
 
 use super::*;
 
-const HOLDER: HolderId = HolderId([0; 10]);
+pub(super) const HOLDER: HolderId = HolderId([0; 10]);
 const DEVICE: DeviceId = DeviceId(1);
 
 fn north() -> Scope {
     "north".parse().unwrap()
 }
 
-fn hold(id: u64) -> Claim {
+pub(super) fn hold(id: u64) -> Claim {
     Claim { for_later: true, ..Claim::new(ClaimId(id), north(), "cap", Want::Count(10)) }
 }
 
-/// Whether a second hold of all that the role allows gets through, after the first and then `meanwhile`. That is given a
-/// way to screen a claim, which says whether it went on unchanged.
-fn can_hold_twice(meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowances, Claim) -> bool)) -> bool {
-    can_hold_after(hold(1), meanwhile)
-}
-
-fn can_hold_after(
-    first: Claim,
-    meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowances, Claim) -> bool),
-) -> bool {
+/// A device that may hold ten units.
+pub(super) fn till() -> (Identity, ClusterMap) {
     let identity =
         Identity { device: DEVICE, name: "till".into(), home: north(), role: "till".parse().unwrap() };
     let (incarnation, servers, scopes, stock_scopes, roles, revoked, distrust, sealed_scopes) =
@@ -51,6 +43,20 @@ fn can_hold_after(
         .define(identity.role, Permissions { sell, hold_max: 10, ..Permissions::default() })
         .unwrap();
     let cluster_map = ClusterMap { placement: Placement::seed(topology), charters: BTreeMap::new() };
+    (identity, cluster_map)
+}
+
+/// Whether a second hold of all that the role allows gets through, after the first and then `meanwhile`. That is given a
+/// way to screen a claim, which says whether it went on unchanged.
+fn can_hold_twice(meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowances, Claim) -> bool)) -> bool {
+    can_hold_after(hold(1), meanwhile)
+}
+
+fn can_hold_after(
+    first: Claim,
+    meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowances, Claim) -> bool),
+) -> bool {
+    let (identity, cluster_map) = till();
     let directory = tempfile::tempdir().unwrap();
     let state = State::open(Box::new(Database::open(directory.path()).unwrap()), 1).unwrap();
     let current = Current::new(Moment::default(), ServerId(1), &cluster_map, &state);

@@ -1,0 +1,16 @@
+# keyed-3: one claim has a server read all the rights that its device has made up (partly fixed)
+
+**How it showed.** On processes. A tampered till made up 40 rights, and filled each with 147,456 runs of units, in 30 s. Its next claim, at another host, took 0.9 s of processor time in one turn. Nothing limits how many rights it makes up,
+and it can do so again at each host, whenever it has stayed away for 40 s. Before the fix for [last-2](last-2-scattered-by-twins.md) it had to call its run late to fill a right so far, and the turn took 0.5 s.
+
+**Cause.** A server counts a device's holdings when it first claims, by reading all its rights. The device was charged for that, but only afterwards.
+
+**Fix.** The reading stops once it has met 524,288 runs of used units, and goes on at the device's next claim. Until it is done, claims that the role limits are refused as `unavailable`.
+
+**What is left.** `cluster release` reads them all in one turn too, to say what is unsold and to hand it back. For those 40 rights that took 0.9 s. Its calls have no way to say where to go on, so a fix changes the protocol, and none was built.
+Turns that merge small uses of several such rights stay dear: with twelve connections sending them, the dearest was about 0.4 s, and an honest till waited up to 1.6 s for a receipt. It was no better before last-2's fix, with a late run.
+The cure for that is last-2's own, a row of uses in pages.
+
+**Cost.** An honest device whose open rights are used in over 524,288 runs in all would have its first claim at a server refused as `unavailable`.
+
+**Tests.** `no_claim_has_all_of_its_devices_rights_read_and_none_passes_until_all_are_counted`, in the `sync` crate's `allowances/large_rights.rs`. `no_release_has_all_of_its_devices_rights_read_at_once` is expected to fail.
