@@ -5,7 +5,7 @@ and it can do so again at each host, whenever it has stayed away for 40 s. Befor
 
 **Cause.** A server counts a device's holdings when it first claims, by reading all its rights. The device was charged for that, but only afterwards.
 
-**Fix.** The reading stops once it has met 524,288 runs of used units, and goes on at the device's next claim. Until it is done, claims that the role limits are refused as `unavailable`.
+**Fix.** The reading stops once it has met 524,288 runs of used units, and goes on at the device's next claim. Until it is done, claims that the role limits are refused as `unavailable`. That turn now takes 76 ms.
 
 **What is left.** `cluster release` reads them all in one turn too, to say what is unsold and to hand it back. For those 40 rights that took 0.9 s. Its calls have no way to say where to go on, so a fix changes the protocol, and none was built.
 Turns that merge small uses of several such rights stay dear: with twelve connections sending them, the dearest was about 0.4 s, and an honest till waited up to 1.6 s for a receipt. It was no better before last-2's fix, with a late run.

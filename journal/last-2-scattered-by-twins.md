@@ -37,4 +37,4 @@ A copy that has seen the others' uses fails at commit for that right, as any lib
 `no_outbox_waits_for_an_operator_however_many_copies_have_scattered_its_right` is expected to fail.
 
 `tampering::no_use_of_a_right_makes_its_row_large…` expected the very refusal that is this bug, on a right that is gone. It now goes on to the larger limit, and expects the alarm too.
-Its case of five rights in one group is now `no_group_scatters_many_rights_at_once`, on real rights.
+Its case of five rights in one group is now `no_group_scatters_many_rights_at_once`, on real rights, and `no_small_group_rewrites_many_large_rights_that_are_made_up`, at the larger limit.

@@ -127,7 +127,7 @@ async fn no_group_scatters_many_rights_at_once() {
     eventually("a refusal", is_refused).await;
 }
 
-/// A revoked device that has made up six rights. Any five of them, once filled, are too much for one merge.
+/// A device that has made up six rights. Any five of them, once filled, are too much for one merge.
 struct Filler {
     cluster: Cluster,
     raw: RawDevice,
@@ -138,7 +138,7 @@ struct Filler {
 impl Filler {
     const RUNS: usize = 120_000;
 
-    /// Fills the rights either before it is revoked, or into quarantine.
+    /// Fills the rights, or quarantine if it is revoked first.
     async fn start(is_revoked_first: bool) -> Self {
         let cluster = Cluster::start(3).await;
         let (office, raw) =
@@ -157,9 +157,6 @@ impl Filler {
         }
         for key in filler.keys.clone() {
             filler.deliver(vec![scattered_sale(&key, 0, Self::RUNS)]).await;
-        }
-        if !is_revoked_first {
-            filler.revoke().await;
         }
         filler
     }
@@ -203,8 +200,17 @@ impl Filler {
 }
 
 #[tokio::test]
+async fn no_small_group_rewrites_many_large_rights_that_are_made_up() {
+    let filler @ Filler { cluster, raw, .. } = &Filler::start(false).await;
+    let reason = raw.upload_at(cluster, 1, 2, filler.small_uses()[1..].to_vec()).await.unwrap_err();
+    assert!(reason.contains("the rights that one group uses"), "{reason}");
+    raw.upload_at(cluster, 1, 2, filler.small_uses()[2..].to_vec()).await.unwrap();
+}
+
+#[tokio::test]
 async fn no_small_group_of_a_revoked_device_has_its_server_read_any_number_of_large_rights() {
     let filler @ Filler { cluster, raw, .. } = &Filler::start(false).await;
+    filler.revoke().await;
     let reason = raw.upload_at(cluster, 1, 2, filler.small_uses()).await.expect_err("it was taken");
     assert!(reason.contains("the rights that one group uses"), "{reason}");
     raw.upload_at(cluster, 1, 2, filler.small_uses()[1..].to_vec()).await.unwrap();
@@ -215,12 +221,14 @@ async fn no_small_group_of_a_revoked_device_has_its_server_read_any_number_of_la
 #[should_panic(expected = "the rights that one group uses")]
 async fn quarantine_takes_a_sale_from_however_many_scattered_rights() {
     let filler = Filler::start(false).await;
+    filler.revoke().await;
     filler.raw.upload_at(&filler.cluster, 1, 2, filler.small_uses()).await.unwrap();
 }
 
 #[tokio::test]
 async fn small_groups_that_use_large_rights_are_accepted_a_few_at_a_time() {
     let filler = Filler::start(false).await;
+    filler.revoke().await;
     let last = Dot { writer: WriterId::of_run(filler.raw.id, RUN), sequence: 13 };
     let groups = filler.small_uses().into_iter().cycle().take(12).map(|edit| vec![edit]).collect();
     let upload = ToServer::Upload(Upload { run: RUN, first: 2, groups });
