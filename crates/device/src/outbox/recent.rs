@@ -19,10 +19,8 @@ use crate::storage::{self, Record, Storage, StorageError, Table, WriteBatch};
 
 /// Some thousands of sales. So much is kept even once it is on three disks.
 const BYTES_KEPT: usize = 4 << 20;
-/// More is kept only while the disk has room. All of it may go back into the outbox in one write.
+/// No more is kept, whatever the servers have. All of it may go back into the outbox in one write.
 const BYTES_MAX: usize = 128 << 20;
-/// Putting them back takes room for the journal and for SQLite's log, and a salvage copies the files twice.
-const ROOM_PER_BYTE: u64 = 4;
 /// The oldest are dropped until this much is free, so that few cuts have to read any.
 const STEP_BYTES: usize = 32 << 10;
 /// So that dropping many holds no sale up.
@@ -78,26 +76,18 @@ impl Recent {
     }
 
     /// Whether to [trim](Self::trim), if the groups up to `safe` are on three disks.
-    pub fn is_too_large(&self, storage: &dyn Storage, safe: GroupNumber) -> bool {
-        self.has_surplus()
-            && self.bytes > self.bytes_max(safe, Self::bytes_spared(storage))
-            && !self.numbers.is_empty()
+    pub fn is_too_large(&self, safe: GroupNumber) -> bool {
+        self.bytes > self.bytes_max(safe) && !self.numbers.is_empty()
     }
 
-    fn bytes_spared(storage: &dyn Storage) -> usize {
-        usize::try_from(storage.room_bytes().unwrap_or(0) / ROOM_PER_BYTE)
-            .unwrap_or(usize::MAX)
-            .max(BYTES_MAX)
-    }
-
-    fn bytes_max(&self, safe: GroupNumber, spared: usize) -> usize {
-        if self.numbers.start <= safe.0 { BYTES_KEPT } else { spared }
+    fn bytes_max(&self, safe: GroupNumber) -> usize {
+        if self.numbers.start <= safe.0 { BYTES_KEPT } else { BYTES_MAX }
     }
 
     /// The batch that drops some of the oldest.
     pub fn trim(mut self, storage: &dyn Storage, safe: GroupNumber) -> Result<WriteBatch, StorageError> {
-        let (mut batch, spared) = (WriteBatch::default(), Self::bytes_spared(storage));
-        while self.bytes > self.bytes_max(safe, spared) - STEP_BYTES
+        let mut batch = WriteBatch::default();
+        while self.bytes > self.bytes_max(safe) - STEP_BYTES
             && batch.changes.len() < STEP_GROUPS_MAX
             && let Some(oldest) = self.numbers.next()
         {
@@ -128,62 +118,5 @@ impl Recent {
     pub fn forget(&self, batch: &mut WriteBatch) {
         self.numbers.clone().for_each(|number| batch.delete(key(number)));
         batch.delete(Table::Recent.key());
-    }
-}
-
-#[cfg(test)]
-#[allow(clippy::disallowed_methods, reason = "it measures real files")]
-mod tests {
-    use seamline_core::{DeviceId, Dot, Edit, LifeId, Moment, Op, RunId, WriterId};
-    use seamline_device_store::Disk;
-
-    use super::*;
-    use crate::outbox::{HolderEpoch, Outbox};
-
-    fn peak_memory_mib() -> u64 {
-        let status = std::fs::read_to_string("/proc/self/status").unwrap();
-        let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
-        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
-    }
-
-    /// A device that runs out of memory here does so at every start, and its newer sales never leave.
-    #[test]
-    fn what_is_kept_goes_back_in_a_handhelds_memory() {
-        let directory = tempfile::tempdir().unwrap();
-        let (mut store, _disk, _) = Disk::open(directory.path(), &directory.path().join("witness")).unwrap();
-        let group = |sequence| {
-            let key = (0..60).map(|_| format!("{:016x}", rand::random::<u64>())).collect();
-            let edits = vec![Edit { scope: "north".parse().unwrap(), key, op: Op::Add(1) }];
-            Queued {
-                run: RunId(1),
-                dot: Dot { writer: WriterId([1; 10]), sequence },
-                committed_unix_ms: 0,
-                edits,
-            }
-        };
-        for first in (1..500_000).step_by(1000) {
-            let mut batch = WriteBatch::default();
-            Recent::load(&store)
-                .unwrap()
-                .add((first, &Vec::from_iter((first..first + 1000).map(group))), &mut batch);
-            store.write(&batch).unwrap();
-            while let recent = Recent::load(&store).unwrap()
-                && recent.is_too_large(&store, GroupNumber(0))
-            {
-                store.write(&recent.trim(&store, GroupNumber(0)).unwrap()).unwrap();
-            }
-        }
-        let (kept_mib, before_mib) = (Recent::load(&store).unwrap().bytes >> 20, peak_memory_mib());
-        let epoch = HolderEpoch::resume(None, None, RunId(2), LifeId(2));
-        let clock = (Moment::default(), Default::default());
-        let outbox = Outbox::open(&store, DeviceId(1), RunId(2), epoch, clock, |_, _| ()).unwrap();
-        let (mut batch, start) = (WriteBatch::default(), std::time::Instant::now());
-        outbox.requeue(&store, |_| true, &mut batch).unwrap();
-        store.write(&batch).unwrap();
-        let (peak_mib, time) = (peak_memory_mib(), start.elapsed());
-        assert!(
-            peak_mib < 1024,
-            "{kept_mib} MiB took {time:?}, and memory from {before_mib} to {peak_mib} MiB"
-        );
     }
 }

@@ -68,7 +68,7 @@ impl<S: Storage> Replica<S> {
             return Ok(());
         }
         let recent = Recent::load(self.io.storage())?;
-        if recent.is_too_large(self.io.storage(), self.third_disk.through) {
+        if recent.is_too_large(self.third_disk.through) {
             let batch = recent.trim(self.io.storage(), self.third_disk.through)?;
             return self.io.write(&batch);
         }
