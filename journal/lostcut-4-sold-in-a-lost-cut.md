@@ -35,6 +35,9 @@ The test is `moving::it_waits_until_three_hosts_have_what_it_wrote`.
 **What is left.** A restore of the cluster drops those groups on purpose.
 
 - Past 128 MiB the oldest are dropped all the same. We first had no bound. But then one dead server fills the disk of every busy gateway, and all of it must go back into the outbox in one write.
+  We then tried keeping up to a quarter of the disk's free room, in the commit "Try keeping covered groups for as long as the disk has room", and undid it. It kept the oldest group, but on real files putting 488 MiB back took 9 s and 2,993 MiB of memory.
+  A handheld would be killed each time that it was told to start over, and its newer sales, which no server has, would never leave. At that rate even 128 MiB take some 800, which was not measured.
+  Leaving the groups in place would mend only that write: the first cut after it and a salvage each read them all into memory too. Paging all three was not built.
   A finite disk must at some point drop them or stop selling. `a_group_is_uploaded_again_however_much_has_followed_it` is expected to fail.
 - The device's copy is the third, and can be lost too: by damage, or by a restore of the device. The first cut after a salvage drops it too, for the groups before a damaged one.
 
