@@ -15,6 +15,8 @@ Hosts that lacked such a batch stayed behind for good, with only a warning in th
   A host keeps a scope if its checkpoint has every such batch of the lanes that it skips, and its log every other that may be in the lost batch's past: what follows would otherwise be merged before its causes.
   If just one batch is lost, that past is within what the peer's log held without it, so a site that was trading goes on too. The log's record of the skip has these grounds, and a start checks them again.
   A state knows only a lane's last such batch, which may be later than the lost one. So each batch also says, for each of its scopes, how far back the one before it is.
+  Up to 16 lost batches of one lane are skipped one at a time, since their order is known. After each, the peer appends what it had stranded, and then has the past of the next. It offers a host just the next skip, with those grounds.
+  A host may so pass one loss and then wait at the next, having set aside a scope for which a peer offered a copy.
   The other scopes are copied, and no longer need all to come from one peer.
 - A server that can neither replay nor copy what it lacks counts `dead_ends`, which raises `ServerCannotCatchUp`.
 
@@ -25,8 +27,8 @@ Hosts that lacked such a batch stayed behind for good, with only a warning in th
   If only one server has the batch, and it is no scope's only host, the operator can empty that server instead. The batch is then a [lost cut](recovery-8-lost-cut.md), with its alarms, and the tills upload their sales again.
   That was run once on real processes, and has no test of its own.
   `a_site_goes_on_without_a_lost_batch_that_edited_it` is expected to fail.
-- The hosts also wait when nothing can show that they need not: several batches are lost and the scope was edited meanwhile, or the servers that skipped the batch have all restarted since. For the first, the order of the stranded batches would have to be
-  kept outside the logs. That was not built. `a_busy_site_goes_on_without_several_lost_batches_of_another` is expected to fail.
+- The hosts also wait when nothing can show that they need not: batches of two lanes are lost, or over 16 of one, and the scope was edited meanwhile, or the servers that skipped the batch have all restarted since. For the first, the order of the stranded batches would have to be
+  kept outside the logs. Their order in a log's files would do only if no batch had been damaged or fetched before. That was not built. `a_busy_site_goes_on_without_lost_batches_of_two_lanes_of_another` is expected to fail.
 - If no state has the batch, every host goes on, tills start over, and `LostHistory` names them. But a seam that has decided since [waits for a force](escrow-4-seam-waits-for-a-force.md).
 - Damage to nothing but the last records before a crash cannot be told from a garbled tail, so two such logs still count. For the same reason a garbled tail still rules out a vouch.
 
@@ -34,4 +36,5 @@ Hosts that lacked such a batch stayed behind for good, with only a warning in th
 The formats of the state, the lane log and one message between servers change. Each step writes about 12 more bytes for each lane and scope that it has edited since this server started. A batch takes a byte or two more for each of its scopes.
 
 **Test.** The scenes of the fail points `damaged-logs-count-as-sound`, `stuck-seam-is-repaired` and `dead-end-is-silent`, and `one_bad_bit_in_each_quiet_seam_log_stops_nothing`.
+For several batches: `a_busy_site_goes_on_without_several_lost_batches_of_another` and `a_site_that_has_skipped_one_lost_batch_does_not_skip_its_own_edit_with_the_next`.
 For going on: `hosts_that_lack_a_batch_which_no_log_has_catch_up`, `hosts_that_lack_a_lost_batch_copy_each_scope_from_another_peer`, and the scenes of `untouched-scope-is-stranded`, `later-edit-strands-scope` and `lost-edits-are-passed-over`.

@@ -220,8 +220,7 @@ impl Lanes {
             // The log's own start would not do. It moves on as files are deleted, and a far peer might never catch it.
             let answer = if have.covers(&self.floor) {
                 let (applied, scopes) = (context.state.frontier().clone(), context.state.scopes().collect());
-                let base = self.forgotten();
-                let touches = self.touches_before(&base, have, context);
+                let (base, touches) = self.next_skip(have, context);
                 LaneMessage::Lost { pull, base, applied, scopes, touches }
             } else {
                 LaneMessage::Pruned(pull, self.floor.clone())

@@ -92,6 +92,10 @@ impl LaneLog {
         !self.stranded.is_empty()
     }
 
+    pub fn is_stranded(&self, position: Position) -> bool {
+        self.stranded.place(position).is_some()
+    }
+
     /// A stranded batch that can now be appended.
     pub fn next_stranded(&mut self) -> Result<Option<Arc<Batch>>> {
         self.stranded.next_ready(&self.index.held, |position, place| read(&self.records, position, place))

@@ -20,6 +20,9 @@ use crate::Context;
 /// For how many timeouts the log must have come no nearer to the state. A peer may be about to hold a batch that was stranded.
 const LOSS_TIMEOUTS: u32 = 3;
 
+/// How many lost batches of one lane are skipped one by one, so that a busy scope's hosts can do so too.
+const LOSSES_MAX: usize = 16;
+
 /// How much of the state the log has, and since when.
 pub(super) type Refill = (Frontier, Moment);
 
@@ -99,12 +102,36 @@ impl Lanes {
             let counts = lost.positions().map(|last| last.number - held.number(last.lane));
             let count: u64 = counts.sum();
             context.output.counters.lost_batches += count;
-            let only = lost.positions().next().filter(|_| is_all && count == 1);
-            self.loss = only.map(|batch| self.size_up(batch, context.state)).transpose()?;
+            self.losses.clear();
+            for batch in self.few_of_one_lane(&lost).into_iter().filter(|_| is_all) {
+                self.skip_one_of_lane(batch, context)?;
+            }
             self.recover_tail_before(&lost, context)?;
             self.skip_to(&lost)?;
         }
         Ok(())
+    }
+
+    /// The batches that are missing up to `lost`, in order, if they are few and of one lane. Of two in different lanes,
+    /// nothing says which is in the other's past.
+    fn few_of_one_lane(&self, lost: &Frontier) -> Vec<Position> {
+        let [last] = Vec::from_iter(lost.positions())[..] else { return Vec::new() };
+        let all =
+            (self.log.held().number(last.lane) + 1..=last.number).map(|number| Position { number, ..last });
+        let missing = Vec::from_iter(all.filter(|&it| !self.log.is_stranded(it)).take(LOSSES_MAX + 1));
+        if missing.len() <= LOSSES_MAX { missing } else { Vec::new() }
+    }
+
+    /// Skips a batch, and notes what it and its past have touched. No batch may be missing but later ones of its lane.
+    fn skip_one_of_lane(&mut self, batch: Position, context: &Context) -> Result<()> {
+        // The log then has all its past.
+        while self.append_stranded(context)? {}
+        if self.log.held().number(batch.lane) + 1 == batch.number {
+            self.losses.push(self.size_up(batch, context.state)?);
+        }
+        let base = Frontier::from_iter([batch]);
+        self.recover_tail_before(&base, context)?;
+        self.skip_to(&base)
     }
 
     /// The scopes to keep, if the log may skip to `base` on the word of a peer's state. The rest must each have a source.

@@ -8,6 +8,9 @@
 //!    came after, so whatever follows them could otherwise be merged before its causes.
 //!
 //! The first goes by the checkpoint, and the log keeps the grounds with its skip, so a crash takes nothing back.
+//!
+//! Several lost batches of one lane are skipped one at a time. Between two, the host appends what the first had stranded, so
+//! that its log has the past of the second.
 
 use std::collections::BTreeMap;
 
@@ -23,7 +26,7 @@ use crate::Context;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Needs(BTreeMap<Scope, Frontier>);
 
-/// A batch that was the only one that this log lacked of its state, and what it and its past may have touched.
+/// A batch that this log lacked of its state, when it lacked no others but later ones of that lane, and what it and its past may have touched.
 pub(super) struct Loss {
     batch: Position,
     touches: Touches,
@@ -65,12 +68,21 @@ impl Lanes {
         Ok(Loss { batch, touches })
     }
 
-    /// What was touched by the batches that a peer would skip to get from `have` to `base`, and by their past.
-    pub(super) fn touches_before(&self, base: &Frontier, have: &Frontier, context: &Context) -> Touches {
-        let is_all_it_lacks = |loss: &&Loss| {
-            base.beyond(have).eq([loss.batch]) && have.number(loss.batch.lane) + 1 == loss.batch.number
+    /// Where a peer that has `have` must skip to next, and what was touched by the batches on the way, and by their past.
+    pub(super) fn next_skip(&self, have: &Frontier, context: &Context) -> (Frontier, Touches) {
+        let base = self.forgotten();
+        let is_all_it_lacks = |Loss { batch, .. }: &&Loss| {
+            base.beyond(have).map(|last| last.lane).eq([batch.lane])
+                && have.number(batch.lane) + 1 == batch.number
         };
-        self.loss.as_ref().filter(is_all_it_lacks).map_or(&context.state.touches, |it| &it.touches).clone()
+        // A peer goes by the base to tell whether this server is about to give its scopes up.
+        match self.losses.iter().find(is_all_it_lacks).filter(|_| context.state.frontier().covers(&base)) {
+            Some(Loss { batch, touches }) => {
+                let others = base.positions().filter(|last| last.lane != batch.lane);
+                (others.chain([*batch]).collect(), touches.clone())
+            }
+            None => (base, context.state.touches.clone()),
+        }
     }
 
     /// The scopes here that can do without a skip to `base`, going by the word of a state that includes it.

@@ -25,11 +25,17 @@ fn lose_a_batch(plan: Plan, seed: u64, edited: [&str; 2]) -> Verdict<World> {
 }
 
 /// The same for the batches of some of 400 steps. In those of `crossing`, north's device edits south too.
-fn lose_batches(
+fn lose_batches(plan: Plan, seed: u64, edited: [&str; 2], steps: (&[usize], &[usize])) -> Verdict<World> {
+    lose_batches_of_lanes(plan, seed, edited, steps, None)
+}
+
+/// The same, where north's device may go over to another server at some step.
+fn lose_batches_of_lanes(
     plan: Plan,
     seed: u64,
     [edited, edited_last]: [&str; 2],
     (lost, crossing): (&[usize], &[usize]),
+    leaves_at: Option<usize>,
 ) -> Verdict<World> {
     let mut world = stage(plan, seed)?;
     world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))?;
@@ -42,6 +48,11 @@ fn lose_batches(
     let markers = BTreeMap::from_iter(lost.iter().map(&mut marker));
     let [[south, _], [last, _]] = ["south", edited_last].map(|name| Bucket::all_in(scope(name)));
     for step in 0..400 {
+        if leaves_at == Some(step) {
+            let server = world.handhelds[0].status(world.now).and_then(|status| status.server);
+            world.handhelds[0].confined_to = ids(&[1, 2]).into_iter().find(|&other| Some(other) != server);
+            world.take_offline(0, world.now);
+        }
         if let Some(marker) = markers.get(&step) {
             world.with_app(0, |app| {
                 let put = |tx: &mut Transaction<'_>| tx.put_greatest(scope(edited), "marker", marker.clone());
@@ -156,13 +167,45 @@ fn a_site_goes_on_without_a_lost_batch_that_edited_it() {
     until_south_goes_on(&mut world).unwrap();
 }
 
-/// A known bug: limits-4. Neither batch edited south, but nothing shows which of south's were in their past.
+/// They are of one lane, so the hosts can skip them one at a time.
+#[test]
+fn a_busy_site_goes_on_without_several_lost_batches_of_another() -> Verdict {
+    let losses: [&[usize]; 3] = [&[150, 250], &[150, 151], &[50, 150, 152, 350]];
+    let cases = [None, Some(0), Some(30), Some(300)].into_iter().flat_map(|it| losses.map(|lost| (it, lost)));
+    for (seed, (power_cut_ms, lost)) in (0..).zip(cases) {
+        let edited_last = ["north", "root", "south", "north"][seed as usize % 4];
+        let mut world = lose_batches(Plan::calm(2), seed, ["north", edited_last], (lost, &[]))?;
+        until_south_goes_on(&mut world)?;
+        if let Some(delay) = power_cut_ms {
+            world.run_for(ms(delay))?;
+            ids(&[4, 5, 6]).into_iter().for_each(|host| world.cut_server_power(host, Duration::ZERO));
+        }
+        require_all_whole(&mut world)?;
+    }
+    Ok(())
+}
+
+/// A known bug: limits-4. Neither batch edited south, but nothing shows which is in the other's past.
 #[test]
 #[should_panic(expected = "it never comes about that a host of south goes on")]
-fn a_busy_site_goes_on_without_several_lost_batches_of_another() {
-    let mut world =
-        lose_batches(Plan::calm(2), 0, ["north", "north"], (&[150, 250], &[])).expect("the scene can be set");
-    until_south_goes_on(&mut world).unwrap();
+fn a_busy_site_goes_on_without_lost_batches_of_two_lanes_of_another() {
+    let world = lose_batches_of_lanes(Plan::calm(2), 0, ["north", "north"], (&[100, 350], &[]), Some(120));
+    until_south_goes_on(&mut world.expect("the scene can be set")).unwrap();
+}
+
+/// South's edit is in the second, or in a batch between the two, which the second skip would forget.
+#[test]
+fn a_site_that_has_skipped_one_lost_batch_does_not_skip_its_own_edit_with_the_next() -> Verdict {
+    for (seed, crossing) in (0..).zip([250, 200]) {
+        let mut world = lose_batches(Plan::calm(2), seed, ["north", "north"], (&[150, 250], &[crossing]))?;
+        world.run_for(ms(60_000))?;
+        let is_whole = |host| world.hosts[&host].is_whole(world.now);
+        if ids(&[4, 5, 6]).into_iter().any(is_whole) {
+            assert_ne!(crossing, 250, "a host passes over an edit");
+            require_all_whole(&mut world)?;
+        }
+    }
+    Ok(())
 }
 
 /// South's edits are in the batches of that lane just before and after it, or in it.
