@@ -50,6 +50,10 @@ A real handheld has a disk to itself, but its flash is slower, and was not measu
 | a pending sale keeps its room under its role's limit for 10 s more | its claim was given up, sent again and refused | fresh-3 |
 | a device gets no news, rights or pages | its witness cannot be written | opened-1 |
 | quarantine refuses a sale for good | its rights are in over 524,288 runs of units, besides the largest | keyed-1 |
+| a lost read, or a server that gives no receipts, is noticed later | the device's downlink is kept full | turns-1 |
+| a store waits for its disk | that is a whole filing behind | turns-2 |
+| `force-seam` waits for scopes to move | it has lost the drain of a server that was shut out | turns-3 |
+| the alarm for a lost seat with no ticket is not shown | any scope is out of reach | starts-3 |
 | a refusal of a hold waits for a sync, or fails if the disk cannot | the hold had made a claim | stock-13 |
 | a device's long read waits its turn | four of its others are under way | again-5 |
 | the gateway's 503 for a report takes 30 s | its server is connected and silent | slips-4 |
@@ -82,4 +86,5 @@ These are from each bug's own file. None was measured under load.
 | a token | one sync, and 7 bytes in the cluster's directory | [limits-19](limits-19-shared-tag.md) |
 | an open on a full disk | the whole outbox is uploaded again | [limits-14](limits-14-open-on-a-full-disk.md) |
 | `accept` | each right is read once more, and a page has about a thousand sales of one right | [keyed-2](keyed-2-dear-acceptance.md) |
+| a held cut | it is kept for two idle minutes in place of 30 s | [turns-1](turns-1-thin-downlink.md) |
 | `release-frozen` | a second stock report | [true-1](true-1-release-that-left-units-frozen.md) |

@@ -10,7 +10,7 @@ After eight tries in five seconds that is the error `Changing`. It adds only its
 `fetch`, `fetch_for_update` and the takings work this way, and so do JSON lines and the SDKs. `fold_pages` replaces `fetch_pages`, since a read that begins again must drop what it had summed.
 `fetch_page` and the gateway's paged listing are one page, by name. An export reads one view. A stock report [checks its pages against each other](../crates/stock-report/src/lib.rs).
 
-**Cost.** A new request, `ReadHeld`, and one more field between servers. A host holds at most 16 cuts, four for one device, each for 30 idle seconds and ten minutes in all. Each may pin what the store had in memory.
+**Cost.** A new request, `ReadHeld`, and one more field between servers. A host holds at most 16 cuts, four for one device, each for 30 idle seconds ([now 120](turns-1-thin-downlink.md)) and ten minutes in all. Each may pin what the store had in memory.
 A few hostile devices can take them all. Large reads of rows that keep changing then fail, but are never wrong.
 
 **Tests.** `a_large_busy_prefix_is_fetched_as_one_state` in `crates/testkit/tests/kit/detached.rs`, and `the_pages_of_a_held_cut_have_just_the_groups_from_before_the_read` in `crates/device/tests/scripted/detached.rs`.
