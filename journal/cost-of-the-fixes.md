@@ -54,6 +54,7 @@ A real handheld has a disk to itself, but its flash is slower, and was not measu
 | a store waits for its disk | that is a whole filing behind | turns-2 |
 | `force-seam` waits for scopes to move | it has lost the drain of a server that was shut out | turns-3 |
 | the alarm for a lost seat with no ticket is not shown | any scope is out of reach | starts-3 |
+| a device's first claim at a server is `unavailable` | its rights are used in over 524,288 runs | keyed-3 |
 | a refusal of a hold waits for a sync, or fails if the disk cannot | the hold had made a claim | stock-13 |
 | a device's long read waits its turn | four of its others are under way | again-5 |
 | the gateway's 503 for a report takes 30 s | its server is connected and silent | slips-4 |
