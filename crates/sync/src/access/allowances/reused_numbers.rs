@@ -1,6 +1,6 @@
 //! A hold that is under way counts against `hold_max`, whatever else its device does under that hold's number.
 
-use seamline_cluster::{ClusterMap, Placement};
+use seamline_cluster::{Action, ClusterMap, Placement};
 use seamline_core::rights::{Grant, Want};
 use seamline_core::{Dot, Op, ServerId, Topology, Units, WriterId, codec};
 use seamline_store::State;
@@ -21,6 +21,10 @@ pub(super) fn hold(id: u64) -> Claim {
 
 /// A device that may hold ten units.
 pub(super) fn till() -> (Identity, ClusterMap) {
+    till_with(None)
+}
+
+fn till_with(units_max: Option<u64>) -> (Identity, ClusterMap) {
     let identity =
         Identity { device: DEVICE, name: "till".into(), home: north(), role: "till".parse().unwrap() };
     let (incarnation, servers, scopes, stock_scopes, roles, revoked, distrust, sealed_scopes) =
@@ -40,7 +44,7 @@ pub(super) fn till() -> (Identity, ClusterMap) {
     let sell = vec!["north:".parse().unwrap()];
     topology
         .roles
-        .define(identity.role, Permissions { sell, hold_max: 10, ..Permissions::default() })
+        .define(identity.role, Permissions { sell, units_max, hold_max: 10, ..Permissions::default() })
         .unwrap();
     let cluster_map = ClusterMap { placement: Placement::seed(topology), charters: BTreeMap::new() };
     (identity, cluster_map)
@@ -56,18 +60,34 @@ fn can_hold_after(
     first: Claim,
     meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowances, Claim) -> bool),
 ) -> bool {
-    let (identity, cluster_map) = till();
+    claim_after(None, first, meanwhile, hold(2)).is_ok()
+}
+
+/// An error is what the device is told.
+fn claim_after(
+    units_max: Option<u64>,
+    first: Claim,
+    meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowances, Claim) -> bool),
+    second: Claim,
+) -> std::result::Result<(), Vec<(ClaimId, Refusal)>> {
+    let (identity, cluster_map) = till_with(units_max);
     let directory = tempfile::tempdir().unwrap();
     let state = State::open(Box::new(Database::open(directory.path()).unwrap()), 1).unwrap();
     let current = Current::new(Moment::default(), ServerId(1), &cluster_map, &state);
-    let passes = |allowances: &mut Allowances, claim: Claim| {
-        let asker = (SessionId(1), &identity, HOLDER);
-        allowances.screen(asker, vec![claim.clone()], &current, &mut Outbox::default()).unwrap() == [claim]
+    let screen = |allowances: &mut Allowances, claim: Claim| {
+        let (asker, mut outbox) = ((SessionId(1), &identity, HOLDER), Outbox::default());
+        if allowances.screen(asker, vec![claim.clone()], &current, &mut outbox).unwrap() == [claim] {
+            return Ok(());
+        }
+        match outbox.actions.pop() {
+            Some(Action::Device(_, ToDevice::Refused(refused))) => Err(refused),
+            _ => Err(Vec::new()),
+        }
     };
     let mut allowances = Allowances::default();
-    assert!(passes(&mut allowances, first));
-    meanwhile(&mut allowances, &passes);
-    passes(&mut allowances, hold(2))
+    assert!(screen(&mut allowances, first).is_ok());
+    meanwhile(&mut allowances, &|allowances, claim| screen(allowances, claim).is_ok());
+    screen(&mut allowances, second)
 }
 
 fn refuse(allowances: &mut Allowances, refusal: Refusal) {
@@ -120,9 +140,8 @@ fn the_late_refusal_of_an_earlier_copy_makes_none() {
     }
 }
 
-/// A known bug, what is left of fresh-3. The copy that was given up may yet be granted.
+/// The copy that was given up may yet be granted.
 #[test]
-#[should_panic(expected = "it may come to hold twice its limit")]
 fn the_refusal_of_a_holds_second_copy_makes_none() {
     let can = can_hold_twice(|allowances, passes| {
         refuse(allowances, Refusal::Unavailable);
@@ -130,4 +149,45 @@ fn the_refusal_of_a_holds_second_copy_makes_none() {
         refuse(allowances, Refusal::NoneNow);
     });
     assert!(!can, "it may come to hold twice its limit");
+}
+
+/// The copy that was given up may yet be granted. But the till holds nothing, so it must not hear that it holds too many.
+#[test]
+fn nor_does_the_refusal_of_a_later_copy_of_any_claim() {
+    // A router that gives up the claim of a session that has closed tells nobody.
+    for (is_pending, is_told) in [(false, true), (false, false), (true, true), (true, false)] {
+        let claim = Claim { is_pending, ..hold(1) };
+        let meanwhile = |allowances: &mut Allowances, passes: &dyn Fn(&mut Allowances, Claim) -> bool| {
+            if is_told {
+                refuse(allowances, Refusal::Unavailable);
+            } else {
+                allowances.close(DEVICE, SessionId(0));
+            }
+            assert!(passes(allowances, claim.clone()));
+            refuse(allowances, Refusal::NoneNow);
+        };
+        let second = claim_after(None, claim.clone(), meanwhile, hold(2));
+        assert_eq!(second, Err(vec![(ClaimId(2), Refusal::Unavailable)]), "{is_pending}, {is_told}");
+    }
+}
+
+#[test]
+fn the_refusal_of_a_claim_that_was_only_repeated_makes_room() {
+    assert!(can_hold_twice(|allowances, passes| {
+        assert!(passes(allowances, hold(1)));
+        refuse(allowances, Refusal::NoneNow);
+    }));
+}
+
+/// "Too many" would decline a pending sale for good.
+#[test]
+fn a_claim_that_was_refused_does_not_make_its_own_sales_next_one_too_many() {
+    let pending = |id| Claim { is_pending: true, for_later: false, basket: ClaimId(1), ..hold(id) };
+    let meanwhile = |allowances: &mut Allowances, passes: &dyn Fn(&mut Allowances, Claim) -> bool| {
+        refuse(allowances, Refusal::Unavailable);
+        assert!(passes(allowances, pending(1)));
+        refuse(allowances, Refusal::NoneNow);
+    };
+    let second = claim_after(Some(10), pending(1), meanwhile, pending(2));
+    assert_eq!(second, Err(vec![(ClaimId(2), Refusal::Unavailable)]));
 }
