@@ -7,7 +7,7 @@ A tampered till could take free units off sale in the same way.
 
 **Fix.** The server that takes such a sale counts it in `lost_cuts`, which fires `LostHistory`.
 
-**Cost.** That counter is no longer a number of devices. It does not count a sale that an operator accepts from quarantine.
+**Cost.** That counter is no longer a number of devices. It did not count a sale that an operator accepts from quarantine, until [rests-4](rests-4-accepted-sale-not-counted.md).
 No server can tell a retired right from a lost one, so the alert says `LostHistory` where nothing may have been lost.
 
 **Test.** The scene `nor_is_it_if_its_till_has_been_salvaged` had left out the trace's demand for that alarm, and now makes it.

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::harness::*;
 use crate::restoring::{back_up, found, restore};
+use crate::revocation::until_quarantined;
 
 fn removal_of_first_write(device: &RawDevice) -> Edit {
     let replaces = vec![Dot { writer: WriterId::of_run(device.id, RUN), sequence: 1 }];
@@ -155,6 +156,31 @@ async fn units_spent_on_a_made_up_lost_grant_raise_an_alarm_and_can_be_released(
     output_of(&mut cluster.command("cluster", "release raw --cluster . --unordered --accept-selling-twice"))
         .await;
     office.until_stock("tour", "shirt", json!({ "free": 10, "sold": 0 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sale_on_a_lost_grant_that_is_accepted_from_quarantine_is_counted() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    cluster.order("revoke raw").await;
+    eventually("the revocation to spread", async || raw.greeted(&cluster, 1).await.1.is_some()).await;
+    let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
+    let (scope, item) = (north(), "arena".into());
+    let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
+    upload_late(&cluster, &raw, 1, Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into()) })
+        .await;
+    let counted = async || {
+        let reports = futures::future::join_all((1..=3).map(|server| cluster.report(server))).await;
+        reports.into_iter().map(|report| report.unwrap().status.counters.lost_cuts).sum::<u64>()
+    };
+    until_quarantined(&cluster, "raw", 1).await;
+    // Its greeting was counted, but that may have been long ago.
+    let before = counted().await;
+
+    cluster.order("accept raw").await;
+    office.until_stock("north", "arena", json!({ "sold": 1 })).await;
+    eventually("a counter behind an alert to move", async || counted().await > before).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -15,7 +15,7 @@ async fn until_barred(device: &Device, bar: Option<Bar>) {
 }
 
 /// The names of a device's quarantined groups, oldest first, once there are so many.
-async fn until_quarantined(cluster: &Cluster, device: &str, count: usize) -> Vec<String> {
+pub async fn until_quarantined(cluster: &Cluster, device: &str, count: usize) -> Vec<String> {
     let name =
         |line: &str| serde_json::from_str::<Value>(line).unwrap()["group"].as_str().unwrap().to_owned();
     let mut names = Vec::new();
