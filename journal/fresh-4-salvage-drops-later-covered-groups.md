@@ -7,7 +7,7 @@ so those were gone for good if their cut was lost too. If the outbox had newer g
 
 **Fix.** It also puts back each that has a neighbour of its own run in the outbox, if their numbers agree.
 
-**What is left.** A later run with no group in the outbox is still dropped. Damaged files can yield a group that is far older than its number says, and a mark for that would take unsent sales out of the outbox, which is worse.
+**What is left.** A later run with no group in the outbox was still dropped, until [rests-2](rests-2-salvage-drops-later-runs.md). Damaged files can yield a group that is far older than its number says, and a mark for that would take unsent sales out of the outbox, which is worse.
 
 **Cost.** None.
 

@@ -45,9 +45,7 @@ impl Recent {
 
     /// The groups among what is left of damaged files, in key order, with their numbers.
     pub fn salvage(records: &[Record]) -> Vec<(u64, Queued)> {
-        let table = Table::Recent.key();
-        let head = records.iter().find(|(key, _)| *key == table);
-        let numbers = head.and_then(|(_, value)| codec::decode::<Self>(value).ok()).map(|head| head.numbers);
+        let (table, numbers) = (Table::Recent.key(), Self::salvage_numbers(records));
         let group = |(key, value): &Record| {
             let (number, group) = (Table::split(key).ok()?.0, codec::decode::<Queued>(value).ok()?);
             let is_kept = numbers.as_ref().is_none_or(|numbers| numbers.contains(&number));
@@ -56,11 +54,17 @@ impl Recent {
         records.iter().filter(|(key, _)| key.starts_with(&table)).filter_map(group).collect()
     }
 
+    /// Their numbers, if the record of those is left. It may be an old one, but every group in it was once covered.
+    pub fn salvage_numbers(records: &[Record]) -> Option<Range<u64>> {
+        let table = Table::Recent.key();
+        let (_, head) = records.iter().find(|(key, _)| *key == table)?;
+        Some(codec::decode::<Self>(head).ok()?.numbers)
+    }
+
     /// Adds groups that are leaving the outbox, the first of which has the number `first`.
     pub fn add(mut self, (first, groups): (u64, &[Queued]), batch: &mut WriteBatch) {
         if self.numbers.end != first {
-            self.forget(batch);
-            self = Self { numbers: first..first, bytes: 0 };
+            self = self.forget(first, batch);
         }
         for value in groups.iter().map(codec::encode) {
             self.bytes = self.bytes.saturating_add(value.len() + RECORD_BYTES);
@@ -115,8 +119,11 @@ impl Recent {
         Ok(groups)
     }
 
-    pub fn forget(&self, batch: &mut WriteBatch) {
-        self.numbers.clone().for_each(|number| batch.delete(key(number)));
-        batch.delete(Table::Recent.key());
+    /// Drops them all. Numbers go on from `next`, so that a salvage cannot take a dropped group for a later one.
+    pub fn forget(self, next: u64, batch: &mut WriteBatch) -> Self {
+        self.numbers.for_each(|number| batch.delete(key(number)));
+        let none = Self { numbers: next..next, bytes: 0 };
+        batch.put(Table::Recent.key(), &none);
+        none
     }
 }

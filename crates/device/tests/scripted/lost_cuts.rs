@@ -221,6 +221,55 @@ fn a_salvage_puts_back_the_groups_that_were_covered_after_a_lost_write() {
     }
 }
 
+/// Salvages a device that has lost the write which covered the last group of its first run, and these records.
+/// Returns whether it then uploads just all its groups.
+fn puts_back_later_runs(has_last: bool, lost_keys: &[&[u8]]) -> bool {
+    let (mut bench, mut dots) = (Bench::online(), Vec::new());
+    for _ in 0..3 {
+        dots.extend(["one", "other"].map(|key| covered(&mut bench, key, Vec::new())));
+        bench.restart();
+        bench.connect();
+    }
+    dots.extend(has_last.then(|| bench.commit(|tx| tx.put(home(), "last", "")).unwrap()));
+    let (mut records, key) = (bench.backup(), |table: &[u8]| [table, &2u64.to_be_bytes()].concat());
+    let second = records.remove(&key(b"r")).unwrap();
+    records.insert(key(b"j"), second);
+    lost_keys.iter().for_each(|key| drop(records.remove(*key).unwrap()));
+    crate::salvage::salvage(&mut bench, records);
+    deliver_salvaged(&mut bench, &[]) == Vec::from_iter(dots.iter().map(|dot| (*dot, true)))
+}
+
+#[test]
+fn so_it_does_those_of_later_runs_that_have_no_group_in_the_outbox() {
+    assert!(puts_back_later_runs(false, &[]) && puts_back_later_runs(true, &[]));
+}
+
+/// Without the record of their numbers, they cannot be told from the group in the next test.
+#[test]
+#[should_panic(expected = "the later runs are dropped")]
+fn a_salvage_puts_back_later_runs_although_the_record_of_their_numbers_is_lost_too() {
+    assert!(puts_back_later_runs(false, &[b"r"]), "the later runs are dropped");
+}
+
+/// A restore has the device drop its covered groups. The damaged files yield those, and the record of their numbers.
+#[test]
+fn groups_that_were_dropped_never_follow_one_that_no_server_has() {
+    let mut bench = Bench::online();
+    let old = ["a", "b"].map(|key| covered(&mut bench, key, Vec::new()));
+    let mut stale = bench.backup();
+    stale.retain(|key, _| key.starts_with(b"r") && !key.ends_with(&1u64.to_be_bytes()));
+    let mut restored = setup(7, 0, None, bench.now).topology;
+    restored.incarnation = Incarnation(1);
+    bench.receive(ToDevice::Topology(restored));
+    bench.restart();
+    let new = bench.commit(|tx| tx.put(home(), "new", "")).unwrap();
+    let mut records = bench.backup();
+    assert!(stale.keys().all(|key| key == b"r" || !records.contains_key(key)), "they were dropped");
+    records.extend(stale);
+    crate::salvage::salvage(&mut bench, records);
+    assert_eq!(deliver_salvaged(&mut bench, &old[1..]), [(new, true)]);
+}
+
 /// A mark for a group that was deleted long ago must not take a newer one out of the outbox.
 #[test]
 fn but_none_of_another_run_after_a_group_that_no_server_has() {
