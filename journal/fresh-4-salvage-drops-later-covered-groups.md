@@ -12,4 +12,3 @@ so those were gone for good if their cut was lost too. If the outbox had newer g
 **Cost.** None.
 
 **Test.** `a_salvage_puts_back_the_groups_that_were_covered_after_a_lost_write`, in the device's scripted tests. The one after it shows what must not come back.
-`a_salvage_puts_back_the_groups_of_a_later_run_that_were_covered_after_a_lost_write` is expected to fail.

@@ -26,8 +26,7 @@ The cost is two more rows for such an item, another walk of the orders, and an a
 **What is left.** A seat that the operator releases after the sale has arrived is not listed, or following the runbook would raise an alarm for good. So if that was the sold one, in another place, and either sale has no order, there is no `DoubleSpend`.
 Nor is there if only the second sale lacks an order, though the first ticket then has its own alarm. To be exact, every spend would have to carry its labels, which changes each sale's encoding and was not built.
 The search is only for tickets from before a restore. A sale on a right that was lost with a cut raises `LostHistory`. After a second restore, whose backup has the seats that were added again, the first ticket's alarm is the old one.
-After a lost cut, seats that were added again before the sale arrived are not frozen at all, since nothing says which are new. If they are in another order, the sold one stays on sale.
-`a_seat_that_a_cut_lost_is_not_sold_again_although_it_was_first_added_in_another_place` is expected to fail. Freezing all that item's free seats at every sale on a lost grant would stop its trade, and was not built.
+Seats that were added again after a lost cut, before the sale arrived, are in [rests-1](rests-1-seats-added-again-after-a-lost-cut.md).
 Seats whose sale is lost too, and counted stock that is added again, rest on the operator's word.
 
 **Tests.** In `escrow`, `a_sold_seat_that_a_restore_lost_is_not_on_sale_when_it_is_added_again` and the two after it. On processes, `seats_that_were_added_after_the_backup_and_sold_offline_are_not_sold_when_they_are_added_again`

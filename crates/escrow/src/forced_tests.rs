@@ -553,13 +553,47 @@ fn nor_if_its_whole_item_was_lost_with_a_cut_and_a_stock_scope_keeps_the_new_one
     }
 }
 
-/// The keeper cannot tell that the map has changed, since the sale's place is in it and nothing was restored.
+/// The keeper cannot tell whether the map has changed, so it doubts every seat that was added.
+#[test]
+fn a_seat_that_a_cut_lost_is_not_sold_again_although_it_was_first_added_in_another_place() {
+    let orders = [("C B", None), ("B C", None), ("C", Some("B")), ("D C B", None), ("B", Some("C"))];
+    for (first, (before, after)) in ["B C", "C B"].into_iter().flat_map(|it| orders.map(|order| (it, order)))
+    {
+        let (mut lost, mut side) = (Side::with(row("A")), Side::with(row("A")));
+        assert!(lost.change(StockChange::Add(row(first))));
+        let Right { grant, units, .. } = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
+        side.counter = lost.counter;
+
+        assert!(side.change(StockChange::Add(row(before))));
+        side.upload(late_sale(&grant, units));
+        assert!(after.is_none_or(|after| side.change(StockChange::Add(row(after)))));
+        assert!(!sells(&mut side, "B"), "B is on sale after its sale has arrived: {first}, {before}");
+        assert!(sells(&mut side, "A"));
+        if first == before {
+            assert!(side.change(StockChange::ReleaseAll) && sells(&mut side, "C"));
+        }
+    }
+}
+
+#[test]
+fn a_lost_sale_of_a_seat_that_its_item_was_created_with_freezes_no_other() {
+    let [mut lost, mut side] = [(); 2].map(|()| Side::with(row("A B")));
+    let Right { grant, units, .. } = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
+    side.counter = lost.counter;
+    assert!(side.change(StockChange::Add(row("C"))));
+    side.upload(late_sale(&grant, units));
+    assert!(side.change(StockChange::Add(row("D"))));
+    assert_eq!(["A", "B", "C", "D"].map(|seat| sells(&mut side, seat)), [true, false, true, true]);
+}
+
+/// The keeper has just the same rows and the same word as if only the grant had been lost, and A sold.
 #[test]
 #[should_panic(expected = "B is on sale after its sale has arrived")]
-fn a_seat_that_a_cut_lost_is_not_sold_again_although_it_was_first_added_in_another_place() {
-    let (mut side, (_, word)) = (Side::with(row("A")), lose_added_seats());
-    assert!(side.change(StockChange::Add(row("C B"))));
-    side.upload(word);
+fn a_seat_that_a_cut_lost_is_not_sold_again_although_its_item_was_first_created_in_another_order() {
+    let (mut lost, mut side) = (Side::with(row("B A")), Side::with(row("A B")));
+    let Right { grant, units, .. } = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
+    side.counter = lost.counter;
+    side.upload(late_sale(&grant, units));
     assert!(!sells(&mut side, "B"), "B is on sale after its sale has arrived");
 }
 

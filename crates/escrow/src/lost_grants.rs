@@ -115,6 +115,7 @@ impl Draft<'_> {
         if !twice.is_empty() {
             self.note_lent_again(name, &loan.places(&twice));
         }
+        self.note_seats_added_again(grant, &loan.places(&booked));
         let rest = Return::late_sale(grant.clone(), sold - &booked);
         // The lender sends the root the word of an item that is lost, which may since have been created again.
         match self.other_keeper_of(grant).filter(|_| [grant.lender, grant.scope].contains(&self.scope())) {

@@ -6,7 +6,7 @@
 //! Those that are lent before the sale arrives cannot be frozen. They are listed, and the console's audit raises the alarm.
 
 use seamline_core::limits::SEATS_MAX;
-use seamline_core::rights::{Item, Slice};
+use seamline_core::rights::{Grant, Item, Slice};
 use seamline_core::{Units, codec};
 
 use super::Draft;
@@ -24,10 +24,12 @@ impl Draft<'_> {
         }
     }
 
-    /// Must follow the booking of a sale from before a restore. If it took seats that were added since, they may have
-    /// been added in another order.
-    pub(super) fn note_seats_added_again(&mut self, name: &str, places: &Units) {
-        let is_new = |item: &Item| item.seated && !places.is_subset(&Units::from(0..item.first_new_unit));
+    /// Must follow the booking of a sale whose right is lost. If it took seats that were added since the loss, they may
+    /// have been added in another order. Nothing says when a cut was lost, so then that is any since the item's creation.
+    pub(super) fn note_seats_added_again(&mut self, grant: &Grant, places: &Units) {
+        let (name, is_restored) = (&self.name_of(grant), self.is_from_before_a_restore(grant));
+        let first_new = |item: &Item| item.first_new_unit.max(if is_restored { 0 } else { item.created });
+        let is_new = |item: &Item| item.seated && !places.is_subset(&Units::from(0..first_new(item)));
         if self.item(name).is_some_and(is_new) {
             self.doubt_new_seats(name, &Units::default());
         }
@@ -59,9 +61,10 @@ impl Draft<'_> {
     fn doubt_new_seats(&mut self, name: &str, lost: &Units) {
         let all = &self.lost_seats(name).unwrap_or_default() | lost;
         self.write(Item::lost_seats_key(name), &all);
-        if self.cut.incarnation().is_restored() && self.item(name).is_some() {
-            let item = self.item_mut(name);
-            let new = &item.free - &Units::from(0..item.first_new_unit);
+        if self.item(name).is_some() {
+            let (is_restored, item) = (self.cut.incarnation().is_restored(), self.item_mut(name));
+            let new =
+                &item.free - &Units::from(0..if is_restored { item.first_new_unit } else { item.created });
             (item.free, item.frozen) = (&item.free - &new, &item.frozen | &new);
         }
     }

@@ -285,9 +285,7 @@ fn but_none_of_another_run_after_a_group_that_no_server_has() {
     assert_eq!(deliver_salvaged(&mut bench, &[old]), [(new, true)]);
 }
 
-/// A known bug, what is left of fresh-4.
 #[test]
-#[should_panic(expected = "an intact group is dropped")]
 fn a_salvage_puts_back_the_groups_of_a_later_run_that_were_covered_after_a_lost_write() {
     let mut bench = Bench::online();
     covered(&mut bench, "a", Vec::new());
