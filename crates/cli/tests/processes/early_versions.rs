@@ -183,6 +183,32 @@ async fn a_sale_on_a_lost_grant_that_is_accepted_from_quarantine_is_counted() {
     eventually("a counter behind an alert to move", async || counted().await > before).await;
 }
 
+/// A salvaged till names no cut, so it is never told to start over, and its groups are not late.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvaged_tills_sale_on_a_lost_grant_comes_off_sale_when_it_is_accepted_from_quarantine() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    cluster.order("revoke raw").await;
+    eventually("the revocation to spread", async || raw.greeted(&cluster, 1).await.1.is_some()).await;
+    let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
+    let (scope, item) = (north(), "arena".into());
+    let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
+    let spend = Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into()) };
+    let upload = ToServer::Upload(Upload { run: RUN, first: 1, groups: vec![vec![spend]] });
+    eventually("a receipt", async || {
+        let (mut session, _) = raw.greeted(&cluster, 1).await;
+        session.sender.send(&ToServer::Canvass).await.is_ok()
+            && session.until(|message| matches!(message, ToDevice::AllHeard)).await.is_ok()
+            && session.sender.send(&upload).await.is_ok()
+            && session.until(|message| matches!(message, ToDevice::Receipt(_))).await.is_ok()
+    })
+    .await;
+    until_quarantined(&cluster, "raw", 1).await;
+    cluster.order("accept raw").await;
+    office.until_stock("north", "arena", json!({ "free": 7, "sold": 1 })).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_till_puts_frozen_seats_on_sale_through_a_made_up_lost_grant() {
     let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
