@@ -11,4 +11,4 @@
 
 **Cost.** Such a claim keeps its room for some ten seconds after its refusal. A till that is near its limit may meanwhile hear `unavailable`, and stock up less.
 
-**Tests.** In `sync`, `nor_does_the_refusal_of_a_later_copy_of_any_claim` and `a_claim_that_was_refused_does_not_make_its_own_sales_next_one_too_many`.
+**Tests.** In `sync`, `the_refusal_of_a_holds_second_copy_makes_none`, `nor_does_the_refusal_of_a_later_copy_of_any_claim` and `a_claim_that_was_refused_does_not_make_its_own_sales_next_one_too_many`.
