@@ -77,8 +77,11 @@ impl Requests {
     }
 
     /// Gives every request the time that a message has spent arriving. It may be the answer, or be ahead of that.
-    pub fn postpone(&mut self, time: Duration) {
-        self.waiting.values_mut().for_each(|request| request.deadline = request.deadline + time);
+    /// A request gets none of the time from before it was made, which is long if the device has slept.
+    pub fn postpone(&mut self, now: Moment, time: Duration) {
+        for request in self.waiting.values_mut() {
+            request.deadline = (request.deadline + time).min(now + ANSWER_TIME);
+        }
     }
 
     pub fn answer(&mut self, id: RequestId, answer: Result<Reply, Error>, outputs: &mut Vec<Output>) {

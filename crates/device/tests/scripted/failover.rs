@@ -291,3 +291,17 @@ fn nothing_starts_again_while_a_large_message_arrives_and_a_lost_read_still_ends
     bench.idle_ms(31_000);
     assert_eq!(bench.replica.take_reply(lost), Some(Err(Error::TimedOut)));
 }
+
+/// The app is suspended while a message arrives, and asks for something as soon as it wakes.
+#[test]
+fn a_request_is_not_given_the_time_that_a_message_took_before_it_was_made() {
+    let mut bench = Bench::online();
+    let read = Read { scope: root(), keys: vec!["k".into()], prefixes: Vec::new(), after: None };
+    bench.replica.receive_part(bench.now, bench.connection);
+    bench.now = bench.now + std::time::Duration::from_secs(3600);
+    let lost = bench.replica.request_read(bench.now, read).unwrap();
+    bench.wait_ms(1);
+    bench.receive(ToDevice::Heartbeat);
+    bench.idle_ms(31_000);
+    assert_eq!(bench.replica.take_reply(lost), Some(Err(Error::TimedOut)));
+}
