@@ -9,4 +9,4 @@ For as long as that was slow or blocked, memory grew, and so did the depth of a 
 
 **Cost.** The store's thread waits for a disk that is a whole filing behind, as it always did with no snapshots.
 
-**Test.** `layers_do_not_pile_up_during_a_filing_either` in `crates/store/src/storage/store.rs`.
+**Test.** `layers_do_not_pile_up_during_a_filing_either` in `crates/store/src/storage/store.rs`. Beside it, `no_write_is_lost_while_layers_are_filed_and_copied_at_once` races the writer against filings, and needed no fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_pass_that_panics_has_failed_and_is_no_longer_running` and `a_request_that_panics_is_answered`. They test the two guards, and not the places that use them.
+**Tests.** `a_pass_that_panics_has_failed_and_is_no_longer_running` and `a_request_that_panics_is_answered`. Each fails with its guard taken out. They test the two guards, and not the places that use them.

@@ -11,7 +11,7 @@ use tokio::process::Command;
 
 use crate::harness::handheld::Handheld;
 use crate::harness::*;
-use crate::restoring::{back_up, restore};
+use crate::restoring::{back_up, found, restore};
 
 const OTHER_RELEASE: &str = "the other end is another release";
 
@@ -176,4 +176,47 @@ async fn a_server_of_another_release_or_cluster_is_no_peer() {
 
     cluster.restart(3);
     until_count(&cluster.device_at("office", north(), 3).await, north(), "sold", 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_is_rescued_under_another_authority_serves_and_can_be_restored_again() {
+    let (cluster, mut other) = tokio::join!(Cluster::start(3), Cluster::configure(3));
+    let role = "[role.reader]\nread = [\"@home:\"]\n";
+    fs::write(cluster.path("roles.toml"), role).unwrap();
+    cluster.order("set-roles roles.toml").await;
+    cluster.order("add-scope east --hosts 1,2,3").await;
+    let till = cluster.device("till", north()).await;
+    bump(&till, north(), "sold").await;
+    in_time("a cut", till.sync()).await.unwrap();
+    back_up(&cluster).await;
+    fs::copy(cluster.path("backup.bin"), other.path("backup.bin")).unwrap();
+    let config = fs::read_to_string(other.path("cluster.toml")).unwrap();
+    fs::write(
+        other.path("cluster.toml"),
+        format!("{config}\n[[scope]]\nname = \"east\"\nhosts = [1, 2, 3]\n{role}"),
+    )
+    .unwrap();
+
+    let rescue = "backup.bin --cluster . --into rescued --accept-another-cluster";
+    output_of(&mut other.command("restore", rescue)).await;
+    let own = (1..=3).flat_map(|server| [format!("server-{server}.pem"), format!("data-{server}")]);
+    for name in own.chain(["cluster.toml".to_owned()]) {
+        fs::rename(other.path("rescued").join(&name), other.path(&name)).unwrap();
+    }
+    found(&mut other, &[1, 2, 3]).await;
+    let till = other.device("till", north()).await;
+    bump(&till, north(), "sold").await;
+    until_count(&other.device("office", north()).await, north(), "sold", 2).await;
+    let east = "east".parse().unwrap();
+    receipt(&bump(&other.device("stall", east).await, east, "sold").await).await;
+    in_time("a reader's cut", other.device_as("reader", north(), "reader").await.sync()).await.unwrap();
+    till.close().await;
+
+    // Neither a restore of that nor a fresh token is taken for another cluster's.
+    back_up(&other).await;
+    restore(&mut other, 3, "old").await;
+    found(&mut other, &[1, 2, 3]).await;
+    let till = other.bare_device("till", other.token("till", north()).await).await;
+    bump(&till, north(), "sold").await;
+    until_count(&other.device("another", north()).await, north(), "sold", 3).await;
 }

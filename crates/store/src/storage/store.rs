@@ -303,6 +303,37 @@ mod tests {
         write(&mut database, 0, 1)
     }
 
+    /// Syncs on another thread take layers away while the writer copies others into one, and starts filings of its own.
+    #[test]
+    fn no_write_is_lost_while_layers_are_filed_and_copied_at_once() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open(directory.path())?;
+        let value = |number: usize| vec![number as u8; [1, 100, 20_000, layer::BYTES_MAX / 200][number % 4]];
+        let key = |number: usize| vec![(number % 97) as u8];
+        let (shared, writes) = (database.shared.clone(), 4000);
+        thread::scope(|threads| {
+            let writer = threads.spawn(|| {
+                (0..writes).try_for_each(|number| {
+                    let before = database.snapshot();
+                    database.write([(key(number), Some(value(number)))].into_iter().collect())?;
+                    assert_eq!(before.get(&key(number))?, number.checked_sub(97).map(value));
+                    Ok(())
+                })
+            });
+            while !writer.is_finished() {
+                shared.file()?;
+            }
+            writer.join().unwrap()
+        })?;
+        shared.sync()?;
+        drop((database, shared));
+        let database = Database::open(directory.path())?;
+        for number in writes - 97..writes {
+            assert_eq!(database.get(&key(number))?, Some(value(number)));
+        }
+        Ok(())
+    }
+
     #[test]
     fn layers_that_are_full_between_them_are_filed() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
