@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use reqwest::Method;
 use seamline_core::rights::StockChange;
-use seamline_device::Error;
-use seamline_device::Supply;
+use seamline_device::{Device, Error, Options, Supply};
 use serde_json::json;
 
 use crate::harness::*;
@@ -118,4 +117,66 @@ async fn a_full_page_gets_through_a_thin_downlink() {
         () = trade => unreachable!("trade goes on"),
     };
     assert_eq!((fetched.entries.len(), fetched.pages), (265, 2));
+}
+
+/// At 64 kbit/s the page takes 15 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_gateway_waits_for_a_page_that_is_arriving() {
+    let cluster = Cluster::start(3).await;
+    let office = cluster.device("office", south()).await;
+    let value = String::from_iter((0..120_000).map(|_| rand::random_range('A'..='Z')));
+    office.transact(|tx| tx.put(south(), "far/large", value.into_bytes())).await.unwrap();
+    in_time("the row", office.sync()).await.unwrap();
+    cluster.limit_downlink("web", 8000);
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    let roles = fs::read_to_string(cluster.path("roles.toml")).unwrap();
+    let roles = roles.replace(r#""@home:account/","#, r#""@sites:far/", "@home:account/","#);
+    fs::write(cluster.path("roles.toml"), roles).unwrap();
+    cluster.order("set-roles roles.toml").await;
+    eventually("the page", async || {
+        shop.get("/v1/rows?scope=south&prefix=far/").await.body["rows"][0].is_object()
+    })
+    .await;
+}
+
+/// At 64 kbit/s the answer takes some 6 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_waits_for_an_answer_that_is_arriving() {
+    show_a_large_placement_at(8000).await;
+}
+
+/// A known bug, foreign-3. The command calls all three servers at once, so each has a third of 64 kbit/s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "no server that has scope tour is serving")]
+async fn an_operator_gets_an_answer_although_its_calls_share_a_thin_link() {
+    show_a_large_placement_at(8000 / 3).await;
+}
+
+async fn show_a_large_placement_at(bytes_per_s: u32) {
+    let cluster = Cluster::start(3).await;
+    let role = |role| {
+        let prefixes = Vec::from_iter((0..20).map(|number| format!("@home:{number:0>60}/")));
+        format!("[role.wide{role}]\nread = {prefixes:?}\n")
+    };
+    fs::write(cluster.path("roles.toml"), String::from_iter((0..32).map(role))).unwrap();
+    cluster.order("set-roles roles.toml").await;
+    cluster.limit_downlink("operator", bytes_per_s);
+    cluster.order(&format!("--proxy {} show", cluster.proxy_for("operator"))).await;
+}
+
+/// A known bug, foreign-5. At 64 kbit/s the group takes 64 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the move gave up: Offline")]
+async fn a_move_waits_for_a_group_that_is_on_its_way() {
+    let cluster = Cluster::start(3).await;
+    let till = cluster.device_as("till", north(), "member").await;
+    till.set_offline(true).unwrap();
+    let value = || Vec::from_iter((0..128_000).map(|_| rand::random::<u8>()));
+    let keys = ["a", "b", "c", "d"];
+    till.transact(|tx| keys.iter().try_for_each(|key| tx.put(north(), key, value()))).await.unwrap();
+    till.close().await;
+    cluster.limit_uplink("till", 8000);
+    let proxy = Some(cluster.proxy_for("till").parse().unwrap());
+    let options = Options::new(cluster.path("till")).token(cluster.token("till", south()).await);
+    Device::move_to(&Options { proxy, ..options }).await.expect("the move gave up");
 }

@@ -120,6 +120,21 @@ mod tests {
         assert!(holds.get(honest, hold, scope, now).is_some(), "no cut is held for it");
     }
 
+    /// A known bug, foreign-4. At 64 kbit/s a page takes 33 s, and this read has 5 MiB.
+    #[test]
+    #[should_panic(expected = "its read must begin again")]
+    fn a_read_that_goes_on_keeps_its_cut_however_long_it_takes() {
+        let (directory, scope) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());
+        let (state, position) = state_with_a_cut(directory.path(), scope).unwrap();
+        let (mut holds, start, slow) = (Holds::default(), Moment::default(), DeviceId(1));
+        holds.begin(slow, 0, || state.snapshot(scope), start);
+        for page in 1..20 {
+            let (hold, now) = (Hold { name: 0, at: Some(position) }, start + page * Duration::from_secs(33));
+            holds.expire(|_| true, now);
+            assert!(holds.get(slow, hold, scope, now).is_some(), "its read must begin again");
+        }
+    }
+
     #[test]
     fn a_device_that_asks_for_more_than_its_share_ends_no_slow_read_of_another() -> Result<()> {
         let (directory, scope) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());

@@ -114,6 +114,11 @@ impl Cluster {
         self.network.limit_downlink(name, bytes_per_s);
     }
 
+    /// The same for what it sends.
+    pub fn limit_uplink(&self, name: &str, bytes_per_s: u32) {
+        self.network.limit_uplink(name, bytes_per_s);
+    }
+
     /// A command that runs in the cluster's directory.
     pub fn command(&self, subcommand: &str, arguments: &str) -> Command {
         let mut command = seamline(subcommand);

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional, sink};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -18,13 +19,19 @@ type Cuts = BTreeSet<(String, u16)>;
 
 type Servers = BTreeMap<SocketAddr, (u16, SocketAddr)>;
 
-/// How many bytes a second each connection of a caller brings it, if that is limited.
-type Downlinks = Arc<Mutex<BTreeMap<String, u32>>>;
+type Speeds = Arc<Mutex<BTreeMap<String, Speed>>>;
+
+/// How many bytes a second each connection of a caller brings it and takes from it, if that is limited.
+#[derive(Clone, Copy, Default)]
+struct Speed {
+    down: Option<u32>,
+    up: Option<u32>,
+}
 
 pub struct Network {
     address: SocketAddr,
     cuts: watch::Sender<Cuts>,
-    downlinks: Downlinks,
+    speeds: Speeds,
 }
 
 impl Network {
@@ -32,18 +39,22 @@ impl Network {
     pub async fn start(servers: Servers) -> Self {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let (address, (cuts, watcher)) = (listener.local_addr().unwrap(), watch::channel(Cuts::new()));
-        let downlinks = Downlinks::default();
-        let shared = downlinks.clone();
+        let speeds = Speeds::default();
+        let shared = speeds.clone();
         tokio::spawn(async move {
             while let Ok((caller, _)) = listener.accept().await {
                 tokio::spawn(relay(caller, servers.clone(), watcher.clone(), shared.clone()));
             }
         });
-        Self { address, cuts, downlinks }
+        Self { address, cuts, speeds }
     }
 
     pub fn limit_downlink(&self, name: &str, bytes_per_s: u32) {
-        self.downlinks.lock().unwrap().insert(name.to_owned(), bytes_per_s);
+        self.speeds.lock().unwrap().entry(name.to_owned()).or_default().down = Some(bytes_per_s);
+    }
+
+    pub fn limit_uplink(&self, name: &str, bytes_per_s: u32) {
+        self.speeds.lock().unwrap().entry(name.to_owned()).or_default().up = Some(bytes_per_s);
     }
 
     pub fn url_for(&self, name: &str) -> String {
@@ -60,7 +71,7 @@ async fn relay(
     mut caller: TcpStream,
     servers: Servers,
     mut cuts: watch::Receiver<Cuts>,
-    downlinks: Downlinks,
+    speeds: Speeds,
 ) -> io::Result<()> {
     caller.set_nodelay(true)?;
     let (name, target) = read_request(&mut caller).await?;
@@ -70,33 +81,34 @@ async fn relay(
     let mut server = TcpStream::connect(target).await?;
     server.set_nodelay(true)?;
     caller.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await?;
-    let bytes_per_s = downlinks.lock().unwrap().get(&link.0).copied();
+    let speed = speeds.lock().unwrap().get(&link.0).copied();
     tokio::select! {
         biased;
         _ = cuts.wait_for(|cuts| cuts.contains(&link)) => {}
-        ended = carry(&mut caller, &mut server, bytes_per_s) => return ended,
+        ended = carry(&mut caller, &mut server, speed) => return ended,
     }
     let swallow = async |mut stream: TcpStream| copy(&mut stream, &mut sink()).await.ok();
     tokio::join!(swallow(caller), swallow(server));
     Ok(())
 }
 
-async fn carry(caller: &mut TcpStream, server: &mut TcpStream, bytes_per_s: Option<u32>) -> io::Result<()> {
-    let Some(bytes_per_s) = bytes_per_s else { return copy_bidirectional(caller, server).await.map(drop) };
-    let ((mut from_caller, mut to_caller), (mut from_server, mut to_server)) =
-        (caller.split(), server.split());
-    let trickle = async {
-        let mut packet = [0; 1400];
-        while let bytes @ 1.. = from_server.read(&mut packet).await? {
-            sleep(Duration::from_secs(bytes as u64) / bytes_per_s).await;
-            to_caller.write_all(&packet[..bytes]).await?;
-        }
-        Ok(())
-    };
+async fn carry(caller: &mut TcpStream, server: &mut TcpStream, speed: Option<Speed>) -> io::Result<()> {
+    let Some(Speed { down, up }) = speed else { return copy_bidirectional(caller, server).await.map(drop) };
+    let ((from_caller, to_caller), (from_server, to_server)) = (caller.split(), server.split());
     tokio::select! {
-        ended = trickle => ended,
-        ended = copy(&mut from_caller, &mut to_server) => ended.map(drop),
+        ended = trickle(from_server, to_caller, down) => ended,
+        ended = trickle(from_caller, to_server, up) => ended,
     }
+}
+
+async fn trickle(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, bytes_per_s: Option<u32>) -> io::Result<()> {
+    let Some(bytes_per_s) = bytes_per_s else { return copy(&mut from, &mut to).await.map(drop) };
+    let mut packet = [0; 1400];
+    while let bytes @ 1.. = from.read(&mut packet).await? {
+        sleep(Duration::from_secs(bytes as u64) / bytes_per_s).await;
+        to.write_all(&packet[..bytes]).await?;
+    }
+    Ok(())
 }
 
 /// The user name and the IPv4 target, as RFCs 1928 and 1929 have them.
