@@ -67,6 +67,7 @@ class Run:
     is_restored: bool = False
     pauses: int = 0
     forebears: set = field(default_factory=set)  # The names of all the runs that had its disk before it.
+    cut_short: set = field(default_factory=set)  # Those of them that may have been saving a group as that disk was copied.
     groups: list = field(default_factory=list)
     deferred: list = field(default_factory=list)
     views: list = field(default_factory=list)

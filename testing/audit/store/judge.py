@@ -32,6 +32,7 @@ class Audit:
         self.expect = self.verdict.expect
         for run in runs:
             run.forebears = {earlier.name for earlier in self.lineage(run)} - {run.name}
+            run.cut_short = {name for earlier in self.lineage(run) for name in self.last_before_copy(earlier)}
         self.groups = {(run.name, group.number): group for run in runs for group in run.groups if group.may_exist}
         self.chains = {scope: collections.defaultdict(list) for scope in SCOPES}
         for group in self.groups.values():
@@ -53,6 +54,13 @@ class Audit:
         while run:
             yield run
             run = self.runs.get(run.parent)
+
+    def last_before_copy(self, run):
+        """If a run began on an old disk, the last run that had opened it before it was copied."""
+        device, _, number = run.name.rpartition("-")
+        previous = self.runs.get(f"{device}-{int(number) - 1}")
+        opened = (earlier.name for earlier in self.lineage(self.runs.get(run.parent)) if earlier.holder)
+        return list(opened)[:1] if previous and previous.ended == "old_disk" else []
 
     def inherited(self, run):
         """The last group that was saved on a run's disk before it started."""

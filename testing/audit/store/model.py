@@ -15,7 +15,9 @@ def replaces(later, write, scope, surely):
     if later.run is write.run:
         return later.number > write.number
     if write.run.name in later.run.forebears:
-        return True
+        # A copy lacks a group that was not yet saved, as it lacks all that came after. The original may have uploaded it.
+        if write.answer or write.run.name not in later.run.cut_short or not surely:
+            return True
     if scope not in (later.run.home, "tour"):
         return False
     bound = later.before if surely else later.after
