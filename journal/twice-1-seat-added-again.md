@@ -20,7 +20,7 @@ The audit now [remembers the seats](../crates/console/src/audit/lost_seats.rs) o
 And a first ticket whose seats were all added since the restore, or that is right in all its others, has an alarm that says so and accuses nobody. That costs a second walk while such a ticket is valid, and nothing in a sale.
 
 **Without tickets.** An app that spends seats and writes no orders got no alarm, since only orders have labels. Now, when a late sale names a seat that the backup lacked, the seam lists the new seats that are out by then, as any of them may be that one.
-The [audit](../crates/console/src/audit/doubted_seats.rs) raises `DoubleSpend` for those that are still out, unless every such late sale has an order, in which case the search above is exact.
+The [audit](../crates/console/src/audit/doubted_seats.rs) raises `DoubleSpend` for those that are still out, unless every such late sale has an order, in which case the search above is exact. One that comes back [is frozen](moved-1-doubted-seat-back-on-sale.md).
 The cost is two more rows for such an item, another walk of the orders, and an alarm that says "may": it is raised too if the seats were others, and stays while they are sold, even if the first sale is refunded. No encoding changes.
 
 **What is left.** A seat that the operator releases after the sale has arrived is not listed, or following the runbook would raise an alarm for good. So if that was the sold one, in another place, and either sale has no order, there is no `DoubleSpend`.

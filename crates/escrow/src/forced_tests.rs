@@ -616,6 +616,30 @@ fn a_lost_seat_that_is_released_in_another_place_and_sold_again_is_listed() {
     assert!(!doubted_seats(&side).is_empty(), "two sales of B raise no alarm");
 }
 
+/// It was out when the first sale arrived, and so could not be frozen with the other new seats.
+#[test]
+fn a_new_seat_that_comes_back_after_the_lost_sale_is_frozen_and_no_longer_listed() {
+    for is_refund in [false, true] {
+        let (mut side, word) = lose_added_seats();
+        assert!(side.change(StockChange::ReleaseAll) && side.change(StockChange::Add(row("C B"))));
+        let lend = |side: &mut Side, labels| side.claim(root(), Want::Seats(seats(labels))).unwrap();
+        let Right { grant, units, .. } = lend(&mut side, "A B");
+        side.upload(word);
+        side.use_up(&grant, units.clone(), is_refund);
+        if is_refund {
+            side.refund(&grant, units);
+        }
+        assert_eq!(["A", "B"].map(|seat| sells(&mut side, seat)), [true, false], "B is sold twice");
+        assert_eq!(doubted_seats(&side), [], "it would have an alarm for good if it were withdrawn");
+
+        // The operator's word is needed only once.
+        assert!(side.change(StockChange::Release(Want::Seats(seats("B")))));
+        let Right { grant, units, .. } = lend(&mut side, "B");
+        side.use_up(&grant, units, false);
+        assert!(sells(&mut side, "B"));
+    }
+}
+
 fn doubted_seats(side: &Side) -> Vec<Units> {
     let rows = side.rows[&root()].scan(seamline_core::rights::DOUBTED_SEATS_PREFIX);
     rows.iter().map(|(_, row)| codec::decode(row.value().unwrap()).unwrap()).collect()

@@ -4,6 +4,7 @@
 //! item afterwards may be the one that was sold. Such seats are frozen, until an operator says that they are unsold.
 //! Those in the very places that were sold most likely are not, so they are released only by name.
 //! Those that are lent before the sale arrives cannot be frozen. They are listed, and the console's audit raises the alarm.
+//! One that comes back is frozen then, and leaves the list.
 
 use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{Grant, Item, Slice};
@@ -47,6 +48,23 @@ impl Draft<'_> {
         let Some(late) = self.add_to_list(Item::late_seats_key(name), &lost) else { return };
         let lent = &(&self.units_out(name) & &new) - &late;
         self.add_to_list(Item::doubted_seats_key(name), &lent);
+    }
+
+    /// The new seats that were out when a lost seat's sale arrived, and have not come back.
+    pub(super) fn doubted_seats(&mut self, name: &str) -> Units {
+        if !self.cut.incarnation().is_restored() || !self.item(name).is_some_and(|item| item.seated) {
+            return Units::default();
+        }
+        self.units_of_all_epochs(&Item::doubted_seats_key(name))
+    }
+
+    /// Takes seats that are frozen now off that list. What becomes of them is the operator's word, as for the others.
+    pub(super) fn strike_doubted_seats(&mut self, name: &str, doubted: &Units, frozen: &Units) {
+        let left = doubted - frozen;
+        if left != *doubted {
+            let value = (!left.is_empty()).then(|| codec::encode(&left).into());
+            self.put(self.scope(), Item::doubted_seats_key(name), value);
+        }
     }
 
     /// Returns the whole list, unless it had those units already.

@@ -148,10 +148,12 @@ impl Draft<'_> {
         let may_have_been_frozen = loan.terms == Terms::Lost && self.cut.incarnation().is_restored();
         let is_whole = self.item(name).is_some_and(|item| item.slice.is_none());
         let is_frozen = is_from_before_a_restore || (may_have_been_frozen && is_whole);
-        if is_frozen && !self.has_room_among_frozen(name, |frozen| frozen | &places) {
+        let doubted = self.doubted_seats(name);
+        let freezing = if is_frozen { places.clone() } else { &places & &doubted };
+        if !freezing.is_empty() && !self.has_room_among_frozen(name, |frozen| frozen | &freezing) {
             return None;
         }
-        let twice = self.leave_to_audit(name, &places, is_frozen)?;
+        let twice = self.leave_to_audit(name, &places, !freezing.is_empty())?;
         let item = self.item_mut(name);
         if was_open && count_out(item, &loan).is_none() {
             self.cut.reject(&open_key);
@@ -159,8 +161,12 @@ impl Draft<'_> {
         }
         let units_before = loan.out.len();
         loan.out = &loan.out - &freed;
-        let unlent = if is_frozen { &mut item.frozen } else { &mut item.free };
-        *unlent = &*unlent | &(&places - &twice);
+        if !freezing.is_empty() {
+            item.frozen = &item.frozen | &(&freezing - &twice);
+        }
+        if !is_frozen {
+            item.free = &item.free | &(&(&places - &freezing) - &twice);
+        }
         withhold(item);
         let is_open = was_open && !returned.closes && !loan.out.is_empty();
         if is_open {
@@ -168,6 +174,7 @@ impl Draft<'_> {
         }
         item.recalling &= Outlook::of(item).is_owed();
         self.balances.note_loan(name, units_before, loan.out.len());
+        self.strike_doubted_seats(name, &doubted, &(&freezing - &twice));
 
         let left = if is_open { loan.out.len() } else { 0 };
         self.book.tallies.note_left(name, &loan.grant, loan.device, left);

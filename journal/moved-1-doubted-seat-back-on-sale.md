@@ -1,0 +1,12 @@
+# moved-1: a new seat that came back after a lost seat's sale had arrived was sold twice
+
+**How it showed.** By reading the fix for [twice-1](twice-1-seat-added-again.md), and then in a seam's tests. A restore loses seats B and C, of which B was sold offline. They are added again in another order, and a till holds B when that sale arrives.
+The till hands B back, or sells and refunds it. B was then free, and was sold again, although the runbook says that the item's new seats are frozen. By reading, if the operator withdrew B instead, `DoubleSpend` counted it for good.
+
+**Cause.** The sale's arrival freezes only the new seats that are free. Those that are out were listed for the alarm, but a return did not look at that list, and nothing ever left it.
+
+**Fix.** A listed seat that comes back is frozen, and leaves the list. It is then like the other new seats: the operator releases it by name, once. The other seats of that return are free as before.
+
+**Cost.** In a cluster that was ever restored, each return of seats reads one more row. A listed seat that turns out to be another needs a release after its hand-back or refund. No encoding changes.
+
+**Test.** In `escrow`, `a_new_seat_that_comes_back_after_the_lost_sale_is_frozen_and_no_longer_listed`.
