@@ -14,3 +14,4 @@ A second number in the note would have caught the damage. But it could not keep 
 
 **Test.** `a_cut_is_not_shown_while_the_witness_fails`, in the device's `scripted/arrivals.rs`.
 `a_sale_stays_out_of_sight_while_the_disk_cannot_save_it_and_reads_go_on` had asked for such a cut to be shown, which is this bug. It now asks for the cut before it until the disk works, and then for both the cut and the sale, as it did.
+That a cut which is applied leaves an unsaved sale out of sight, which it had also shown, is now `a_cut_does_not_bring_an_unsaved_sale_into_sight`.

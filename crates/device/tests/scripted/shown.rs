@@ -99,6 +99,17 @@ fn a_sale_stays_out_of_sight_while_the_disk_cannot_save_it_and_reads_go_on() {
 }
 
 #[test]
+fn a_cut_does_not_bring_an_unsaved_sale_into_sight() {
+    let mut bench = slow_till();
+    bench.cut(&[], vec![(FIRST_SHAPE, vec![register("news", "rain")])]);
+    sell(&mut bench, "order/1");
+    end_sync(&mut bench);
+    assert_eq!((bench.shown(), held(&bench)), (vec!["news=rain".into()], 2));
+    end_sync(&mut bench);
+    assert_eq!((bench.shown(), held(&bench)), (vec!["news=rain".into(), "order/1=Ada".into()], 1));
+}
+
+#[test]
 fn a_device_that_has_stopped_never_shows_the_sale_that_it_failed_to_save() {
     let mut bench = slow_till();
     sell(&mut bench, "order/1");
