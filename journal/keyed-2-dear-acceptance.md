@@ -9,7 +9,7 @@ in one turn, and about 400 MiB more memory, for 40 rights. With keyed-1 fixed, m
 
 **What is left.** A group is checked against the rights as they stand when it goes into quarantine. So a device can fill its rights with groups that are themselves in quarantine, and follow them with one that uses them all.
 It takes an operator who accepts half a megabyte of scattered uses for each right. A group cannot be split, and to refuse it would leave the operator only `discard`, for all that follows it too. That was not built.
-By reading, a device that is reinstated can also bring its groups out of quarantine with stand-ins, which are charged only for their bytes.
+A device that is reinstated can also bring such a group out of quarantine with a stand-in. It is [charged for that](moved-2-stand-ins-for-dear-groups.md), but not refused.
 The cure is that of [last-2](last-2-scattered-by-twins.md): a row of uses in pages.
 
 **Cost.** Accepting reads each right of a page once more. An outbox of many sales from one right is accepted in more pages, each of about a thousand sales, or about 30 if the right is as scattered as a library allows.

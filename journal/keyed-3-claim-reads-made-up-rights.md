@@ -14,3 +14,4 @@ The cure for that is last-2's own, a row of uses in pages.
 **Cost.** An honest device whose open rights are used in over 524,288 runs in all would have its first claim at a server refused as `unavailable`.
 
 **Tests.** `no_claim_has_all_of_its_devices_rights_read_and_none_passes_until_all_are_counted`, in the `sync` crate's `allowances/large_rights.rs`. `no_release_has_all_of_its_devices_rights_read_at_once` is expected to fail.
+So is `no_step_rewrites_more_than_one_group_may_although_its_device_uploads_to_every_host`, in `sessions/dear_uses.rs`, which counts the runs that a step rewrites.

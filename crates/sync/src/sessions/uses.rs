@@ -92,6 +92,25 @@ impl Uses {
         verdict
     }
 
+    /// Counts what merging a group from quarantine will rewrite. It had its receipt there, so it is not refused.
+    pub fn note_kept(&mut self, edits: &[Edit], current: &Current) -> DiskResult<()> {
+        let mut rewritten = 0;
+        for Edit { scope, key, op } in edits {
+            let (Op::Spend(units) | Op::HandBack(units)) = op else { continue };
+            let merged = current.state.row(*scope, key)?.usage.map_or(0, |usage| usage.runs());
+            let (coming, last) = self.coming.entry(key.clone()).or_default();
+            rewritten += merged.max(coming.runs());
+            let used = if matches!(op, Op::Spend(_)) { &mut coming.spent } else { &mut coming.handed_back };
+            (*used, *last) = (&*used | units, self.uploaded);
+            // No other group is charged for more, and to read on would hold up this turn.
+            if rewritten > MERGE_USED_RUNS_MAX {
+                break;
+            }
+        }
+        current.state.meter.count(0, rewritten * RUN_BYTES);
+        Ok(())
+    }
+
     fn check_each(
         &mut self,
         edits: &[Edit],

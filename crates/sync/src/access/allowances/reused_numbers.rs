@@ -20,7 +20,7 @@ pub(super) fn hold(id: u64) -> Claim {
 }
 
 /// A device that may hold ten units.
-pub(super) fn till() -> (Identity, ClusterMap) {
+pub(crate) fn till() -> (Identity, ClusterMap) {
     till_with(None)
 }
 

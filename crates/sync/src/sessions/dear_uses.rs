@@ -1,0 +1,113 @@
+//! A use of a few bytes rewrites all that its right has been used for. These count that work, and do not time it.
+
+use seamline_cluster::{ClusterMap, Current, SessionId};
+use seamline_core::limits::MERGE_USED_RUNS_MAX;
+use seamline_core::protocol::Upload;
+use seamline_core::rights::{ClaimId, Grant, Right};
+use seamline_core::{
+    Dot, Edit, Group, HolderId, Identity, LaneId, LifeId, Moment, Op, Position, RunId, ServerId, Units,
+    WriterId,
+};
+use seamline_store::storage::Database;
+use seamline_store::{Frontier, Readiness, State, Step};
+use tempfile::TempDir;
+
+use super::uploads::Uploads;
+use crate::access::{Clerk, Custody, Entitlement, till};
+use crate::outbox::Outbox;
+
+const LANE: LaneId = LaneId { server: ServerId(1), nonce: 1 };
+/// One group may use this many full rights.
+const RIGHTS: u64 = 4;
+const RUNS: usize = MERGE_USED_RUNS_MAX / RIGHTS as usize - 100;
+
+/// The home of a till that has had a right retired, and so can make up others.
+struct Home {
+    till: Identity,
+    cluster_map: ClusterMap,
+    state: State,
+    _directory: TempDir,
+}
+
+impl Home {
+    fn new() -> Self {
+        let ((till, mut cluster_map), directory) = (till(), tempfile::tempdir().unwrap());
+        cluster_map.placement.topology.scopes.insert(till.home, vec![LANE.server]);
+        let mut state = State::open(Box::new(Database::open(directory.path()).unwrap()), 1).unwrap();
+        state.start_scope(till.home, Readiness::Replaying(Frontier::default())).unwrap();
+        state.replay(till.home, Vec::new(), Frontier::default()).unwrap();
+        let retired = Edit { scope: till.home, key: Right::retired_key(till.device), op: Op::Add(1) };
+        let mut home = Self { till, cluster_map, state, _directory: directory };
+        home.write(vec![retired]);
+        home
+    }
+
+    /// Returns how many runs of used units the step has rewritten.
+    fn merge(&mut self, groups: Vec<Group>) -> usize {
+        let position = Position { lane: LANE, number: self.state.frontier().number(LANE) + 1 };
+        let applied = self.state.apply(Step { position, causes: Vec::new(), groups }).unwrap();
+        applied.rows.iter().filter_map(|(_, (_, row))| row.usage.as_ref()).map(|usage| usage.runs()).sum()
+    }
+
+    fn write(&mut self, edits: Vec<Edit>) {
+        let dot = Dot { writer: WriterId::of_lane(LANE), sequence: self.state.frontier().number(LANE) + 1 };
+        self.merge(vec![Group { dot, home: self.till.home, edits }]);
+    }
+
+    fn sale(&self, number: u64, units: Units) -> Edit {
+        let (scope, holder) = (self.till.home, HolderId::of_life(self.till.device, LifeId(1)));
+        let grant = Grant { number, item: "cap".into(), ..Grant::of_cancellation(scope, holder, ClaimId(0)) };
+        Edit { scope, key: grant.right_key(), op: Op::Spend(units) }
+    }
+
+    /// Has a host check a run's first groups in one turn. Returns those that go into its lane.
+    fn admit(&self, run: RunId, groups: Vec<Vec<Edit>>) -> Vec<Group> {
+        let current = Current::new(Moment::default(), LANE.server, &self.cluster_map, &self.state);
+        let mut entitlement = Entitlement::new(&self.till, Default::default(), &current).unwrap().unwrap();
+        let (session, mut uploads) = (SessionId(1), Uploads::new(Clerk::new(LANE)));
+        uploads.open(session, &[WriterId::of_run(self.till.device, run)], 0, None);
+        let (device, upload) = ((&self.till, &mut entitlement), Upload { run, first: 1, groups });
+        let outbox = &mut Outbox::default();
+        assert!(uploads.admit(session, device, upload, Default::default(), &current, outbox).is_ok());
+        uploads.take(usize::MAX)
+    }
+}
+
+fn filling() -> Units {
+    (0..).step_by(2).take(RUNS).collect()
+}
+
+#[test]
+fn a_stand_in_takes_as_much_of_a_turn_as_the_uses_that_it_brings_out_of_quarantine() {
+    for is_filled_in_quarantine in [false, true] {
+        let (mut home, run) = (Home::new(), RunId(1));
+        let mut kept = Vec::from_iter((0..12).map(|it| home.sale(1, Units::from(2 * it + 1..2 * it + 2))));
+        if is_filled_in_quarantine {
+            kept.insert(0, home.sale(1, filling()));
+        } else {
+            home.write(vec![home.sale(1, filling())]);
+        }
+        let writer = WriterId::of_run(home.till.device, run);
+        for (edit, sequence) in kept.into_iter().zip(1..) {
+            let custody = Custody { writers: vec![writer] };
+            home.write(custody.wrap(&home.till, Dot { writer, sequence }, &[edit], &home.state).unwrap());
+        }
+        let taken = home.admit(run, vec![Vec::new(); 12]);
+        assert!(taken.iter().all(|group| !group.edits.is_empty()));
+        assert_eq!(taken.len(), 1 + usize::from(is_filled_in_quarantine), "one turn takes too many");
+    }
+}
+
+/// What is left of keyed-3. Each host lets in one such group before it has charged the device.
+#[test]
+#[should_panic(expected = "one step rewrites them all")]
+fn no_step_rewrites_more_than_one_group_may_although_its_device_uploads_to_every_host() {
+    let mut home = Home::new();
+    (1..=3 * RIGHTS).for_each(|number| home.write(vec![home.sale(number, filling())]));
+    let at_each_host = (0..3).flat_map(|host| {
+        let uses = (1..=RIGHTS).map(|it| home.sale(host * RIGHTS + it, Units::from(1..2)));
+        home.admit(RunId(host), vec![uses.collect()])
+    });
+    let rewritten = home.merge(at_each_host.collect());
+    assert!(rewritten < 2 * MERGE_USED_RUNS_MAX, "one step rewrites them all");
+}
