@@ -59,9 +59,13 @@ impl Draft<'_> {
     }
 
     /// Takes seats that are frozen now off that list. What becomes of them is the operator's word, as for the others.
-    pub(super) fn strike_doubted_seats(&mut self, name: &str, doubted: &Units, frozen: &Units) {
-        let left = doubted - frozen;
-        if left != *doubted {
+    pub(super) fn strike_doubted_seats(&mut self, name: &str, frozen: &Units) {
+        if frozen.is_empty() {
+            return;
+        }
+        let doubted = self.doubted_seats(name);
+        let left = &doubted - frozen;
+        if left != doubted {
             let value = (!left.is_empty()).then(|| codec::encode(&left).into());
             self.put(self.scope(), Item::doubted_seats_key(name), value);
         }

@@ -112,10 +112,20 @@ impl Draft<'_> {
         }
     }
 
+    /// Those of the units that come back from a loan which must not go on sale, unless the return is to be postponed.
+    fn frozen_on_return(&mut self, name: &str, loan: &Loan, places: &Units) -> Option<Units> {
+        // A sale on a lost grant may have taken its units from the frozen ones, and a till can make one up.
+        let may_have_been_frozen = loan.terms == Terms::Lost && self.cut.incarnation().is_restored();
+        let is_whole = self.item(name).is_some_and(|item| item.slice.is_none());
+        let is_frozen = self.is_from_before_a_restore(&loan.grant) || (may_have_been_frozen && is_whole);
+        let freezing = if is_frozen { places.clone() } else { places & &self.doubted_seats(name) };
+        (freezing.is_empty() || self.has_room_among_frozen(name, |frozen| frozen | &freezing))
+            .then_some(freezing)
+    }
+
     /// Frees the units that a return names and that are still out on its loan, and closes the loan if it says so.
     /// Returns the holder's home and the units, if it put any on sale.
     pub(super) fn take_return(&mut self, returned: &Return) -> Option<(Scope, Units)> {
-        let is_from_before_a_restore = self.is_from_before_a_restore(&returned.grant);
         if let Some(keeper) = self.heir_of(&returned.grant) {
             self.put(keeper, returned.key(), Some(codec::encode(returned).into()));
             return None;
@@ -144,15 +154,7 @@ impl Draft<'_> {
             return None;
         }
 
-        // A sale on a lost grant may have taken its units from the frozen ones, and a till can make one up.
-        let may_have_been_frozen = loan.terms == Terms::Lost && self.cut.incarnation().is_restored();
-        let is_whole = self.item(name).is_some_and(|item| item.slice.is_none());
-        let is_frozen = is_from_before_a_restore || (may_have_been_frozen && is_whole);
-        let doubted = self.doubted_seats(name);
-        let freezing = if is_frozen { places.clone() } else { &places & &doubted };
-        if !freezing.is_empty() && !self.has_room_among_frozen(name, |frozen| frozen | &freezing) {
-            return None;
-        }
+        let freezing = self.frozen_on_return(name, &loan, &places)?;
         let twice = self.leave_to_audit(name, &places, !freezing.is_empty())?;
         let item = self.item_mut(name);
         if was_open && count_out(item, &loan).is_none() {
@@ -164,7 +166,7 @@ impl Draft<'_> {
         if !freezing.is_empty() {
             item.frozen = &item.frozen | &(&freezing - &twice);
         }
-        if !is_frozen {
+        if freezing != places {
             item.free = &item.free | &(&(&places - &freezing) - &twice);
         }
         withhold(item);
@@ -174,7 +176,7 @@ impl Draft<'_> {
         }
         item.recalling &= Outlook::of(item).is_owed();
         self.balances.note_loan(name, units_before, loan.out.len());
-        self.strike_doubted_seats(name, &doubted, &(&freezing - &twice));
+        self.strike_doubted_seats(name, &(&freezing - &twice));
 
         let left = if is_open { loan.out.len() } else { 0 };
         self.book.tallies.note_left(name, &loan.grant, loan.device, left);

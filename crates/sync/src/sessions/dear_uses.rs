@@ -90,7 +90,9 @@ fn a_stand_in_takes_as_much_of_a_turn_as_the_uses_that_it_brings_out_of_quaranti
         let writer = WriterId::of_run(home.till.device, run);
         for (edit, sequence) in kept.into_iter().zip(1..) {
             let custody = Custody { writers: vec![writer] };
-            home.write(custody.wrap(&home.till, Dot { writer, sequence }, &[edit], &home.state).unwrap());
+            home.write(
+                custody.wrap((&home.till, false), Dot { writer, sequence }, &[edit], &home.state).unwrap(),
+            );
         }
         let taken = home.admit(run, vec![Vec::new(); 12]);
         assert!(taken.iter().all(|group| !group.edits.is_empty()));
