@@ -6,7 +6,8 @@ The till hands B back, or sells and refunds it. B was then free, and was sold ag
 **Cause.** The sale's arrival freezes only the new seats that are free. Those that are out were listed for the alarm, but a return did not look at that list, and nothing ever left it.
 
 **Fix.** A listed seat that comes back is frozen, and leaves the list. It is then like the other new seats: the operator releases it by name, once. The other seats of that return are free as before.
+The same happened after a [lost cut](rests-1-seats-added-again-after-a-lost-cut.md), so such a sale now lists the added seats that are out.
 
-**Cost.** In a cluster that was ever restored, each return of seats reads one more row. A listed seat that turns out to be another needs a release after its hand-back or refund. No encoding changes.
+**Cost.** Each return of seats reads one more row. A listed seat that turns out to be another needs a release after its hand-back or refund. So does every added seat that was out when a sale of one on a lost grant arrived, even if only the grant was lost. No encoding changes.
 
-**Test.** In `escrow`, `a_new_seat_that_comes_back_after_the_lost_sale_is_frozen_and_no_longer_listed`.
+**Test.** In `escrow`, `a_new_seat_that_comes_back_after_the_lost_sale_is_frozen_and_no_longer_listed`, and the one after it.

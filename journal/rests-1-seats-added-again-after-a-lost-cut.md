@@ -7,7 +7,7 @@
 **Fix.** Nothing says when a cut was lost, but an item knows how many seats it was created with. A sale on a lost grant of any later place now freezes the free ones among those, as after a restore. So does one of a place beyond the map.
 
 **Cost.** That also happens if only the grant was lost, and the map is right. The item's added seats are then off sale until an operator releases them, and so is each that is added later. A tampered till can bring that about with one sale, which raises `LostHistory`.
-A seat that a till holds at that moment is not frozen, here as after a restore. No format changes.
+A seat that a till holds at that moment is frozen only [if it comes back](moved-1-doubted-seat-back-on-sale.md), here as after a restore. No format changes.
 
 **What is left.** A whole item that is created again with its seats in other places. Its keeper then has just the rows and the word that it would have if only the grant were lost, so no rule on those can tell the two apart.
 A grant's number does not help, since a seam that was rolled back uses its numbers again. Freezing every seat at each sale on a lost grant would stop the trade that the trace `lost-grant` requires.

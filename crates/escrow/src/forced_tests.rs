@@ -640,6 +640,21 @@ fn a_new_seat_that_comes_back_after_the_lost_sale_is_frozen_and_no_longer_listed
     }
 }
 
+#[test]
+fn so_is_an_added_seat_that_comes_back_after_the_sale_of_one_that_a_cut_lost() {
+    for again in ["C B", "B"] {
+        let (mut lost, mut side) = (Side::with(row("A")), Side::with(row("A")));
+        assert!(lost.change(StockChange::Add(row(if again == "B" { "C B" } else { "B C" }))));
+        let sold = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
+        side.counter = lost.counter;
+        assert!(side.change(StockChange::Add(row(again))));
+        let Right { grant, units, .. } = side.claim(root(), Want::Seats(seats("A B"))).unwrap();
+        side.upload(late_sale(&sold.grant, sold.units));
+        side.use_up(&grant, units, false);
+        assert_eq!(["A", "B"].map(|seat| sells(&mut side, seat)), [true, false], "B is sold twice");
+    }
+}
+
 fn doubted_seats(side: &Side) -> Vec<Units> {
     let rows = side.rows[&root()].scan(seamline_core::rights::DOUBTED_SEATS_PREFIX);
     rows.iter().map(|(_, row)| codec::decode(row.value().unwrap()).unwrap()).collect()

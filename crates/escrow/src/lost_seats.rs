@@ -50,9 +50,20 @@ impl Draft<'_> {
         self.add_to_list(Item::doubted_seats_key(name), &lent);
     }
 
+    /// The same for a sale on a grant that a cut lost, which has these `places` and is booked for its `own`. Nothing says
+    /// which seats are new then, so this lists all that were added to the item.
+    pub(super) fn note_added_seats_lent(&mut self, name: &str, places: &Units, own: &Units) {
+        let Some(item) = self.item(name).filter(|item| item.seated && item.slice.is_none()) else { return };
+        let old = Units::from(0..item.first_new_unit.max(item.created));
+        if !places.is_subset(&old) {
+            let lent = &(&self.units_out(name) - &old) - own;
+            self.add_to_list(Item::doubted_seats_key(name), &lent);
+        }
+    }
+
     /// The new seats that were out when a lost seat's sale arrived, and have not come back.
     pub(super) fn doubted_seats(&mut self, name: &str) -> Units {
-        if !self.cut.incarnation().is_restored() || !self.item(name).is_some_and(|item| item.seated) {
+        if !self.item(name).is_some_and(|item| item.seated && item.slice.is_none()) {
             return Units::default();
         }
         self.units_of_all_epochs(&Item::doubted_seats_key(name))

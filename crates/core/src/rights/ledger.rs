@@ -161,7 +161,7 @@ impl Item {
     }
 
     /// The key of the [`Units`] that were added since that restore, and were lent already when such a sale arrived. Any of
-    /// them may be its seat.
+    /// them may be its seat. After a lost cut, it is any that were added. They are frozen if they come back.
     pub fn doubted_seats_key(item: &str) -> String {
         format!("{DOUBTED_SEATS_PREFIX}{item}")
     }
