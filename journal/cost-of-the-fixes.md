@@ -89,3 +89,5 @@ These are from each bug's own file. None was measured under load.
 | `accept` | each right is read once more, and a page has about a thousand sales of one right | [keyed-2](keyed-2-dear-acceptance.md) |
 | a held cut | it is kept for two idle minutes in place of 30 s | [turns-1](turns-1-thin-downlink.md) |
 | `release-frozen` | a second stock report | [true-1](true-1-release-that-left-units-frozen.md) |
+| a gateway's 503 with a silent server | up to 30 s in place of 10 | [foreign-2](foreign-2-gateway-gives-up-a-page.md) |
+| a return of seats | one more row read, and a release if a lost sale may name them | [moved-1](moved-1-doubted-seat-back-on-sale.md) |

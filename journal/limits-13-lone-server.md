@@ -1,4 +1,4 @@
-# limits-13: a cluster of one server gave receipts, and nobody had accepted that
+# limits-13: a cluster of one server gave receipts, and nobody had accepted that (partly fixed)
 
 **How it showed.** A receipt promises that an edit outlasts any one server. With one server it means one disk, and no command said so.
 
@@ -13,4 +13,4 @@ Devices are not told. On such a cluster a receipt still means one disk.
 
 **Cost.** A script that runs `init` for one server needs the flag. None of ours does.
 
-**Test.** `no_cluster_of_one_server_is_made_until_its_operator_accepts_that_a_receipt_means_one_disk`, on processes. It replaces the expected failure `a_lone_server_gives_no_receipt`, which asked that the kit's one server give no receipt at all.
+**Test.** `no_cluster_of_one_server_is_made_until_its_operator_accepts_that_a_receipt_means_one_disk`, on processes. For the kit's one server, `a_lone_server_gives_no_receipt` is still expected to fail.
