@@ -12,4 +12,5 @@ So the record of the covered groups' numbers is true even if it is an old one, a
 **What is left.** If that record is lost as well, those runs are dropped as before. A `Storage` of your own may yield records from before an earlier salvage, and losing unsent sales is worse than losing a third copy.
 `a_salvage_puts_back_later_runs_although_the_record_of_their_numbers_is_lost_too` is expected to fail.
 
-**Tests.** In the device's scripted tests, `so_it_does_those_of_later_runs_that_have_no_group_in_the_outbox`. `groups_that_were_dropped_never_follow_one_that_no_server_has` shows what must not come back.
+**Tests.** In the device's scripted tests, `so_it_does_those_of_later_runs_that_have_no_group_in_the_outbox`. `groups_that_were_dropped_never_follow_one_that_no_server_has` shows what must not come back,
+and `no_mix_of_old_records_has_a_salvage_drop_an_intact_group_that_no_server_has` tries that on random damage.

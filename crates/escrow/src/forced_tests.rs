@@ -586,6 +586,54 @@ fn a_lost_sale_of_a_seat_that_its_item_was_created_with_freezes_no_other() {
     assert_eq!(["A", "B", "C", "D"].map(|seat| sells(&mut side, seat)), [true, false, true, true]);
 }
 
+#[test]
+fn a_lost_seat_is_not_sold_again_although_the_seat_in_its_old_place_was_withdrawn() {
+    let (restored, word) = lose_added_seats();
+    for (mut side, loss) in [(Side::with(row("A")), "a lost cut"), (restored, "a restore")] {
+        assert!(side.change(StockChange::Add(row("C B"))));
+        assert!(side.change(StockChange::Withdraw(Want::Seats(seats("C")))));
+        side.upload(word.clone());
+        assert!(!sells(&mut side, "B"), "B is on sale after its sale has arrived, and {loss}");
+    }
+}
+
+#[test]
+fn a_sale_on_a_lost_grant_freezes_only_the_added_seats_of_an_item_that_is_newer_than_a_restore() {
+    let [mut lost, mut side] = [(); 2].map(|()| {
+        let mut side = Side::empty(None);
+        side.restore();
+        assert!(side.change(StockChange::Create(row("A B"))) && side.change(StockChange::Add(row("C D"))));
+        side
+    });
+    let Right { grant, units, .. } = lost.claim(root(), Want::Seats(seats("C"))).unwrap();
+    side.counter = lost.counter;
+    side.upload(late_sale(&grant, units));
+    assert_eq!(["A", "B", "C", "D"].map(|seat| sells(&mut side, seat)), [true, true, false, false]);
+}
+
+#[test]
+fn a_lost_seat_is_not_sold_again_although_it_was_lent_when_its_sale_arrived() {
+    let (mut side, (_, word)) = (Side::with(row("A")), lose_added_seats());
+    side.counter += 100;
+    assert!(side.change(StockChange::Add(row("C B"))));
+    let Right { grant, units, .. } = side.claim(root(), Want::Seats(seats("B"))).unwrap();
+    side.upload(word);
+    side.use_up(&grant, units, false);
+    assert!(!sells(&mut side, "B"), "B is on sale after its sale has arrived");
+}
+
+#[test]
+fn a_lost_seat_stays_frozen_whichever_side_of_a_force_its_sale_reached() {
+    for is_forced in [true, false] {
+        let (mut old, (_, word)) = (Side::with(row("A")), lose_added_seats());
+        assert!(old.change(StockChange::Add(row("C B"))));
+        let mut forced = old.divide();
+        if is_forced { &mut forced } else { &mut old }.upload(word);
+        forced.heal(old);
+        assert_eq!(["A", "B"].map(|seat| sells(&mut forced, seat)), [true, false], "{is_forced}");
+    }
+}
+
 /// The keeper has just the same rows and the same word as if only the grant had been lost, and A sold.
 #[test]
 #[should_panic(expected = "B is on sale after its sale has arrived")]

@@ -115,7 +115,7 @@ impl Draft<'_> {
         if !twice.is_empty() {
             self.note_lent_again(name, &loan.places(&twice));
         }
-        self.note_seats_added_again(grant, &loan.places(&booked));
+        self.note_seats_added_again(grant, &loan.places(sold), &loan.places(&booked));
         self.note_added_seats_lent(name, &loan.places(sold), &loan.places_out());
         let rest = Return::late_sale(grant.clone(), sold - &booked);
         // The lender sends the root the word of an item that is lost, which may since have been created again.

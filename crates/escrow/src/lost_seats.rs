@@ -12,6 +12,11 @@ use seamline_core::{Units, codec};
 
 use super::Draft;
 
+/// The places that are taken to be as they were before a restore, or else before a lost cut.
+fn old_seats(item: &Item, is_restored: bool) -> Units {
+    (0..item.first_new_unit.max(if is_restored { 0 } else { item.created })).into()
+}
+
 impl Draft<'_> {
     /// Takes note of those of a sale's places that are beyond an item's map. It may have no map, if it was lost too.
     pub(super) fn note_lost_seats(&mut self, name: &str, places: &Units) {
@@ -21,18 +26,20 @@ impl Draft<'_> {
         };
         let lost = places & &Units::from(mapped..SEATS_MAX as u64);
         if !lost.is_subset(&self.lost_seats(name).unwrap_or_default()) {
-            self.doubt_new_seats(name, &lost);
+            self.doubt_new_seats(name, &lost, self.cut.incarnation().is_restored());
         }
     }
 
     /// Must follow the booking of a sale whose right is lost. If it took seats that were added since the loss, they may
     /// have been added in another order. Nothing says when a cut was lost, so then that is any since the item's creation.
-    pub(super) fn note_seats_added_again(&mut self, grant: &Grant, places: &Units) {
+    /// A place whose seat has been withdrawn is not `booked`, and says as much.
+    pub(super) fn note_seats_added_again(&mut self, grant: &Grant, sold: &Units, booked: &Units) {
         let (name, is_restored) = (&self.name_of(grant), self.is_from_before_a_restore(grant));
-        let first_new = |item: &Item| item.first_new_unit.max(if is_restored { 0 } else { item.created });
-        let is_new = |item: &Item| item.seated && !places.is_subset(&Units::from(0..first_new(item)));
+        let is_new = |item: &Item| {
+            item.seated && !(booked | &(sold & &item.withdrawn)).is_subset(&old_seats(item, is_restored))
+        };
         if self.item(name).is_some_and(is_new) {
-            self.doubt_new_seats(name, &Units::default());
+            self.doubt_new_seats(name, &Units::default(), is_restored);
         }
     }
 
@@ -91,13 +98,12 @@ impl Draft<'_> {
         Some(all)
     }
 
-    fn doubt_new_seats(&mut self, name: &str, lost: &Units) {
+    fn doubt_new_seats(&mut self, name: &str, lost: &Units, is_restored: bool) {
         let all = &self.lost_seats(name).unwrap_or_default() | lost;
         self.write(Item::lost_seats_key(name), &all);
         if self.item(name).is_some() {
-            let (is_restored, item) = (self.cut.incarnation().is_restored(), self.item_mut(name));
-            let new =
-                &item.free - &Units::from(0..if is_restored { item.first_new_unit } else { item.created });
+            let item = self.item_mut(name);
+            let new = &item.free - &old_seats(item, is_restored);
             (item.free, item.frozen) = (&item.free - &new, &item.frozen | &new);
         }
     }

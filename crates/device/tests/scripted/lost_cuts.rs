@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use seamline_core::protocol::{Page, ReadError, RequestId, ToDevice, ToServer};
 use seamline_core::{Dot, Incarnation, Row, ServerId, Shape};
 
@@ -354,4 +356,50 @@ fn nothing_from_before_a_restore_is_uploaded_again() {
     bench.accept();
     bench.receive(ToDevice::StartOver(restored));
     assert_eq!(deliver(&mut bench), []);
+}
+
+/// Damaged files yield each record of the outbox and of the covered groups as it was at any time, or not at all.
+#[test]
+fn no_mix_of_old_records_has_a_salvage_drop_an_intact_group_that_no_server_has() {
+    for seed in 0..1500 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut bench, mut marks, mut copies) = (Bench::online(), Vec::<Dot>::new(), Vec::new());
+        for step in 1..10 {
+            match random.random_range(0..5) {
+                0 => {
+                    let mut restored = setup(7, 0, None, bench.now).topology;
+                    restored.incarnation = Incarnation(step);
+                    bench.receive(ToDevice::Topology(restored));
+                    bench.restart();
+                    bench.connect();
+                }
+                1 => {
+                    bench.restart();
+                    bench.connect();
+                }
+                _ => {
+                    let dot = bench.commit(|tx| tx.put(home(), "old", "")).unwrap();
+                    copies.push(bench.backup());
+                    bench.uploads();
+                    bench.cut(&[dot], Vec::new());
+                    marks.retain(|mark| mark.writer != dot.writer);
+                    marks.push(dot);
+                }
+            }
+            copies.push(bench.backup());
+        }
+        let new = [(); 2].map(|()| {
+            bench.restart();
+            (bench.commit(|tx| tx.put(home(), "new", "")).unwrap(), true)
+        });
+        let mut records = bench.backup();
+        records.retain(|key, _| key[0] != b'r' || random.random_ratio(3, 4));
+        for (key, value) in copies.into_iter().flatten().filter(|(key, _)| b"jr".contains(&key[0])) {
+            if random.random_ratio(1, 4) && !(key[0] == b'j' && records.contains_key(&key)) {
+                records.insert(key, value);
+            }
+        }
+        crate::salvage::salvage(&mut bench, records);
+        assert_eq!(deliver_salvaged(&mut bench, &marks), new, "seed {seed}");
+    }
 }
