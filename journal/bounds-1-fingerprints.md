@@ -13,12 +13,14 @@ A late group's fingerprint stays with its marks, since a copy of its device need
 **Cost.** The format changes. A skipped group takes up to four lookups, and each fingerprint one deletion. Throughput was not measured. A host that always restarts within some four checkpoints never ends its wait.
 
 A namesake can still reach a lane so late through a server that was removed, or an old disk that is put back. Hosts cannot tell that from a repeat, so they have devices reload.
-Either may have shown it to a gate, so that raises `GroupUnchecked`, which accuses nobody. For an old disk it first only logged a warning, since such a disk brings honest repeats too, as the simulator showed.
-But hosts have the same bytes in both cases, so they must be silent on both or on neither. The cost is that alarm after an honest repeat, if the disk is put back some 100,000 groups later.
-We weighed keeping the fingerprints of the time at which a disk is lost. That grows the state for good with each lost disk, and a forger need only upload its second group later.
+A removed server may have shown it to a gate, so that raises `GroupUnchecked`, which accuses nobody. An old disk brings honest repeats, as the simulator showed, and a batch that only it has was shown to nobody. So that only logs a warning.
 A first version gave up each wait after a fixed time, and never forgot anything if another member's checkpoints were much rarer.
 
 **What is left.** A forger that waits until the first group is forgotten is not named. Its upload gets a receipt, and changes nothing. An honest device that was restored from an old backup uploads such a group too, and to tell them apart takes
-some bits for each group. So no bounded state can name it. `a_forger_is_named_however_long_it_waits` is expected to fail.
+some bits for each group. So no bounded state can name it. The same goes for a forgery on an old disk, which devices see only if two such disks serve them together, cut off from the rest. `a_forger_is_named_however_long_it_waits` and `a_forgery_that_an_old_disk_brings_raises_an_alarm` are expected to fail.
 
-**Tests.** The scenes in `bounds::`, such as `a_forgery_that_an_old_disk_brings_raises_an_alarm`, with the fail points `fingerprints-stay` and `forgets-without-a-member`; `state::tests::bounds` in the store; `forget::tests` in `control`; and the soak's rule `state_is_bounded`.
+**An attempt that failed.** We had hosts raise `GroupUnchecked` for an old disk too, and undid it. They have the same bytes for a forgery as for an honest repeat, so an old disk alone then raised an alarm, which the console files under forged groups.
+That breaks the promise that no fault raises one, and `a_repeat_that_an_old_disk_brings_counts_once_and_raises_no_alarm` failed. The silence takes a tampered device as well, and its forgery changes nothing on any host.
+Keeping the fingerprints of the time at which a disk is lost would grow the state for good with each lost disk, and a forger need only upload its second group later.
+
+**Tests.** The scenes in `bounds::`, with the fail points `fingerprints-stay` and `forgets-without-a-member`; `state::tests::bounds` in the store; `forget::tests` in `control`; and the soak's rule `state_is_bounded`.

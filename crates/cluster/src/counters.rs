@@ -45,7 +45,7 @@ pub struct Counters {
     pub quarantined_groups: u64,
     /// Times that it caught a device giving one dot to two groups. Each is an alarm.
     pub forged_groups: u64,
-    /// Times that a removed server or an old disk brought a group again whose fingerprint was forgotten. Each is an alarm.
+    /// Times that a removed server brought a group again whose fingerprint was forgotten. Each is an alarm.
     pub unchecked_groups: u64,
     /// Devices that had seen a cut which no server has any more, and sales that it took on a right that it lacked. Each is an alarm.
     pub lost_cuts: u64,
