@@ -134,6 +134,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - deletions: [1](deletions-1-edited-file.md), [2](deletions-2-overlapping-backups.md), [3](deletions-3-restored-directory.md), [4](deletions-4-last-host.md)
 - device: [1](device-1-seventeenth-creation.md), [2](device-2-scattered-seat-maps.md), [3](device-3-lost-page.md), [4](device-4-silent-loss.md), [5](device-5-stale-store.md), [6](device-6-empty-database.md), [7](device-7-torn-witness.md), [8](device-8-shared-witness.md), [9](device-9-counted-twice.md), [10](device-10-half-a-group.md), [11](device-11-early-version.md), [12](device-12-slow-link.md), [13](device-13-notes-times-namesakes.md), [14](device-14-salvaged-shift.md), [15](device-15-salvaged-forger.md), [16](device-16-move-on-a-full-disk.md), [17](device-17-pending-after-narrowing.md)
 - escrow: [1](escrow-1-scattered-frozen-units.md), [2](escrow-2-honest-till-accused.md), [3](escrow-3-lost-grant-that-is-then-made.md), [4](escrow-4-seam-waits-for-a-force.md)
+- famine: [1](famine-1-doomed-sales-queue.md)
 - forcing: [1](forcing-1-hasty-pruning-alarm.md), [2](forcing-2-replaced-proposal.md), [3](forcing-3-takeover-alarm.md), [4](forcing-4-emptied-disk-vouched-for.md)
 - foreign: [1](foreign-1-request-after-a-sleep.md), [2](foreign-2-gateway-gives-up-a-page.md), [3](foreign-3-operator-on-a-thin-link.md), [4](foreign-4-read-outlasts-its-cut.md), [5](foreign-5-move-on-a-thin-link.md)
 - fresh: [1](fresh-1-restarted-host-keeps-a-forgery.md), [2](fresh-2-word-stops-at-the-root.md), [3](fresh-3-late-refusal-ends-the-count.md), [4](fresh-4-salvage-drops-later-covered-groups.md), [5](fresh-5-sale-on-trust-fires-no-alert.md)
@@ -145,6 +146,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - limits: [1](limits-1-refund-without-its-sale.md), [2](limits-2-pending-declined-unread.md), [3](limits-3-gateway-sells-again.md), [4](limits-4-damaged-logs.md), [5](limits-5-own-row-replaced.md), [6](limits-6-scattered-refunds.md), [7](limits-7-overlong-log.md), [8](limits-8-late-addition-twice.md), [9](limits-9-lone-founder.md), [10](limits-10-declined-on-one-hosts-word.md), [13](limits-13-lone-server.md), [14](limits-14-sizes.md), [15](limits-15-no-upgrade.md), [16](limits-16-one-device-delays-others.md), [17](limits-17-marks-and-lanes.md), [18](limits-18-honest-till-used-twice.md), [19](limits-19-shared-tag.md)
 - lostcut: [1](lostcut-1-unchecked-versions.md), [2](lostcut-2-lost-grant.md), [3](lostcut-3-lost-topology.md), [4](lostcut-4-sold-in-a-lost-cut.md), [5](lostcut-5-removal-before-its-version.md), [6](lostcut-6-frozen-units-freed.md), [7](lostcut-7-early-refund-on-a-lost-grant.md)
 - moved: [1](moved-1-doubted-seat-back-on-sale.md), [2](moved-2-stand-ins-for-dear-groups.md)
+- numbers: [1](numbers-1-withdrawn-place.md), [2](numbers-2-whole-item-frozen.md)
 - opened: [1](opened-1-cut-shown-while-the-witness-fails.md), [2](opened-2-noted-before-witnessed.md)
 - promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md), [8](promises-8-force-beside-a-takeover.md), [9](promises-9-shown-before-saved.md)
 - recovery: [1](recovery-1-death-in-a-handover.md), [2](recovery-2-scope-added-after-a-restore.md), [3](recovery-3-forced-keeper-sells-twice.md), [4](recovery-4-forced-keeper-leaks.md), [5](recovery-5-incarnation-guessed.md), [6](recovery-6-late-sale-not-counted.md), [7](recovery-7-lost-revocations.md), [8](recovery-8-lost-cut.md), [9](recovery-9-parted-root.md), [10](recovery-10-full-log.md), [11](recovery-11-force-locked-out.md), [12](recovery-12-false-success.md), [13](recovery-13-false-alarm-in-a-restore.md), [14](recovery-14-removed-server.md)
