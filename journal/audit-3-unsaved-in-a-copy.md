@@ -7,6 +7,6 @@ The copy opened without it, as it must since [twice-2](twice-2-copy-from-the-mid
 
 **Fix.** In a copy, an unanswered group of the last run before it counts as one that may have come after. It must still be replaced if the copy could see it. Every answered group is judged as before.
 
-**Cost.** None.
+**Cost.** The judge also excuses such a group if the copy did keep it, for keys in scopes that the copy does not watch. It could tell from a read that the copy makes before it connects.
 
 **Test.** That record passes `scripts/audit judge`, and `scripts/audit forge` still catches each forgery.

@@ -21,6 +21,9 @@ The lab called the servers starved in all six (7 to 11% of their time, where it 
 [a device syncs every cut before it shows it](shown-4-view-goes-back.md), a sale takes [three syncs](device-7-torn-witness.md), and a seam's decision [up to three in a row](forcing-2-replaced-proposal.md).
 A real handheld has a disk to itself, but its flash is slower, and was not measured. The bytes should mostly be [salted names of versions](lostcut-1-unchecked-versions.md), [fingerprints](security-4-forgotten-forgery.md), and spends that name their item.
 
+At `42cee40`, the whole of `peak.toml` was more than this machine could carry: it made 8,406 edits a second, and most refusals were `none_now` with stock to spare. [The README](../README.md#how-fast) has the figures.
+The shared disk is the likely cause, but no run has shown that.
+
 **The format** has changed on the wire, on both kinds of disk and in backups. There is no upgrade.
 
 **Availability.** Each of these now waits or fails where it used to give a wrong answer or lose something. The bug's own file has more.
