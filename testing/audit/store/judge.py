@@ -26,6 +26,14 @@ def last_up_to(chain, number):
     return chain[index - 1] if index else None
 
 
+def opens_with_last_group(run, earlier):
+    """What a run shows before it has had a server can only have come from its disk."""
+    first = [(at, event["server"]) for at, event in run.events if event["event"] == "connection"][:1]
+    connected_at = next((at for at, server in first if server is not None), 0)
+    return any(has(view, scope, group) for group in earlier.groups[-1:] for view in run.views
+               if view.source == "read" and view.at < connected_at for scope in view.heads)
+
+
 class Audit:
     def __init__(self, runs):
         self.runs, self.verdict = {run.name: run for run in runs}, Verdict()
@@ -56,11 +64,12 @@ class Audit:
             run = self.runs.get(run.parent)
 
     def last_before_copy(self, run):
-        """If a run began on an old disk, the last run that had opened it before it was copied."""
+        """If a run began on an old disk, the last run that had opened it before it was copied, unless the copy has all of that run."""
         device, _, number = run.name.rpartition("-")
         previous = self.runs.get(f"{device}-{int(number) - 1}")
-        opened = (earlier.name for earlier in self.lineage(self.runs.get(run.parent)) if earlier.holder)
-        return list(opened)[:1] if previous and previous.ended == "old_disk" else []
+        opened = [earlier for earlier in self.lineage(self.runs.get(run.parent)) if earlier.holder]
+        is_copy = previous and previous.ended == "old_disk"
+        return [earlier.name for earlier in opened[:1] if is_copy and not opens_with_last_group(run, earlier)]
 
     def inherited(self, run):
         """The last group that was saved on a run's disk before it started."""
