@@ -42,7 +42,7 @@ there, under the alarm. And the alarm is false for a sale that was in an outbox 
 A counter in the operator's directory would repeat if that directory came from a backup too. So an incarnation is the second of the restore. It is in
 servers' certificates, which keeps old servers and old data directories out, and in `Hello`. It also gives seams' sequence numbers, and with them grant
 numbers, and the numbers of counted units a fresh range. Seats keep their places in the map; a late sale of a seat that was added after the backup, where
-other seats have been added since, can mark the wrong one as sold. That wastes a seat, and the real one [is frozen](twice-1-seat-added-again.md) if it is added again.
+other seats have been added since, can mark the wrong one as sold. That has since been fixed: a sale [names its seats](twice-1-seat-added-again.md).
 
 The restored data is in no log. A position that stands for it lies below the floor from the start, so a server without the data copies it.
 

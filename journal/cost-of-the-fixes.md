@@ -46,7 +46,6 @@ The shared disk is the cause. With the same build and seed and all disks in memo
 | a force cannot be taken back | it has asked a voter | promises-8 |
 | the end of a shift waits for another site | an earlier run had claimed there | blind-3 |
 | a restored copy's pending sales wait | a host of its home is silent | limits-10 |
-| new seats of an item must be released | a restore had lost some that were sold | twice-1 |
 | a device keeps up to 128 MiB of received edits | a host of its home is away | lostcut-4 |
 | a device cannot move to another site | fewer than three hosts of its home answer | lostcut-4 |
 | a device uploads 200 sales a second | they are on rights that a restore lost | cuts-9 |
@@ -56,7 +55,6 @@ The shared disk is the cause. With the same build and seed and all disks in memo
 | a lost read, or a server that gives no receipts, is noticed later | the device's downlink is kept full | turns-1 |
 | a store waits for its disk | that is a whole filing behind | turns-2 |
 | `force-seam` waits for scopes to move | it has lost the drain of a server that was shut out | turns-3 |
-| the alarm for a lost seat with no ticket is not shown | any scope is out of reach | starts-3 |
 | a device's first claim at a server is `unavailable` | its rights are used in over 524,288 runs | keyed-3 |
 | a refusal of a hold waits for a sync, or fails if the disk cannot | the hold had made a claim | stock-13 |
 | a device's long read waits its turn | four of its others are under way | again-5 |
@@ -86,11 +84,10 @@ These are from each bug's own file. None was measured under load.
 | a sale or an upgrade of over 64 lines, days and runs of units | about twice the time | [answers-4](answers-4-refund-on-many-days.md) |
 | a page for a device with late groups | up to 8,192 lookups | [limits-8](limits-8-late-addition-twice.md) |
 | a stock report of a busy item | it is read again more often | [again-2](again-2-loan-later-than-head.md) |
-| the audit, while a lost seat is sold | up to two more walks of the orders | [twice-1](twice-1-seat-added-again.md) |
+| a spend | one more byte, and six for each seat | [twice-1](twice-1-seat-added-again.md) |
 | a token | one sync, and 7 bytes in the cluster's directory | [limits-19](limits-19-shared-tag.md) |
 | an open on a full disk | the whole outbox is uploaded again | [limits-14](limits-14-open-on-a-full-disk.md) |
 | `accept` | each right is read once more, and a page has about a thousand sales of one right | [keyed-2](keyed-2-dear-acceptance.md) |
 | a held cut | it is kept for two idle minutes in place of 30 s | [turns-1](turns-1-thin-downlink.md) |
 | `release-frozen` | a second stock report | [true-1](true-1-release-that-left-units-frozen.md) |
 | a gateway's 503 with a silent server | up to 30 s in place of 10 | [foreign-2](foreign-2-gateway-gives-up-a-page.md) |
-| a return of seats | one more row read, and a release if a lost sale may name them | [moved-1](moved-1-doubted-seat-back-on-sale.md) |

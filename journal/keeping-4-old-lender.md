@@ -15,6 +15,6 @@ A backup of one cut has no such right.
 
 **Cost.** A restore reads the key of every right. A right does not say which of its sales were refunded, and the lender's note of that is lost. So if part of such a grant was refunded and not sold again, it counts as sold, and cannot be released.
 A sale whose own site's rows are old is lost, as any after a backup is, and its units are frozen.
-Stock that was added since the lender's rows is lost with them. Its sales raise `TicketWithoutStock`, and do not come off that stock if it is added again. Seats that are added again are [frozen](twice-1-seat-added-again.md).
+Stock that was added since the lender's rows is lost with them. Its sales raise `TicketWithoutStock`, and do not come off that stock if it is added again. Sold seats that are added again [count as sold](twice-1-seat-added-again.md).
 
 **Test.** `a_sale_counts_as_sold_although_its_lender_is_restored_from_old_rows`, on processes. Without the fix it found no seat sold, and 446 of 900 caps.

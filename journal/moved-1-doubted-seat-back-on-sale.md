@@ -11,3 +11,5 @@ The same happened after a [lost cut](rests-1-seats-added-again-after-a-lost-cut.
 **Cost.** Each return of seats reads one more row. A listed seat that turns out to be another needs a release after its hand-back or refund. So does every added seat that was out when a sale of one on a lost grant arrived, even if only the grant was lost. No encoding changes.
 
 **Test.** In `escrow`, `a_new_seat_that_comes_back_after_the_lost_sale_is_frozen_and_no_longer_listed`, and the one after it.
+
+**Since then.** A sale [names its seats by their labels](twice-1-seat-added-again.md), so this rule and its cost are gone. The seat is out twice, and stays sold when one of its loans gives it back. The test is now `a_new_seat_that_comes_back_after_the_lost_sale_stays_sold_and_is_no_longer_listed`.

@@ -9,3 +9,5 @@
 **Cost.** That of rests-1, in one more case.
 
 **Test.** In `escrow`, `a_lost_seat_is_not_sold_again_although_the_seat_in_its_old_place_was_withdrawn`.
+
+**Since then.** A sale [names its seats by their labels](twice-1-seat-added-again.md), so this rule and its cost are gone. The test stays.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** In `escrow`, `a_sale_on_a_lost_grant_freezes_only_the_added_seats_of_an_item_that_is_newer_than_a_restore`.
+
+**Since then.** A sale [names its seats by their labels](twice-1-seat-added-again.md), so this rule and its cost are gone. The test is now `a_sale_on_a_lost_grant_freezes_no_seat_of_an_item_that_is_newer_than_a_restore`.

@@ -9,3 +9,5 @@
 **Cost.** While any scope is out of reach, a true alarm of this kind is not shown either. The seam's list stays, so it comes back with the scope.
 
 **Test.** `restored_books::a_lost_seats_sale_is_not_taken_to_have_no_ticket_while_its_order_is_out_of_reach`. It has dead hosts, and none that is merely behind.
+
+**Since then.** A sale [names its seats by their labels](twice-1-seat-added-again.md), so this rule and its cost are gone. The seam knows which seat was sold, and the alarm needs no order. The test stays.

@@ -1,37 +1,29 @@
-# twice-1: a sold seat that a restore had lost was sold again when it was added again (partly fixed)
+# twice-1: a sold seat that a restore had lost was sold again when it was added again
 
 **How it showed.** It was first listed as limits-11. By reading [keeping-4](keeping-4-old-lender.md), and then in tests. A seat is added after the backup, and sold. The sale survives the restore, in an outbox or in its site's books. The operator adds the seat again, and it is on sale.
 The same happened to a whole item that was created after the backup, and to seats that were lost with a cut.
 
 **Cause.** A sale of units that the item lacked left only a line in a log.
 
-**Fix.** The item's keeper [notes it](../crates/escrow/src/lost_seats.rs), or the root if the item is lost too. From then on, seats that are added to that item are frozen, until the operator releases them.
-Those in the very places that the sales name are released only by name, and `release-frozen` says so. If the seats were added again first, the sale takes its places as before, and freezes the other free seats that were added since the restore.
+**The first fix, and why it was not enough.** A spend named its seats only by their places in the map, and lost seats can be added again in another order. So the keeper froze every seat that was added since, and listed those that were out already.
+The console's audit searched the orders for two tickets with one label, and raised an alarm that said "may" if a sale had no order. That needed four further repairs: [numbers-1](numbers-1-withdrawn-place.md), [numbers-2](numbers-2-whole-item-frozen.md), [moved-1](moved-1-doubted-seat-back-on-sale.md) and [starts-3](starts-3-order-out-of-reach.md).
+It still missed a seat that was released in another place and sold again, and after a second restore it told the operator to revoke the honest till. It also left [rests-1](rests-1-seats-added-again-after-a-lost-cut.md), and caused [seats-1](seats-1-new-seats-frozen-unnoticed.md).
 
-We first meant to count as sold whatever comes to be in those places. But a sale names no labels. An operator who adds only the unsold seats, as the runbook says, would lose one. And in another order the sold one would be on sale.
+**Fix.** A spend now carries a print of each seat's label, and so does the server's word of a late sale. The keeper [books each seat where its label is now](../crates/escrow/src/lost_seats.rs), with the same map from numbers to places that a loan has after a force.
+The seat is then sold, or out twice, and the ordinary alarm, refund and audit do the rest. The sale of a seat that the map lacks waits in a row, as do the refunds of an item that is lost whole. The decision that adds the seat freezes it, and hands the sale back to the keeper.
+No other seat is frozen. The lists of doubted seats, both of the audit's searches, and the exception in `release-frozen` are gone.
 
-**Cost.** One more row for such an item. Every seat that it is ever given needs a release. A sold seat that is added again shows as frozen and not as sold.
-A tampered till can do that to an item that it may sell, as it could already take all its seats.
+We also weighed a fingerprint of the whole map in each grant. That tells that the map has changed, but not which seat was sold, so it would have kept all the guessing.
 
-**The alarm.** If the seats are added again in another order, *and* the sold one is granted before its sale arrives or is released, it has two tickets. Nothing could stop a sale before the first is heard of, but no `DoubleSpend` was raised.
-Worse, the [audit](ticket-audit.md) found the first ticket's label in the wrong place, and told the operator to revoke its honest till as tampered with.
+**Cost.**
 
-The audit now [remembers the seats](../crates/console/src/audit/lost_seats.rs) of valid tickets from before a restore that are not on their loans. If there are any, it walks the orders again, and raises `DoubleSpend` for each that has two valid tickets, with both sales.
-And a first ticket whose seats were all added since the restore, or that is right in all its others, has an alarm that says so and accuses nobody. That costs a second walk while such a ticket is valid, and nothing in a sale.
+- The encodings of a spend and of a return change: one more byte each, and six for each seat. So one group can sell about 87,000 seats at most, which is eight of the largest maps. A larger sale fails at commit.
+- Each creation or restock looks for waiting sales. A request for several items is refused as too large if over 2 MiB waits for them.
+- A device's row for one item takes 1 MiB, which is over 10,000 sales. Any more are dropped, with a line in the log. Only made-up ones come to that, and they keep no other device's out.
+- The alarm for a seat with two buyers is now the seam's. It names the item, and the stock report names the seat. It no longer names the two orders.
 
-**Without tickets.** An app that spends seats and writes no orders got no alarm, since only orders have labels. Now, when a late sale names a seat that the backup lacked, the seam lists the new seats that are out by then, as any of them may be that one.
-The [audit](../crates/console/src/audit/doubted_seats.rs) raises `DoubleSpend` for those that are still out, unless every such late sale has an order, in which case the search above is exact. One that comes back [is frozen](moved-1-doubted-seat-back-on-sale.md).
-The cost is two more rows for such an item, another walk of the orders, and an alarm that says "may": it is raised too if the seats were others, and stays while they are sold, even if the first sale is refunded. No encoding changes.
+Seats whose sale is lost too, and counted stock that is added again, rest on the operator's word. A seat that was withdrawn before its sale arrived stays withdrawn, and its ticket has an alarm that says so.
 
-**What is left.** A seat that the operator releases after the sale has arrived is not listed, or following the runbook would raise an alarm for good. So if that was the sold one, in another place, and either sale has no order, there is no `DoubleSpend`.
-Nor is there if only the second sale lacks an order, though the first ticket then has its own alarm. To be exact, every spend would have to carry its labels, which changes each sale's encoding and was not built.
-The search is only for tickets from before a restore. A sale on a right that was lost with a cut raises `LostHistory`. After a second restore, whose backup has the seats that were added again, the first ticket's alarm is the old one.
-Seats that were added again after a lost cut, before the sale arrived, are in [rests-1](rests-1-seats-added-again-after-a-lost-cut.md).
-Seats whose sale is lost too, and counted stock that is added again, rest on the operator's word.
-
-**Tests.** In `escrow`, `a_sold_seat_that_a_restore_lost_is_not_on_sale_when_it_is_added_again` and the two after it. On processes, `seats_that_were_added_after_the_backup_and_sold_offline_are_not_sold_when_they_are_added_again`
-and `a_sold_seat_that_its_lenders_old_rows_lack_is_not_on_sale_when_it_is_added_again`.
-For the alarm, in `restored_books::`, `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_has_an_alarm` and `a_lost_seat_that_is_released_and_sold_again_has_an_alarm_until_it_has_one_ticket`.
-Without tickets, `a_lost_seat_that_is_spent_twice_without_tickets_has_an_alarm`, and in `escrow`, `a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arrives_is_listed`.
-`a_lost_seat_that_is_released_in_another_place_and_sold_again_is_listed` is expected to fail.
-For a second restore, `a_lost_seats_till_is_not_accused_after_a_second_restore` is expected to fail.
+**Tests.** In `escrow`, `a_lost_seat_is_on_sale_just_if_it_has_no_buyer_and_has_an_alarm_just_if_it_has_two` plays additions, lost sales, refunds and new sales in any order, after a restore or a lost cut, with or without a stock scope.
+`made_up_sales_of_seats_free_none_twice_and_lose_none` does so for a tampered till. `a_lost_seat_that_is_added_in_another_place_cannot_be_released_until_its_sale_is_refunded` replaces the expected failure, whose second sale can no longer be made.
+On processes, in `restored_books::`, `a_lost_seats_till_is_not_accused_after_a_second_restore`, which was expected to fail, and the tests around it. In `last_copies::`, `a_sold_seat_that_its_lenders_old_rows_lack_is_not_on_sale_when_it_is_added_again`.

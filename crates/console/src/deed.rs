@@ -101,7 +101,7 @@ impl Deed {
                 Books::sale_of(&entry).is_some() || Paid::of(&entry).is_some_and(|paid| paid.is_ok());
             match edit.op {
                 Op::Write { .. } => is_in_books || key::is_system(&edit.key),
-                Op::Spend(_) => !sold.is_empty(),
+                Op::Spend(..) => !sold.is_empty(),
                 Op::HandBack(_) => true,
                 _ => false,
             }
@@ -185,7 +185,7 @@ fn spends_what_it_sells(edits: &[Edit], sold: &[Sold]) -> bool {
         rights
     };
     let spent = edits.iter().filter_map(|edit| match &edit.op {
-        Op::Spend(units) => Some((edit.key.clone(), units)),
+        Op::Spend(units, _) => Some((edit.key.clone(), units)),
         _ => None,
     });
     let ordered = sold.iter().flat_map(|sold| &sold.line.detail.spends);
@@ -217,7 +217,7 @@ pub fn describe_edit(Edit { scope, key, op }: &Edit) -> String {
         }
         Op::Remove { .. } => "remove".to_owned(),
         Op::Add(amount) => format!("add {amount}"),
-        Op::Spend(units) => format!("sell {} units", units.len()),
+        Op::Spend(units, _) => format!("sell {} units", units.len()),
         Op::HandBack(units) => format!("hand back {} units", units.len()),
         Op::Revise(_) | Op::Retire | Op::ConfirmHandBack(_) => "act as a seam".to_owned(),
     };

@@ -75,7 +75,7 @@ impl WriterId {
 
 impl HolderId {
     /// All the lives of one device begin alike, so that its rights lie together whichever life it claims to be.
-    pub(crate) const DEVICE_BYTES: usize = 5;
+    pub const DEVICE_BYTES: usize = 5;
 
     /// The holder for one life of a device.
     pub fn of_life(device: DeviceId, life: LifeId) -> Self {

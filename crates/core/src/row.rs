@@ -147,7 +147,7 @@ impl Row {
             Op::Write { replaces, value } => self.write(dot, replaces, value),
             Op::Remove { replaces } => self.forget(dot, replaces),
             Op::Add(amount) => self.count = self.count.wrapping_add(*amount),
-            Op::Spend(units) => {
+            Op::Spend(units, _) => {
                 let usage = self.use_up(units);
                 usage.spent = &usage.spent | units;
             }

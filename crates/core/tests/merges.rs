@@ -63,7 +63,7 @@ fn history(actions: Vec<(usize, Action)>) -> Vec<Event> {
             Action::Write(value) => Op::Write { replaces, value: vec![value].into() },
             Action::Remove => Op::Remove { replaces },
             Action::Add(amount) => Op::Add(amount),
-            Action::Spend(first, count) => Op::Spend((first..first + count).into()),
+            Action::Spend(first, count) => Op::Spend((first..first + count).into(), Vec::new()),
             Action::HandBack(first, count) => Op::HandBack((first..first + count).into()),
             Action::Sync(other) => {
                 known[writer] = &known[writer] | &known[other];
@@ -154,7 +154,7 @@ proptest! {
     fn exactly_the_units_used_more_than_once_raise_the_alarm(actions in actions()) {
         let events = history(actions);
         let uses = |unit: u64| events.iter()
-            .filter(|event| matches!(&event.op, Op::Spend(units) | Op::HandBack(units) if units.contains(unit)))
+            .filter(|event| matches!(&event.op, Op::Spend(units, _) | Op::HandBack(units) if units.contains(unit)))
             .count();
         let usage = merge_all(&events).usage.unwrap_or_default();
         prop_assert_eq!(usage.used(), (0..30).filter(|&unit| uses(unit) > 0).collect::<Units>());

@@ -202,8 +202,11 @@ impl Side {
     fn use_up(&mut self, grant: &Grant, left: Units, is_sale: bool) {
         let home =
             if grant.holder == HolderId::of_life(DeviceId(0), LifeId(0)) { scopes()[1] } else { scopes()[2] };
-        let (units, op) =
-            if is_sale { (Units::default(), Op::Spend(left)) } else { (left.clone(), Op::HandBack(left)) };
+        let (units, op) = if is_sale {
+            (Units::default(), Op::Spend(left, Vec::new()))
+        } else {
+            (left.clone(), Op::HandBack(left))
+        };
         self.upload(vec![
             Return::new(grant.clone(), units, true).edit(),
             Edit { scope: home, key: grant.right_key(), op },
@@ -428,9 +431,15 @@ fn late_sale(grant: &Grant, units: Units) -> Vec<Edit> {
     vec![Return::late_sale(grant.clone(), units).edit()]
 }
 
+/// Word of the sale of all of a right.
+fn word_of(right: &Right) -> Vec<Edit> {
+    let Right { grant, units, .. } = right.clone();
+    vec![Return::late_sale(grant, units).of_seats(&right.prints(&right.units)).edit()]
+}
+
 /// The spend too, as a server would take it.
 fn sell_late(side: &mut Side, grant: &Grant, units: Units) {
-    let spend = Edit { scope: side.home, key: grant.right_key(), op: Op::Spend(units.clone()) };
+    let spend = Edit { scope: side.home, key: grant.right_key(), op: Op::Spend(units.clone(), Vec::new()) };
     side.upload([vec![spend], late_sale(grant, units)].concat());
 }
 
@@ -483,10 +492,10 @@ fn counted_units_that_are_added_after_a_restore_are_not_taken_by_a_late_sale_of_
 fn lose_added_seats() -> (Side, Vec<Edit>) {
     let (mut lost, mut side) = (Side::with(row("A")), Side::with(row("A")));
     assert!(lost.change(StockChange::Add(row("B C"))));
-    let Right { grant, units, .. } = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
+    let sold = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
     side.restore();
     side.counter = lost.counter;
-    (side, late_sale(&grant, units))
+    (side, word_of(&sold))
 }
 
 #[test]
@@ -497,9 +506,7 @@ fn a_sold_seat_that_a_restore_lost_is_not_on_sale_when_it_is_added_again() {
         assert!(side.change(StockChange::Add(row(again))));
         side.upload(if is_sale_first { Vec::new() } else { word });
         assert!(!sells(&mut side, "B"), "B is sold twice");
-        if is_sale_first || again == "B C" {
-            assert!(side.change(StockChange::Release(Want::Seats(seats("C")))) && sells(&mut side, "C"));
-        }
+        assert!(sells(&mut side, "C"));
     }
 }
 
@@ -526,11 +533,11 @@ fn nor_if_its_whole_item_was_lost_with_a_cut_and_a_stock_scope_keeps_the_new_one
     for (lender, moment) in [depot, root()].into_iter().flat_map(|it| (0..3).map(move |at| (it, at))) {
         let mut lost = Side::empty(Some(lender).filter(|&it| it == depot));
         assert!(lost.change(StockChange::Create(row("A B"))));
-        let Right { grant, units, .. } = lost.claim(lender, Want::Seats(seats("B"))).unwrap();
+        let sold = lost.claim(lender, Want::Seats(seats("B"))).unwrap();
 
         let mut side = Side { counter: lost.counter, ..Side::empty(Some(depot)) };
         let dot = |run| Dot { writer: WriterId::of_run(DeviceId(0), RunId(run)), sequence: 1 };
-        side.merge(Group { dot: dot(1), home: side.home, edits: late_sale(&grant, units.clone()) });
+        side.merge(Group { dot: dot(1), home: side.home, edits: word_of(&sold) });
         for (step, scope) in [depot, root(), depot, root(), depot].into_iter().enumerate() {
             if step == moment {
                 let (id, changes) = (RequestId(1), vec![(ITEM.into(), StockChange::Create(row("A B")))]);
@@ -545,7 +552,7 @@ fn nor_if_its_whole_item_was_lost_with_a_cut_and_a_stock_scope_keeps_the_new_one
         }
         assert!(!side.item(depot).free.contains(1), "B is on sale again: {lender}, {moment}");
 
-        let edits = vec![Return::new(grant, units, false).refund_edit()];
+        let edits = vec![Return::new(sold.grant, sold.units, false).refund_edit()];
         side.merge(Group { dot: dot(2), home: side.home, edits });
         [root(), depot].into_iter().for_each(|scope| side.decide(scope, |_| ()));
         let Item { free, frozen, .. } = side.item(depot);
@@ -553,7 +560,6 @@ fn nor_if_its_whole_item_was_lost_with_a_cut_and_a_stock_scope_keeps_the_new_one
     }
 }
 
-/// The keeper cannot tell whether the map has changed, so it doubts every seat that was added.
 #[test]
 fn a_seat_that_a_cut_lost_is_not_sold_again_although_it_was_first_added_in_another_place() {
     let orders = [("C B", None), ("B C", None), ("C", Some("B")), ("D C B", None), ("B", Some("C"))];
@@ -561,27 +567,25 @@ fn a_seat_that_a_cut_lost_is_not_sold_again_although_it_was_first_added_in_anoth
     {
         let (mut lost, mut side) = (Side::with(row("A")), Side::with(row("A")));
         assert!(lost.change(StockChange::Add(row(first))));
-        let Right { grant, units, .. } = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
+        let sold = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
         side.counter = lost.counter;
 
         assert!(side.change(StockChange::Add(row(before))));
-        side.upload(late_sale(&grant, units));
+        side.upload(word_of(&sold));
         assert!(after.is_none_or(|after| side.change(StockChange::Add(row(after)))));
         assert!(!sells(&mut side, "B"), "B is on sale after its sale has arrived: {first}, {before}");
         assert!(sells(&mut side, "A"));
-        if first == before {
-            assert!(side.change(StockChange::ReleaseAll) && sells(&mut side, "C"));
-        }
+        assert!(sells(&mut side, "C"));
     }
 }
 
 #[test]
 fn a_lost_sale_of_a_seat_that_its_item_was_created_with_freezes_no_other() {
     let [mut lost, mut side] = [(); 2].map(|()| Side::with(row("A B")));
-    let Right { grant, units, .. } = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
+    let sold = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
     side.counter = lost.counter;
     assert!(side.change(StockChange::Add(row("C"))));
-    side.upload(late_sale(&grant, units));
+    side.upload(word_of(&sold));
     assert!(side.change(StockChange::Add(row("D"))));
     assert_eq!(["A", "B", "C", "D"].map(|seat| sells(&mut side, seat)), [true, false, true, true]);
 }
@@ -598,17 +602,17 @@ fn a_lost_seat_is_not_sold_again_although_the_seat_in_its_old_place_was_withdraw
 }
 
 #[test]
-fn a_sale_on_a_lost_grant_freezes_only_the_added_seats_of_an_item_that_is_newer_than_a_restore() {
+fn a_sale_on_a_lost_grant_freezes_no_seat_of_an_item_that_is_newer_than_a_restore() {
     let [mut lost, mut side] = [(); 2].map(|()| {
         let mut side = Side::empty(None);
         side.restore();
         assert!(side.change(StockChange::Create(row("A B"))) && side.change(StockChange::Add(row("C D"))));
         side
     });
-    let Right { grant, units, .. } = lost.claim(root(), Want::Seats(seats("C"))).unwrap();
+    let sold = lost.claim(root(), Want::Seats(seats("C"))).unwrap();
     side.counter = lost.counter;
-    side.upload(late_sale(&grant, units));
-    assert_eq!(["A", "B", "C", "D"].map(|seat| sells(&mut side, seat)), [true, true, false, false]);
+    side.upload(word_of(&sold));
+    assert_eq!(["A", "B", "C", "D"].map(|seat| sells(&mut side, seat)), [true, true, false, true]);
 }
 
 #[test]
@@ -623,7 +627,7 @@ fn a_lost_seat_is_not_sold_again_although_it_was_lent_when_its_sale_arrived() {
 }
 
 #[test]
-fn a_lost_seat_stays_frozen_whichever_side_of_a_force_its_sale_reached() {
+fn a_lost_seat_stays_off_sale_whichever_side_of_a_force_its_sale_reached() {
     for is_forced in [true, false] {
         let (mut old, (_, word)) = (Side::with(row("A")), lose_added_seats());
         assert!(old.change(StockChange::Add(row("C B"))));
@@ -634,14 +638,12 @@ fn a_lost_seat_stays_frozen_whichever_side_of_a_force_its_sale_reached() {
     }
 }
 
-/// The keeper has just the same rows and the same word as if only the grant had been lost, and A sold.
 #[test]
-#[should_panic(expected = "B is on sale after its sale has arrived")]
 fn a_seat_that_a_cut_lost_is_not_sold_again_although_its_item_was_first_created_in_another_order() {
     let (mut lost, mut side) = (Side::with(row("B A")), Side::with(row("A B")));
-    let Right { grant, units, .. } = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
+    let sold = lost.claim(root(), Want::Seats(seats("B"))).unwrap();
     side.counter = lost.counter;
-    side.upload(late_sale(&grant, units));
+    side.upload(word_of(&sold));
     assert!(!sells(&mut side, "B"), "B is on sale after its sale has arrived");
 }
 
@@ -650,46 +652,43 @@ fn a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sale_arr
     let (mut side, word) = lose_added_seats();
     assert!(side.change(StockChange::Add(row("C B"))) && sells(&mut side, "B"));
     side.upload(word);
-    assert_eq!(doubted_seats(&side), [(2..3).into()], "two sales of B raise no alarm");
+    assert_eq!(out_twice(&side), [(2..3).into()], "two sales of B raise no alarm");
 }
 
-/// What is left of twice-1 in the README. The seam cannot tell it from the release of C in the test below.
 #[test]
-#[should_panic(expected = "two sales of B raise no alarm")]
-fn a_lost_seat_that_is_released_in_another_place_and_sold_again_is_listed() {
+fn a_lost_seat_that_is_added_in_another_place_cannot_be_released_until_its_sale_is_refunded() {
     let (mut side, word) = lose_added_seats();
+    let Op::Write { value, .. } = &word[0].op else { unreachable!() };
+    let Return { grant, sold, .. } = codec::decode(value).unwrap();
     side.upload(word);
     assert!(side.change(StockChange::Add(row("C B"))) && side.change(StockChange::ReleaseAll));
-    assert!(sells(&mut side, "B"));
-    assert!(!doubted_seats(&side).is_empty(), "two sales of B raise no alarm");
+    let release = || StockChange::Release(Want::Seats(seats("B")));
+    assert!(!side.change(release()) && !sells(&mut side, "B"), "B is sold twice");
+    side.refund(&grant, sold);
+    assert!(side.change(release()) && sells(&mut side, "B") && sells(&mut side, "C"));
+    assert_eq!((out_twice(&side), side.rows[&root()].scan(LOST_SEATS_PREFIX)), (vec![], vec![]));
 }
 
-/// It was out when the first sale arrived, and so could not be frozen with the other new seats.
+/// It was out when the first sale arrived.
 #[test]
-fn a_new_seat_that_comes_back_after_the_lost_sale_is_frozen_and_no_longer_listed() {
+fn a_new_seat_that_comes_back_after_the_lost_sale_stays_sold_and_is_no_longer_listed() {
     for is_refund in [false, true] {
         let (mut side, word) = lose_added_seats();
         assert!(side.change(StockChange::ReleaseAll) && side.change(StockChange::Add(row("C B"))));
-        let lend = |side: &mut Side, labels| side.claim(root(), Want::Seats(seats(labels))).unwrap();
-        let Right { grant, units, .. } = lend(&mut side, "A B");
+        let Right { grant, units, .. } = side.claim(root(), Want::Seats(seats("A B"))).unwrap();
         side.upload(word);
         side.use_up(&grant, units.clone(), is_refund);
         if is_refund {
             side.refund(&grant, units);
         }
+        assert!(side.change(StockChange::ReleaseAll));
         assert_eq!(["A", "B"].map(|seat| sells(&mut side, seat)), [true, false], "B is sold twice");
-        assert_eq!(doubted_seats(&side), [], "it would have an alarm for good if it were withdrawn");
-
-        // The operator's word is needed only once.
-        assert!(side.change(StockChange::Release(Want::Seats(seats("B")))));
-        let Right { grant, units, .. } = lend(&mut side, "B");
-        side.use_up(&grant, units, false);
-        assert!(sells(&mut side, "B"));
+        assert_eq!(out_twice(&side), []);
     }
 }
 
 #[test]
-fn so_is_an_added_seat_that_comes_back_after_the_sale_of_one_that_a_cut_lost() {
+fn so_does_an_added_seat_that_comes_back_after_the_sale_of_one_that_a_cut_lost() {
     for again in ["C B", "B"] {
         let (mut lost, mut side) = (Side::with(row("A")), Side::with(row("A")));
         assert!(lost.change(StockChange::Add(row(if again == "B" { "C B" } else { "B C" }))));
@@ -697,26 +696,161 @@ fn so_is_an_added_seat_that_comes_back_after_the_sale_of_one_that_a_cut_lost() {
         side.counter = lost.counter;
         assert!(side.change(StockChange::Add(row(again))));
         let Right { grant, units, .. } = side.claim(root(), Want::Seats(seats("A B"))).unwrap();
-        side.upload(late_sale(&sold.grant, sold.units));
+        side.upload(word_of(&sold));
         side.use_up(&grant, units, false);
         assert_eq!(["A", "B"].map(|seat| sells(&mut side, seat)), [true, false], "B is sold twice");
     }
 }
 
-fn doubted_seats(side: &Side) -> Vec<Units> {
-    let rows = side.rows[&root()].scan(seamline_core::rights::DOUBTED_SEATS_PREFIX);
+fn out_twice(side: &Side) -> Vec<Units> {
+    let rows = side.rows[&root()].scan(TWICE_PREFIX);
     rows.iter().map(|(_, row)| codec::decode(row.value().unwrap()).unwrap()).collect()
 }
 
 #[test]
-fn neither_an_old_seat_nor_one_that_is_released_after_the_lost_sale_is_listed() {
+fn neither_an_old_seat_nor_another_that_is_sold_after_the_lost_sale_is_listed() {
     let (mut side, word) = lose_added_seats();
     assert!(side.change(StockChange::ReleaseAll) && sells(&mut side, "A"));
     assert!(side.change(StockChange::Add(row("B C"))));
     side.upload(word.clone());
-    assert!(side.change(StockChange::Release(Want::Seats(seats("C")))) && sells(&mut side, "C"));
+    assert!(sells(&mut side, "C"));
     side.upload(word);
-    assert_eq!(doubted_seats(&side), []);
+    assert_eq!(out_twice(&side), []);
+}
+
+#[test]
+fn a_lost_seat_is_not_on_sale_although_one_side_of_a_force_had_its_sale_and_the_other_added_it() {
+    for is_forced in [true, false] {
+        let (mut old, (_, word)) = (Side::with(row("A")), lose_added_seats());
+        let mut forced = old.divide();
+        let (told, other) = if is_forced { (&mut forced, &mut old) } else { (&mut old, &mut forced) };
+        told.upload(word);
+        assert!(other.change(StockChange::Add(row("C B"))));
+        forced.heal(old);
+        assert_eq!(["B", "C"].map(|seat| sells(&mut forced, seat)), [false, true], "{is_forced}");
+    }
+}
+
+/// Word of a sale that names any seats under any numbers.
+fn made_up_word(grant: &Grant, units: Units, labels: &str) -> Vec<Edit> {
+    let prints = Vec::from_iter(labels.split_whitespace().map(SeatPrint::of));
+    vec![Return::late_sale(grant.clone(), units).of_seats(&prints).edit()]
+}
+
+proptest! {
+    /// Whatever is made up, its refunds free no seat that has another buyer, and leave none off sale.
+    #[test]
+    fn made_up_sales_of_seats_free_none_twice_and_lose_none(
+        is_restored: bool,
+        steps in prop::collection::vec((0..4u8, 0..5u64, 0..5usize, 0..5usize), 1..16),
+    ) {
+        let (labels, mut side, mut sold) = (seats("A B C D E"), Side::with(row("A B C")), Vec::new());
+        let grant = sell_on_lost_grant(&mut side, root(), Units::default());
+        if is_restored {
+            side.restore();
+        }
+        for (step, unit, one, other) in steps {
+            let first = if unit == 4 { u64::MAX - 2 } else { unit };
+            let named = [format!("{} {}", labels[one], labels[other]), String::new()];
+            match step {
+                0 | 1 => side.upload(made_up_word(&grant, (first..first + 2).into(), &named[usize::from(step)])),
+                2 => side.refund(&grant, (unit..unit + 1).into()),
+                _ => {
+                    side.change(StockChange::Add(row(&labels[one])));
+                    side.change(StockChange::ReleaseAll);
+                    sold.extend(sells(&mut side, &labels[one]).then_some(&labels[one]));
+                }
+            }
+        }
+        labels.iter().for_each(|label| _ = side.change(StockChange::Add(row(label))));
+        side.settle();
+        side.refund(&grant, (0..10).into());
+        side.change(StockChange::ReleaseAll);
+        sold.extend(labels.iter().filter(|label| sells(&mut side, label)));
+        sold.sort();
+        prop_assert_eq!(sold, Vec::from_iter(&labels));
+    }
+
+    /// An item is lost, whole or in part. Its seats are added again in any order, while the lost sales and some of their
+    /// refunds arrive, and new sales are made.
+    #[test]
+    fn a_lost_seat_is_on_sale_just_if_it_has_no_buyer_and_has_an_alarm_just_if_it_has_two(
+        (is_restored, is_lost_whole, is_kept) in any::<(bool, bool, bool)>(),
+        first_order in Just(seats("B C D E")).prop_shuffle(),
+        steps in Just(Vec::from_iter(0..16usize)).prop_shuffle(),
+        (lost_sales, refunds, new_sales) in any::<([bool; 4], [bool; 4], [bool; 4])>(),
+    ) {
+        let depot = Some(scopes()[2]).filter(|_| is_kept);
+        let (keeper, labels) = (depot.unwrap_or(root()), seats("B C D E"));
+        let stock = |side: &mut Side, supply: Supply| {
+            side.counter += 1;
+            let is_new = side.rows[&root()].scan(ITEM_PREFIX).is_empty();
+            let (scope, change) =
+                if is_new { (root(), StockChange::Create(supply)) } else { (keeper, StockChange::Add(supply)) };
+            let (id, changes) = (RequestId(side.counter), vec![(ITEM.into(), change)]);
+            let request = StockRequest { id, scope, changes, dry_run: false, key: None };
+            side.decide(scope, |draft| draft.change_stock(DeviceId(0), &request)).unwrap();
+        };
+        let settle = |side: &mut Side| (0..4).for_each(|_| [root(), keeper].into_iter().for_each(|it| side.decide(it, |_| ())));
+        let send = |side: &mut Side, edits| {
+            side.counter += 1;
+            let dot = Dot { writer: WriterId::of_run(DeviceId(0), RunId(side.counter)), sequence: 1 };
+            side.merge(Group { dot, home: side.home, edits });
+            settle(side);
+        };
+        let [mut lost, mut side] = [(); 2].map(|()| Side::empty(depot));
+        if !is_lost_whole {
+            [&mut lost, &mut side].into_iter().for_each(|side| stock(side, row("A")));
+        }
+        stock(&mut lost, row(&first_order.join(" ")));
+        let seat = |at: usize| Want::Seats(vec![labels[at].clone()]);
+        let rights = [0, 1, 2, 3].map(|at| lost.claim(keeper, seat(at)).unwrap());
+        side.counter = lost.counter;
+        if is_restored {
+            side.restore();
+        }
+
+        let mut buyers = [0, 1, 2, 3].map(|at| usize::from(lost_sales[at] && !refunds[at]));
+        for (step, at) in steps.into_iter().map(|it| (it / 4, it % 4)) {
+            let Right { grant, units, .. } = rights[at].clone();
+            match step {
+                0 => stock(&mut side, row(&labels[at])),
+                1 if lost_sales[at] => send(&mut side, word_of(&rights[at])),
+                2 if lost_sales[at] && refunds[at] => send(&mut side, vec![Return::new(grant, units, false).refund_edit()]),
+                3 if new_sales[at] => buyers[at] += usize::from(side.claim(keeper, seat(at)).is_ok()),
+                _ => {}
+            }
+        }
+        settle(&mut side);
+        let item = side.item(keeper);
+        let twice = side.rows[&keeper].row(&Item::twice_key(&name_at(keeper)));
+        let twice: Units = twice.value().map(|it| codec::decode(it).unwrap()).unwrap_or_default();
+        let seating = side.decide(keeper, |draft| draft.seating(&name_at(keeper))).unwrap();
+        for (label, buyers) in labels.iter().zip(buyers) {
+            let place = seating.units(std::slice::from_ref(label)).unwrap();
+            prop_assert_eq!(place.is_subset(&(&item.free | &item.frozen)), buyers == 0, "{}", label);
+            prop_assert_eq!(place.is_subset(&twice), buyers == 2, "{}", label);
+        }
+        prop_assert!(is_restored || item.frozen.is_empty());
+        prop_assert!(side.rows.values().all(|rows| rows.scan(LOST_SEATS_PREFIX).is_empty()));
+    }
+}
+
+#[test]
+fn a_till_that_makes_up_sales_of_lost_seats_fills_only_its_own_row() {
+    let (mut side, word) = lose_added_seats();
+    let (holder, item) = (HolderId([6; 10]), ITEM.into());
+    let (claim, incarnation) = (ClaimId(1), Incarnation::FIRST);
+    let grant = Grant { scope: root(), item, lender: root(), number: 1, holder, claim, incarnation };
+    let labels = Vec::from_iter((0..10_000).map(|it| it.to_string())).join(" ");
+    for number in 1..30 {
+        side.upload(made_up_word(&Grant { number, ..grant.clone() }, (0..10_000).into(), &labels));
+    }
+    let rows = side.rows[&root()].scan(LOST_SEATS_PREFIX);
+    assert!(rows.len() == 1 && codec::encoded_len(&rows[0].1) < 5 << 18);
+    side.upload(word);
+    assert!(side.change(StockChange::Add(row("C B"))));
+    assert_eq!(["B", "C"].map(|seat| sells(&mut side, seat)), [false, true]);
 }
 
 #[test]
@@ -794,7 +928,7 @@ fn two_seats_that_were_lent_under_one_number_each_come_back_by_their_own_return(
     side.upload(vec![Edit {
         scope: scopes()[1],
         key: theirs.grant.right_key(),
-        op: Op::Spend((1..2).into()),
+        op: Op::Spend((1..2).into(), Vec::new()),
     }]);
     side.use_up(&theirs.grant, (2..3).into(), false);
     assert_eq!(on_sale(&mut side), "ABDY");
@@ -1356,10 +1490,10 @@ proptest! {
 fn a_sold_seat_that_a_restore_lost_is_not_sold_again_once_it_is_added_again() {
     let (mut side, mut future) = (Side::with(row("A")), Side::with(row("A")));
     assert!(future.change(StockChange::Add(row("B"))));
-    let Right { grant, units, .. } = future.claim(root(), Want::Seats(seats("B"))).unwrap();
+    let sold = future.claim(root(), Want::Seats(seats("B"))).unwrap();
     side.counter = future.counter;
     side.restore();
-    sell_late(&mut side, &grant, units);
+    side.upload(word_of(&sold));
     assert!(side.change(StockChange::Add(row("B"))));
     assert!(!sells(&mut side, "B"), "the seat is sold twice");
 }

@@ -75,7 +75,7 @@ impl Draft<'_> {
         kept
     }
 
-    pub(super) fn take_sale_on_lost_grant(&mut self, Return { grant, sold, .. }: &Return) {
+    pub(super) fn take_sale_on_lost_grant(&mut self, word @ Return { grant, .. }: &Return) {
         let name = &self.name_of(grant);
         let unlent = self.item(name).map(|item| &item.free | &item.frozen);
         let mut loan = match self.loan(grant) {
@@ -94,7 +94,8 @@ impl Draft<'_> {
         };
         // A till can make up the grant that its next claim would get, and the two would then share one row.
         self.cancel_lost_claim(grant);
-        let sold = &(sold - &loan.granted);
+        let word = word.part(&(&word.sold - &loan.granted));
+        let (sold, lacking) = &self.place_seats(name, &word, &mut loan);
         let (taken, twice) = match unlent.map(|unlent| loan.units_at(&unlent)) {
             Some(unlent) if sold.is_subset(&unlent) => (sold.clone(), Units::default()),
             Some(unlent) => (sold & &unlent, &(sold - &unlent) & &loan.units_at(&self.units_out(name))),
@@ -110,20 +111,20 @@ impl Draft<'_> {
             let (item, taken) = (self.item_mut(name), loan.places(&taken));
             (item.frozen, item.free) = (&item.frozen - &taken, &item.free - &taken);
             (loan.granted, loan.out) = (&loan.granted | &booked, &loan.out | &booked);
+            loan.moved.retain(|unit, _| loan.granted.contains(*unit));
             self.write(Loan::closed_key_in(self.scope(), grant), &loan);
         }
         if !twice.is_empty() {
             self.note_lent_again(name, &loan.places(&twice));
         }
-        self.note_seats_added_again(grant, &loan.places(sold), &loan.places(&booked));
-        self.note_added_seats_lent(name, &loan.places(sold), &loan.places_out());
-        let rest = Return::late_sale(grant.clone(), sold - &booked);
+        let rest = word.part(&(&word.sold - &booked));
         // The lender sends the root the word of an item that is lost, which may since have been created again.
         match self.other_keeper_of(grant).filter(|_| [grant.lender, grant.scope].contains(&self.scope())) {
             _ if rest.sold.is_empty() => {}
             Some(keeper) => self.put(keeper, rest.key(), Some(codec::encode(&rest).into())),
             None => {
-                self.note_lost_seats(name, &rest.sold);
+                let is_lost_whole = self.item(name).is_none();
+                self.await_seats(name, if is_lost_whole { rest.clone() } else { lacking.clone() });
                 let (scope, item, units) = (grant.scope, &grant.item, rest.sold);
                 tracing::error!(%scope, item, ?units, "alarm: a sale on a lost grant is of units that are gone");
             }

@@ -1,120 +1,148 @@
-//! Sales of seats that were added in history which is lost.
+//! Late sales of seats, whose map may be lost with their grant.
 //!
-//! A sale names its seats by their places in the map, and the labels went with the map. So any seat that is added to that
-//! item afterwards may be the one that was sold. Such seats are frozen, until an operator says that they are unsold.
-//! Those in the very places that were sold most likely are not, so they are released only by name.
-//! Those that are lent before the sale arrives cannot be frozen. They are listed, and the console's audit raises the alarm.
-//! One that comes back is frozen then, and leaves the list.
+//! An operator can add lost seats again in any order, so the numbers in such a sale say nothing. But it also has a
+//! [print](seamline_core::rights::SeatPrint) of each label. So each seat is booked [wherever it is now](Loan::moved), and from there on is like
+//! any other unit of a late sale: off sale, or out twice with an alarm.
+//!
+//! The sale of a seat that the map lacks waits in a row. The decision that adds that seat freezes it, and hands the sale
+//! to the item's keeper again. The root does the same for an item that is lost whole, and keeps its refunds too.
+//!
+//! Any till can make sales up. So each device has a row of its own, and can fill only that.
 
-use seamline_core::limits::SEATS_MAX;
-use seamline_core::rights::{Grant, Item, Slice};
-use seamline_core::{Units, codec};
+use std::collections::BTreeMap;
+
+use seamline_core::rights::{LOST_SEATS_PREFIX, Loan, Return};
+use seamline_core::{HolderId, Units, codec};
 
 use super::Draft;
+use super::seating::Seating;
 
-/// The places that are taken to be as they were before a restore, or else before a lost cut.
-fn old_seats(item: &Item, is_restored: bool) -> Units {
-    (0..item.first_new_unit.max(if is_restored { 0 } else { item.created })).into()
-}
+/// A row takes no more once it has this. That is enough for a sale of each seat of the largest map, each on its own grant.
+const ROW_BYTES_MAX: usize = 1 << 20;
+/// Looking a seat up is about as much work as reading so many bytes.
+const SEAT_BYTES: usize = 16;
+/// No map has numbered a seat so high.
+const SEAT_NUMBER_MAX: u64 = u32::MAX as u64;
 
 impl Draft<'_> {
-    /// Takes note of those of a sale's places that are beyond an item's map. It may have no map, if it was lost too.
-    pub(super) fn note_lost_seats(&mut self, name: &str, places: &Units) {
-        let mapped = match self.item(name) {
-            Some(item) if !item.seated => return,
-            item => item.map_or(0, |item| item.next_unit),
+    /// Gives a loan the places of a late sale's seats. Returns those of its units that can be booked so, and the part of
+    /// the sale that is of seats which the map lacks. All counted units can be booked.
+    pub(super) fn place_seats(&mut self, name: &str, sale: &Return, loan: &mut Loan) -> (Units, Return) {
+        let Some(seating) = self.seating(name) else {
+            return (sale.sold.clone(), sale.part(&Units::default()));
         };
-        let lost = places & &Units::from(mapped..SEATS_MAX as u64);
-        if !lost.is_subset(&self.lost_seats(name).unwrap_or_default()) {
-            self.doubt_new_seats(name, &lost, self.cut.incarnation().is_restored());
+        let mut wanted = Vec::from_iter(sale.sold_seats().map(|(unit, print)| (unit, seating.place(print))));
+        if wanted.is_empty() {
+            let numbered = &sale.sold & &Units::from(0..seating.size());
+            wanted.extend(numbered.iter().map(|unit| (unit, Some(loan.place(unit)))));
+        }
+        // A made-up sale must not put a seat on one loan twice, or each of two refunds would free it.
+        let booked = loan.granted.iter().take(seating.size() as usize);
+        let mut units_by_place = BTreeMap::from_iter(booked.map(|unit| (loan.place(unit), unit)));
+        self.note_grant_read((wanted.len() + units_by_place.len()) * SEAT_BYTES);
+        let (mut placed, mut lacking) = (Vec::new(), Vec::new());
+        for (unit, place) in wanted.into_iter().filter(|(unit, _)| *unit <= SEAT_NUMBER_MAX) {
+            match place {
+                _ if loan.granted.contains(unit) => {
+                    placed.extend((place == Some(loan.place(unit))).then_some(unit))
+                }
+                None => lacking.push(unit),
+                Some(place) if *units_by_place.entry(place).or_insert(unit) == unit => {
+                    if place != loan.place(unit) {
+                        loan.moved.insert(unit, place);
+                    }
+                    placed.push(unit);
+                }
+                Some(_) => {}
+            }
+        }
+        (placed.into_iter().collect(), sale.part(&lacking.into_iter().collect()))
+    }
+
+    /// Keeps a sale until its seats are added, if it names any.
+    pub(super) fn await_seats(&mut self, name: &str, sale: Return) {
+        if !sale.seats.is_empty() {
+            if self.item(name).is_some() {
+                // Another epoch that has added them then finds the item contested, and looks at this row.
+                self.item_mut(name);
+            }
+            self.add_to_row(key(name, sale.grant.holder, "sales"), sale);
         }
     }
 
-    /// Must follow the booking of a sale whose right is lost. If it took seats that were added since the loss, they may
-    /// have been added in another order. Nothing says when a cut was lost, so then that is any since the item's creation.
-    /// A place whose seat has been withdrawn is not `booked`, and says as much.
-    pub(super) fn note_seats_added_again(&mut self, grant: &Grant, sold: &Units, booked: &Units) {
-        let (name, is_restored) = (&self.name_of(grant), self.is_from_before_a_restore(grant));
-        let is_new = |item: &Item| {
-            item.seated && !(booked | &(sold & &item.withdrawn)).is_subset(&old_seats(item, is_restored))
+    /// Keeps a refund until its item is created, since nobody knows which seam will keep that.
+    pub(super) fn await_item(&mut self, refund: Return) {
+        self.add_to_row(key(&refund.grant.item, refund.grant.holder, "refunds"), refund);
+    }
+
+    fn add_to_row(&mut self, key: String, returned: Return) {
+        let mut waiting = self.waiting_in(&key);
+        let bytes = codec::encoded_len(&waiting);
+        self.note_grant_read(bytes);
+        if bytes >= ROW_BYTES_MAX {
+            tracing::error!(scope = %self.scope(), key, "alarm: too much waits for lost seats, so some is made up");
+        } else if !waiting.contains(&returned) {
+            waiting.push(returned);
+            self.write(key, &waiting);
+        }
+    }
+
+    /// What any epoch has put in a row.
+    fn waiting_in(&self, key: &str) -> Vec<Return> {
+        let mut waiting: Vec<Return> = self.read(key).unwrap_or_default();
+        for overruled in self.overruled_values::<Vec<Return>>(key) {
+            // Both began with what the row had at the forcing.
+            let common = waiting.iter().zip(&overruled).take_while(|(ours, theirs)| ours == theirs).count();
+            waiting.extend(overruled.into_iter().skip(common));
+        }
+        waiting
+    }
+
+    /// The size of all that waits for an item or its seats.
+    pub(super) fn waiting_bytes(&self, name: &str) -> usize {
+        self.keys(&prefix(name)).iter().filter_map(|key| self.value(key)).map(|value| value.len()).sum()
+    }
+
+    /// Must follow the creation of an item, and any change to its map. Hands its keeper what need wait here no longer.
+    pub(super) fn resume_lost_sales(&mut self, name: &str) {
+        let keys = self.keys(&prefix(name));
+        let Some(mut item) = (!keys.is_empty()).then(|| self.item_or_listing(name).cloned()).flatten() else {
+            return;
         };
-        if self.item(name).is_some_and(is_new) {
-            self.doubt_new_seats(name, &Units::default(), is_restored);
+        let seating = Seating::new(self.seat_map(name).unwrap_or_default());
+        let (keeper, mut places) = (item.keeper.unwrap_or(self.scope()), Vec::new());
+        for key in keys {
+            let (waiting, mut left) = (self.waiting_in(&key), Vec::new());
+            for returned in &waiting {
+                let found =
+                    returned.sold_seats().filter_map(|(unit, print)| Some((unit, seating.place(print)?)));
+                let (units, at): (Vec<u64>, Vec<u64>) = found.unzip();
+                places.extend(at);
+                let units =
+                    if keeper == self.scope() { units.into_iter().collect() } else { returned.sold.clone() };
+                let [due, rest] = [&units, &(&returned.sold - &units)].map(|units| returned.part(units));
+                if returned.sold.is_empty() {
+                    self.put(keeper, returned.refund_key(), Some(codec::encode(returned).into()));
+                } else if !due.sold.is_empty() {
+                    self.put(keeper, due.key(), Some(codec::encode(&due).into()));
+                }
+                left.extend((!rest.sold.is_empty()).then_some(rest));
+            }
+            if left != waiting {
+                self.put(self.scope(), key, (!left.is_empty()).then(|| codec::encode(&left).into()));
+            }
         }
+        let sold = &item.free & &places.into_iter().collect();
+        (item.free, item.frozen) = (&item.free - &sold, &item.frozen | &sold);
+        self.put_item(name, item);
     }
+}
 
-    /// Must follow the booking of a sale from before a restore. If the backup lacked any of its seats, this lists the new
-    /// ones that are out, other than on such sales.
-    pub(super) fn note_seats_lent_meanwhile(&mut self, name: &str, places: &Units) {
-        let Some(item) = self.item(name).filter(|item| item.seated) else { return };
-        let new = Units::from(item.first_new_unit..SEATS_MAX as u64);
-        let lost = places & &new;
-        if lost.is_empty() {
-            return;
-        }
-        let Some(late) = self.add_to_list(Item::late_seats_key(name), &lost) else { return };
-        let lent = &(&self.units_out(name) & &new) - &late;
-        self.add_to_list(Item::doubted_seats_key(name), &lent);
-    }
+/// An item's name has no spaces, so a space ends it.
+fn prefix(name: &str) -> String {
+    format!("{LOST_SEATS_PREFIX}{name} ")
+}
 
-    /// The same for a sale on a grant that a cut lost, which has these `places` and is booked for its `own`. Nothing says
-    /// which seats are new then, so this lists all that were added to the item.
-    pub(super) fn note_added_seats_lent(&mut self, name: &str, places: &Units, own: &Units) {
-        let Some(item) = self.item(name).filter(|item| item.seated && item.slice.is_none()) else { return };
-        let old = Units::from(0..item.first_new_unit.max(item.created));
-        if !places.is_subset(&old) {
-            let lent = &(&self.units_out(name) - &old) - own;
-            self.add_to_list(Item::doubted_seats_key(name), &lent);
-        }
-    }
-
-    /// The new seats that were out when a lost seat's sale arrived, and have not come back.
-    pub(super) fn doubted_seats(&mut self, name: &str) -> Units {
-        if !self.item(name).is_some_and(|item| item.seated && item.slice.is_none()) {
-            return Units::default();
-        }
-        self.units_of_all_epochs(&Item::doubted_seats_key(name))
-    }
-
-    /// Takes seats that are frozen now off that list. What becomes of them is the operator's word, as for the others.
-    pub(super) fn strike_doubted_seats(&mut self, name: &str, frozen: &Units) {
-        if frozen.is_empty() {
-            return;
-        }
-        let doubted = self.doubted_seats(name);
-        let left = &doubted - frozen;
-        if left != doubted {
-            let value = (!left.is_empty()).then(|| codec::encode(&left).into());
-            self.put(self.scope(), Item::doubted_seats_key(name), value);
-        }
-    }
-
-    /// Returns the whole list, unless it had those units already.
-    fn add_to_list(&mut self, key: String, units: &Units) -> Option<Units> {
-        let listed = self.units_of_all_epochs(&key);
-        self.note_grant_read(codec::encoded_len(&listed));
-        let all = Some(&listed | units).filter(|all| *all != listed)?;
-        self.write(key, &all);
-        Some(all)
-    }
-
-    fn doubt_new_seats(&mut self, name: &str, lost: &Units, is_restored: bool) {
-        let all = &self.lost_seats(name).unwrap_or_default() | lost;
-        self.write(Item::lost_seats_key(name), &all);
-        if self.item(name).is_some() {
-            let item = self.item_mut(name);
-            let new = &item.free - &old_seats(item, is_restored);
-            (item.free, item.frozen) = (&item.free - &new, &item.frozen | &new);
-        }
-    }
-
-    /// The places of an item's lost seats, if any that were sold are lost. The root has noted those of an item that it did
-    /// not list at the time.
-    pub(super) fn lost_seats(&self, name: &str) -> Option<Units> {
-        let key = Item::lost_seats_key(name);
-        let own = self.value(&key).map(|_| self.units_of_all_epochs(&key));
-        let roots = Slice::parse_name(name)
-            .and_then(|(root, item)| self.read_in::<Units>(root, &Item::lost_seats_key(item)));
-        own.into_iter().chain(roots).reduce(|own, roots| &own | &roots)
-    }
+fn key(name: &str, holder: HolderId, kind: &str) -> String {
+    format!("{}{}/{kind}", prefix(name), &holder.to_string()[..2 * HolderId::DEVICE_BYTES])
 }

@@ -19,7 +19,9 @@ use super::Draft;
 
 impl Draft<'_> {
     pub(super) fn take_refund(&mut self, refund: Return) {
-        if self.books_late_sales_of(&refund.grant) {
+        if refund.grant.scope == self.scope() && self.item_or_listing(&refund.grant.item).is_none() {
+            return self.await_item(refund);
+        } else if self.books_late_sales_of(&refund.grant) {
             return self.take_refund_of_late_sale(refund);
         }
         let row = self.cut.row(&refund.grant.right_key());
@@ -64,12 +66,12 @@ impl Draft<'_> {
         let key = Return::early_refund_key(&grant.right_key());
         let kept = self.read::<Return>(&key).map(|early| early.units).unwrap_or_default();
         // Reading the item first lets an audit put its loans straight.
-        let exists = self.item(&self.name_of(&grant)).is_some();
+        self.item(&self.name_of(&grant));
         let booked = self.loan(&grant).map(|(loan, _)| loan.granted).unwrap_or_default();
         let units = &units | &kept;
         self.take_return(&Return::new(grant.clone(), &units & &booked, false));
         let early = &units - &booked;
-        if exists && early != kept && self.obstacle.is_none() && self.make_room(&grant, &kept, &early) {
+        if early != kept && self.obstacle.is_none() && self.make_room(&grant, &kept, &early) {
             self.keep_early_refund(key, &Return::new(grant, early, false));
         }
     }

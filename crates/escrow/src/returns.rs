@@ -118,7 +118,7 @@ impl Draft<'_> {
         let may_have_been_frozen = loan.terms == Terms::Lost && self.cut.incarnation().is_restored();
         let is_whole = self.item(name).is_some_and(|item| item.slice.is_none());
         let is_frozen = self.is_from_before_a_restore(&loan.grant) || (may_have_been_frozen && is_whole);
-        let freezing = if is_frozen { places.clone() } else { places & &self.doubted_seats(name) };
+        let freezing = if is_frozen { places.clone() } else { Units::default() };
         (freezing.is_empty() || self.has_room_among_frozen(name, |frozen| frozen | &freezing))
             .then_some(freezing)
     }
@@ -165,9 +165,8 @@ impl Draft<'_> {
         loan.out = &loan.out - &freed;
         if !freezing.is_empty() {
             item.frozen = &item.frozen | &(&freezing - &twice);
-        }
-        if freezing != places {
-            item.free = &item.free | &(&(&places - &freezing) - &twice);
+        } else if !places.is_empty() {
+            item.free = &item.free | &(&places - &twice);
         }
         withhold(item);
         let is_open = was_open && !returned.closes && !loan.out.is_empty();
@@ -176,7 +175,6 @@ impl Draft<'_> {
         }
         item.recalling &= Outlook::of(item).is_owed();
         self.balances.note_loan(name, units_before, loan.out.len());
-        self.strike_doubted_seats(name, &(&freezing - &twice));
 
         let left = if is_open { loan.out.len() } else { 0 };
         self.book.tallies.note_left(name, &loan.grant, loan.device, left);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use seamline_core::Units;
-use seamline_core::rights::{Item, SeatMap};
+use seamline_core::rights::{Item, SeatMap, SeatPrint};
 
 /// The cache is emptied when it holds this many seats.
 const CACHED_SEATS_MAX: usize = 500_000;
@@ -18,6 +18,8 @@ pub struct Seating {
     row_ends: Vec<u64>,
     /// Built when a seat is first asked for by name.
     by_label: OnceLock<BTreeMap<String, u64>>,
+    /// Built when a late sale first names one.
+    by_print: OnceLock<BTreeMap<SeatPrint, u64>>,
 }
 
 /// A cache of seat maps. A map only ever grows, so its length is its version.
@@ -58,7 +60,7 @@ impl Seating {
             labels.extend(row);
             row_ends.push(labels.len() as u64);
         }
-        Self { labels, row_ends, by_label: OnceLock::new() }
+        Self { labels, row_ends, by_label: OnceLock::new(), by_print: OnceLock::new() }
     }
 
     /// How many seats there are.
@@ -77,6 +79,12 @@ impl Seating {
     pub fn units(&self, labels: &[String]) -> Option<Units> {
         let by_label = self.by_label.get_or_init(|| self.labels.iter().cloned().zip(0..).collect());
         labels.iter().map(|label| by_label.get(label).copied()).collect()
+    }
+
+    /// The unit whose label has this print.
+    pub(super) fn place(&self, print: SeatPrint) -> Option<u64> {
+        let index = || self.labels.iter().map(|label| SeatPrint::of(label)).zip(0..).collect();
+        self.by_print.get_or_init(index).get(&print).copied()
     }
 
     /// The label and the row of each unit. It stops short at seats that only an overruled epoch added.

@@ -99,7 +99,7 @@ impl Site {
             if !is_sale {
                 self.merge(dot, Return::new(grant.clone(), units.clone(), false).edit());
             }
-            let op = if is_sale { Op::Spend(units) } else { Op::HandBack(units) };
+            let op = if is_sale { Op::Spend(units, Vec::new()) } else { Op::HandBack(units) };
             self.merge(dot, Edit { scope: scope(), key: grant.right_key(), op });
         }
     }

@@ -71,6 +71,7 @@ impl Booked for Enrolment {}
 impl Booked for Head {}
 impl Booked for Page {}
 impl Booked for Return {}
+impl Booked for Vec<Return> {}
 impl Booked for SeatMap {}
 impl Booked for (WriterId, SeatMap) {}
 impl Booked for Units {}

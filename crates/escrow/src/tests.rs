@@ -410,7 +410,7 @@ fn a_refund_frees_only_what_was_sold() {
     let mut seam = Seam::with(Supply::Count(3));
     seam.claim(1, &claim(1, Want::Count(3)));
     let Right { grant, units, .. } = seam.right(1);
-    seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units.lowest(1)) });
+    seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units.lowest(1), Vec::new()) });
     seam.upload(Return::new(grant, units.clone(), false).refund_edit());
     assert_eq!(seam.item().free, units.lowest(1));
     seam.audit();
@@ -430,7 +430,7 @@ fn with_every_other_unit_resold(parts: u64, resold_parts: u64) -> (Seam, Grant) 
     let mut seam = Seam::with(Supply::Count(2 * RUNS * parts));
     seam.claim(1, &claim(1, Want::Count(2 * RUNS * parts)));
     let Right { grant, units, .. } = seam.right(1);
-    seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units) });
+    seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units, Vec::new()) });
     for part in 0..resold_parts {
         seam.upload(refund_of_every_other(&grant, part));
         assert_eq!(seam.item().free.len(), RUNS, "refunded units are off sale, in part {part}");
@@ -504,7 +504,7 @@ fn every_other_unit_of_a_huge_grant_can_be_refunded_and_sold_again() {
     let mut seam = Seam::with(Supply::Count(8 * RUNS));
     seam.claim(1, &claim(1, Want::Count(8 * RUNS)));
     let Right { grant, units, .. } = seam.right(1);
-    seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units) });
+    seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units, Vec::new()) });
     let mut on_sale = Vec::new();
     for part in 0..3 {
         let units = (2 * part * RUNS..).step_by(2).take(RUNS as usize).collect();
@@ -540,7 +540,7 @@ fn a_hand_back_that_only_the_lender_merged_raises_the_alarm() {
         seam.claim(1, &claim(1, Want::Count(count)));
         let Right { grant, units, .. } = seam.right(1);
         let unit = units.lowest(1);
-        let op = if is_forged { Op::Spend(unit.clone()) } else { Op::HandBack(unit.clone()) };
+        let op = if is_forged { Op::Spend(unit.clone(), Vec::new()) } else { Op::HandBack(unit.clone()) };
         seam.upload(Edit { scope: scope(), key: grant.right_key(), op });
         seam.upload(Return::new(grant.clone(), unit.clone(), false).edit());
         assert_eq!(seam.item().free, unit);

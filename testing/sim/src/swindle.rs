@@ -38,7 +38,10 @@ pub(crate) fn swindle(world: &mut World) -> Verdict {
     let Some((Right { grant, .. }, units)) = right else { return Ok(()) };
 
     let edit = |key, op| Edit { scope: home, key, op };
-    let sale = vec![edit(SALE_KEY.into(), Op::Add(1)), edit(grant.right_key(), Op::Spend(units.clone()))];
+    let sale = vec![
+        edit(SALE_KEY.into(), Op::Add(1)),
+        edit(grant.right_key(), Op::Spend(units.clone(), Vec::new())),
+    ];
     let returned = Return::new(grant.clone(), units.clone(), true);
     let hand_back = vec![returned.edit(), edit(grant.right_key(), Op::HandBack(units))];
     for (server, edits) in [(one, sale), (other, hand_back)] {

@@ -243,7 +243,7 @@ async fn scatter_rights(holder: &RawDevice, cluster: &Cluster, operator: &Device
 }
 
 fn spend(key: &str, units: Units) -> Edit {
-    Edit { scope: north(), key: key.to_owned(), op: Op::Spend(units) }
+    Edit { scope: north(), key: key.to_owned(), op: Op::Spend(units, Vec::new()) }
 }
 
 impl Attack {

@@ -146,7 +146,7 @@ async fn units_spent_on_a_made_up_lost_grant_raise_an_alarm_and_can_be_released(
     let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
     let (scope, item) = (tour(), "shirt".into());
     let grant = Grant { scope, item, lender: north(), number: 1, holder, claim, incarnation };
-    let spend = Edit { scope: north(), key: grant.right_key(), op: Op::Spend((0..7).into()) };
+    let spend = Edit { scope: north(), key: grant.right_key(), op: Op::Spend((0..7).into(), Vec::new()) };
     upload_late(&cluster, &raw, 1, spend).await;
     office.until_stock("tour", "shirt", json!({ "free": 3, "sold": 7 })).await;
     until_alarm(&cluster, "Stock Without Order: raw. It spent 7 units").await;
@@ -168,8 +168,13 @@ async fn a_sale_on_a_lost_grant_that_is_accepted_from_quarantine_is_counted() {
     let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
     let (scope, item) = (north(), "arena".into());
     let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
-    upload_late(&cluster, &raw, 1, Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into()) })
-        .await;
+    upload_late(
+        &cluster,
+        &raw,
+        1,
+        Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into(), Vec::new()) },
+    )
+    .await;
     let counted = async || {
         let reports = futures::future::join_all((1..=3).map(|server| cluster.report(server))).await;
         reports.into_iter().map(|report| report.unwrap().status.counters.lost_cuts).sum::<u64>()
@@ -194,7 +199,7 @@ async fn a_salvaged_tills_sale_on_a_lost_grant_comes_off_sale_when_it_is_accepte
     let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
     let (scope, item) = (north(), "arena".into());
     let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
-    let spend = Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into()) };
+    let spend = Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into(), Vec::new()) };
     let upload = ToServer::Upload(Upload { run: RUN, first: 1, groups: vec![vec![spend]] });
     eventually("a receipt", async || {
         let (mut session, _) = raw.greeted(&cluster, 1).await;
@@ -223,7 +228,7 @@ async fn no_till_puts_frozen_seats_on_sale_through_a_made_up_lost_grant() {
     let (scope, item, incarnation) = (north(), "arena".into(), Incarnation(u32::MAX));
     let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
     let use_of = |op| Edit { scope, key: grant.right_key(), op };
-    upload_late(&cluster, &raw, 1, use_of(Op::Spend((0..7).into()))).await;
+    upload_late(&cluster, &raw, 1, use_of(Op::Spend((0..7).into(), Vec::new()))).await;
     office.until_stock("north", "arena", json!({ "frozen": 1, "sold": 7 })).await;
     let returned = Return::new(grant.clone(), (0..7).into(), false).edit();
     upload_late_group(&cluster, &raw, 2, vec![returned, use_of(Op::HandBack((0..7).into()))]).await;
@@ -240,7 +245,7 @@ async fn a_till_that_makes_up_many_lost_grants_is_slowed() {
     let spend = |number| {
         let (scope, item, incarnation) = (north(), "arena".into(), Incarnation::FIRST);
         let grant = Grant { scope, item, lender: scope, number, holder, claim, incarnation };
-        Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into()) }
+        Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into(), Vec::new()) }
     };
     upload_late_group(&cluster, &raw, 1, (1..=1000).map(spend).collect()).await;
     let slowed = cluster.report(1).await.unwrap().status.slowed;
@@ -260,7 +265,7 @@ async fn a_till_that_has_split_the_list_of_units_out_twice_can_be_released() {
     let spend = |number, units| {
         let (scope, item, incarnation) = (north(), "cup".into(), Incarnation::FIRST);
         let grant = Grant { scope, item, lender: scope, number, holder, claim, incarnation };
-        Edit { scope, key: grant.right_key(), op: Op::Spend(units) }
+        Edit { scope, key: grant.right_key(), op: Op::Spend(units, Vec::new()) }
     };
     upload_late(&cluster, &raw, 1, spend(1, (0..UNITS).into())).await;
     office.until_stock("north", "cup", json!({ "free": 0 })).await;
@@ -299,7 +304,7 @@ async fn a_release_says_so_if_a_waiting_sale_has_kept_units_frozen() {
     for (number, units) in (1..).zip(scattered.chain([(UNITS - 1..UNITS).into()])) {
         let (scope, item, incarnation) = (north(), "cup".into(), Incarnation::FIRST);
         let key = Grant { scope, item, lender: scope, number, holder, claim, incarnation }.right_key();
-        upload_late(&cluster, &raw, number, Edit { scope, key, op: Op::Spend(units) }).await;
+        upload_late(&cluster, &raw, number, Edit { scope, key, op: Op::Spend(units, Vec::new()) }).await;
     }
     office.until_stock("north", "cup", json!({ "sold": 60_001 })).await;
 

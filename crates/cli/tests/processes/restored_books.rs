@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use seamline_core::rights::{ClaimId, Grant, Item};
+use seamline_core::rights::{ClaimId, Grant, SeatPrint};
 use seamline_core::{Edit, HolderId, Incarnation, LifeId, Op};
 use serde_json::{Value, json};
 
@@ -186,7 +186,7 @@ async fn a_late_sale_that_names_the_root_as_lender_of_a_kept_item_is_in_the_keep
     let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
     let grant =
         Grant { scope: tour(), item: "final".into(), lender: tour(), number: 1, holder, claim, incarnation };
-    let spend = Edit { scope: north(), key: grant.right_key(), op: Op::Spend((0..2).into()) };
+    let spend = Edit { scope: north(), key: grant.right_key(), op: Op::Spend((0..2).into(), Vec::new()) };
     raw.upload(&cluster, 1, vec![spend]).await.unwrap();
     office.until_stock("tour", "final", json!({ "frozen": 1 })).await;
     let report =
@@ -228,12 +228,11 @@ async fn seats_that_were_added_after_the_backup_and_sold_offline_are_not_sold_wh
     }
 
     add(&mut till).await;
-    till.until_stock("north", "arena", json!({ "stock": 10, "free": 0 })).await;
-    till.until_stock("tour", "final", json!({ "stock": 2, "free": 0 })).await;
+    till.until_stock("north", "arena", json!({ "stock": 10, "free": 1, "sold": 1 })).await;
+    till.until_stock("tour", "final", json!({ "stock": 2, "free": 1, "sold": 1 })).await;
     let told = output_of(&mut cluster.command("release-frozen", "--cluster . --accept-selling-twice")).await;
-    assert!(told.contains("1 seats of final stay frozen") && told.contains("north: 9 frozen"), "{told}");
-    till.until_stock("north", "arena", json!({ "frozen": 1 })).await;
-    till.until_stock("tour", "final", json!({ "frozen": 1 })).await;
+    assert!(told.contains("north: 8 frozen") && told.contains("tour: 10 frozen units of 1 items"), "{told}");
+    till.until_stock("north", "arena", json!({ "free": 9, "sold": 1 })).await;
     till.sell("unsold", &[line("3B", 10)]).await;
 }
 
@@ -274,18 +273,13 @@ async fn deliver_late_sales(cluster: &Cluster, till: &mut Staff) {
     }
 }
 
-/// Waits for just so many alarms of seats with two tickets, beside the one for the first ticket, which accuses nobody.
+/// Waits until the only alarms are for one seat of each of these items, which has two buyers.
 async fn until_sold_twice(cluster: &Cluster, items: &[&str]) {
     eventually("the alarms", async || {
         let shown = cluster.alarms().await;
         println!("{shown}");
-        let is_named = |item| {
-            let start = format!("Double Spend: {item}. It has two valid tickets for 1 seat, such as 3A in");
-            shown.lines().any(|it| it.contains(&start) && it.contains("/late") && it.contains("/again"))
-        };
-        shown.starts_with(&format!("Alarms: {}\n", items.len() + 1))
-            && shown.contains("expected if the restore lost the seat")
-            && items.iter().all(is_named)
+        let is_named = |item| shown.contains(&format!("Double Spend: {item}. 1 unit may have two buyers"));
+        shown.starts_with(&format!("Alarms: {}\n", items.len())) && items.iter().all(is_named)
     })
     .await;
 }
@@ -304,17 +298,22 @@ async fn a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sa
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_lost_seat_that_is_released_and_sold_again_has_an_alarm_until_it_has_one_ticket() {
+async fn a_lost_seat_that_is_added_in_another_place_counts_as_sold_until_it_is_refunded() {
     let (cluster, mut till) = lose_sold_seats().await;
     deliver_late_sales(&cluster, &mut till).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     add_row(&mut office, ["3B", "3A"]).await;
+    office.until_stock("north", "arena", json!({ "free": 1, "sold": 1 })).await;
+    office.until_stock("tour", "final", json!({ "free": 1, "sold": 1 })).await;
     until_sold_twice(&cluster, &[]).await;
+    assert_eq!(office.error(release("3A")).await, "rejected");
+    office.sell("other", &[line("3B", 10)]).await;
 
+    till.until(json!({ "op": "refund", "sale": sale("late") }), json!({})).await;
+    office.until_stock("tour", "final", json!({ "frozen": 1, "sold": 0 })).await;
+    office.until_stock("north", "arena", json!({ "frozen": 9 })).await;
     office.until(release("3A"), json!({})).await;
     office.sell("again", &[line("3A", 10)]).await;
-    until_sold_twice(&cluster, &["north:arena"]).await;
-    office.until(json!({ "op": "refund", "sale": sale("again") }), json!({})).await;
     until_sold_twice(&cluster, &[]).await;
 }
 
@@ -340,15 +339,10 @@ async fn a_lost_seat_that_is_spent_twice_without_tickets_has_an_alarm() {
     add_row(&mut office, ["3B", "3A"]).await;
     office.until(spend, confirmed).await;
     deliver_late_sales(&cluster, &mut till).await;
-    eventually("the alarms", async || {
-        let shown = cluster.alarms().await;
-        let is_named = |item| shown.contains(&format!("Double Spend: {item}. 1 seat may have two buyers"));
-        ["north:arena", "tour:final"].iter().all(is_named)
-    })
-    .await;
+    until_sold_twice(&cluster, &["north:arena", "tour:final"]).await;
 }
 
-/// The late sale is of another seat than the new one, which only its order in the south can tell.
+/// The late sale is of another seat than the new one.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lost_seats_sale_is_not_taken_to_have_no_ticket_while_its_order_is_out_of_reach() {
     let mut cluster = Cluster::start(6).await;
@@ -371,8 +365,7 @@ async fn a_lost_seats_sale_is_not_taken_to_have_no_ticket_while_its_order_is_out
     office.sell("other", &[line("3B", 10)]).await;
     till.go_online(&cluster, &[4]).await;
     till.sync().await;
-    let doubted = json!({ "op": "fetch", "keys": [Item::doubted_seats_key("arena")] });
-    office.until(doubted, json!({ "rows": [{}] })).await;
+    office.until_stock("north", "arena", json!({ "sold": 2 })).await;
 
     for server in 4..=6 {
         cluster.kill(server).await;
@@ -381,21 +374,91 @@ async fn a_lost_seats_sale_is_not_taken_to_have_no_ticket_while_its_order_is_out
     assert!(!shown.contains("Double Spend"), "{shown}");
 }
 
-/// A known bug, what is left of twice-1.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "its honest till is accused")]
 async fn a_lost_seats_till_is_not_accused_after_a_second_restore() {
     let (mut cluster, mut till) = lose_sold_seats().await;
     deliver_late_sales(&cluster, &mut till).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     add_row(&mut office, ["3B", "3A"]).await;
+    office.until_stock("north", "arena", json!({ "sold": 1 })).await;
+    office.until_stock("tour", "final", json!({ "sold": 1 })).await;
+    back_up(&cluster).await;
+    restore_all(&mut cluster, 3, "older").await;
+    eventually("the audit", async || {
+        let shown = cluster.alarms().await;
+        assert!(!shown.contains("Ticket Without Stock"), "its honest till is accused: {shown}");
+        shown.starts_with("Alarms: 0\n") && !shown.contains("Not searched")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_sale_of_a_lost_seat_still_waits_for_it_after_a_second_restore() {
+    let (mut cluster, mut till) = lose_sold_seats().await;
+    deliver_late_sales(&cluster, &mut till).await;
+    back_up(&cluster).await;
+    restore_all(&mut cluster, 3, "older").await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    add_row(&mut office, ["3B", "3A"]).await;
+    office.until_stock("north", "arena", json!({ "free": 1, "sold": 1 })).await;
+    office.until_stock("tour", "final", json!({ "free": 1, "sold": 1 })).await;
+    office.sell("other", &[line("3B", 10)]).await;
     until_sold_twice(&cluster, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_is_a_till_accused_whose_lost_seat_was_added_again_and_withdrawn() {
+    let (mut cluster, mut till) = lose_sold_seats().await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    add_row(&mut office, ["3B", "3A"]).await;
+    office.until(json!({ "op": "withdraw", "item": "arena", "seats": ["3A"] }), json!({})).await;
+    deliver_late_sales(&cluster, &mut till).await;
     back_up(&cluster).await;
     restore_all(&mut cluster, 3, "older").await;
     eventually("the alarm", async || {
         let shown = cluster.alarms().await;
         assert!(!shown.contains("tampered"), "its honest till is accused: {shown}");
-        shown.contains("expected if the restore lost the seat")
+        shown.contains("expected if the seat was withdrawn")
     })
     .await;
+}
+
+/// The sale books nothing, so no audit would name its till.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_made_up_sale_of_a_seat_that_there_never_was_takes_no_new_seat_off_sale() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    back_up(&cluster).await;
+    restore_all(&mut cluster, 3, "old").await;
+    let items = json!([{ "item": "arena", "seats": [["3A", "3B"]] }]);
+    office.until(json!({ "op": "add_stock", "key": "row 3", "items": items }), json!({})).await;
+    office.until_stock("north", "arena", json!({ "free": 2 })).await;
+
+    let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
+    let grant = Grant {
+        scope: north(),
+        item: "arena".into(),
+        lender: north(),
+        number: 1,
+        holder,
+        claim,
+        incarnation,
+    };
+    let spend = Edit {
+        scope: north(),
+        key: grant.right_key(),
+        op: Op::Spend((99..100).into(), vec![SeatPrint::of("9Z")]),
+    };
+    raw.upload(&cluster, 1, vec![spend]).await.unwrap();
+    office.until(json!({ "op": "fetch", "keys": [grant.right_key()] }), json!({ "rows": [{}] })).await;
+    office.until(json!({ "op": "fetch", "prefixes": ["$return/"] }), json!({ "rows": [] })).await;
+    let report = office.until(json!({ "op": "stock", "item": "arena" }), json!({})).await["items"][0].take();
+    assert_eq!(report["free"], 2, "new seats are off sale, with these alarms: {}", cluster.alarms().await);
+
+    // It does take a seat that it has named, and the audit then names its till.
+    let items = json!([{ "item": "arena", "seats": [["9Y", "9Z"]] }]);
+    office.until(json!({ "op": "add_stock", "key": "row 9", "items": items }), json!({})).await;
+    office.until_stock("north", "arena", json!({ "free": 3, "sold": 1 })).await;
+    eventually("the alarm", async || cluster.alarms().await.contains("Stock Without Order: raw.")).await;
 }

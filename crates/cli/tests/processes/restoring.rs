@@ -367,7 +367,11 @@ async fn a_late_sale_is_only_of_what_its_device_may_sell_and_of_stock_from_befor
         let holder = HolderId::of_life(device, LifeId(1));
         Grant { scope, item: item.into(), lender: scope, number, holder, claim: ClaimId(1), incarnation }
     };
-    let spend = |grant: Grant| Edit { scope: north(), key: grant.right_key(), op: Op::Spend(units.clone()) };
+    let spend = |grant: Grant| Edit {
+        scope: north(),
+        key: grant.right_key(),
+        op: Op::Spend(units.clone(), Vec::new()),
+    };
     let sell_out = |device, scope, item: &str, number| spend(grant(device, scope, item, number));
     let of_nowhere = Grant { scope: "nowhere".parse().unwrap(), ..grant(raw.id, north(), "old", 1) };
     for edit in

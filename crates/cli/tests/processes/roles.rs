@@ -118,15 +118,15 @@ async fn nobody_can_spend_free_or_close_the_unsold_rights_of_another() {
         let using = |key: String, op| Edit { scope: north(), key, op };
         let giving_back = Return::new(grant.clone(), units.clone(), true);
         let cases = [
-            (vec![using(grant.right_key(), Op::Spend(units.clone()))], "never granted"),
+            (vec![using(grant.right_key(), Op::Spend(units.clone(), Vec::new()))], "never granted"),
             (
                 vec![using(
                     format!("{}0/north/1", Right::prefix_of_device(raw.id)),
-                    Op::Spend(units.clone()),
+                    Op::Spend(units.clone(), Vec::new()),
                 )],
                 "never granted",
             ),
-            (vec![using("$right/made/up/1".into(), Op::Spend(units.clone()))], "never granted"),
+            (vec![using("$right/made/up/1".into(), Op::Spend(units.clone(), Vec::new()))], "never granted"),
             (
                 vec![giving_back.edit(), using(grant.right_key(), Op::HandBack(units.clone()))],
                 "never granted",

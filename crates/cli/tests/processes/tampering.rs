@@ -51,7 +51,7 @@ pub fn hand_back(Right { grant, units, .. }: &Right) -> Vec<Edit> {
 
 /// A sale of every other unit.
 pub fn scattered_sale(key: &str, first: u64, count: usize) -> Edit {
-    using(key, Op::Spend((first..).step_by(2).take(count).collect()))
+    using(key, Op::Spend((first..).step_by(2).take(count).collect(), Vec::new()))
 }
 
 #[tokio::test]
@@ -59,7 +59,7 @@ async fn a_second_group_under_one_dot_stays_out_of_the_lanes_and_its_device_is_n
     let cluster = Cluster::start(3).await;
     let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
     let right = right_to_all(&cluster, &office, &raw, tour(), 1).await;
-    let sale = vec![using(&right.grant.right_key(), Op::Spend(right.units.clone()))];
+    let sale = vec![using(&right.grant.right_key(), Op::Spend(right.units.clone(), Vec::new()))];
     raw.upload(&cluster, 1, sale.clone()).await.unwrap();
     raw.upload(&cluster, 1, sale).await.unwrap();
 
@@ -94,7 +94,7 @@ async fn no_use_of_a_right_makes_its_row_large_whether_the_right_is_real_or_made
         !office.fetch(north(), &[&key], &[]).await.unwrap().entries.is_empty()
     };
     eventually("the right to be retired", has_retired).await;
-    let no_right = using(&Right::prefix_of_device(raw.id), Op::Spend(Units::from(0..1)));
+    let no_right = using(&Right::prefix_of_device(raw.id), Op::Spend(Units::from(0..1), Vec::new()));
     refused(2, vec![no_right], "never granted").await;
     // Copies of an honest device can make these uses too, so they are taken until a merge would be too dear.
     let taken = (GRANT_RUNS_MAX / SCATTER_MAX + 2) as u64;
@@ -270,7 +270,7 @@ async fn no_small_group_rewrites_many_rights_that_were_granted_in_thousands_of_r
     let mut sales = Vec::new();
     for number in 0..(GROUP_GRANTED_RUNS_MAX / SCATTER_MAX + 2) as u64 {
         let Right { grant, units, .. } = raw.splintered_right(&cluster, &office, number).await;
-        sales.push(using(&grant.right_key(), Op::Spend(units.lowest(1))));
+        sales.push(using(&grant.right_key(), Op::Spend(units.lowest(1), Vec::new())));
     }
     // Server 1 may be a moment behind the office's.
     let is_refused =
@@ -313,7 +313,7 @@ async fn scattered_refunds_do_not_pile_up_in_what_a_site_has_given_back() {
     let Right { grant, units, .. } = right_to(&cluster, &office, &raw, tour(), 2 * REFUNDS).await;
     assert_eq!(grant.lender, north());
     let refund = Return::new(grant.clone(), units.iter().step_by(2).collect(), false);
-    raw.upload(&cluster, 1, vec![using(&grant.right_key(), Op::Spend(units))]).await.unwrap();
+    raw.upload(&cluster, 1, vec![using(&grant.right_key(), Op::Spend(units, Vec::new()))]).await.unwrap();
     raw.upload_at(&cluster, 1, 2, vec![refund.refund_edit()]).await.unwrap();
     let free = async || office.item_report(tour(), "pass").await.unwrap().unwrap().free;
     eventually("the refunds", async || free().await == 400_000 - REFUNDS).await;

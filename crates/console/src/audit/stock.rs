@@ -13,7 +13,6 @@ use serde::de::DeserializeOwned;
 use super::{Auditor, Charge, Flaw, Folio, Sources};
 use crate::Error;
 use crate::devices::Fleet;
-use crate::lines::lock;
 
 type RowKey = (Scope, String);
 type Evidence = BTreeMap<RowKey, Row>;
@@ -78,10 +77,6 @@ impl Auditor<'_> {
         for case in &cases {
             let flaw = self.flaw(sources, case, &rows);
             charges[case.folio].extend(flaw.map(|it| (case.sold.seller().to_owned(), it)));
-            if matches!(flaw, Some(Flaw::AddedAgain | Flaw::NotSpent | Flaw::NotOut)) {
-                let old = case.valid.iter().filter(|spend| self.is_from_before_a_restore(&spend.grant));
-                old.for_each(|spend| lock(&self.lost_seats).add(spend));
-            }
         }
         for case in self.unreturned(sources, &cases).await? {
             charges[case.folio].extend(case.sold.enders().map(|tag| (tag.to_owned(), Flaw::NotReturned)));
@@ -121,46 +116,16 @@ impl Auditor<'_> {
             valid
                 .iter()
                 .filter_map(|spend| self.flaw_of_spend(case, spend, rows))
-                .min_by_key(|it| *it == Flaw::AddedAgain)
+                .min_by_key(|it| *it == Flaw::SeatUnbooked)
         }
     }
 
     fn flaw_of_spend(&self, case: &Case, spend: &Spend, rows: &Evidence) -> Option<Flaw> {
         let loans = self.loans(&spend.grant, rows);
-        let out: Units = loans.iter().flat_map(|loan| loan.out.ranges()).collect();
         if self.is_from_before_a_restore(&spend.grant) {
-            let places = self.kept_places(&spend.grant, SeatMap::key);
-            let SeatMap(map) = places.iter().find_map(|place| values(rows.get(place)).next())?;
-            let mut seats = Vec::from_iter((0..).zip(map.iter().flatten()));
-            let named = BTreeSet::from_iter(&spend.seats);
-            let is_lost = !named.is_empty() && !seats.iter().any(|(_, label)| named.contains(label));
-            for (&unit, &place) in loans.iter().flat_map(|loan| &loan.moved) {
-                if let Some((seat, label)) =
-                    seats.get_mut(unit as usize).zip(map.iter().flatten().nth(place as usize))
-                {
-                    seat.1 = label;
-                }
-            }
-            let flaw = |spend: &Spend| {
-                if has_its_seats(spend, seats.iter().copied()) {
-                    (!spend.units.is_subset(&out)).then_some(Flaw::NotOut)
-                } else {
-                    Some(Flaw::NotSpent)
-                }
-            };
-            if is_lost || flaw(spend).is_none() {
-                return None;
-            }
-            let items = self.kept_places(&spend.grant, Item::key);
-            let item = items.iter().find_map(|place| values::<Head>(rows.get(place)).next());
-            let first_new_unit = item.map_or(u64::MAX, |head| head.outline.first_new_unit);
-            let (kept, lost) = split_at(spend, first_new_unit);
-            // A seat that the backup had would be found first, and cannot have been lost.
-            return match seats.iter().find(|(_, label)| lost.contains(label)) {
-                Some(&(place, _)) if place < first_new_unit => Some(Flaw::NotSpent),
-                added_again => flaw(&kept).or(added_again.map(|_| Flaw::AddedAgain)),
-            };
+            return self.flaw_of_old_seats(spend, &loans, rows);
         }
+        let out: Units = loans.iter().flat_map(|loan| loan.out.ranges()).collect();
         let row = rows.get(&self.right_place(case, &spend.grant, rows));
         let units = &spend.units - &used_twice(row);
         if units.is_empty() {
@@ -173,6 +138,39 @@ impl Auditor<'_> {
             has_its_seats(spend, right.units.iter().zip(right.seats.iter().map(|(label, _)| label)))
         });
         (!is_spent || !is_as_granted).then_some(Flaw::NotSpent)
+    }
+
+    /// Each seat must be out on the spend's loan, at the place that its label has now. One that the map lacks may be lost.
+    fn flaw_of_old_seats(&self, spend: &Spend, loans: &[Loan], rows: &Evidence) -> Option<Flaw> {
+        let maps = self.kept_places(&spend.grant, SeatMap::key);
+        let SeatMap(map) = maps.iter().find_map(|place| values(rows.get(place)).next())?;
+        let named = BTreeSet::from_iter(&spend.seats);
+        let places =
+            BTreeMap::from_iter(map.iter().flatten().zip(0..).filter(|(label, _)| named.contains(label)));
+        if spend.seats.len() as u64 != spend.units.len() && (named.is_empty() || !places.is_empty()) {
+            return Some(Flaw::NotSpent);
+        }
+        let items = self.kept_places(&spend.grant, Item::key);
+        let head = items.iter().find_map(|place| values::<Head>(rows.get(place)).next());
+        let may_be_unbooked = |place| {
+            head.as_ref().is_some_and(|Head { outline, .. }| {
+                // Withdrawn seats that are in many runs are in pages, so only their number is here.
+                let is_paged = outline.withdrawn.is_empty() && outline.stock < outline.next_unit;
+                place >= outline.first_new_unit || outline.withdrawn.contains(place) || is_paged
+            })
+        };
+        let flaw = |(unit, label)| {
+            let place = *places.get(label)?;
+            match Vec::from_iter(loans.iter().filter(|loan| loan.granted.contains(unit))) {
+                booked if booked.is_empty() && may_be_unbooked(place) => Some(Flaw::SeatUnbooked),
+                booked if booked.is_empty() => {
+                    Some(if place == unit { Flaw::NotOut } else { Flaw::NotSpent })
+                }
+                booked if booked.iter().all(|loan| loan.place(unit) != place) => Some(Flaw::NotSpent),
+                booked => booked.iter().all(|loan| !loan.out.contains(unit)).then_some(Flaw::NotOut),
+            }
+        };
+        spend.units.iter().zip(&spend.seats).filter_map(flaw).min()
     }
 
     /// The items that a valid line would pass for without taking their units, and so must not be in the catalog.
@@ -242,16 +240,6 @@ impl Auditor<'_> {
 fn has_its_seats<'a>(spend: &Spend, seats: impl IntoIterator<Item = (u64, &'a String)>) -> bool {
     let labels = seats.into_iter().filter(|(unit, _)| spend.units.contains(*unit)).map(|(_, label)| label);
     labels.eq(&spend.seats)
-}
-
-/// The part of a spend whose seats the backup had, and the labels of the rest.
-fn split_at(spend: &Spend, first_new_unit: u64) -> (Spend, BTreeSet<&String>) {
-    if spend.seats.len() as u64 != spend.units.len() {
-        return (spend.clone(), BTreeSet::new());
-    }
-    let units = &spend.units & &Units::from(0..first_new_unit);
-    let (kept, lost) = spend.seats.split_at(units.len() as usize);
-    (Spend { grant: spend.grant.clone(), units, seats: kept.to_vec() }, lost.iter().collect())
 }
 
 /// A seam's row has several values only if the seam was forced, and then what either epoch granted stands.

@@ -17,12 +17,8 @@ pub const OPEN_PREFIX: &str = "$open/";
 pub const CLOSED_PREFIX: &str = "$closed/";
 /// What the key of every item's list of units that are out in two places starts with.
 pub const TWICE_PREFIX: &str = "$twice/";
-/// What the key of every item's list of [lost seats](Item::lost_seats_key) starts with.
+/// What the key of every row of [`Return`](super::Return)s that wait for lost seats starts with.
 pub const LOST_SEATS_PREFIX: &str = "$lost-seats/";
-/// What the key of every item's list of [late seats](Item::late_seats_key) starts with.
-pub const LATE_SEATS_PREFIX: &str = "$late-seats/";
-/// What the key of every item's list of [doubted seats](Item::doubted_seats_key) starts with.
-pub const DOUBTED_SEATS_PREFIX: &str = "$doubted-seats/";
 
 /// An item's stock. Each unit of it is free, frozen, out on exactly one [`Loan`], or in one site's [`Slice`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,8 +94,8 @@ pub struct Loan {
     pub out: Units,
     /// What its holder is to do with those that it has not sold.
     pub terms: Terms,
-    /// Those of its seats that overruled voters knew by another number, each with its place in the item's map. The right,
-    /// the tickets and the returns all keep the old numbers, and so does the rest of the loan.
+    /// Those of its seats that overruled voters or lost history knew by another number, each with its place in the item's
+    /// map. The right, the tickets and the returns all keep the old numbers, and so does the rest of the loan.
     pub moved: BTreeMap<u64, u64>,
 }
 
@@ -147,23 +143,6 @@ impl Item {
     /// The key of the [`Units`] of an item that ever were out in two places, and perhaps some others.
     pub fn once_twice_key(item: &str) -> String {
         format!("$once-twice/{item}")
-    }
-
-    /// The key of a row that says that an item has a sale of seats which were lost from its map. A sale names no labels.
-    /// The row has the [`Units`] that such sales named, and that were not in the map then.
-    pub fn lost_seats_key(item: &str) -> String {
-        format!("{LOST_SEATS_PREFIX}{item}")
-    }
-
-    /// The key of the [`Units`] that sales from before a restore have named, of seats that the backup lacked.
-    pub fn late_seats_key(item: &str) -> String {
-        format!("{LATE_SEATS_PREFIX}{item}")
-    }
-
-    /// The key of the [`Units`] that were added since that restore, and were lent already when such a sale arrived. Any of
-    /// them may be its seat. After a lost cut, it is any that were added. They are frozen if they come back.
-    pub fn doubted_seats_key(item: &str) -> String {
-        format!("{DOUBTED_SEATS_PREFIX}{item}")
     }
 
     /// Which of the stock scopes, in order of name, gets a new item. Only its creation asks: then the row says.

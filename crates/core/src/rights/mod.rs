@@ -12,9 +12,8 @@
 //! | `$closed/<item> <number>/<incarnation>/<holder>/<claim>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$twice/<item>` | the item | the seam | the units that are out in two places, while there are any |
 //! | `$once-twice/<item>` | the item | the seam | at least the units that ever were |
-//! | `$lost-seats/<item>` | the item | the seam | the numbers of sold seats that a restore or a lost cut took from its map |
-//! | `$late-seats/<item>` | the item | the seam | the numbers that late sales have named, of seats that the backup lacked |
-//! | `$doubted-seats/<item>` | the item | the seam | the new seats that were lent already when such a sale arrived |
+//! | `$lost-seats/<item> <device>/sales` | the item | the seam | that device's late sales of seats that the map lacks, until they are added |
+//! | `$lost-seats/<item> <device>/refunds` | the item | the seam | the refunds of its grants, until an item that is lost is created again |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |
 //! | `$return/+<number>/<hash>` | the item | a server | the same, if it tells of a sale from before a restore |
@@ -47,13 +46,13 @@ mod top_up;
 
 pub use claim::{Claim, ClaimId, Refusal, Shortage, Want};
 pub use ledger::{
-    CLOSED_PREFIX, DOUBTED_SEATS_PREFIX, Enrolment, ITEM_PREFIX, Item, LATE_SEATS_PREFIX, LOST_SEATS_PREFIX,
-    Lent, Loan, OPEN_PREFIX, SeatMap, TWICE_PREFIX, Terms,
+    CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, LOST_SEATS_PREFIX, Lent, Loan, OPEN_PREFIX, SeatMap,
+    TWICE_PREFIX, Terms,
 };
 pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use right::{
     CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX,
-    RELAYED_REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend, TRUSTED_PREFIX,
+    RELAYED_REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, SeatPrint, Spend, TRUSTED_PREFIX,
 };
 pub use scatter::Scatter;
 pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};

@@ -39,7 +39,7 @@ impl Overlay {
                 delta.writes.push((dot, op));
             }
             Op::Add(amount) => delta.count = delta.count.wrapping_add(*amount),
-            Op::Spend(units) => delta.spent = &delta.spent | units,
+            Op::Spend(units, _) => delta.spent = &delta.spent | units,
             Op::HandBack(units) => delta.handed_back = &delta.handed_back | units,
             Op::Revise(_) | Op::Retire | Op::ConfirmHandBack(_) => {}
         }
@@ -58,7 +58,7 @@ impl Overlay {
                 }
             }
             Op::Add(amount) => delta.count = delta.count.wrapping_sub(*amount),
-            Op::Spend(units) => delta.spent = &delta.spent - units,
+            Op::Spend(units, _) => delta.spent = &delta.spent - units,
             Op::HandBack(units) => delta.handed_back = &delta.handed_back - units,
             Op::Revise(_) | Op::Retire | Op::ConfirmHandBack(_) => {}
         }
@@ -79,7 +79,7 @@ impl Overlay {
         }
         row.merge(ANY, &Op::Add(delta.count));
         if !delta.spent.is_empty() {
-            row.merge(ANY, &Op::Spend(delta.spent.clone()));
+            row.merge(ANY, &Op::Spend(delta.spent.clone(), Vec::new()));
         }
         if !delta.handed_back.is_empty() {
             row.merge(ANY, &Op::HandBack(delta.handed_back.clone()));

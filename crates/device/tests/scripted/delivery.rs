@@ -138,7 +138,7 @@ fn a_sale_that_servers_would_find_too_scattered_fails_at_commit() {
     let right = bench.stock_up("cap", 0..100_000);
     let (key, mut row) = (*register(&right.grant.right_key(), codec::encode(&right))).clone();
     let sold = (0..).step_by(2).take(SCATTER_MAX + 2).collect();
-    row.merge(Dot { writer: WriterId([1; 10]), sequence: 1 }, &Op::Spend(sold));
+    row.merge(Dot { writer: WriterId([1; 10]), sequence: 1 }, &Op::Spend(sold, Vec::new()));
     bench.cut(&[], vec![(RIGHTS, vec![Arc::new((key, row))])]);
     let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
     assert!(bench.confirm(basket).unwrap_err().to_string().contains("too many runs"));
@@ -157,7 +157,7 @@ fn a_shift_ends_whatever_its_seat_maps_have_been_used_for() {
         right.grant.number += 1;
         let (key, mut row) = (*register(&right.grant.right_key(), codec::encode(&right))).clone();
         let dot = |sequence| Dot { writer: WriterId([1; 10]), sequence };
-        row.merge(dot(1), &Op::Spend((1..seats).step_by(2).collect()));
+        row.merge(dot(1), &Op::Spend((1..seats).step_by(2).collect(), Vec::new()));
         row.merge(dot(2), &Op::HandBack((2..seats).step_by(2).collect()));
         Arc::new((key, row))
     });

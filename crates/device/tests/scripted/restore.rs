@@ -148,7 +148,7 @@ fn a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed() {
     assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
     bench.restore(ahead);
     bench.connect();
-    let spends = bench.receipt().iter().any(|edit| matches!(edit.op, seamline_core::Op::Spend(_)));
+    let spends = bench.receipt().iter().any(|edit| matches!(edit.op, seamline_core::Op::Spend(..)));
     assert!(!spends, "the unit is in two sales");
 }
 

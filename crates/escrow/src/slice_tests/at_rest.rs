@@ -200,7 +200,7 @@ fn the_root_passes_a_refund_on_to_a_lender_that_its_device_had_not_heard_of() {
     let refund = seams.sell(north, 1).remove(0);
     let sale = Dot { writer: WriterId::of_run(DeviceId(1), RunId(1)), sequence: 1 };
     let right = seams.rows.get_mut(&north).unwrap().get_mut(&refund.grant.right_key()).unwrap();
-    right.merge(sale, &Op::Spend(refund.units.clone()));
+    right.merge(sale, &Op::Spend(refund.units.clone(), Vec::new()));
     let made_up = Grant { lender: "nowhere".parse().unwrap(), ..refund.grant.clone() };
     for (sequence, refund) in (1..).zip([Return { grant: made_up, ..refund.clone() }, refund.clone()]) {
         let Edit { scope, key, op } = refund.relayed_refund_edit(root);

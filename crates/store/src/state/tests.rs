@@ -242,7 +242,7 @@ fn a_sale_that_a_backup_has_is_the_same_group_when_it_is_uploaded_again_after_th
     let grant =
         Grant { scope: north(), item: "cap".into(), lender: north(), number: 1, holder, claim, incarnation };
     let (mut host, sale) =
-        (Host::new(RESTORED), group(dot(1, 1), [(grant.right_key(), Op::Spend((0..1).into()))]));
+        (Host::new(RESTORED), group(dot(1, 1), [(grant.right_key(), Op::Spend((0..1).into(), Vec::new()))]));
     host.merge(std::slice::from_ref(&sale));
     let again = late(Group { edits: with_late_sales(sale.edits, RESTORED), ..sale });
     assert!(again.edits.len() == 3 && host.state.has_merged_same(&again).unwrap());
@@ -277,7 +277,7 @@ proptest! {
         let right = format!("{RIGHT_PREFIX}0/north/1");
         let sale = |sequence: u64| {
             let (dot, units) = (dot(1, sequence), Units::from(sequence..sequence + 1));
-            let using = if sequence.is_multiple_of(3) { Op::HandBack(units) } else { Op::Spend(units) };
+            let using = if sequence.is_multiple_of(3) { Op::HandBack(units) } else { Op::Spend(units, Vec::new()) };
             let mut sale = group(dot, [(right.as_str(), using), ("count", Op::Add(1))]);
             sale.edits.extend(write(dot, &[]).edits);
             sale
@@ -306,7 +306,8 @@ proptest! {
 #[test]
 fn a_late_sale_on_a_right_that_is_lost_is_kept_and_raises_the_alarm() {
     let (mut host, right) = (Host::new(Incarnation::FIRST), format!("{RIGHT_PREFIX}0/north/1"));
-    let sale = group(dot(1, 4), [(right.as_str(), Op::Spend((0..1).into())), ("count", Op::Add(1))]);
+    let sale =
+        group(dot(1, 4), [(right.as_str(), Op::Spend((0..1).into(), Vec::new())), ("count", Op::Add(1))]);
     assert_eq!((host.merge(&[late(sale)]).double_spends, host.row("count").count), (1, 1));
 }
 
@@ -333,11 +334,11 @@ impl Host {
 fn only_a_second_use_of_a_right_that_is_lost_is_a_double_spend() {
     let mut host = Host::new(Incarnation::FIRST);
     let mut take = |sequence, op| host.take(late(use_of_lost_right(sequence, op)), false);
-    assert_eq!(take(1, Op::Spend((0..2).into())), (0, (0..2).into()));
-    assert_eq!(take(1, Op::Spend((0..2).into())), (0, (0..2).into()));
+    assert_eq!(take(1, Op::Spend((0..2).into(), Vec::new())), (0, (0..2).into()));
+    assert_eq!(take(1, Op::Spend((0..2).into(), Vec::new())), (0, (0..2).into()));
     assert_eq!(take(2, Op::HandBack((2..4).into())), (0, (0..4).into()));
-    assert_eq!(take(3, Op::Spend((3..4).into())), (1, (0..3).into()));
-    assert_eq!(take(4, Op::Spend((0..2).into())), (1, (2..3).into()));
+    assert_eq!(take(3, Op::Spend((3..4).into(), Vec::new())), (1, (0..3).into()));
+    assert_eq!(take(4, Op::Spend((0..2).into(), Vec::new())), (1, (2..3).into()));
 }
 
 /// Its lender was not told, so nothing else would name the unit.
@@ -347,7 +348,7 @@ fn a_late_sale_of_a_released_unit_stays_a_double_spend_once_its_right_is_retired
     let seam = |sequence, op| group(dot(9, sequence), [(lost_right(), op)]);
     host.merge(&[seam(1, Op::Write { replaces: Vec::new(), value: "granted".into() })]);
     host.merge(&[seam(2, Op::HandBack((0..1).into()))]);
-    assert_eq!(host.take(late(use_of_lost_right(1, Op::Spend((0..1).into()))), false).0, 1);
+    assert_eq!(host.take(late(use_of_lost_right(1, Op::Spend((0..1).into(), Vec::new()))), false).0, 1);
     assert_eq!(host.take(seam(3, Op::Retire), false), (0, Units::default()));
     assert_eq!(host.row(&lost_right()).usage.unwrap().twice, (0..1).into());
 }
@@ -357,7 +358,7 @@ fn a_right_that_comes_after_all_takes_over_what_a_salvaged_device_has_sold() {
     let [mut host, mut other] = [(); 2].map(|()| Host::new(Incarnation::FIRST));
     let grant =
         group(dot(9, 1), [(lost_right(), Op::Write { replaces: Vec::new(), value: "granted".into() })]);
-    let sale = |unit: u64| use_of_lost_right(unit + 1, Op::Spend((unit..unit + 1).into()));
+    let sale = |unit: u64| use_of_lost_right(unit + 1, Op::Spend((unit..unit + 1).into(), Vec::new()));
     let uploaded =
         [0, 1].map(|unit| host.state.after_word_of_lost_grants(sale(unit), true).unwrap()).concat();
     assert_eq!(uploaded.len(), 6, "each has word for the lender, and a note");

@@ -68,9 +68,9 @@ pub fn with_late_sales(edits: Vec<Edit>, incarnation: Incarnation) -> Vec<Edit> 
     let (mut told, mut edits) = (Vec::new(), edits.into_iter().peekable());
     while let Some(edit) = edits.next() {
         let word = match &edit.op {
-            Op::Spend(units) => Grant::of_right_key(&edit.key)
+            Op::Spend(units, seats) => Grant::of_right_key(&edit.key)
                 .filter(|grant| grant.is_from_before(incarnation))
-                .map(|grant| Return::late_sale(grant, units.clone()).edit()),
+                .map(|grant| Return::late_sale(grant, units.clone()).of_seats(seats).edit()),
             _ => None,
         };
         told.push(edit);
@@ -89,13 +89,15 @@ impl State {
         let (mut groups, may_have_any) = (Vec::new(), is_salvaged || late::is_late(&group));
         let dot = |kind, said: Vec<u8>| Dot { writer: group.dot.writer.derive(kind, &said), sequence: 1 };
         for Edit { key, op, .. } in group.edits.iter().filter(|_| may_have_any) {
-            if let Op::Spend(units) | Op::HandBack(units) = op
+            if let Op::Spend(units, _) | Op::HandBack(units) = op
                 && let Some(grant) =
                     Grant::of_right_key(key).filter(|it| !it.is_from_before(self.incarnation))
                 && self.row(group.home, key)?.versions.is_empty()
             {
-                if matches!(op, Op::Spend(_)) && !fail_point!("lost-grant-stays-on-sale") {
-                    let word = Return::late_sale(grant, units.clone());
+                if let Op::Spend(_, seats) = op
+                    && !fail_point!("lost-grant-stays-on-sale")
+                {
+                    let word = Return::late_sale(grant, units.clone()).of_seats(seats);
                     let dot = dot("sale", codec::encode(&word));
                     groups.push(Group { dot, home: word.grant.lender, edits: vec![word.edit()] });
                 }
@@ -125,7 +127,7 @@ pub(super) fn lists_more_twice(row: &Row, op: &Op) -> bool {
 /// Merges any edit, and returns whether it used a unit of a right for a second time.
 pub(super) fn merge(row: &mut Row, dot: Dot, op: &Op, may_be_lost: bool) -> bool {
     let mut is_second = false;
-    if let Op::Spend(units) | Op::HandBack(units) = op {
+    if let Op::Spend(units, _) | Op::HandBack(units) = op {
         if row.versions.is_empty() && !may_be_lost && !fail_point!("no-alarm-after-retirement") {
             if !units.is_empty() {
                 let usage = row.usage.get_or_insert_default();
@@ -162,7 +164,7 @@ mod tests {
     fn ends() -> impl Strategy<Value = Vec<Op>> {
         let units = || (0..4u64, 0..3u64).prop_map(|(first, count)| Units::from(first..first + count));
         let other = prop_oneof![
-            units().prop_map(Op::Spend),
+            units().prop_map(|units| Op::Spend(units, Vec::new())),
             units().prop_map(Op::HandBack),
             Just(Op::Revise("recalled".into())),
             Just(Op::Retire),
@@ -174,9 +176,9 @@ mod tests {
         #[test]
         fn just_the_second_uses_outlast_a_retirement_in_any_order(end in ends()) {
             let grant = Op::Write { replaces: Vec::new(), value: "granted".into() };
-            let life = [grant, Op::Spend((0..3).into()), Op::HandBack((3..6).into())];
+            let life = [grant, Op::Spend((0..3).into(), Vec::new()), Op::HandBack((3..6).into())];
             let uses = end.iter().filter_map(|op| match op {
-                Op::Spend(units) | Op::HandBack(units) => Some(units),
+                Op::Spend(units, _) | Op::HandBack(units) => Some(units),
                 _ => None,
             });
             let twice: Units = uses.flat_map(Units::ranges).collect();
@@ -197,7 +199,7 @@ mod tests {
         let spend = |grant: &Grant| Edit {
             scope: grant.lender,
             key: grant.right_key(),
-            op: Op::Spend(units.clone()),
+            op: Op::Spend(units.clone(), Vec::new()),
         };
         let [first, second] = grants.each_ref().map(spend);
         let [word, next_word] = grants.map(|grant| Return::late_sale(grant, units.clone()).edit());
@@ -211,7 +213,7 @@ mod tests {
         let restored = Incarnation(9);
         assert!(may_be_lost(&grant(u64::MAX, Incarnation(8)).right_key(), restored));
         assert!(!may_be_lost(&grant(1, restored).right_key(), restored));
-        let row = merged(&[Op::Spend((0..2).into()), Op::Spend((1..3).into())], true);
+        let row = merged(&[Op::Spend((0..2).into(), Vec::new()), Op::Spend((1..3).into(), Vec::new())], true);
         assert_eq!(row.usage.unwrap().twice, (1..2).into());
     }
 }

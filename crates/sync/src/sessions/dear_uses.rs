@@ -57,7 +57,7 @@ impl Home {
     fn sale(&self, number: u64, units: Units) -> Edit {
         let (scope, holder) = (self.till.home, HolderId::of_life(self.till.device, LifeId(1)));
         let grant = Grant { number, item: "cap".into(), ..Grant::of_cancellation(scope, holder, ClaimId(0)) };
-        Edit { scope, key: grant.right_key(), op: Op::Spend(units) }
+        Edit { scope, key: grant.right_key(), op: Op::Spend(units, Vec::new()) }
     }
 
     /// Has a host check a run's first groups in one turn. Returns those that go into its lane.

@@ -96,11 +96,11 @@ impl Uses {
     pub fn note_kept(&mut self, edits: &[Edit], current: &Current) -> DiskResult<()> {
         let mut rewritten = 0;
         for Edit { scope, key, op } in edits {
-            let (Op::Spend(units) | Op::HandBack(units)) = op else { continue };
+            let (Op::Spend(units, _) | Op::HandBack(units)) = op else { continue };
             let merged = current.state.row(*scope, key)?.usage.map_or(0, |usage| usage.runs());
             let (coming, last) = self.coming.entry(key.clone()).or_default();
             rewritten += merged.max(coming.runs());
-            let used = if matches!(op, Op::Spend(_)) { &mut coming.spent } else { &mut coming.handed_back };
+            let used = if matches!(op, Op::Spend(..)) { &mut coming.spent } else { &mut coming.handed_back };
             (*used, *last) = (&*used | units, self.uploaded);
             // No other group is charged for more, and to read on would hold up this turn.
             if rewritten > MERGE_USED_RUNS_MAX {
@@ -122,13 +122,13 @@ impl Uses {
             (BTreeSet::new(), Scatters::default(), GrantedRuns::default());
         for edit @ Edit { key, op, .. } in edits {
             match op {
-                Op::Spend(_) | Op::HandBack(_) if !used.insert(key) => {
+                Op::Spend(..) | Op::HandBack(_) if !used.insert(key) => {
                     return Err(format!("one group uses {key} twice").into());
                 }
-                Op::Spend(units) | Op::HandBack(units) if units.is_empty() => {
+                Op::Spend(units, _) | Op::HandBack(units) if units.is_empty() => {
                     return Err(format!("a use of {key} names no units").into());
                 }
-                Op::Spend(units) | Op::HandBack(units) => {
+                Op::Spend(units, _) | Op::HandBack(units) => {
                     granted = granted.with(self.check_use(
                         (edit, units),
                         is_late,
@@ -205,7 +205,7 @@ impl Uses {
             format!("{error}. If an operator revokes this device, quarantine may take its outbox")
         })?;
 
-        let used = if matches!(op, Op::Spend(_)) { &mut usage.spent } else { &mut usage.handed_back };
+        let used = if matches!(op, Op::Spend(..)) { &mut usage.spent } else { &mut usage.handed_back };
         *used = &*used | units;
         self.coming.insert(key.clone(), (usage, self.uploaded));
         Ok(granted_runs)

@@ -251,7 +251,7 @@ fn describe_row(row: &KeyedRow) -> String {
 fn describe_edit(edit: &Edit) -> Option<String> {
     let key = &edit.key;
     match &edit.op {
-        Op::Spend(units) => Some(format!("spend {}", describe_units(units))),
+        Op::Spend(units, _) => Some(format!("spend {}", describe_units(units))),
         Op::HandBack(units) => Some(format!("hand back {}", describe_units(units))),
         _ if key.starts_with(seamline_core::rights::REFUND_PREFIX) => Some("refund".to_owned()),
         _ if key::is_system(key) => None,

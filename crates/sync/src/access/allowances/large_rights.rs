@@ -26,7 +26,7 @@ fn with_made_up_rights(test: impl FnOnce(&Identity, &Current, usize)) {
     let grant = Grant { number: 1, ..Grant::of_cancellation(*home, HOLDER, ClaimId(0)) };
     let (units, seats) = (Units::from(0..1), Vec::new());
     let real = Right { grant, device: *device, units, seats, for_later: true, recalled: false, firm: true };
-    let mut ops = vec![Op::Spend(scattered.clone()); RIGHTS];
+    let mut ops = vec![Op::Spend(scattered.clone(), Vec::new()); RIGHTS];
     ops.push(Op::Write { replaces: Vec::new(), value: codec::encode(&real).into() });
     let key = |number| format!("{}{number:02}", Right::prefix_of_device(*device));
     let edits = ops.into_iter().zip(0..).map(|(op, number)| Edit { scope: *home, key: key(number), op });
