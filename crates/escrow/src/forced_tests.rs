@@ -1249,9 +1249,14 @@ fn made_up_late_sales_cannot_scatter_frozen_units_without_end_and_none_that_wait
 
 #[test]
 fn a_release_gets_further_however_many_sales_wait() {
-    let awaited = crate::scatter::outline(every_other(0, 10_000));
-    assert!(every_other(0, 10_000).is_subset(&awaited) && awaited.ranges().len() < 5000);
-    assert!(!awaited.contains(1), "no unit among the waiting sales can be released");
+    let (named, mut frozen) =
+        (&every_other(0, 10_000) | &(999_999..1_000_000).into(), Units::from(0..1_000_000));
+    frozen = crate::scatter::held_back(&frozen, &named);
+    assert!(named.is_subset(&frozen) && frozen.ranges().len() < 5000);
+    assert!(!frozen.contains(1), "no unit among the waiting sales can be released");
+    assert!(!frozen.contains(500_000), "a sale in many runs keeps all between them frozen");
+    (0..2).for_each(|_| frozen = crate::scatter::held_back(&frozen, &named));
+    assert_eq!(frozen, named);
 }
 
 #[test]
@@ -1265,9 +1270,7 @@ fn nor_can_their_refunds() {
     assert!(side.item(root()).frozen.ranges().len() as u64 <= runs);
 }
 
-/// A known bug, what is left of escrow-1.
 #[test]
-#[should_panic(expected = "nothing is released")]
 fn a_made_up_sale_that_waits_keeps_no_other_units_frozen() {
     let ((mut side, grant), runs) = (restored_with_much(), crate::scatter::FROZEN_RUNS_MAX as u64);
     for part in 0..2 {

@@ -15,7 +15,9 @@
 //! What a slice was dealt and has given back only grows, so no wait would help there. Once such a set is in very many
 //! runs it takes only long ones, and the short ones stay with the seam that has them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use seamline_core::rights::{Grant, Loan, Return};
 use seamline_core::{Units, codec};
@@ -32,6 +34,8 @@ pub(super) const LOAN_GROWTH_BYTES_MAX: usize = 1 << 20;
 pub(super) const FROZEN_RUNS_MAX: usize = 2 * FREE_RUNS_MAX;
 /// A set that may be wider than need be has at most so many runs.
 const OUTLINE_RUNS_MAX: usize = 1 << 12;
+/// One release frees units in at most so many of the gaps between those that waiting sales name.
+const RELEASE_GAPS_MAX: usize = 1 << 12;
 /// A slice's sets take runs of any length until they have this many.
 const SLICE_RUNS_MAX: usize = 1 << 14;
 
@@ -61,14 +65,24 @@ pub(super) fn fit_for_slice(units: Units, set: &Units, units_max: u64) -> Units 
     units.ranges().filter(|run| run.end - run.start >= units_max / SLICE_RUNS_MAX as u64).collect()
 }
 
-/// Some units, and if they are in many runs, all between the later ones too. The first stay exact, so that each
-/// release lets some waiting sales through.
+/// Some units, and if they are in many runs, all between the later ones too.
 pub(super) fn outline(units: Units) -> Units {
     let exact: Units = units.ranges().take(OUTLINE_RUNS_MAX - 1).collect();
     &exact | &span(&(&units - &exact)).into()
 }
 
-fn span(units: &Units) -> std::ops::Range<u64> {
+/// The frozen units that one release must pass over, given those that waiting sales name. It may split the frozen ones
+/// only so far, so it frees just the fullest of the gaps between those. Each further release frees more.
+pub(super) fn held_back(frozen: &Units, named: &Units) -> Units {
+    let starts = Vec::from_iter(named.ranges().map(|run| run.start));
+    let unnamed = Vec::from_iter((frozen - named).ranges());
+    let gap_of = |run: &Range<u64>| starts.partition_point(|&start| start < run.start);
+    let mut gaps = Vec::from_iter(unnamed.chunk_by(|one, next| gap_of(one) == gap_of(next)));
+    gaps.sort_by_cached_key(|runs| Reverse(runs.iter().map(|run| run.end - run.start).sum::<u64>()));
+    frozen - &gaps.into_iter().take(RELEASE_GAPS_MAX).flatten().cloned().collect()
+}
+
+fn span(units: &Units) -> Range<u64> {
     units.ranges().reduce(|first, last| first.start..last.end).unwrap_or_default()
 }
 
@@ -95,7 +109,7 @@ impl Draft<'_> {
     }
 
     /// The frozen units that must not be released, since postponed sales may name them.
-    pub(super) fn awaited_by_sales(&self, name: &str) -> Units {
+    pub(super) fn awaited_by_sales(&self, name: &str, frozen: &Units) -> Units {
         let is_of_item = |obstacle: &Obstacle| match obstacle {
             Obstacle::Item(item) | Obstacle::Frozen(item) => item == name,
             Obstacle::Grant(grant) => self.name_of(grant) == name,
@@ -104,7 +118,7 @@ impl Draft<'_> {
         let keys = self.book.postponed.iter().filter(|(it, _)| is_of_item(it)).flat_map(|(_, keys)| keys);
         let versions = keys.flat_map(|key| self.cut.row(key).versions);
         let words = versions.filter_map(|version| codec::decode::<Return>(&version.value).ok());
-        outline(words.map(|word| span(&word.sold)).collect())
+        held_back(frozen, &words.flat_map(|word| Vec::from_iter(word.sold.ranges())).collect())
     }
 
     /// Whether an item can take these units back. If not, the return in hand is to be postponed.

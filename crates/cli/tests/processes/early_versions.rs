@@ -312,7 +312,7 @@ async fn a_release_says_so_if_a_waiting_sale_has_kept_units_frozen() {
     let output = release.output().await.unwrap();
     let (said, error) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(!output.status.success() && error.contains("still frozen"), "{said}{error}");
-    office.until_stock("north", "cup", json!({ "sold": 70_001, "frozen": 9999 })).await;
-    assert!(output_of(&mut release).await.contains("Released 9999 units"));
+    office.until_stock("north", "cup", json!({ "sold": 70_001, "frozen": 5905 })).await;
+    assert!(output_of(&mut release).await.contains("Released 5905 units"));
     office.until_stock("north", "cup", json!({ "frozen": 0 })).await;
 }
