@@ -56,6 +56,9 @@ pub struct Admin {
 pub struct Report {
     /// Whether the server takes devices.
     pub serving: bool,
+    /// Why it sends away some that it would be called by, although it serves.
+    #[serde(skip)]
+    pub hindrance: Option<&'static str>,
     /// Its own account of itself.
     #[serde(flatten)]
     pub status: Status,
@@ -106,8 +109,11 @@ async fn health(State(inbox): State<Inbox>) -> Result<&'static str, Failure> {
 }
 
 async fn readiness(State(inbox): State<Inbox>) -> Result<&'static str, Failure> {
-    let Report { serving, status, .. } = report(&inbox).await?;
-    serving.then_some("ok\n").ok_or_else(|| unavailable(status.condition))
+    match report(&inbox).await? {
+        Report { serving: false, status, .. } => Err(unavailable(status.condition)),
+        Report { hindrance: Some(reason), .. } => Err(unavailable(reason)),
+        _ => Ok("ok\n"),
+    }
 }
 
 async fn status(State(inbox): State<Inbox>) -> Result<Json<Report>, Failure> {

@@ -155,6 +155,7 @@ impl Recovery {
                 reply
                     .send(Report {
                         serving: false,
+ hindrance: None,
                         status,
                         disk,
                         traffic: Traffic::default(),
