@@ -1,10 +1,11 @@
 //! What a backup must include, to have all that had a receipt when it began.
 //!
 //! A batch with a receipt is in two servers' logs, and they may be any two. So the backup first asks every member what
-//! its log holds, and can do without the answer of just one.
+//! its log holds, and can do without the answer of just one. A server that was removed and not shut out may be one of the two.
 
 use std::collections::BTreeMap;
 
+use seamline_cluster::Placement;
 use seamline_core::{Position, ServerId, Topology, fail_point};
 use seamline_store::Frontier;
 
@@ -13,6 +14,7 @@ use super::{Answer, Ask, BackupAnswer, BackupRequest, Course};
 /// The members' answers to [`Self::request`].
 pub struct Census {
     members: Vec<ServerId>,
+    removed: Vec<ServerId>,
     /// For each that has answered: what it holds, and the peers that it has caught up with since it started.
     answered: BTreeMap<ServerId, (Frontier, Vec<ServerId>)>,
 }
@@ -29,6 +31,12 @@ pub enum Shortfall {
         then, some edits are only on server {0}"
     )]
     Unrepaired(ServerId, ServerId),
+    /// As with two silent members. But a removed server is seldom coming back, so this must not stop every backup.
+    #[error(
+        "servers {} are silent, or were removed and are not shut out, and may have received edits that no other server has. \
+        Start them, or `seamline cluster shut-out` those whose disks are gone", list(.0)
+    )]
+    Removed(Vec<ServerId>),
 }
 
 fn list(servers: &[ServerId]) -> String {
@@ -39,7 +47,12 @@ impl Census {
     /// Begins one of this topology's members.
     pub fn new(topology: &Topology) -> Self {
         let members = topology.servers.keys().copied().collect();
-        Self { members, answered: BTreeMap::new() }
+        Self { members, removed: Vec::new(), answered: BTreeMap::new() }
+    }
+
+    /// Notes the removed servers that may hold what no member has.
+    pub fn note_removed(&mut self, Placement { removed, shut_out, .. }: &Placement) {
+        self.removed = removed.keys().copied().filter(|it| !shut_out.contains(it)).collect();
     }
 
     /// What to ask each member.
@@ -64,6 +77,9 @@ impl Census {
         let silent: Vec<_> =
             self.members.iter().copied().filter(|it| !self.answered.contains_key(it)).collect();
         match silent[..] {
+            [] | [_] if silent.len() + self.removed.len() > 1 => {
+                Some(Shortfall::Removed([&silent[..], &self.removed].concat()))
+            }
             [] => None,
             [only] => {
                 let (&unrepaired, _) = self.answered.iter().find(|(_, (_, peers))| !peers.contains(&only))?;

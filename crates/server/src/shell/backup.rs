@@ -106,6 +106,7 @@ async fn take_census(dialer: &Dialer, overview: &Overview) -> Census {
     };
     let present = topology.servers.keys().copied().filter(|server| overview.present.contains_key(server));
     let mut census = Census::new(topology);
+    census.note_removed(&overview.placement);
     for (server, answer) in join_all(present.map(ask)).await.into_iter().flatten() {
         census.on_answer(server, answer);
     }
