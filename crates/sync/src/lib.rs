@@ -16,7 +16,7 @@ mod sessions;
 
 pub use access::{
     DeviceAnswer, DeviceCall, DeviceRefusal, ListedRun, Presented, Provenance, QuarantinedRun, Unsold,
-    may_enrol,
+    has_quarantine, may_enrol,
 };
 pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, read_page, read_page_of};
