@@ -10,7 +10,7 @@ use seamline_link::unix_seconds;
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
 use serde_json::json;
 
-use super::operator::Operator;
+use super::operator::{Homes, Operator};
 use super::{quarantine, release};
 use crate::config::parse_roles;
 
@@ -69,22 +69,22 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
             return quarantine::list(operator, json).await.map(|()| None);
         }
         Command::Quarantine { device: Some(name), json } => {
-            let device = find(operator, &name).await?;
-            return quarantine::show(operator, device, json).await.map(|()| None);
+            let (device, homes) = find(operator, &name).await?;
+            return quarantine::show(operator, device, &homes, json).await.map(|()| None);
         }
         Command::Accept { device, through } => {
-            let device = find(operator, &device).await?;
-            return quarantine::accept(operator, device, through.as_deref()).await.map(|()| None);
+            let (device, homes) = find(operator, &device).await?;
+            return quarantine::accept(operator, device, &homes, through.as_deref()).await.map(|()| None);
         }
         Command::Release { device, accept_selling_twice, unordered } => {
-            let device = find(operator, &device).await?;
-            return release::run(operator, device, accept_selling_twice, unordered).await.map(|()| None);
+            let (device, homes) = find(operator, &device).await?;
+            return release::run(operator, device, &homes, accept_selling_twice, unordered).await.map(|()| None);
         }
         Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
-        Command::Revoke { device } => AccessOrder::Rule(find(operator, &device).await?, Ruling::Revoked),
-        Command::Discard { device } => AccessOrder::Rule(find(operator, &device).await?, Ruling::Discarded),
+        Command::Revoke { device } => AccessOrder::Rule(find(operator, &device).await?.0, Ruling::Revoked),
+        Command::Discard { device } => AccessOrder::Rule(find(operator, &device).await?.0, Ruling::Discarded),
         Command::Reinstate { device } => AccessOrder::Rule(
-            find(operator, &device).await?,
+            find(operator, &device).await?.0,
             Ruling::Reinstated(unix_seconds(SystemTime::now())),
         ),
         Command::CertificateLife { seconds } => AccessOrder::CertificateLife(Duration::from_secs(seconds)),
@@ -101,9 +101,10 @@ fn read_roles(path: &Path) -> Result<Vec<(Role, Permissions)>> {
     Ok(read().with_context(|| format!("cannot use the roles in {}", path.display()))?.into_iter().collect())
 }
 
-pub async fn roster(operator: &mut Operator<'_>) -> Result<Vec<Identity>> {
+pub async fn roster(operator: &mut Operator<'_>, homes: &Homes) -> Result<Vec<Identity>> {
     let mut all = Vec::new();
-    for answer in operator.ask_every_home(DeviceCall::Roster).await? {
+    for &home in &homes.served {
+        let answer = operator.ask_home(home, DeviceCall::Roster).await?;
         let DeviceAnswer::Roster(identities) = answer else { bail!("a server did not list its devices") };
         all.extend(identities);
     }
@@ -112,16 +113,24 @@ pub async fn roster(operator: &mut Operator<'_>) -> Result<Vec<Identity>> {
 }
 
 /// An id needs no enrolment, so that a token can be revoked before it is used, or a device while its home is down.
-async fn find(operator: &mut Operator<'_>, name: &str) -> Result<DeviceId> {
-    let mut found = roster(operator).await?;
+///
+/// Also returns where its home may be. A restore can lose an enrolment, and the home is then found by what it has of the device.
+async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Homes)> {
+    let homes = operator.homes();
+    let mut found = roster(operator, &homes).await?;
     found.retain(|identity| identity.name == name || identity.device.to_string() == name);
     match (&found[..], name.parse::<DeviceId>()) {
-        ([identity], _) => Ok(identity.device),
+        ([Identity { device, home, .. }], _) => {
+            if let Some(other) = homes.unserved.first().filter(|_| device.to_string() != name) {
+                bail!("{other} may have a device named {name:?} too. If you mean the one of {home}, give its id, {device}");
+            }
+            Ok((*device, Homes { served: vec![*home], unserved: Vec::new() }))
+        }
         ([], Ok(device)) if device.to_string() == name => {
             eprintln!(
                 "No device is known to have enrolled as {device}. Check the id, unless it is a token's."
             );
-            Ok(device)
+            Ok((device, homes))
         }
         ([], _) => bail!("no device is named {name:?}: see `seamline cluster devices`"),
         _ => bail!("{} devices are named {name:?}: give an id from `seamline cluster devices`", found.len()),
@@ -132,7 +141,8 @@ async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     if !is_json {
         println!("{:<17} {:<24} {:<12} {:<12} standing", "device", "name", "home", "role");
     }
-    for Identity { device, name, home, role } in roster(operator).await? {
+    let homes = operator.homes();
+    for Identity { device, name, home, role } in roster(operator, &homes).await? {
         let (standing, device) = (standing(operator, device), device.to_string());
         if is_json {
             println!(

@@ -7,16 +7,17 @@ use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun};
 use serde_json::json;
 
 use super::devices::{roster, standing};
-use super::operator::Operator;
+use super::operator::{Homes, Operator};
 use crate::terminal::printable;
 
 /// One line for each device.
 pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
-    let runs = runs(operator).await?;
+    let homes = operator.homes();
+    let runs = runs(operator, &homes).await?;
     if runs.is_empty() && !is_json {
-        println!("Nothing is in quarantine.");
+        println!("Nothing is in quarantine{}.", if homes.unserved.is_empty() { "" } else { " at the other homes" });
     }
-    let enrolled = if runs.is_empty() { Vec::new() } else { roster(operator).await? };
+    let enrolled = if runs.is_empty() { Vec::new() } else { roster(operator, &homes).await? };
     for runs in runs.chunk_by(|one, other| one.identity == other.identity) {
         let (identity, groups) =
             (&runs[0].identity, runs.iter().map(|run| run.last + 1 - run.first).sum::<u64>());
@@ -34,8 +35,8 @@ pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
 }
 
 /// One device's groups, oldest first.
-pub async fn show(operator: &mut Operator<'_>, device: DeviceId, is_json: bool) -> Result<()> {
-    for run in runs(operator).await?.into_iter().filter(|run| run.identity.device == device) {
+pub async fn show(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes, is_json: bool) -> Result<()> {
+    for run in runs_of(operator, device, homes).await? {
         let mut after = Dot { writer: run.writer, sequence: run.first - 1 };
         while after.sequence < run.last {
             let answer = operator.ask_home(run.identity.home, DeviceCall::Groups(after)).await?;
@@ -48,9 +49,8 @@ pub async fn show(operator: &mut Operator<'_>, device: DeviceId, is_json: bool) 
 }
 
 /// Merges a device's groups in order, up to the one named or else the last.
-pub async fn accept(operator: &mut Operator<'_>, device: DeviceId, through: Option<&str>) -> Result<()> {
-    let mut runs = runs(operator).await?;
-    runs.retain(|run| run.identity.device == device);
+pub async fn accept(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes, through: Option<&str>) -> Result<()> {
+    let mut runs = runs_of(operator, device, homes).await?;
     if let Some(name) = through {
         let find = |(place, run): (usize, &QuarantinedRun)| {
             let sequence = name.strip_prefix(&format!("{}:", run.writer))?.parse().ok()?;
@@ -69,9 +69,18 @@ pub async fn accept(operator: &mut Operator<'_>, device: DeviceId, through: Opti
     Ok(())
 }
 
-async fn runs(operator: &mut Operator<'_>) -> Result<Vec<QuarantinedRun>> {
+async fn runs_of(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes) -> Result<Vec<QuarantinedRun>> {
+    let mut runs = runs(operator, homes).await?;
+    runs.retain(|run| run.identity.device == device);
+    if runs.is_empty() {
+        homes.ensure_complete(device)?;
+    }
+    Ok(runs)
+}
+
+async fn runs(operator: &mut Operator<'_>, homes: &Homes) -> Result<Vec<QuarantinedRun>> {
     let mut all = Vec::new();
-    for home in operator.served_homes() {
+    for &home in &homes.served {
         let (mut runs, mut after) = (Vec::new(), None);
         loop {
             let answer = operator.ask_home(home, DeviceCall::QuarantinePage(after)).await?;

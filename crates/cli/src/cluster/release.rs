@@ -10,7 +10,7 @@ use seamline_core::{DeviceId, codec};
 use seamline_server::{DeviceAnswer, DeviceCall, DeviceRefusal, Ruling, Unsold};
 use tokio::time::sleep;
 
-use super::operator::{Operator, PATIENCE, POLL_INTERVAL};
+use super::operator::{Homes, Operator, PATIENCE, POLL_INTERVAL};
 
 /// How much is refunded at a time.
 const CALL_GRANTS_MAX: usize = 512;
@@ -27,6 +27,7 @@ know. If it did, releasing them lets them be SOLD TWICE. Check its payments and 
 pub async fn run(
     operator: &mut Operator<'_>,
     device: DeviceId,
+    possible_homes: &Homes,
     is_risk_accepted: bool,
     with_unordered: bool,
 ) -> Result<()> {
@@ -34,8 +35,7 @@ pub async fn run(
     let unordered =
         if with_unordered { find_unordered(operator, &console, device).await? } else { Vec::new() };
     let (mut homes, mut total) = (Vec::new(), 0);
-    // A restore can lose a device's enrolment, so its home is found by its rights.
-    for home in operator.served_homes() {
+    for &home in &possible_homes.served {
         let DeviceAnswer::Unsold(items) = operator.ask_home(home, DeviceCall::Unsold(device)).await? else {
             bail!("a server did not list the device's units")
         };
@@ -44,6 +44,9 @@ pub async fn run(
             println!("{count:>8} {scope}:{item}");
             total += count;
         }
+    }
+    if homes.is_empty() {
+        possible_homes.ensure_complete(device)?;
     }
     let mut counts = BTreeMap::<_, u64>::new();
     for Unordered { grant, units, .. } in &unordered {
