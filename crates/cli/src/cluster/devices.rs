@@ -78,7 +78,9 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
         }
         Command::Release { device, accept_selling_twice, unordered } => {
             let (device, homes) = find(operator, &device).await?;
-            return release::run(operator, device, &homes, accept_selling_twice, unordered).await.map(|()| None);
+            return release::run(operator, device, &homes, accept_selling_twice, unordered)
+                .await
+                .map(|()| None);
         }
         Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
         Command::Revoke { device } => AccessOrder::Rule(find(operator, &device).await?.0, Ruling::Revoked),
@@ -122,7 +124,9 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
     match (&found[..], name.parse::<DeviceId>()) {
         ([Identity { device, home, .. }], _) => {
             if let Some(other) = homes.unserved.first().filter(|_| device.to_string() != name) {
-                bail!("{other} may have a device named {name:?} too. If you mean the one of {home}, give its id, {device}");
+                bail!(
+                    "{other} may have a device named {name:?} too. If you mean the one of {home}, give its id, {device}"
+                );
             }
             Ok((*device, Homes { served: vec![*home], unserved: Vec::new() }))
         }

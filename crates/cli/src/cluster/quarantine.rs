@@ -15,7 +15,10 @@ pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     let homes = operator.homes();
     let runs = runs(operator, &homes).await?;
     if runs.is_empty() && !is_json {
-        println!("Nothing is in quarantine{}.", if homes.unserved.is_empty() { "" } else { " at the other homes" });
+        println!(
+            "Nothing is in quarantine{}.",
+            if homes.unserved.is_empty() { "" } else { " at the other homes" }
+        );
     }
     let enrolled = if runs.is_empty() { Vec::new() } else { roster(operator, &homes).await? };
     for runs in runs.chunk_by(|one, other| one.identity == other.identity) {
@@ -49,7 +52,12 @@ pub async fn show(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes, 
 }
 
 /// Merges a device's groups in order, up to the one named or else the last.
-pub async fn accept(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes, through: Option<&str>) -> Result<()> {
+pub async fn accept(
+    operator: &mut Operator<'_>,
+    device: DeviceId,
+    homes: &Homes,
+    through: Option<&str>,
+) -> Result<()> {
     let mut runs = runs_of(operator, device, homes).await?;
     if let Some(name) = through {
         let find = |(place, run): (usize, &QuarantinedRun)| {
@@ -69,7 +77,11 @@ pub async fn accept(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes
     Ok(())
 }
 
-async fn runs_of(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes) -> Result<Vec<QuarantinedRun>> {
+async fn runs_of(
+    operator: &mut Operator<'_>,
+    device: DeviceId,
+    homes: &Homes,
+) -> Result<Vec<QuarantinedRun>> {
     let mut runs = runs(operator, homes).await?;
     runs.retain(|run| run.identity.device == device);
     if runs.is_empty() {

@@ -10,11 +10,11 @@ use serde_json::json;
 use crate::harness::*;
 use crate::restoring::{back_up, found, restore};
 
-const SHORT_LOGS: &str =
+pub const SHORT_LOGS: &str =
     "segment_bytes = 4096\nlog_bytes_min = 1\nlog_bytes_max = 16384\ncheckpoint_interval_ms = 100";
 
 /// Writes until the floor has risen three more times at these servers, and they have deleted all their earlier logs.
-async fn write_past_floor(cluster: &Cluster, device: &Device, servers: &[u16]) {
+pub async fn write_past_floor(cluster: &Cluster, device: &Device, servers: &[u16]) {
     let status = async |server| cluster.report(server).await.unwrap().status;
     let floor = status(servers[0]).await.floor;
     let files = |server| {
@@ -32,7 +32,7 @@ async fn write_past_floor(cluster: &Cluster, device: &Device, servers: &[u16]) {
 }
 
 /// Runs a backup that must succeed, and returns its warnings.
-async fn back_up_regardless(cluster: &Cluster) -> String {
+pub async fn back_up_regardless(cluster: &Cluster) -> String {
     let mut command = cluster.command("backup", "backup.bin --cluster . --accept-missing-edits");
     let output = in_time("a backup", command.output()).await.unwrap();
     let warnings = String::from_utf8(output.stderr).unwrap();

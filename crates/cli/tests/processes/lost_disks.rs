@@ -7,7 +7,7 @@ use tokio::process::Command;
 
 use crate::harness::*;
 
-async fn copy_all_disks(cluster: &mut Cluster, from: &str, to: &str) {
+pub async fn copy_all_disks(cluster: &mut Cluster, from: &str, to: &str) {
     for server in 1..=3 {
         cluster.stop(server).await;
     }

@@ -44,6 +44,7 @@ mod off_sale;
 mod on_site;
 mod passes;
 mod placement;
+mod procedures;
 mod races;
 mod releasing;
 mod removed_servers;

@@ -56,7 +56,7 @@ pub struct Admin {
 pub struct Report {
     /// Whether the server takes devices.
     pub serving: bool,
-    /// Why it sends away some that it would be called by, although it serves.
+    /// Why it sends some devices away although it serves, if it does.
     #[serde(skip)]
     pub hindrance: Option<&'static str>,
     /// Its own account of itself.

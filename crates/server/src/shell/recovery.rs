@@ -155,7 +155,7 @@ impl Recovery {
                 reply
                     .send(Report {
                         serving: false,
- hindrance: None,
+                        hindrance: None,
                         status,
                         disk,
                         traffic: Traffic::default(),

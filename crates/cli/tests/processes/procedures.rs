@@ -1,0 +1,191 @@
+//! One procedure of the runbook in the middle of another, or after it.
+
+use std::fs;
+use std::process::Stdio;
+
+use reqwest::StatusCode;
+use seamline_core::{Role, ServerId};
+use seamline_server::{Overview, Ruling};
+
+use crate::harness::*;
+use crate::last_copies::{SHORT_LOGS, back_up_regardless, write_past_floor};
+use crate::lost_disks::copy_all_disks;
+use crate::restoring::{back_up, found, restore};
+use crate::revocation::until_quarantined;
+
+async fn overview(cluster: &Cluster) -> Overview {
+    serde_json::from_str(&cluster.order("show --json").await).unwrap()
+}
+
+async fn until_silent(cluster: &Cluster, servers: &[u16], listeners: &[u16]) {
+    for &listener in listeners {
+        cluster.let_name_reach("operator", &[listener]);
+        eventually("servers to be missed", async || {
+            let shown = crate::placement::change(cluster, "show --json").await;
+            let overview: Overview = serde_json::from_str(&shown).unwrap();
+            servers.iter().all(|&server| overview.absent.contains_key(&ServerId(server)))
+        })
+        .await;
+    }
+}
+
+async fn until_readiness(cluster: &Cluster, server: u16, status: StatusCode, reason: &str) {
+    eventually(&format!("server {server} to say {reason:?}"), async || {
+        let Ok(response) = cluster.get(server, "/readyz").send().await else { return false };
+        response.status() == status && response.text().await.is_ok_and(|it| it.contains(reason))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cluster_whose_disks_were_all_rolled_back_takes_orders_and_gets_its_revocations_again() {
+    let mut cluster = Cluster::start(3).await;
+    let thief = cluster.device("thief", north()).await;
+    let device = thief.identity().device;
+    thief.close().await;
+    copy_all_disks(&mut cluster, "data", "old").await;
+    for order in ["replace-after 1000", "replace-after 2000", "replace-after 3000", "revoke thief"] {
+        cluster.order(order).await;
+    }
+    copy_all_disks(&mut cluster, "old", "data").await;
+
+    cluster.order("replace-after 4000").await;
+    let placement = overview(&cluster).await.placement;
+    assert_eq!(placement.rulings.on(device), Some(Ruling::Revoked));
+    // Or every new token would name a topology that no server has.
+    assert!(cluster.secret("cluster.toml").contains(&format!("version = {}\n", placement.topology.version)));
+}
+
+#[tokio::test]
+async fn a_removed_server_is_not_ready() {
+    let cluster = Cluster::start(4).await;
+    until_readiness(&cluster, 4, StatusCode::OK, "ok").await;
+    cluster.order("replace 4 --no-wait").await;
+    until_readiness(&cluster, 4, StatusCode::SERVICE_UNAVAILABLE, "not a member").await;
+}
+
+#[tokio::test]
+async fn a_server_that_has_yet_to_copy_its_site_is_not_ready() {
+    let mut cluster = Cluster::start_tuned(6, SHORT_LOGS).await;
+    let till = cluster.device("till", south()).await;
+    write_past_floor(&cluster, &till, &[1, 2, 3, 4, 5, 6]).await;
+    for server in [4, 5, 6] {
+        cluster.kill(server).await;
+    }
+    fs::remove_dir_all(cluster.path("data-4")).unwrap();
+    cluster.restart(4);
+    cluster.until_all_serve().await;
+    assert_eq!(cluster.get(4, "/readyz").send().await.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+    [5, 6].into_iter().for_each(|server| cluster.restart(server));
+    until_readiness(&cluster, 4, StatusCode::OK, "ok").await;
+}
+
+#[tokio::test]
+async fn a_backup_warns_while_removed_servers_may_hold_receipts() {
+    let mut cluster = Cluster::start(5).await;
+    let till = cluster.device_at("till", south(), 5).await;
+    cluster.set_linked(&[4, 5], &[1, 2, 3], false);
+    receipt(&bump(&till, south(), "sold").await).await;
+    cluster.kill(4).await;
+    cluster.kill(5).await;
+    until_silent(&cluster, &[4, 5], &[1, 2, 3]).await;
+    cluster.order("force-seam south --accept-selling-twice").await;
+    for server in [5, 4] {
+        cluster.order(&format!("replace {server}")).await;
+        let warnings = back_up_regardless(&cluster).await;
+        assert!(warnings.contains("may lack edits that had receipts: servers 4, 5"), "{warnings}");
+    }
+    cluster.order("shut-out 4").await;
+    eventually("a whole backup", async || back_up_regardless(&cluster).await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_restore_of_an_earlier_backup_keeps_what_the_last_restore_had() {
+    let mut cluster = Cluster::start_with(3, "[role.clerk]\nread = [\"@home:\"]").await;
+    let device = cluster.device("thief", north()).await.identity().device;
+    back_up(&cluster).await;
+    fs::rename(cluster.path("backup.bin"), cluster.path("earlier.bin")).unwrap();
+    for prefix in ["order/", "desk/"] {
+        fs::write(cluster.path("roles.toml"), format!("[role.clerk]\nread = [\"@home:{prefix}\"]")).unwrap();
+        cluster.order("set-roles roles.toml").await;
+    }
+    cluster.order("revoke thief").await;
+    cluster.order("discard thief").await;
+    let clerk: Role = "clerk".parse().unwrap();
+    let editions = overview(&cluster).await.placement.topology.roles.editions(clerk).to_vec();
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "first").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+
+    fs::rename(cluster.path("earlier.bin"), cluster.path("backup.bin")).unwrap();
+    restore(&mut cluster, 3, "second").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    let placement = overview(&cluster).await.placement;
+    assert_eq!(placement.rulings.on(device), Some(Ruling::Discarded));
+    assert_eq!(placement.topology.roles.editions(clerk), editions);
+}
+
+#[tokio::test]
+async fn what_was_accepted_before_a_discard_can_be_accepted_again_after_a_restore() {
+    let mut cluster = Cluster::start(3).await;
+    let stolen = cluster.device("stolen", north()).await;
+    cluster.order("revoke stolen").await;
+    bump(&stolen, north(), "sold").await;
+    bump(&stolen, north(), "sold").await;
+    let groups = until_quarantined(&cluster, "stolen", 2).await;
+    let device = stolen.identity().device;
+    stolen.close().await;
+    back_up(&cluster).await;
+    let acceptance = format!("accept stolen --through {}", groups[0]);
+    cluster.order(&acceptance).await;
+    cluster.order("discard stolen").await;
+
+    let said = output_of(&mut cluster.command("restore", "backup.bin --cluster . --into trial")).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    cluster.order(&acceptance).await;
+    until_count(&cluster.device("watcher", north()).await, north(), "sold", 1).await;
+    assert!(said.contains(&format!("Device {device} was discarded after the backup")), "{said}");
+    assert_eq!(overview(&cluster).await.placement.rulings.on(device), Some(Ruling::Revoked));
+}
+
+#[tokio::test]
+async fn no_command_succeeds_by_leaving_out_a_devices_home() {
+    let mut cluster = Cluster::start(6).await;
+    let stolen = cluster.device("till", south()).await;
+    let namesake = cluster.bare_device("namesake", cluster.token("till", north()).await).await;
+    let [id, other] = [&stolen, &namesake].map(|device| device.identity().device.to_string());
+    stock_up(&cluster.operator("office", north()).await, tour()).await;
+    hold_shirts(&stolen, tour(), 5).await;
+    cluster.order(&format!("revoke {id}")).await;
+    bump(&stolen, south(), "sold").await;
+    until_quarantined(&cluster, &id, 1).await;
+    for server in [4, 5, 6] {
+        cluster.kill(server).await;
+    }
+    until_silent(&cluster, &[4, 5, 6], &[1, 2, 3]).await;
+
+    let order = |arguments: &str| cluster.command("cluster", &format!("{arguments} --cluster ."));
+    for verb in ["accept", "quarantine", "release --accept-selling-twice"] {
+        assert_fails(&mut order(&format!("{verb} {id}")), "may be of south").await;
+    }
+    assert_fails(&mut order("revoke till"), &format!("give its id, {other}")).await;
+    assert_ne!(cluster.order("quarantine").await.trim(), "Nothing is in quarantine.");
+    cluster.order(&format!("revoke {other}")).await;
+    assert!(cluster.order(&format!("release {other}")).await.contains("Released 0 units"));
+}
+
+#[tokio::test]
+async fn a_replacement_ends_when_its_drain_is_called_off() {
+    let mut cluster = Cluster::start(6).await;
+    // With no quorum, the south's seam cannot be handed over.
+    cluster.kill(4).await;
+    cluster.kill(5).await;
+    let mut command = cluster.command("cluster", "replace 6 --cluster .");
+    let mut replacing = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = replacing.stdout.take().unwrap();
+    in_time("the drain to be agreed", tokio::io::AsyncReadExt::read_u8(&mut progress)).await.unwrap();
+    cluster.order("drain 6 --cancel").await;
+    let output = in_time("the command to end", replacing.wait_with_output()).await.unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("called off"), "{output:?}");
+}
