@@ -4,8 +4,10 @@
 
 **Cause.** They asked the homes that were served, and took that for all.
 
-**Fix.** If a device's home is known, they ask just that, and fail if it does not answer. If it is not, they fail when they have found nothing and a home is left out. A name is refused while a home is left out, and the error gives the id.
+**Fix.** If a device's home is known, they ask just that, and fail if it does not answer. If it is not, they fail when they have found nothing and a home is left out. `token` notes each name and its home in the directory. A name is refused if a home that is left out has it too, and the error gives the id.
 
-**Cost.** While any site is out of reach, devices must be given by id.
+We first refused every name while any home was left out. That got in the way of a revocation in a partition, which is when one is most urgent.
+
+**Cost.** A line in `names` for each token. A namesake whose token came from another copy of the directory is not known while its home is out of reach.
 
 **Test.** `procedures::no_command_succeeds_by_leaving_out_a_devices_home`.

@@ -40,8 +40,10 @@ pub fn run(&Arguments { ref cluster, home, ref name, count, role, days }: &Argum
     ensure!(!topology.stock_scopes.contains(&home), "{home} is a stock scope: choose a site as the home");
     let expires = SystemTime::now() + DAY * days.into();
     let mut output = io::stdout().lock();
-    for (number, device) in (1..=count).zip(cluster.new_devices(count as usize)?) {
-        let name = if count == 1 { name.clone() } else { format!("{name}-{number}") };
+    let numbered = |number| if count == 1 { name.clone() } else { format!("{name}-{number}") };
+    let (names, devices) = (Vec::from_iter((1..=count).map(numbered)), cluster.new_devices(count as usize)?);
+    cluster.note_names(home, &names)?;
+    for (name, device) in names.into_iter().zip(devices) {
         writeln!(
             output,
             "{}",

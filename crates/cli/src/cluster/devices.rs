@@ -123,7 +123,7 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
     found.retain(|identity| identity.name == name || identity.device.to_string() == name);
     match (&found[..], name.parse::<DeviceId>()) {
         ([Identity { device, home, .. }], _) => {
-            if let Some(other) = homes.unserved.first().filter(|_| device.to_string() != name) {
+            if let Some(other) = operator.directory().home_with_name(name, &homes.unserved)? {
                 bail!(
                     "{other} may have a device named {name:?} too. If you mean the one of {home}, give its id, {device}"
                 );

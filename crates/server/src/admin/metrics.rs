@@ -8,7 +8,7 @@ use super::Report;
 use crate::shell::Meters;
 
 pub(super) fn render(
-    Report { serving, hindrance: _, status, disk, traffic, longest_turn_cpu_us }: &Report,
+    Report { serving, status, disk, traffic, longest_turn_cpu_us }: &Report,
     meters: &Meters,
 ) -> Result<String> {
     let metrics = Metrics(Registry::new_custom(Some("seamline".to_owned()), None)?);

@@ -56,9 +56,6 @@ pub struct Admin {
 pub struct Report {
     /// Whether the server takes devices.
     pub serving: bool,
-    /// Why it sends some devices away although it serves, if it does.
-    #[serde(skip)]
-    pub hindrance: Option<&'static str>,
     /// Its own account of itself.
     #[serde(flatten)]
     pub status: Status,
@@ -109,10 +106,10 @@ async fn health(State(inbox): State<Inbox>) -> Result<&'static str, Failure> {
 }
 
 async fn readiness(State(inbox): State<Inbox>) -> Result<&'static str, Failure> {
-    match report(&inbox).await? {
-        Report { serving: false, status, .. } => Err(unavailable(status.condition)),
-        Report { hindrance: Some(reason), .. } => Err(unavailable(reason)),
-        _ => Ok("ok\n"),
+    match report_with_hindrance(&inbox).await? {
+        (Report { serving: false, status, .. }, _) => Err(unavailable(status.condition)),
+        (_, Some(hindrance)) => Err(unavailable(hindrance)),
+        (_, None) => Ok("ok\n"),
     }
 }
 
@@ -125,6 +122,10 @@ async fn scrape(State(inbox): State<Inbox>, Extension(meters): Extension<Meters>
 }
 
 async fn report(inbox: &Inbox) -> Result<Report, Failure> {
+    report_with_hindrance(inbox).await.map(|(report, _)| report)
+}
+
+async fn report_with_hindrance(inbox: &Inbox) -> Result<(Report, Option<&'static str>), Failure> {
     let (reply, report) = oneshot::channel();
     let ask = async {
         inbox.post_from_caller(Input::Report(reply), 0).await;

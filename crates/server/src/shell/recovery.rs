@@ -152,16 +152,14 @@ impl Recovery {
             }
             Input::Report(reply) => {
                 let (status, disk) = (Status::without_a_disk(self.settings.id), self.report.clone());
-                reply
-                    .send(Report {
-                        serving: false,
-                        hindrance: None,
-                        status,
-                        disk,
-                        traffic: Traffic::default(),
-                        longest_turn_cpu_us: 0,
-                    })
-                    .ok();
+                let report = Report {
+                    serving: false,
+                    status,
+                    disk,
+                    traffic: Traffic::default(),
+                    longest_turn_cpu_us: 0,
+                };
+                reply.send((report, None)).ok();
             }
             Input::Operator(_, OperatorCall::Health, reply) => {
                 let status = Status::without_a_disk(self.settings.id);
