@@ -1,13 +1,14 @@
 # ops-6: commands succeeded by leaving out a device's home
 
 **How it showed.** While no host of a site served, `accept` of one of its devices said "Merged 0 groups", `release` said "Released 0 units", and `quarantine` said that nothing was there. `revoke till-1` revoked the `till-1` of another site. Each exited with 0, after one line on standard error.
+In the first second of such an outage, `revoke` of any device waited 30 s for that site's list of devices, and failed.
 
 **Cause.** They asked the homes that were served, and took that for all.
 
-**Fix.** If a device's home is known, they ask just that, and fail if it does not answer. If it is not, they fail when they have found nothing and a home is left out. `token` notes each name and its home in the directory. A name is refused if a home that is left out has it too, and the error gives the id.
+**Fix.** A home whose hosts fall silent while they are being called is left out like one that was silent before. If a device's home is known, they ask just that, and fail if it does not answer. If it is not, they fail when they have found nothing and a home is left out. `token` notes each name and its home in the directory. A name is refused if a home that is left out has it too, and the error gives the id.
 
 We first refused every name while any home was left out. That got in the way of a revocation in a partition, which is when one is most urgent.
 
-**Cost.** A line in `names` for each token. A namesake whose token came from another copy of the directory is not known while its home is out of reach.
+**Cost.** `quarantine` now reads the list of devices even if it has nothing to show. A line in `names` for each token. A namesake whose token came from another copy of the directory is not known while its home is out of reach.
 
 **Test.** `procedures::no_command_succeeds_by_leaving_out_a_devices_home`.

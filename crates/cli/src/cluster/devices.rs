@@ -103,23 +103,22 @@ fn read_roles(path: &Path) -> Result<Vec<(Role, Permissions)>> {
     Ok(read().with_context(|| format!("cannot use the roles in {}", path.display()))?.into_iter().collect())
 }
 
-pub async fn roster(operator: &mut Operator<'_>, homes: &Homes) -> Result<Vec<Identity>> {
+pub async fn roster(operator: &mut Operator<'_>) -> Result<(Vec<Identity>, Homes)> {
+    let (answers, homes) = operator.ask_every_home(DeviceCall::Roster).await?;
     let mut all = Vec::new();
-    for &home in &homes.served {
-        let answer = operator.ask_home(home, DeviceCall::Roster).await?;
+    for answer in answers {
         let DeviceAnswer::Roster(identities) = answer else { bail!("a server did not list its devices") };
         all.extend(identities);
     }
     all.sort_by(|one, other| (one.home, &one.name).cmp(&(other.home, &other.name)));
-    Ok(all)
+    Ok((all, homes))
 }
 
 /// An id needs no enrolment, so that a token can be revoked before it is used, or a device while its home is down.
 ///
 /// Also returns where its home may be. A restore can lose an enrolment, and the home is then found by what it has of the device.
 async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Homes)> {
-    let homes = operator.homes();
-    let mut found = roster(operator, &homes).await?;
+    let (mut found, homes) = roster(operator).await?;
     found.retain(|identity| identity.name == name || identity.device.to_string() == name);
     match (&found[..], name.parse::<DeviceId>()) {
         ([Identity { device, home, .. }], _) => {
@@ -131,9 +130,11 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
             Ok((*device, Homes { served: vec![*home], unserved: Vec::new() }))
         }
         ([], Ok(device)) if device.to_string() == name => {
-            eprintln!(
-                "No device is known to have enrolled as {device}. Check the id, unless it is a token's."
-            );
+            if homes.unserved.is_empty() {
+                eprintln!(
+                    "No device is known to have enrolled as {device}. Check the id, unless it is a token's."
+                );
+            }
             Ok((device, homes))
         }
         ([], _) => bail!("no device is named {name:?}: see `seamline cluster devices`"),
@@ -145,8 +146,7 @@ async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     if !is_json {
         println!("{:<17} {:<24} {:<12} {:<12} standing", "device", "name", "home", "role");
     }
-    let homes = operator.homes();
-    for Identity { device, name, home, role } in roster(operator, &homes).await? {
+    for Identity { device, name, home, role } in roster(operator).await?.0 {
         let (standing, device) = (standing(operator, device), device.to_string());
         if is_json {
             println!(

@@ -12,7 +12,7 @@ use crate::terminal::printable;
 
 /// One line for each device.
 pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
-    let homes = operator.homes();
+    let (enrolled, homes) = roster(operator).await?;
     let runs = runs(operator, &homes).await?;
     if runs.is_empty() && !is_json {
         println!(
@@ -20,7 +20,6 @@ pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
             if homes.unserved.is_empty() { "" } else { " at the other homes" }
         );
     }
-    let enrolled = if runs.is_empty() { Vec::new() } else { roster(operator, &homes).await? };
     for runs in runs.chunk_by(|one, other| one.identity == other.identity) {
         let (identity, groups) =
             (&runs[0].identity, runs.iter().map(|run| run.last + 1 - run.first).sum::<u64>());

@@ -163,6 +163,8 @@ async fn no_command_succeeds_by_leaving_out_a_devices_home() {
     for server in [4, 5, 6] {
         cluster.kill(server).await;
     }
+    // They are still present in the others' reports.
+    cluster.order(&format!("revoke {id}")).await;
     until_silent(&cluster, &[4, 5, 6], &[1, 2, 3]).await;
 
     let order = |arguments: &str| cluster.command("cluster", &format!("{arguments} --cluster ."));
