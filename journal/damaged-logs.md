@@ -48,8 +48,8 @@ The tail is now the log's last 128 batches, within 32 KiB of groups. It goes ahe
 
 ## What is left
 
-- If a *busy* cluster crashes and the same batch then rots in every log, the states can differ by more than a tail. The hosts of a scope that are all behind keep their data, and catch up only if [the batch left it alone](limits-4-damaged-logs.md).
+- If a *busy* cluster crashes and the same batch then rots in every log, the states can differ by more than a tail. The hosts of a scope that were all behind then waited, until [limits-4](limits-4-damaged-logs.md) had each state keep all its batches above the floor.
 - A batch that is lost from every log less than a checkpoint after it was sealed is gone, whether or not it was empty. Devices that were shown it then wait, which keeps them from selling a right twice. A backup and a restore lets them in.
 - A power cut that garbles the middle of an unsynced tail looks like damage. It raises the alert, and rules out a vouch. In the simulator, whose power cuts often do that, 43 of 400 Outage seeds needed a force.
 - Damage to the same seam in the logs of two voters is two old disks at once, which the restart rule does not promise to survive. The seam went on with the best log that was left, until [limits-4](limits-4-damaged-logs.md).
-- If each of two states has a batch that no log has and the other lacks, both keep their data, and neither catches up unless what it lacks left all its scopes alone.
+- If each of two states has a batch that no log has and the other lacks, both keep their data, and neither caught up, until the same fix.

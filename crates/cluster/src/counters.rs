@@ -61,7 +61,7 @@ pub struct Counters {
     pub digests_compared: u64,
     /// Times that the two differed, or that two groups had one dot. Each is an alarm: a device has forged a group, or there is a bug.
     pub digests_differed: u64,
-    /// Batches that its log skipped, since no log had them all any more, and its state did or they had left a scope here alone.
+    /// Batches that its log skipped, since they were below the floor and no log had them any more.
     pub lost_batches: u64,
     /// Times that it found itself still without batches that no log has, and with no peer's state to copy. Each is an alarm.
     pub dead_ends: u64,

@@ -38,8 +38,6 @@ pub struct Contents {
 pub struct Share {
     pub scope: Scope,
     pub bytes: u32,
-    /// How many batches back in this lane the last one is that touched the scope. Those between [left it alone](super::spare).
-    pub gap: u64,
 }
 
 impl Contents {
@@ -122,7 +120,7 @@ impl Packer {
             return Contents::default();
         }
         let scopes: BTreeSet<_> = groups.iter().flat_map(Group::scopes).collect();
-        let mut shares: Vec<_> = scopes.into_iter().map(|scope| Share { scope, bytes: 0, gap: 0 }).collect();
+        let mut shares: Vec<_> = scopes.into_iter().map(|scope| Share { scope, bytes: 0 }).collect();
         let (mut plain, mut encoded) = (Vec::new(), Vec::new());
         for group in groups {
             encoded.clear();

@@ -7,14 +7,13 @@ use std::sync::Arc;
 
 use seamline_cluster::Edition;
 use seamline_core::{LaneId, Position, Scope, ServerId, codec, fail_point};
+use seamline_store::Frontier;
 use seamline_store::disk::Result;
-use seamline_store::{Frontier, Touches};
 use serde::{Deserialize, Serialize};
 
 use super::cause_credit::weight;
 use super::gossip::Gossip;
 use super::peers::PullId;
-use super::spare::Needs;
 use super::{Batch, Lanes, NEAR_ACK_PATIENCE};
 use crate::Context;
 use crate::status::Condition;
@@ -42,8 +41,8 @@ pub enum LaneMessage {
     /// Answers a pull from further back than the sender's log, and from below this floor.
     Pruned(PullId, Frontier),
     /// Answers one from above the floor, if the sender's log has only what is beyond `base`. Its state has `applied`,
-    /// and hosts `scopes` at that cut. `touches` has what the asker would skip, and its past.
-    Lost { pull: PullId, base: Frontier, applied: Frontier, scopes: Vec<Scope>, touches: Touches },
+    /// and hosts `scopes` at that cut.
+    Lost { pull: PullId, base: Frontier, applied: Frontier, scopes: Vec<Scope> },
     /// The server that has opened this lane asks what the receiver holds, synced or not.
     Ask(LaneId),
     /// The answer, from the server that writes `lane`, with the edition of its cluster map.
@@ -121,12 +120,12 @@ impl Lanes {
                 self.peers.on_supplied(from, pull, more, self.log.held(), context);
             }
             LaneMessage::Pruned(pull, floor) => {
-                let spared = floor.covers(&self.forgotten()).then(Needs::default);
-                self.skip_if_safe((from, pull), &floor, spared, context)?;
+                let is_safe = floor.covers(&self.forgotten());
+                self.skip_if_safe((from, pull), &floor, is_safe, context)?;
             }
-            LaneMessage::Lost { pull, base, applied, scopes, touches } => {
-                let spared = self.may_skip_for(from, &base, (&applied, &scopes, &touches), context);
-                self.skip_if_safe((from, pull), &base, spared, context)?;
+            LaneMessage::Lost { pull, base, applied, scopes } => {
+                let is_safe = self.may_skip_for(from, &base, (&applied, &scopes), context);
+                self.skip_if_safe((from, pull), &base, is_safe, context)?;
             }
             LaneMessage::Ask(asker) if self.condition == Condition::Serving => {
                 let (lane, held, edition) =
@@ -145,30 +144,25 @@ impl Lanes {
 
     /// Ends a pull that the peer's log cannot answer, by skipping to `base`.
     ///
-    /// If that is beyond the state, every scope here but the `spared` is set aside, so it must be known that others have all
-    /// that they do. If not, there is no such list: the pull times out, and some other peer may do better.
+    /// If that is beyond the state, every scope here is set aside, so it must be known that others have all
+    /// that they do. If not, the pull times out, and some other peer may do better.
     fn skip_if_safe(
         &mut self,
         (from, pull): (ServerId, PullId),
         base: &Frontier,
-        spared: Option<Needs>,
+        is_safe: bool,
         context: &mut Context,
     ) -> Result<()> {
-        self.recover_tail_before(base, context)?;
+        if self.is_tail_at_stake(base, context)? {
+            return Ok(());
+        }
         let is_at_hand = |last| context.state.frontier().includes(last) || self.log.held().includes(last);
-        if spared.is_none() && !base.positions().all(is_at_hand) {
+        if !is_safe && !base.positions().all(is_at_hand) {
             tracing::warn!(peer = %from, "a peer's log lacks batches that this server needs, and its state will not do");
             self.note_dead_end(base, context);
             return Ok(());
         }
-        let met = spared.unwrap_or_default();
-        if let scopes @ [_, ..] = &met.scopes()[..] {
-            tracing::warn!(?base, ?scopes, "no log has some batches, but those left these scopes alone");
-            let held = self.log.held();
-            let counts = base.beyond(held).map(|last| last.number - held.number(last.lane));
-            context.output.counters.lost_batches += counts.sum::<u64>();
-        }
-        self.skip_sparing(base, met)?;
+        self.skip_to(base)?;
         self.append_early(context)?;
         self.peers.on_supplied(from, pull, true, self.log.held(), context);
         Ok(())
@@ -195,7 +189,7 @@ impl Lanes {
 
     pub(super) fn append(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<()> {
         self.log.append(batch)?;
-        self.tail.on_appended(batch, context.now);
+        self.tail.on_appended(batch);
         self.own.add_cause(batch, context.state);
         self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
         Ok(())
@@ -220,8 +214,7 @@ impl Lanes {
             // The log's own start would not do. It moves on as files are deleted, and a far peer might never catch it.
             let answer = if have.covers(&self.floor) {
                 let (applied, scopes) = (context.state.frontier().clone(), context.state.scopes().collect());
-                let (base, touches) = self.next_skip(have, context);
-                LaneMessage::Lost { pull, base, applied, scopes, touches }
+                LaneMessage::Lost { pull, base: self.forgotten(), applied, scopes }
             } else {
                 LaneMessage::Pruned(pull, self.floor.clone())
             };

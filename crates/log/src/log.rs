@@ -15,7 +15,6 @@ use seamline_store::{Frontier, Place, Records, Spot};
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
-use super::spare::Needs;
 use super::stranded::Stranded;
 
 #[derive(Serialize, Deserialize)]
@@ -24,7 +23,7 @@ pub(super) enum Entry {
     Base(Frontier),
     Batch(Arc<Batch>),
     /// Stands for history that this log does without, because it is below the floor or lost.
-    Skip(Frontier, Needs),
+    Skip(Frontier),
     /// The gaps that have been reported.
     Noted(Vec<Spot>),
 }
@@ -63,7 +62,7 @@ impl LaneLog {
                 // It would pass over what was lost, which a peer may well have.
                 Entry::Base(base) if has_loss && !index.held.covers(base) => return Ok(()),
                 Entry::Base(base) => index.rebase(base, record.place),
-                Entry::Skip(base, _) => index.skip_to(base),
+                Entry::Skip(base) => index.skip_to(base),
                 Entry::Batch(batch) if batch.follows(&index.held) => index.add(batch.position, record.place),
                 Entry::Batch(batch) => {
                     stranded.add(batch.position, record.place);
@@ -92,17 +91,9 @@ impl LaneLog {
         !self.stranded.is_empty()
     }
 
-    pub fn is_stranded(&self, position: Position) -> bool {
-        self.stranded.place(position).is_some()
-    }
-
     /// A stranded batch that can now be appended.
     pub fn next_stranded(&mut self) -> Result<Option<Arc<Batch>>> {
         self.stranded.next_ready(&self.index.held, |position, place| read(&self.records, position, place))
-    }
-
-    pub fn read_stranded(&self, position: Position) -> Result<Option<Arc<Batch>>> {
-        self.stranded.place(position).map(|place| read(&self.records, position, place)).transpose()
     }
 
     /// For each lane, the last batch within `frontier` that is neither held nor stranded.
@@ -151,8 +142,8 @@ impl LaneLog {
     }
 
     /// Goes on as if it held `base` too.
-    pub fn skip_to(&mut self, base: &Frontier, needs: Needs) -> Result<()> {
-        self.records.append(&codec::encode(&Entry::Skip(base.clone(), needs)))?;
+    pub fn skip_to(&mut self, base: &Frontier) -> Result<()> {
+        self.records.append(&codec::encode(&Entry::Skip(base.clone())))?;
         self.index.skip_to(base);
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use seamline_cluster::{Checkpoint, ClusterMap, Counters, Floor, Pressure};
 use seamline_core::{Group, Position, Scope, ServerId};
-use seamline_store::{Digest, Frontier, State, Touches};
+use seamline_store::{Digest, Frontier, State};
 
 use crate::peers::Peers;
 use crate::{Batch, Condition, Health};
@@ -29,11 +29,11 @@ pub enum ToLog {
 /// From the log to the store.
 pub enum FromLog {
     Safe(Safe),
-    /// What the log no longer has, or never had. If it has `skipped`, the steps that follow leave out batches that the
+    /// What the log no longer has, or never had. If it `has_skipped`, the steps that follow leave out batches that the
     /// store never merged.
     Base {
         base: Frontier,
-        skipped: Option<Skipped>,
+        has_skipped: bool,
     },
     /// The log's last batches, to be stored before the next step or checkpoint.
     Tail(Vec<Arc<Batch>>),
@@ -42,20 +42,6 @@ pub enum FromLog {
         is_done: bool,
     },
     Summary(Box<LogSummary>),
-}
-
-/// That the log has passed over batches which the store never merged.
-pub struct Skipped {
-    /// The scopes that need nothing of those. Every other is out of date for good.
-    pub spared: Vec<Scope>,
-}
-
-impl Skipped {
-    /// Joins it to an earlier one that has yet to be acted on.
-    pub(crate) fn add_to(mut self, earlier: &mut Option<Self>) {
-        self.spared.retain(|scope| earlier.as_ref().is_none_or(|earlier| earlier.spared.contains(scope)));
-        *earlier = Some(self);
-    }
 }
 
 /// Counts the parcels of one run, from 1.
@@ -73,9 +59,9 @@ pub struct Parcel {
 
 /// An own batch that is on two disks, with the causes that it newly names.
 pub struct Safe {
-    pub(crate) position: Position,
+    pub(crate) batch: Arc<Batch>,
     pub(crate) causes: Vec<Position>,
-    /// Those of the causes that have groups, unopened: only the store knows which scopes it will host by then.
+    /// Those of the causes that were not skipped, unopened: only the store knows which scopes it will host by then.
     pub(crate) batches: Vec<Arc<Batch>>,
     pub(crate) groups: Vec<Group>,
     pub(crate) bytes: usize,
@@ -95,7 +81,6 @@ pub struct Replayed {
 pub struct StoreSummary {
     position: Option<Position>,
     frontier: Frontier,
-    pub(crate) touches: Touches,
     digests: BTreeMap<Scope, Digest>,
     pub cluster_map: Arc<ClusterMap>,
     pub floor: Floor,
@@ -144,7 +129,6 @@ impl StoreSummary {
         Self {
             position: state.position(),
             frontier: state.frontier().clone(),
-            touches: state.touches().clone(),
             digests: hosted.map(|(scope, kept)| (scope, kept.digest.shared())).collect(),
             cluster_map,
             floor: floor.clone(),

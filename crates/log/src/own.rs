@@ -8,12 +8,12 @@
 //! cut. So while its neighbours are silent, a server does not go by other peers' acknowledgements until it has been
 //! isolated, and has sent its devices away. If the neighbours are only split off, they can then take the whole site.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_cluster::Tuning;
-use seamline_core::{Group, LaneId, Moment, Position, Scope, fail_point};
+use seamline_core::{Group, LaneId, Moment, Position, fail_point};
 use seamline_store::Frontier;
 
 use super::cause_credit::{CauseCredit, weight};
@@ -41,6 +41,7 @@ pub(super) struct Cause {
 /// An own batch that is not yet applied.
 pub(super) struct Sealed {
     pub position: Position,
+    pub batch: Arc<Batch>,
     pub causes: Vec<Cause>,
     pub groups: Vec<Group>,
     pub bytes: usize,
@@ -70,8 +71,6 @@ pub(super) struct OwnLane {
     /// The log as far as its last batch that is news, and as far as its last that has groups.
     last_news: Option<Position>,
     last_groups: Option<Position>,
-    /// The number of the last own batch that touched each scope.
-    last_touches: BTreeMap<Scope, u64>,
 }
 
 impl OwnLane {
@@ -92,7 +91,6 @@ impl OwnLane {
             credit: CauseCredit::new(tuning.causes_bytes),
             last_news: None,
             last_groups: None,
-            last_touches: BTreeMap::new(),
         }
     }
 
@@ -107,7 +105,7 @@ impl OwnLane {
             bytes: weight(batch, state),
             has_groups: contents.groups > 0,
             is_skipped: false,
-            batch: (contents.groups > 0 && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
+            batch: (self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
         };
         let is_news = contents.touches(|scope| state.hosts(scope));
         self.last_news = is_news.then_some(*position).or(self.last_news);
@@ -123,7 +121,7 @@ impl OwnLane {
             return false;
         }
         for cause in self.causes_mut() {
-            cause.has_groups &= !base.includes(cause.position);
+            cause.is_skipped |= base.includes(cause.position);
         }
         // They weigh nothing, so one batch names them all, and its cut is causally whole.
         let weightless =
@@ -179,15 +177,15 @@ impl OwnLane {
         self.sealed_at + tuning.seal_interval
     }
 
-    /// Adds a batch to the lane, and returns its position and the positions that it comes after.
+    /// Adds a batch to the lane, and returns it.
     ///
     /// It names causes in log order, which keeps its past whole.
     pub fn seal(
         &mut self,
-        (groups, bytes): (Vec<Group>, usize),
+        (groups, contents): (Vec<Group>, Contents),
         floor: &Frontier,
         now: Moment,
-    ) -> (Position, Vec<Position>) {
+    ) -> Arc<Batch> {
         let mut causes = Vec::new();
         let mut causes_bytes = 0;
         let causes_bytes_max = self.credit.bytes_max();
@@ -207,16 +205,10 @@ impl OwnLane {
         self.sealed_at = now;
         let position = Position { lane: self.id, number: self.sealed_number };
         self.credit.on_sealed(position, causes_bytes, self.unnamed.is_empty());
-        self.sealed.push_back(Sealed { position, causes, groups, bytes: bytes + causes_bytes, at: now });
-        (position, after.positions().collect())
-    }
-
-    /// Fills in the gaps of the batch that has just been sealed.
-    pub fn note_touches(&mut self, contents: &mut Contents) {
-        for share in &mut contents.shares {
-            let last = self.last_touches.insert(share.scope, self.sealed_number);
-            share.gap = self.sealed_number - last.unwrap_or(0);
-        }
+        let bytes = contents.bytes as usize + causes_bytes;
+        let batch = Arc::new(Batch { position, after: after.positions().collect(), contents });
+        self.sealed.push_back(Sealed { position, batch: batch.clone(), causes, groups, bytes, at: now });
+        batch
     }
 
     /// Whether there are batches in the log and in no step, and nothing will cause them to be named.

@@ -40,10 +40,6 @@ impl Stranded {
         Some(Position { number, ..last })
     }
 
-    pub fn place(&self, position: Position) -> Option<Place> {
-        self.0.get(&position.lane)?.places.get(&position.number).copied()
-    }
-
     /// A batch that can now be appended. Forgets those that are held by now.
     pub fn next_ready(
         &mut self,

@@ -4,8 +4,7 @@ use seamline_core::{Group, Scope, codec};
 use seamline_store::Frontier;
 use seamline_store::disk::{Result, Volume};
 
-use super::spare::Needs;
-use super::{Lanes, Skipped};
+use super::Lanes;
 use crate::status::Condition;
 
 impl Lanes {
@@ -47,18 +46,12 @@ impl Lanes {
 
     /// Gives up on history that is below the floor, or lost. Whatever the log does have, it keeps: it may be a second copy.
     pub fn skip_to(&mut self, base: &Frontier) -> Result<()> {
-        self.skip_sparing(base, Needs::default())
-    }
-
-    /// The same, and keeps the scopes whose needs are met.
-    pub fn skip_sparing(&mut self, base: &Frontier, met: Needs) -> Result<()> {
         let missing: Frontier = base.beyond(self.log.held()).collect();
         if missing != Frontier::default() {
-            let spared = met.scopes();
-            self.log.skip_to(base, met)?;
+            self.log.skip_to(base)?;
             if self.own.skip_to(&missing) {
                 tracing::warn!("this server is below the floor");
-                Skipped { spared }.add_to(&mut self.skipped);
+                self.has_skipped = true;
             }
         }
         Ok(())

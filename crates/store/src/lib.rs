@@ -16,13 +16,11 @@ mod records;
 mod state;
 #[cfg(feature = "rocksdb")]
 pub mod storage;
-mod touches;
 
 pub use frontier::Frontier;
 pub use records::{Place, Records, Spot, Unchecked};
 pub use state::{
-    Applied, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Readiness, Recount, Remarks,
+    Applied, Copies, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Readiness, Recount, Remarks,
     ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, Sweep, UNWATCHABLE_PREFIXES,
     Unread, late_marker, may_be_lost, with_late_sales,
 };
-pub use touches::Touches;

@@ -9,7 +9,6 @@ use seamline_core::{LaneId, Position, ServerId, fail_point};
 use serde::{Deserialize, Serialize};
 
 use crate::frontier::Frontier;
-use crate::touches::Touches;
 
 /// A device whose bookmark is more restarts old than this is sent its shapes afresh.
 const OWN_LANES_MAX: usize = 16;
@@ -26,8 +25,6 @@ pub(super) struct History {
     own: VecDeque<(Position, Stamp)>,
     /// The lanes that have advanced since this server started.
     pub advanced: Frontier,
-    /// What those batches have touched.
-    pub touches: Touches,
     /// The lane of each other server that advanced last, which is most likely its live one.
     pub latest_lanes: BTreeMap<ServerId, LaneId>,
 }

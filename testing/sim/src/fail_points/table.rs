@@ -3,8 +3,8 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bounds, bulk, busy_forgeries, catching_up, devices, disks, last_copies, last_units,
-    latecomers, leads, legacies, lost_batches, lost_cuts, orders, outboxes, patience, plenty, pruning, rates,
-    rebuilding, restocks, schisms, shifts, slow_sites, slowness, standstills, voters,
+    latecomers, leads, legacies, lost_cuts, orders, outboxes, patience, plenty, pruning, rates, rebuilding,
+    restocks, schisms, shifts, slow_sites, slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -39,12 +39,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("lane-id-from-disk", General, &[Soundness]),
     // After a gap in the lane log, the base that opens a later file does not stand in for what was lost.
     Guard::seeds("base-hides-lost-batches", Outage, &[Progress]),
-    // A server whose state has a batch that no log has any more goes on without it.
+    // A server goes on without a batch that no log has any more, once the floor has passed it.
     Guard::seeds("lost-batch-never-skipped", Outage, &[Progress]),
     // A checkpoint keeps the empty batches that end the log.
     Guard::scene("tail-only-in-logs", disks::a_device_gets_in_although_its_cut_was_on_a_lost_disk_and_in_rotten_logs, &[Progress, Durability]),
-    // And a quiet server stores a step's batches ahead of the step.
-    Guard::scene("tail-has-no-groups", disks::a_batch_that_is_left_in_one_state_reaches_the_hosts_of_other_scopes, &[Progress]),
+    // A state is written with the batches of its steps.
+    Guard::scene("state-keeps-no-batches", disks::a_batch_that_is_left_in_one_state_reaches_the_hosts_of_other_scopes, &[Progress]),
     // A server gives its scopes up only for a peer that had them at the cut that it names.
     Guard::scene("gossip-vouches-for-scopes", disks::two_hosts_do_not_give_a_scope_up_for_a_third_that_has_just_done_so, &[Durability]),
     // Timeouts stretch when every server is slow.
@@ -327,12 +327,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("stuck-seam-is-repaired", voters::a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced, &[Alarm]),
     // A server that can neither replay nor copy what it lacks raises an alarm.
     Guard::scene("dead-end-is-silent", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
-    // It does not go on as if lost batches had left its scope alone.
-    Guard::scene("lost-edits-are-passed-over", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
-    // But it does if they have.
-    Guard::scene("untouched-scope-is-stranded", lost_batches::a_busy_site_goes_on_without_another_sites_lost_batch, &[Progress]),
-    // Also if a later batch of that lane has not.
-    Guard::scene("later-edit-strands-scope", lost_batches::a_site_goes_on_without_a_lost_batch_although_a_later_one_of_that_lane_edits_it, &[Progress]),
+    // A state keeps its copy of a batch until the floor has passed that.
+    Guard::scene("copies-go-before-the-floor", disks::hosts_that_lack_a_batch_which_no_log_has_catch_up, &[Progress]),
     // A router passes on the refusal of a pending sale, although it has given the claim up.
     Guard::scene("late-refusal-is-dropped", patience::pending_sales_are_declined_although_a_commit_outlasts_their_claims, &[Progress]),
     // A slice's refusal waits for no commit, so the claim has time left for the item's own seam.

@@ -34,6 +34,12 @@ impl Map {
         &self.records
     }
 
+    /// Deletes the keys with a prefix, for good.
+    pub fn erase(&mut self, prefix: &[u8]) {
+        self.sync();
+        self.records.retain(|key, _| !key.starts_with(prefix));
+    }
+
     /// A sync covers only what was written before it began.
     pub fn begin_sync(&mut self) {
         self.syncing = self.writes;

@@ -1,4 +1,4 @@
-//! One batch of a busy cluster is bad in every log, and only in the states of one site.
+//! Batches of a busy cluster are bad in every log, and only in the states of one site. Every server must get them back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use seamline_device::Transaction;
 use super::{catch_moment, edit, ids, ms, stage};
 use crate::oracle::Bucket;
 use crate::plan::{Plan, scope};
-use crate::steps::{FOR_GOOD, audit, heal};
+use crate::steps::{FOR_GOOD, audit, copies, heal};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
@@ -91,25 +91,26 @@ fn lose_batches_of_lanes(
     Ok(world)
 }
 
-fn until_south_goes_on(world: &mut World) -> Verdict {
+/// Waits until a host of south has merged something, and then perhaps cuts the power of some servers.
+fn cut_power_as_south_goes_on(world: &mut World, servers: &[u16], delay_ms: Option<u64>) -> Verdict {
     catch_moment(world, "a host of south goes on", |world| {
         let statuses = ids(&[4, 5, 6]).into_iter().filter_map(|host| world.hosts[&host].status(world.now));
-        statuses.map(|status| status.counters.lost_batches).sum::<u64>() > 0
-    })
+        statuses.map(|status| status.counters.applied_groups).sum::<u64>() > 0
+    })?;
+    if let Some(delay) = delay_ms {
+        world.run_for(ms(delay))?;
+        ids(servers).into_iter().for_each(|server| world.cut_server_power(server, Duration::ZERO));
+    }
+    Ok(())
 }
 
-/// South's edits from after the batch are stranded in the logs, and must all be merged, in order. If the batch may have
-/// touched the root, its hosts copy that.
-#[cfg_attr(test, test)]
-pub(crate) fn a_busy_site_goes_on_without_another_sites_lost_batch() -> Verdict {
+/// South's edits from after the batch are stranded in the logs, and must all be merged, in order.
+#[test]
+fn a_busy_site_gets_another_sites_lost_batch() -> Verdict {
     let cases = [None, Some(0), Some(30), Some(300)].into_iter().flat_map(|it| [(it, "north"), (it, "root")]);
     for (seed, (power_cut_ms, edited_last)) in (0..).zip(cases) {
-        let (mut world, hosts) = (lose_a_batch_of_north(Plan::calm(2), seed, edited_last)?, ids(&[4, 5, 6]));
-        until_south_goes_on(&mut world)?;
-        if let Some(delay) = power_cut_ms {
-            world.run_for(ms(delay))?;
-            hosts.iter().for_each(|&host| world.cut_server_power(host, Duration::ZERO));
-        }
+        let mut world = lose_a_batch_of_north(Plan::calm(2), seed, edited_last)?;
+        cut_power_as_south_goes_on(&mut world, &[4, 5, 6], power_cut_ms)?;
         require_all_whole(&mut world)?;
     }
     Ok(())
@@ -117,7 +118,7 @@ pub(crate) fn a_busy_site_goes_on_without_another_sites_lost_batch() -> Verdict 
 
 /// Servers 4 and 5 host both sites, and no server that has the batch does.
 #[test]
-fn hosts_that_lack_a_lost_batch_copy_each_scope_from_another_peer() -> Verdict {
+fn hosts_of_two_sites_get_a_lost_batch_from_hosts_of_one() -> Verdict {
     let mut plan = Plan::calm(2);
     for (site, hosts) in [("north", [1, 4, 5]), ("south", [2, 4, 5])] {
         plan.topology.scopes.insert(scope(site), ids(&hosts));
@@ -125,102 +126,87 @@ fn hosts_that_lack_a_lost_batch_copy_each_scope_from_another_peer() -> Verdict {
     require_all_whole(&mut lose_a_batch_of_north(plan, 0, "south")?)
 }
 
+/// No device may have had to upload anything again, and the hosts must have the marker.
 fn require_all_whole(world: &mut World) -> Verdict {
     heal(world)?;
     audit(world, false)?;
     let is_whole = world.hosts.values().all(|host| host.is_whole(world.now));
-    Rule::Progress.require(is_whole, || "a server stays behind".into())
+    Rule::Progress.require(is_whole, || "a server stays behind".into())?;
+    let rows = copies(world)?;
+    let has_marker = rows.values().any(|hosts| hosts.iter().all(|(_, rows)| rows.contains_key("marker")));
+    let mut statuses = world.hosts.values().filter_map(|host| host.status(world.now));
+    let is_all_kept = has_marker && statuses.all(|status| status.bereft.is_empty());
+    Rule::Durability.require(is_all_kept, || "a lost batch is given up".into())
 }
 
-/// A state knows only the last batch of each lane that touched a scope.
-#[cfg_attr(test, test)]
-pub(crate) fn a_site_goes_on_without_a_lost_batch_although_a_later_one_of_that_lane_edits_it() -> Verdict {
+#[test]
+fn a_site_gets_a_lost_batch_although_a_later_one_of_that_lane_edits_it() -> Verdict {
     for (seed, power_cut_ms) in (0..).zip([None, None, Some(0), Some(30), Some(300)]) {
         let mut world = lose_a_batch_of_north(Plan::calm(2), seed, "south")?;
-        until_south_goes_on(&mut world)?;
-        if let Some(delay) = power_cut_ms {
-            world.run_for(ms(delay))?;
-            ids(&[4, 5, 6]).into_iter().for_each(|host| world.cut_server_power(host, Duration::ZERO));
-        }
+        cut_power_as_south_goes_on(&mut world, &[4, 5, 6], power_cut_ms)?;
         require_all_whole(&mut world)?;
     }
     Ok(())
 }
 
-/// The batches after it edit south too, and must not be taken for a sign that this one did not.
+/// No state has the rows that it wrote.
 #[test]
-fn a_site_does_not_go_on_without_a_lost_batch_that_edited_it() -> Verdict {
-    let mut world = lose_a_batch(Plan::calm(2), 0, ["south", "south"])?;
-    world.run_for(ms(40_000))?;
-    for host in ids(&[4, 5, 6]) {
-        let counters = world.hosts[&host].status(world.now).expect("the server is running").counters;
-        assert!(counters.lost_batches == 0 && counters.dead_ends > 0, "server {host} passes over an edit");
-    }
-    Ok(())
+fn a_site_gets_a_lost_batch_that_edited_it() -> Verdict {
+    require_all_whole(&mut lose_a_batch(Plan::calm(2), 0, ["south", "south"])?)
 }
 
-/// A known bug: limits-4.
 #[test]
-#[should_panic(expected = "it never comes about that a host of south goes on")]
-fn a_site_goes_on_without_a_lost_batch_that_edited_it() {
-    let mut world = lose_a_batch(Plan::calm(2), 0, ["south", "south"]).expect("the scene can be set");
-    until_south_goes_on(&mut world).unwrap();
-}
-
-/// They are of one lane, so the hosts can skip them one at a time.
-#[test]
-fn a_busy_site_goes_on_without_several_lost_batches_of_another() -> Verdict {
+fn a_busy_site_gets_several_lost_batches_of_another() -> Verdict {
     let losses: [&[usize]; 3] = [&[150, 250], &[150, 151], &[50, 150, 152, 350]];
     let cases = [None, Some(0), Some(30), Some(300)].into_iter().flat_map(|it| losses.map(|lost| (it, lost)));
     for (seed, (power_cut_ms, lost)) in (0..).zip(cases) {
         let edited_last = ["north", "root", "south", "north"][seed as usize % 4];
         let mut world = lose_batches(Plan::calm(2), seed, ["north", edited_last], (lost, &[]))?;
-        until_south_goes_on(&mut world)?;
-        if let Some(delay) = power_cut_ms {
-            world.run_for(ms(delay))?;
-            ids(&[4, 5, 6]).into_iter().for_each(|host| world.cut_server_power(host, Duration::ZERO));
-        }
+        cut_power_as_south_goes_on(&mut world, &[4, 5, 6], power_cut_ms)?;
         require_all_whole(&mut world)?;
     }
     Ok(())
 }
 
-/// A known bug: limits-4. Neither batch edited south, but nothing shows which is in the other's past.
 #[test]
-#[should_panic(expected = "it never comes about that a host of south goes on")]
-fn a_busy_site_goes_on_without_lost_batches_of_two_lanes_of_another() {
-    let world = lose_batches_of_lanes(Plan::calm(2), 0, ["north", "north"], (&[100, 350], &[]), Some(120));
-    until_south_goes_on(&mut world.expect("the scene can be set")).unwrap();
+fn a_busy_site_gets_lost_batches_of_two_lanes_of_another() -> Verdict {
+    let steps: (&[usize], &[usize]) = (&[100, 350], &[]);
+    require_all_whole(&mut lose_batches_of_lanes(Plan::calm(2), 0, ["north", "north"], steps, Some(120))?)
 }
 
-/// South's edit is in the second, or in a batch between the two, which the second skip would forget.
+/// Every server loses power again, and with it whatever it had taken back and not synced.
 #[test]
-fn a_site_that_has_skipped_one_lost_batch_does_not_skip_its_own_edit_with_the_next() -> Verdict {
-    for (seed, crossing) in (0..).zip([250, 200]) {
-        let mut world = lose_batches(Plan::calm(2), seed, ["north", "north"], (&[150, 250], &[crossing]))?;
-        world.run_for(ms(60_000))?;
-        let is_whole = |host| world.hosts[&host].is_whole(world.now);
-        if ids(&[4, 5, 6]).into_iter().any(is_whole) {
-            assert_ne!(crossing, 250, "a host passes over an edit");
-            require_all_whole(&mut world)?;
-        }
+fn a_site_gets_forty_lost_batches_although_all_servers_restart_meanwhile() -> Verdict {
+    let lost = Vec::from_iter((0..400).step_by(10));
+    for (seed, power_cut_ms) in (0..).zip([0, 10, 100, 5000]) {
+        let mut world = lose_batches(Plan::calm(2), seed, ["south", "root"], (&lost, &lost))?;
+        cut_power_as_south_goes_on(&mut world, &[1, 2, 3, 4, 5, 6], Some(power_cut_ms))?;
+        require_all_whole(&mut world)?;
     }
     Ok(())
 }
 
-/// South's edits are in the batches of that lane just before and after it, or in it.
+/// South's edits are in a lost batch, between two, or in the batches of that lane just before and after one.
 #[test]
-fn a_site_tells_a_lost_batch_that_edited_it_from_its_neighbours() -> Verdict {
-    let crossings: [&[usize]; 4] = [&[149], &[151], &[149, 151], &[150, 151]];
-    for (seed, crossing) in (0..).zip(crossings) {
-        let mut world = lose_batches(Plan::calm(2), seed, ["north", "south"], (&[150], crossing))?;
-        world.run_for(ms(40_000))?;
-        let status = |host| world.hosts[&host].status(world.now).expect("the server is running");
-        let goes_on = ids(&[4, 5, 6]).into_iter().any(|host| status(host).counters.lost_batches > 0);
-        assert_eq!(goes_on, !crossing.contains(&150), "with edits at {crossing:?}");
-        if goes_on {
-            require_all_whole(&mut world)?;
-        }
+fn a_site_gets_its_edits_wherever_they_are_among_the_lost_batches() -> Verdict {
+    let of_two = [&[250][..], &[200]].map(|crossing| ("north", &[150, 250][..], crossing));
+    let of_one =
+        [&[149][..], &[151], &[149, 151], &[150, 151]].map(|crossing| ("south", &[150][..], crossing));
+    for (seed, (edited_last, lost, crossing)) in (0..).zip(of_two).chain((0..).zip(of_one)) {
+        require_all_whole(&mut lose_batches(Plan::calm(2), seed, ["north", edited_last], (lost, crossing))?)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn states_keep_no_copies_of_what_the_floor_has_passed() -> Verdict {
+    let mut world = lose_a_batch(Plan::calm(2), 0, ["south", "south"])?;
+    require_all_whole(&mut world)?;
+    world.run_for(4 * world.plan.tuning.checkpoint_interval)?;
+    for (server, host) in &world.hosts {
+        let state = host.volumes.state.borrow();
+        let count = state.records().keys().filter(|key| key.starts_with(b"copies/")).count();
+        Rule::Quiet.require(count < 10, || format!("server {server} keeps the copies of {count} steps"))?;
     }
     Ok(())
 }
