@@ -22,7 +22,7 @@ And if the batch had edited their scope, those edits were gone, and this file sa
 
 **Limits.**
 
-- If no state has the batch, a seam that has decided since may [wait for a force](escrow-4-seam-waits-for-a-force.md).
+- If no state has the batch, and a seam has decided since, its voters [give it back](escrow-4-seam-waits-for-a-force.md). If their logs have lost it too, that seam waits for a force.
 - Damage to nothing but the last records before a crash cannot be told from a garbled tail, so two such seam logs still count. For the same reason a garbled tail still rules out a vouch.
 
 **Cost.** The seam log's format, with about six bytes more in a record, and one more write and sync after each lull. Two seam logs that have really lost records now need an operator.

@@ -56,3 +56,30 @@ async fn a_till_brings_its_lost_sales_back_and_an_alarm_names_the_seat_that_was_
     assert_eq!(shown.matches("Double Spend").count(), 1, "an honest till is accused: {shown}");
     assert!(shown.contains("Lost History: till. It has sold 3 units"), "{shown}");
 }
+
+/// No checkpoint has the grant, and the till stays away.
+#[tokio::test]
+async fn a_seam_goes_on_and_keeps_a_seat_sold_although_every_lane_log_is_lost_in_a_crash() {
+    let tables = format!("[tuning]\ncheckpoint_interval_ms = 600000\n{SHIPPED_ROLES}");
+    let mut cluster = Cluster::start_with(3, &tables).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    office.sync().await;
+    office.go_offline(&cluster).await;
+    till.sell("first", &[line("1A", 100)]).await;
+    till.go_offline(&cluster).await;
+    for server in 1..=3 {
+        cluster.kill(server).await;
+    }
+    for server in 1..=3 {
+        fs::remove_dir_all(cluster.path(&format!("data-{server}/lanes"))).unwrap();
+        cluster.restart(server);
+    }
+
+    office.go_online(&cluster, &[1, 2, 3]).await;
+    office.sell("second", &[line("1B", 100)]).await;
+    let again = office.ask(json!({ "op": "sell", "sale": sale("again"), "lines": [line("1A", 100)] })).await;
+    assert_eq!(again["outcome"], "refused", "{again}");
+    till.go_online(&cluster, &[1, 2, 3]).await;
+    office.until(json!({ "op": "order", "sale": sale("first") }), json!({})).await;
+}

@@ -325,6 +325,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("damaged-logs-count-as-sound", voters::two_damaged_seam_logs_stop_the_seam_until_it_is_forced, &[NoOversell]),
     // A leader that waits in vain for an earlier decision is not repaired.
     Guard::scene("stuck-seam-is-repaired", voters::a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced, &[Alarm]),
+    // The seams' log keeps the batches that its decisions come after.
+    Guard::scene("seam-log-keeps-no-batches", voters::a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself, &[Progress]),
+    // And not only until it is next rewritten.
+    Guard::scene("rewrite-drops-the-past", voters::a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself, &[Progress]),
     // A server that can neither replay nor copy what it lacks raises an alarm.
     Guard::scene("dead-end-is-silent", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
     // A state keeps its copy of a batch until the floor has passed that.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use seamline_core::{Scope, ServerId};
+use seamline_device::Transaction;
 use seamline_server::{Epoch, Order, Overview, SeamCondition, SeamStatus};
 
 use super::disks::rot_log;
@@ -533,35 +534,78 @@ fn one_bad_bit_in_each_quiet_seam_log_stops_nothing() -> Verdict {
 }
 
 /// The cluster crashes, and the batches since its checkpoints are then bad in every log. The voters remember a decision
-/// that was among them.
-fn with_last_decision_in_no_log() -> Verdict<World> {
-    let mut world = site_with_stock(0)?;
+/// that was among them. One of its causes may be bad in the seams' logs too, which have since had their memories written again.
+fn with_last_decision_in_no_log(mut world: World, is_bad_in_seam_logs: bool) -> Verdict<World> {
     world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))?;
     let states: Vec<_> =
         world.servers().into_iter().map(|server| (server, world.snapshot(server).state)).collect();
+    // It does not compress, so it shows in the logs.
+    let marker = Vec::from_iter((0..1000).filter(|_| is_bad_in_seam_logs).map(|_| world.dice.number() as u8));
+    if is_bad_in_seam_logs {
+        world.with_app(0, |app| {
+            let put = |tx: &mut Transaction<'_>| tx.put_greatest(scope("north"), "marker", marker.clone());
+            let outcome = app.run.replica.commit(app.now, put);
+            outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
+        })?;
+        world.run_for(ms(200))?;
+    }
     world.with_app(0, |app| app.insist(0, 1))?;
     world.run_for(ms(1000))?;
     (0..2).for_each(|device| world.take_offline(device, FOR_GOOD));
     for (server, state) in states {
         rot_log(&mut world, server);
+        if is_bad_in_seam_logs {
+            let mut log = world.hosts[&server].volumes.seams.borrow_mut();
+            let bytes = log.contents().collect::<Vec<_>>().concat();
+            let offset = bytes.windows(16).position(|window| *window == marker[500..516]);
+            log.flip_bit_at(offset.expect("every voter has kept the batch"));
+        }
         world.hosts.get_mut(&server).expect("the server exists").volumes.state = state;
     }
     world.run_for(ms(40_000))?;
     Ok(world)
 }
 
+fn is_led(world: &World) -> bool {
+    let leads = |server| seam(world, server, scope("north")).condition == SeamCondition::Leading;
+    world.servers().into_iter().any(leads)
+}
+
+/// The other till then buys all that it can, while the first is away. The seams' logs may have been rewritten meanwhile.
+#[cfg_attr(test, test)]
+pub(crate) fn a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself() -> Verdict {
+    for segment_bytes in [Plan::calm(1).tuning.segment_bytes, 1] {
+        let stock = vec![Stock::new(0, scope("north"), false, STOCK)];
+        let mut plan = Plan { stock, near_delay: ms(10), ..one_site(3, 2) };
+        plan.tuning.segment_bytes = segment_bytes;
+        let mut world = stage(plan, 0)?;
+        gather(&mut world)?;
+        come_to_rest(&mut world)?;
+        let mut world = with_last_decision_in_no_log(world, false)?;
+        Rule::Progress.require(is_led(&world), || "the seam waits for an operator".into())?;
+        world.take_offline(1, Duration::ZERO);
+        for _ in 0..STOCK {
+            world.run_for(ms(5000))?;
+            world.with_app(1, |app| app.insist(0, 1))?;
+        }
+        world.run_for(ms(5000))?;
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+    }
+    Ok(())
+}
+
 /// escrow-4 in the README.
 #[test]
 #[should_panic(expected = "the seam waits for an operator")]
-fn a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself() {
-    let world = with_last_decision_in_no_log().unwrap();
-    let leads = |server| seam(&world, server, scope("north")).condition == SeamCondition::Leading;
-    assert!(world.servers().into_iter().any(leads), "the seam waits for an operator");
+fn a_seam_goes_on_by_itself_although_its_own_logs_have_lost_the_batch_too() {
+    let world = site_with_stock(0).and_then(|world| with_last_decision_in_no_log(world, true));
+    assert!(is_led(&world.unwrap()), "the seam waits for an operator");
 }
 
 #[cfg_attr(test, test)]
 pub(crate) fn a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced() -> Verdict {
-    let (mut world, site) = (with_last_decision_in_no_log()?, scope("north"));
+    let (mut world, site) = (with_last_decision_in_no_log(site_with_stock(0)?, true)?, scope("north"));
     let is_alarmed =
         |server| seam(&world, server, site).stalled_ms > 10_000 && !world.hosts[&server].is_whole(world.now);
     assert!(

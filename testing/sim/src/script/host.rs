@@ -60,6 +60,12 @@ impl Host {
         Ok(())
     }
 
+    /// Damages nearly every batch in the lane log.
+    #[cfg(test)]
+    pub fn rot_log(&mut self, dice: &mut Dice) {
+        (0..2000).for_each(|_| self.volumes.lanes.borrow_mut().flip_bit(dice));
+    }
+
     pub fn back_up(&mut self) -> Result {
         self.backup = Some(self.volumes.copy());
         Ok(())

@@ -1,4 +1,4 @@
-//! Random trade, in which two disks go back in time, once or twice. No seed of the simulator loses two.
+//! Random trade, in which two disks go back in time, once or twice, or every lane log rots after a power cut. No seed of the simulator does either.
 //!
 //! Every till comes back, so nothing that one has saved may be missing in the end, and nothing may count twice.
 
@@ -231,6 +231,41 @@ impl Play {
         Ok(())
     }
 
+    /// The power fails, perhaps in the middle of a decision. The tills stay away while the judge buys what it can.
+    fn lose_all_logs(&mut self) -> Result {
+        let (till, item) = (self.dice.one_of(TILLS), self.dice.one_of(COUNTED));
+        self.cluster.with_app(till, |app| app.prepare(item, 6))?;
+        let pause = self.dice.millis(0..=60);
+        self.cluster.run_for(pause)?;
+        TILLS.into_iter().try_for_each(|till| self.connect(till, false))?;
+        let servers = self.servers.clone();
+        for _ in 0..self.dice.within(1..=2) {
+            for &server in &servers {
+                self.cluster.crash(&Node::Server(server))?;
+                self.cluster.host(server)?.rot_log(&mut self.dice);
+            }
+            servers.iter().try_for_each(|&server| self.cluster.start(&Node::Server(server)))?;
+            self.wait("s1 whole and s2 whole and s3 whole")?;
+        }
+        self.cluster.route("judge", servers)?;
+        self.wait("judge synced")?;
+        let mut has_sold = false;
+        for (item, want) in SEATS[..4].iter().map(|&seat| ("arena", seat)).chain(COUNTED.map(|it| (it, "1")))
+        {
+            has_sold |= self.sell("judge", item, want)?;
+        }
+        if !has_sold {
+            return Err("no seam sells anything".into());
+        }
+        self.wait("judge synced")?;
+        self.cluster.route("judge", Vec::new())?;
+        for till in TILLS {
+            self.connect(till, true)?;
+            self.wait(&format!("{till} synced"))?;
+        }
+        Ok(())
+    }
+
     fn judge(&mut self) -> Result {
         for till in TILLS {
             self.connect(till, true)?;
@@ -283,6 +318,20 @@ fn all_that_tills_have_saved_counts_once_after_two_disks_have_gone_back() {
 #[test]
 fn so_it_does_if_they_are_salvaged_before_and_after() {
     play_all(true);
+}
+
+#[test]
+fn seams_go_on_and_sell_nothing_twice_after_every_lane_log_has_rotted() {
+    let play = |seed| {
+        let mut play = Play::new(seed)?;
+        for _ in 0..=seed % 2 {
+            play.trade(120)?;
+            play.lose_all_logs()?;
+        }
+        play.judge()
+    };
+    let failures = (0..48).filter_map(|seed| play(seed).err().map(|error| format!("seed {seed}: {error}")));
+    assert_eq!(Vec::from_iter(failures), [""; 0]);
 }
 
 fn play_all(has_salvages: bool) {

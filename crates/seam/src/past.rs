@@ -1,0 +1,75 @@
+//! The past of the decisions that a voter remembers: the batches that its server has merged since its last checkpoint.
+//!
+//! A decision is synced at once, and the cut that it was made at only with the next checkpoint. If the lanes' logs then lost
+//! a batch of that cut, the voters would remember a decision that can never be emitted, and whose units may have been sold.
+//! The seam could neither go on nor safely be forced. So each record of the seams' log carries the steps that were merged
+//! since the record before, and a start hands their batches to the lanes' log. Whoever remembers a decision that it has made,
+//! or has forgotten one because its cut had it, can then bring that cut back.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use seamline_core::{Bytes, Position, codec};
+use seamline_log::Batch;
+use seamline_store::Frontier;
+use seamline_store::disk::{Result, Volume};
+
+/// With so much waiting, it is written although no voter has anything to write. It would hold up the next decision.
+const UNWRITTEN_BYTES_MAX: usize = 256 << 10;
+
+/// The cut that a step led to, and an encoded list of its batches.
+pub(super) type Step = (Position, Bytes);
+
+#[derive(Default)]
+pub(super) struct Past {
+    unwritten: VecDeque<Step>,
+    unwritten_bytes: usize,
+    /// The files with steps that no checkpoint is known to have, and the last cut of each lane in them.
+    files: BTreeMap<u64, Frontier>,
+    /// What the start has found beyond the state.
+    pub found: Vec<Arc<Batch>>,
+}
+
+impl Past {
+    /// Takes the steps of a record that the start has read. The state has `applied`.
+    pub fn replay(&mut self, file: u64, steps: Vec<Step>, applied: &Frontier) -> Result<()> {
+        for (cut, batches) in steps.into_iter().filter(|(cut, _)| !applied.includes(*cut)) {
+            self.found.extend(codec::decode::<Vec<_>>(&batches).map_err(Volume::Seams.damaged())?);
+            self.files.entry(file).or_default().advance(cut);
+        }
+        Ok(())
+    }
+
+    pub fn add(&mut self, step: Step) {
+        self.unwritten_bytes += step.1.len();
+        self.unwritten.push_back(step);
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.unwritten_bytes >= UNWRITTEN_BYTES_MAX
+    }
+
+    /// The steps for the next record, which goes into this file.
+    pub fn take_unwritten(&mut self, file: u64) -> VecDeque<Step> {
+        if let Some((cut, _)) = self.unwritten.back() {
+            self.files.entry(file).or_default().advance(*cut);
+        }
+        self.unwritten_bytes = 0;
+        std::mem::take(&mut self.unwritten)
+    }
+
+    /// Forgets the steps whose cuts need no keeping any more.
+    pub fn forget(&mut self, is_spent: impl Fn(Position) -> bool) {
+        while self.unwritten.front().is_some_and(|(cut, _)| is_spent(*cut))
+            && let Some((_, batches)) = self.unwritten.pop_front()
+        {
+            self.unwritten_bytes -= batches.len();
+        }
+        self.files.retain(|_, cuts| !cuts.positions().all(&is_spent));
+    }
+
+    /// The oldest file that must be kept.
+    pub fn oldest_file(&self) -> Option<u64> {
+        self.files.keys().next().copied()
+    }
+}
