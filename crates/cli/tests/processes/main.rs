@@ -4,6 +4,7 @@
 
 mod admission;
 mod bad_input;
+mod baskets;
 mod battered;
 mod commands;
 mod console;

@@ -90,6 +90,32 @@ fn a_pending_sale_that_waits_for_one_seam_takes_nothing_else_after_its_first_tur
 }
 
 #[test]
+fn a_pending_sale_claims_a_named_seat_before_any_seat_although_that_line_had_no_answer() {
+    let mut bench = Bench::online();
+    let needs = vec![Need::count(home(), "arena", 1), Need::seats(home(), "arena", ["A"])];
+    let pending = Pending { key: "p".into(), needs: needs.clone(), intent: Bytes::new() };
+    bench.replica.defer(bench.now, pending, |_| Ok::<_, Error>(())).unwrap();
+    bench.poll();
+    bench.receipt();
+    bench.idle_ms(5200);
+    assert!(bench.claims().iter().all(|claim| claim.want == needs[1].want));
+    bench.idle_ms(500);
+    let named = bench.claim();
+    assert_eq!(named.want, needs[1].want);
+
+    // The other line has a whole turn of its own.
+    bench.idle_ms(4000);
+    bench.claims();
+    let right = Right { seats: vec![("A".into(), 0)], ..bench.right(&named, 0..1) };
+    bench.deliver(&right);
+    let any = bench.claim();
+    bench.idle_ms(4000);
+    let right = Right { seats: vec![("B".into(), 0)], ..bench.right(&any, 1..2) };
+    bench.deliver(&right);
+    assert!(bench.replica.can_settle());
+}
+
+#[test]
 fn one_slow_grant_lengthens_no_first_turn_and_other_turns_only_for_a_while() {
     let mut bench = Bench::online();
     defer(&mut bench, "slow", &["cap"]);
