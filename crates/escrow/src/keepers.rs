@@ -60,12 +60,16 @@ impl Draft<'_> {
     /// Why this seam lends nothing of an item that it lacks. A router whose cut has no listing yet, or is ahead of the
     /// keeper's, may ask about one that exists all the same.
     pub(super) fn refusal_of_missing(&mut self, name: &str) -> Refusal {
-        let may_exist = self.awaits_listing(name) || self.item_or_listing(name).is_some();
-        if may_exist { Refusal::Unavailable } else { Refusal::UnknownItem }
+        if self.is_missing_but_may_exist(name) { Refusal::Unavailable } else { Refusal::UnknownItem }
+    }
+
+    /// Whether that is so. A claim must then wait for its next copy, which goes to a keeper that has the listing.
+    pub fn is_missing_but_may_exist(&mut self, name: &str) -> bool {
+        self.awaits_listing(name) || (self.item(name).is_none() && self.item_or_listing(name).is_some())
     }
 
     /// Whether this is a stock scope whose cut has yet to list an item. A request about it must wait for its next copy.
-    pub fn awaits_listing(&mut self, name: &str) -> bool {
+    fn awaits_listing(&mut self, name: &str) -> bool {
         let Some((root, item)) = Slice::parse_name(name).filter(|_| self.cut.catalog().is_some()) else {
             return false;
         };

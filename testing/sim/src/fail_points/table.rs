@@ -223,6 +223,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("replaced-leader-says-sold-out", restocks::nobody_hears_sold_out_from_a_leader_that_has_been_replaced, &[TrueRefusal]),
     // Nor from a cache that may be behind.
     Guard::scene("router-says-sold-out-unchecked", restocks::nobody_hears_sold_out_from_a_router_that_is_behind, &[TrueRefusal]),
+    // The root refuses no claim that a router has sent it for lack of the item's listing.
+    Guard::scene("new-item-is-unavailable", restocks::a_new_item_sells_although_the_tills_server_has_yet_to_hear_of_its_keeper, &[TrueRefusal]),
     // A till that was refused is told when units come back.
     Guard::seeds("refund-wakes-nobody", General, &[OfferedAgain]),
     // An item is "sold out" only when it has no unit left, whatever the size of the order.

@@ -6,9 +6,9 @@ use seamline_core::rights::Refusal;
 use super::{catch_moment, ids, machine, ms, show, stage};
 use crate::machine::SlowLink;
 use crate::oracle::Stock;
-use crate::plan::{Plan, scope};
+use crate::plan::{Plan, STOCK_SCOPES, scope};
 use crate::steps::{FOR_GOOD, audit, come_to_rest, heal};
-use crate::violation::Verdict;
+use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
 /// The customer's till is in the north, and the operator in the south. The item's seam has these voters.
@@ -27,7 +27,11 @@ fn sold_out_in(mut plan: Plan, voters: &[u16]) -> Verdict<World> {
 }
 
 fn ask(world: &mut World) -> Verdict<Result<(), Refusal>> {
-    world.with_app(0, |app| app.insist(0, 1))?;
+    ask_for(world, 0)
+}
+
+fn ask_for(world: &mut World, item: usize) -> Verdict<Result<(), Refusal>> {
+    world.with_app(0, |app| app.insist(item, 1))?;
     let answer = |world: &World| world.handhelds[0].run.as_ref().and_then(|run| run.insistent?.1);
     catch_moment(world, "the customer is answered", |world| answer(world).is_some())?;
     Ok(answer(world).expect("it has just come"))
@@ -69,6 +73,32 @@ pub(crate) fn nobody_hears_sold_out_from_a_router_that_is_behind() -> Verdict {
     }
     restock(&mut world)?;
     assert_eq!(ask(&mut world)?, Ok(()));
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+/// So it sends the claim to the root, which only lists the item.
+#[cfg_attr(test, test)]
+pub(crate) fn a_new_item_sells_although_the_tills_server_has_yet_to_hear_of_its_keeper() -> Verdict {
+    let (mut plan, keeper) = (Plan::calm(2), scope(STOCK_SCOPES[0]));
+    plan.topology.scopes.insert(scope("root"), ids(&[4, 5, 6]));
+    plan.topology.scopes.insert(keeper, ids(&[4, 5, 6]));
+    plan.topology.stock_scopes.insert(keeper);
+    plan.stock = vec![Stock::new(0, scope("root"), false, 1)];
+    let mut world = stage(plan, 0)?;
+    world.run_for(ms(10_000))?;
+    for server in ids(&[1, 2, 3]) {
+        machine(&mut world, server).slow_link =
+            SlowLink { until: FOR_GOOD, round_trip: ms(400), lost_percent: 0 };
+    }
+    world.oracle.sales.stock.push(Stock::new(1, scope("root"), false, 1));
+    world.with_app(1, |app| app.create_item(1))?;
+    catch_moment(&mut world, "the item is created", |world| {
+        world.handhelds[1].run.as_ref().is_some_and(|run| !run.is_waiting())
+    })?;
+    let answer = ask_for(&mut world, 1)?;
+    Rule::TrueRefusal
+        .require(answer.is_ok(), || format!("a customer with time to spare hears {answer:?}"))?;
     heal(&mut world)?;
     audit(&mut world, false)
 }

@@ -1,0 +1,11 @@
+# trade-3: a new item was "unavailable" at once, to a customer with time to spare
+
+**How it showed.** With no fault, on a cluster with a stock scope, a till sold an item just after an operator's creation of it was answered. It heard `unavailable` within 10 ms, of the four seconds that it would have waited.
+
+**Cause.** The till's server had yet to merge the item's listing, so it sent the claim to the root. The root keeps no books of such an item, and refused. A keeper that lacks the listing already said nothing, and waited for the next copy.
+
+**Fix.** The root does the same. The till sends its claim again after a second, and that copy goes to the keeper.
+
+**Cost.** That sale takes a second.
+
+**Test.** The scene `a_new_item_sells_although_the_tills_server_has_yet_to_hear_of_its_keeper`, with the fail point `new-item-is-unavailable`.
