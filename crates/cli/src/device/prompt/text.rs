@@ -32,7 +32,14 @@ fn event(name: &str, event: &Value) -> Vec<String> {
         "gate" => {
             let told = [("sold", "sold"), ("added", "upgraded"), ("ended", "void"), ("scans", "scanned")];
             let facts = |(list, verb)| each(event, list).map(move |fact| format!("{verb}: {}", plain(fact)));
-            told.into_iter().flat_map(facts).collect()
+            let part =
+                |fact: &Value| format!("void: {} of {} {}", size(&fact[2]), plain(&fact[0]), plain(&fact[1]));
+            let lost = facts(("lost", "the sale itself was lost"));
+            told.into_iter()
+                .flat_map(facts)
+                .chain(each(event, "ended_places").map(part))
+                .chain(lost)
+                .collect()
         }
         _ => each(event, "rows").map(row).collect(),
     }
@@ -80,7 +87,11 @@ fn order(order: &Value) -> Vec<String> {
 }
 
 fn line(line: &Value) -> String {
-    let void = if line["ended"] == true { " (void)" } else { "" };
+    let void = match size(&line["ended_places"]) {
+        _ if line["ended"] == true => " (void)".to_owned(),
+        0 => String::new(),
+        count => format!(" ({count} of these void)"),
+    };
     format!("  line {}: {} at {}{void}", plain(&line["line"]), units(line), line["price"])
 }
 
@@ -134,7 +145,12 @@ fn reason(answer: &Value) -> String {
 }
 
 fn count(thing: &Value) -> u64 {
-    each(thing, "units").filter_map(|range| range[1].as_u64()).sum()
+    size(&thing["units"])
+}
+
+/// How many numbers some `[first, count]` ranges have.
+fn size(ranges: &Value) -> u64 {
+    ranges.as_array().into_iter().flatten().filter_map(|range| range[1].as_u64()).sum()
 }
 
 fn each<'a>(object: &'a Value, field: &str) -> impl Iterator<Item = &'a Value> + use<'a> {
@@ -165,6 +181,23 @@ fn plain(value: &Value) -> String {
 #[cfg(test)]
 mod tests {
     use serde_json::json;
+
+    #[test]
+    fn a_refund_of_some_places_is_shown_and_so_is_a_lost_sale() {
+        let line = json!({ "line": "1", "scope": "north", "item": "hall", "units": [[0, 3]], "price": 5,
+            "seats": ["A", "B", "C"], "ended": false, "places": [[2, 3]], "ended_places": [[3, 1]] });
+        let order = json!({ "ok": { "order": { "sale": "s", "state": "confirmed", "lines": [line] } } });
+        let event = json!({ "event": "gate", "ended_places": [["s", "1", [[3, 1], [5, 2]]]], "lost": ["s"] });
+        let mut bytes = Vec::new();
+        [order, event].iter().for_each(|message| super::format(message, &mut bytes));
+        let expected = [
+            "s confirmed",
+            "  line 1: north:hall seat A B C at 5 (1 of these void)",
+            "· void: 3 of s 1",
+            "· the sale itself was lost: s",
+        ];
+        assert_eq!(Vec::from_iter(str::from_utf8(&bytes).unwrap().lines()), expected);
+    }
 
     #[test]
     fn a_sales_name_and_its_outcome_have_a_line_each() {
