@@ -1,4 +1,4 @@
-# limits-13: a cluster of one server gave receipts, and nobody had accepted that (partly fixed)
+# limits-13: a cluster of one server gave receipts, and nobody had accepted that
 
 **How it showed.** A receipt promises that an edit outlasts any one server. With one server it means one disk, and no command said so.
 
@@ -8,9 +8,11 @@
 `init` refuses one server without `--accept-one-disk`, and so does `restore`, unless the backup is of one server too. A running cluster cannot shrink to one, since each of two servers hosts every scope, and no host can be removed.
 A server that is one of several already [founds no cluster of its own](limits-9-lone-founder.md).
 
-Clusters for tests and trials need no flag, since apps' tests and the SDKs' `Cluster` rely on them: the kit's, and `seamline up --servers 1`, whose help and welcome now say what a receipt means there.
-Devices are not told. On such a cluster a receipt still means one disk.
+Clusters for tests and trials were left out at first. Now `up --servers 1` needs the same flag, and so do the kit and each SDK's `Cluster`, which start three servers by default.
+Apps' tests relied on one server for `cluster.sync`, after which each device has what the others had committed. So that now catches up with every host, as a new gateway does.
 
-**Cost.** A script that runs `init` for one server needs the flag. None of ours does.
+**Cost.** A script that makes a cluster of one server needs the flag. An app's test runs three servers, and one that relied on `device.sync` to see another device's edits must use `cluster.sync`, as three of ours did.
+The JSON request `sync` has a new field, `every_host`.
 
-**Test.** `no_cluster_of_one_server_is_made_until_its_operator_accepts_that_a_receipt_means_one_disk`, on processes. For the kit's one server, `a_lone_server_gives_no_receipt` is still expected to fail.
+**Tests.** On processes, `no_cluster_of_one_server_is_made_until_its_operator_accepts_that_a_receipt_means_one_disk` and `up::but_only_if_its_user_accepts_that_a_receipt_means_one_disk`.
+In the kit, `a_lone_server_gives_no_receipt` and the two after it. Each SDK has "a cluster has one server only if its test accepts that".

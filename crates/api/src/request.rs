@@ -32,7 +32,10 @@ pub enum Op {
         prefix: Option<String>,
     },
     Status {},
-    Sync {},
+    Sync {
+        #[serde(default)]
+        every_host: bool,
+    },
     SetOffline {
         offline: bool,
     },

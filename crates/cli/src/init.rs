@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 
 use crate::config::{ClusterDirectory, Config};
 
-pub const ONE_DISK_WARNING: &str = "that configuration has one server, so a receipt would mean one disk: lose it, and all that \
-came after the last backup is gone. List three servers, or add --accept-one-disk";
+pub const ONE_DISK_WARNING: &str = "that cluster would have one server, so a receipt would mean one disk: lose it, and all that \
+came after the last backup is gone. Give it three servers, or add --accept-one-disk";
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -168,6 +168,10 @@ impl RawDevice {
         Ok(self.device()?.sync().await?)
     }
 
+    async fn sync_with_every_host(&self) -> Result<()> {
+        Ok(self.device()?.sync_with_every_host().await?)
+    }
+
     fn set_offline(&self, offline: bool) -> Result<()> {
         Ok(self.device()?.set_offline(offline)?)
     }

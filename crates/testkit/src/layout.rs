@@ -14,8 +14,10 @@ const HOSTS_PER_SCOPE: usize = 3;
 /// What a cluster consists of. The first three servers host every scope.
 #[derive(Debug, Clone)]
 pub struct Layout {
-    /// One by default, which starts fastest. It takes three to go on selling while one is stopped.
+    /// Three by default, which go on selling while one is stopped.
     pub servers: u16,
+    /// Allows a single server, although a receipt then means one disk.
+    pub accept_one_disk: bool,
     /// The root scope's name: by default `tour`.
     pub root: &'static str,
     /// The other scopes' names: by default `north` and `south`.
@@ -33,7 +35,8 @@ struct RolesFile {
 impl Default for Layout {
     fn default() -> Self {
         Self {
-            servers: 1,
+            servers: 3,
+            accept_one_disk: false,
             root: "tour",
             sites: &["north", "south"],
             roles: include_str!("../../../docs/roles.toml"),
@@ -43,6 +46,10 @@ impl Default for Layout {
 
 impl Layout {
     pub(crate) fn topology(&self, addresses: impl Iterator<Item = SocketAddr>) -> Topology {
+        assert!(
+            self.servers != 1 || self.accept_one_disk,
+            "with one server a receipt would mean one disk: ask for more, or set `accept_one_disk`"
+        );
         let info = |address: SocketAddr| ServerInfo { address: address.to_string(), region: String::new() };
         let servers: BTreeMap<_, _> = (1..=self.servers).map(ServerId).zip(addresses.map(info)).collect();
         let hosts: Vec<_> = servers.keys().copied().take(HOSTS_PER_SCOPE).collect();

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use seamline_core::Topology;
-use seamline_device::{Device, Options, Scope, ServerId, Token};
+use seamline_device::{Device, Error, Options, Scope, ServerId, Token};
 use seamline_link::Authority;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -36,7 +36,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts the default [`Layout`]: one server, the root `tour`, and the sites `north` and `south`.
+    /// Starts the default [`Layout`]: three servers, the root `tour`, and the sites `north` and `south`.
     pub async fn start() -> Self {
         Self::start_with(Layout::default()).await
     }
@@ -84,13 +84,21 @@ impl Cluster {
         open(Options { is_offline: true, ..self.options(&device.identity().name) }).await
     }
 
-    /// Waits until these devices, which must be online, have sent all that they have and caught up with their servers.
+    /// Waits until these devices, which must be online, have sent all that they have and caught up with the running hosts.
     ///
-    /// With one server, each then has all that the others had committed. With more, that may be a moment later, so
-    /// use [`eventually`].
+    /// With up to three servers, each then has all that the others had committed. With more, that may be a moment later,
+    /// so use [`eventually`].
     pub async fn sync(&self, devices: &[&Device]) {
         for device in devices.iter().chain(devices) {
-            let synced = in_time(&format!("{device:?} to sync"), device.sync()).await;
+            let syncing = async {
+                device.sync().await?;
+                let hosts = self.topology.hosts(device.home());
+                for host in hosts.into_iter().filter(|host| self.servers.contains_key(host)) {
+                    device.sync_with(host).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            let synced = in_time(&format!("{device:?} to sync"), syncing).await;
             synced.unwrap_or_else(|error| panic!("{device:?} could not sync: {error}"));
         }
     }

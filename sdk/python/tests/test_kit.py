@@ -37,6 +37,13 @@ def test_the_later_write_wins_though_it_was_made_offline() -> None:
             office.read(lambda view: view.get_json("north", "job/priority", Job))
 
 
+def test_a_cluster_has_one_server_only_if_its_test_accepts_that() -> None:
+    with pytest.raises(RuntimeError):
+        Cluster(servers=1)
+    with Cluster(servers=1, accept_one_disk=True) as cluster:
+        cluster.device("till", "north")
+
+
 def test_a_delivery_that_is_booked_twice_is_added_once() -> None:
     with Cluster() as cluster:
         office = cluster.device("office", "north", "operator")

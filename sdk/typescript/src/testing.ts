@@ -22,15 +22,16 @@ export class Cluster implements AsyncDisposable {
   readonly #process: ChildProcess;
   readonly #exited: Promise<unknown>;
 
-  private constructor(servers: number) {
+  private constructor(servers: number, acceptOneDisk: boolean) {
     const up = ["up", "--supervised", "--dir", this.#directory, "--servers", String(servers)];
+    if (acceptOneDisk) up.push("--accept-one-disk");
     this.#process = spawn(COMMAND, up, { stdio: ["pipe", "pipe", "inherit"] });
     this.#exited = once(this.#process, "exit").catch((error: unknown) => error);
   }
 
-  /** Starts a cluster, by default of one server, and resolves once it serves. */
-  static async start({ servers = 1 } = {}): Promise<Cluster> {
-    const cluster = new Cluster(servers);
+  /** Starts a cluster, and resolves once it serves. With one server a receipt means one disk, so that needs `acceptOneDisk`. */
+  static async start({ servers = 3, acceptOneDisk = false } = {}): Promise<Cluster> {
+    const cluster = new Cluster(servers, acceptOneDisk);
     const cause = await Promise.race([once(cluster.#process.stdout!, "data").then(() => null), cluster.#exited]);
     if (cause === null) return cluster;
     await cluster.close();
@@ -51,9 +52,9 @@ export class Cluster implements AsyncDisposable {
     return device;
   }
 
-  /** With one server, each of these devices then has all that the others had committed. They must be online. */
-  async sync(...devices: Pick<Device, "sync">[]): Promise<void> {
-    for (const device of [...devices, ...devices]) await device.sync(PATIENT);
+  /** With up to three servers, each of these devices then has all that the others had committed. They must be online. */
+  async sync(...devices: Pick<Device, "request">[]): Promise<void> {
+    for (const device of [...devices, ...devices]) await device.request({ op: "sync", every_host: true, ...PATIENT });
   }
 
   /** Closes its devices, stops its servers, and deletes their data. */

@@ -33,6 +33,12 @@ test("the later write wins though it was made offline", async () => {
   assert.deepEqual(shown(), ["done", 9]);
 });
 
+test("a cluster has one server only if its test accepts that", async () => {
+  await assert.rejects(Cluster.start({ servers: 1 }));
+  await using cluster = await Cluster.start({ servers: 1, acceptOneDisk: true });
+  await cluster.device("till", "north");
+});
+
 test("a delivery that is booked twice is added once", async () => {
   await using cluster = await Cluster.start();
   const { stock } = await cluster.device("office", "north", "operator");

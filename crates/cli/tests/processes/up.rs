@@ -71,7 +71,16 @@ async fn with_three_servers_by_default() {
 
 #[tokio::test]
 async fn with_one_server() {
-    starts_stops_and_carries_on(&["--servers", "1"], 1).await;
+    starts_stops_and_carries_on(&["--servers", "1", "--accept-one-disk"], 1).await;
+}
+
+#[tokio::test]
+async fn but_only_if_its_user_accepts_that_a_receipt_means_one_disk() {
+    let directory = TempDir::new().unwrap();
+    let mut command = seamline("up");
+    command.args(["--supervised", "--servers", "1", "--dir"]).arg(directory.path()).stdin(Stdio::null());
+    assert_fails(&mut command, "a receipt would mean one disk").await;
+    assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
 #[tokio::test]

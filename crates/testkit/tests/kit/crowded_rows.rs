@@ -18,7 +18,7 @@ async fn report_photos(cluster: &Cluster, phones: u8) -> Device {
         report.await.expect("a commit");
         phone.sync().await.expect("a sync");
     }
-    desk.sync().await.expect("a sync");
+    cluster.sync(&[&desk]).await;
     desk
 }
 

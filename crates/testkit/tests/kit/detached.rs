@@ -13,7 +13,7 @@ async fn a_large_fetch_for_update_has_no_half_group() -> Result<(), Error> {
     for index in 0..10 {
         writer.transact(|tx| tx.put(north, &format!("job/7/photo/{index}"), vec![0; 100_000])).await?;
     }
-    writer.sync().await?;
+    cluster.sync(&[&writer, &reader]).await;
     let transfers = tokio::spawn(async move {
         let transfer = || {
             writer.transact(|tx| {
@@ -45,7 +45,7 @@ async fn a_large_busy_prefix_is_fetched_as_one_state() -> Result<(), Error> {
     for index in 0..30 {
         writer.transact(|tx| tx.put(north, &format!("job/7/photo/{index}"), vec![0; 100_000])).await?;
     }
-    writer.sync().await?;
+    cluster.sync(&[&writer, &reader]).await;
     let transfers = tokio::spawn(async move {
         let transfer = || {
             writer.transact(|tx| {

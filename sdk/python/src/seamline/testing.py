@@ -8,6 +8,7 @@ from tempfile import TemporaryDirectory
 from typing import Self
 
 from ._device import Device
+from ._waiting import wait_for
 
 PATIENCE = 120
 """Seconds. Only a failing test waits this long."""
@@ -17,13 +18,15 @@ class Cluster:
     """Real servers, run by `seamline up`, with the root `tour` and the sites `north` and `south`.
 
     The command is taken from the variable `SEAMLINE`, or else from the path.
+    With one server a receipt means one disk, so that needs `accept_one_disk`.
     """
 
-    def __init__(self, *, servers: int = 1) -> None:
+    def __init__(self, *, servers: int = 3, accept_one_disk: bool = False) -> None:
         self._command = os.environ.get("SEAMLINE", "seamline")
         with ExitStack() as cleanup:
             self._directory = Path(cleanup.enter_context(TemporaryDirectory(prefix="seamline-")))
             up = [self._command, "up", "--supervised", "--dir", str(self._directory), "--servers", str(servers)]
+            up += ["--accept-one-disk"] if accept_one_disk else []
             process = subprocess.Popen(up, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
             cleanup.callback(process.communicate)  # That closes its input, which stops it, and waits.
             if not (process.stdout and process.stdout.readline()):
@@ -42,9 +45,9 @@ class Cluster:
         return device
 
     def sync(self, *devices: Device) -> None:
-        """With one server, each of these devices then has all that the others had committed. They must be online."""
+        """With up to three servers, each of these devices then has all that the others had committed. They must be online."""
         for device in devices * 2:
-            device.sync(PATIENCE)
+            wait_for(device._raw.sync_with_every_host(), PATIENCE)
 
     def close(self) -> None:
         """Closes its devices, stops its servers, and deletes their data."""

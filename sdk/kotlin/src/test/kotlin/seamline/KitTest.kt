@@ -41,6 +41,12 @@ class KitTest {
     }
 
     @Test
+    fun `a cluster has one server only if its test accepts that`() = runBlocking<Unit> {
+        assertFailsWith<IllegalStateException> { Cluster.start(servers = 1) }
+        Cluster.start(servers = 1, acceptOneDisk = true).use { it.device("till", "north") }
+    }
+
+    @Test
     fun `a delivery that is booked twice is added once`() = runBlocking {
         Cluster.start().use { cluster ->
             val office = cluster.device("office", "north", role = "operator")

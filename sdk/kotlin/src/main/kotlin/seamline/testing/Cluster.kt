@@ -10,6 +10,7 @@ import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeout
 import seamline.Device
 import seamline.Scope
+import seamline.offload
 
 private val COMMAND = System.getenv("SEAMLINE") ?: "seamline"
 
@@ -25,10 +26,11 @@ class Cluster private constructor(private val directory: File, private val proce
     private val devices = mutableListOf<Device>()
 
     companion object {
-        /** Starts a cluster, and waits until it serves. */
-        suspend fun start(servers: Int = 1): Cluster = withContext(Dispatchers.IO) {
+        /** Starts a cluster, and waits until it serves. With one server a receipt means one disk, so that needs [acceptOneDisk]. */
+        suspend fun start(servers: Int = 3, acceptOneDisk: Boolean = false): Cluster = withContext(Dispatchers.IO) {
             val directory = Files.createTempDirectory("seamline-").toFile()
-            val cluster = Cluster(directory, launch("up", "--supervised", "--dir", directory.path, "--servers", "$servers"))
+            val consent = if (acceptOneDisk) arrayOf("--accept-one-disk") else emptyArray()
+            val cluster = Cluster(directory, launch("up", "--supervised", "--dir", directory.path, "--servers", "$servers", *consent))
             if (cluster.process.inputStream.read() < 0) {
                 cluster.close()
                 error("`seamline up` could not start a cluster: its standard error says why")
@@ -50,9 +52,9 @@ class Cluster private constructor(private val directory: File, private val proce
             sync(it)
         }
 
-    /** With one server, each of these devices then has all that the others had committed. They must be online. */
+    /** With up to three servers, each of these devices then has all that the others had committed. They must be online. */
     suspend fun sync(vararg devices: Device) = withContext(Dispatchers.IO) {
-        withTimeout(PATIENCE) { repeat(2) { devices.forEach { it.sync() } } }
+        withTimeout(PATIENCE) { repeat(2) { devices.forEach { offload { it.raw.syncWithEveryHost() } } } }
     }
 
     /** Closes its devices, stops its servers, and deletes their data. */
