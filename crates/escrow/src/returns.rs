@@ -147,9 +147,12 @@ impl Draft<'_> {
             return None;
         }
         let places = loan.places(&freed);
-        // What a return costs is charged to the budget for large loans, whatever it comes to.
-        let free_runs = self.item(name).map_or(0, |item| item.free.ranges().len());
-        self.note_grant_read(free_runs);
+        if !self.has_room_among_free(name, &places) {
+            return None;
+        }
+        if !self.make_room_in_loan(&loan, &(&loan.out - &freed)) {
+            return None;
+        }
 
         let freezing = self.frozen_on_return(name, &loan, &places)?;
         let twice = self.leave_to_audit(name, &places, !freezing.is_empty())?;
