@@ -13,4 +13,6 @@ So the sale did not ask about that line again until it had the first one's units
 **Test.** The scene `pending_sales_do_not_queue_for_one_line_once_another_is_known_to_be_sold_out`, with twelve such sales and syncs of 6 s. Without the fix five are still pending after 40 syncs' time. With it none is after 15.
 The seed passes too, but that proves little: the fix changes its run before the famine begins, and that famine still takes some 155 s.
 
+**An attack** played that scene 45 ways: with syncs of 2, 6 and 15 s, two or three lines in several orders, and the sold line restocked meanwhile or not. Every sale was settled within 41 syncs, and no promise was broken.
+
 **What it does not change.** A sale whose sold-out line was skipped, or whose refusal was lost, still waits for its first line before it asks. Each round settles a sale, so that costs only time.

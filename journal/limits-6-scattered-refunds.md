@@ -16,6 +16,9 @@ So is `a_refund_is_taken_however_scattered_the_free_units_are`, for the bound on
 - We built a cap on grants: the seam judges the whole claim, but lends at most 1,048,576 units, and the till claims the rest. On real processes over loopback, a sale of 32 times that took 0.4 s and one of 256 times took 3 s, where each had taken 0.01 s.
   One of 2,048 times was refused as `unavailable` after 4 s, with all of it in stock. That meets every such sale, and the bug only one with half a million separate gaps, so it was taken out.
   Several grants in one decision would save the round trips. But a claim has one open loan, and a sale's row names each grant, so that only moves the bound.
+- We took both bounds away, and left such refunds to the budget for large loans. Both expected failures then pass. But a decision copies the free units and writes the loan whole, and a budget only spaces decisions out.
+  After a till had refunded every other unit, the return of one more took 24 ms at 262,144 runs, 159 ms at a million and 573 ms at two million, in a decision of 4 MB. The next large claim got a right of 8.8 MB, in more runs than a group may use.
+  So one tampered till could stop every sale of its scope, which is worse than refunds that wait. The attempt and its undoing are both in the history, under this bug's name.
 - A full fix is to keep a large loan in pages, and to read only those that a return names. That has not been tried: the merging of two epochs' loans, the restore, the reports and the audit of the books all take a loan to be one row.
 
 **Cost.** The waiting rows, which are retried within the budget for large loans. The format of a loan changes. The largest loan has eight times the runs, so one return of it holds its leader up for about as much longer.
