@@ -399,3 +399,117 @@ fn a_line_that_is_put_off_twice_in_a_row_is_claimed_again_before_tills_stock_up_
     }
     assert_eq!(bench.claim().item, "mug");
 }
+
+/// Its server counts both claims against the role's limit, until the slow one has its answer or lapses.
+#[test]
+fn a_sale_is_not_too_many_for_its_own_replaced_claim() {
+    for is_pending in [true, false] {
+        let mut bench = Bench::online();
+        let needs = vec![Need::count(home(), "cap", 4)];
+        let basket = (!is_pending).then(|| bench.reserve(&needs));
+        if is_pending {
+            let pending = Pending { key: "p".into(), needs, intent: Bytes::new() };
+            let dot = bench.replica.defer(bench.now, pending, |_| Ok::<_, Error>(())).unwrap().dot.unwrap();
+            bench.poll();
+            bench.cut(&[dot], Vec::new());
+        }
+        let slow = bench.claim();
+        bench.stock_up("cap", 0..1);
+        bench.idle_ms(1000);
+        let smaller = bench.claim();
+        refuse(&mut bench, &smaller, Refusal::HoldsTooMany);
+        assert!(
+            basket.is_none_or(|basket| bench.replica.decision(basket).is_none())
+                && !bench.replica.can_settle()
+        );
+
+        bench.grant(&slow, 1..5);
+        assert!(
+            basket
+                .map_or(bench.replica.can_settle(), |basket| bench.replica.decision(basket) == Some(Ok(())))
+        );
+    }
+}
+
+/// The slow claim takes the last units, so the seam has none for the smaller one that replaces it.
+#[test]
+fn a_hold_takes_the_grant_of_its_own_replaced_claim() {
+    let mut bench = Bench::online();
+    let basket = bench.replica.hold(bench.now, Need::count(home(), "mug", 5), WAIT).unwrap();
+    let slow = bench.claim();
+    let others = [0, 1].map(|unit| {
+        (bench.replica.hold(bench.now, Need::count(home(), "mug", 1), WAIT).unwrap(), bench.claim(), unit)
+    });
+    for (other, claim, unit) in others {
+        bench.grant(&claim, unit..unit + 1);
+        bench.replica.release(other);
+    }
+    bench.idle_ms(1100);
+    let smaller = bench.claim();
+    refuse(&mut bench, &smaller, Refusal::NoneNow);
+    bench.grant(&slow, 5..10);
+    assert_eq!((bench.replica.decision(basket), bench.receipt()), (Some(Ok(())), Vec::new()));
+}
+
+/// Each hold is for an item of its own. Grants come at any time, and syncs end or fail at any time.
+#[test]
+fn whatever_the_disk_does_a_hold_that_was_granted_is_kept_and_one_that_was_refused_is_not() {
+    use rand::{Rng, SeedableRng};
+    for seed in 0..400 {
+        let (mut random, mut bench) = (rand_chacha::ChaCha8Rng::seed_from_u64(seed), Bench::online());
+        let (mut waiting, mut told, mut claims, mut rights) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let (mut seen, mut shown) = (std::collections::BTreeSet::new(), Vec::new());
+        let row = |right: &Right| register(&right.grant.right_key(), seamline_core::codec::encode(right));
+        for step in 0..=60 {
+            bench.holds_syncs = true;
+            match if step == 60 { 9 } else { random.random_range(0..10) } {
+                0 | 1 => {
+                    let need = Need::count(home(), format!("item-{step}"), 1);
+                    waiting.push((bench.replica.hold(bench.now, need.clone(), WAIT).unwrap(), need.item));
+                }
+                2 | 3 if !claims.is_empty() => {
+                    let claim = claims.swap_remove(random.random_range(0..claims.len()));
+                    rights.push(bench.right(&claim, 0..1));
+                    let news = vec![register(&format!("news-{step:02}"), "")];
+                    bench.cut(&[], vec![(RIGHTS, vec![row(rights.last().unwrap())]), (FIRST_SHAPE, news)]);
+                }
+                4 => bench.idle_ms(2100),
+                5..=7 => bench.held_sync.take().into_iter().for_each(|witness| bench.sync(witness)),
+                8 if bench.held_sync.take().is_some() => {
+                    bench.replica.synced(bench.now, Err(SyncFailure::Witness("worn out".into())));
+                }
+                9 => {
+                    bench.holds_syncs = false;
+                    waiting.clear();
+                    if random.random() {
+                        bench.cut_power()
+                    } else {
+                        bench.restart()
+                    }
+                    bench.connect();
+                    if step == 60 {
+                        rights.extend(Vec::from_iter(claims.iter().map(|claim| bench.right(claim, 0..1))));
+                    }
+                    bench.cut(&[], vec![(RIGHTS, rights.iter().map(row).collect())]);
+                    bench.idle_ms(100);
+                }
+                _ => {}
+            }
+            claims.extend(bench.claims().into_iter().filter(|claim| seen.insert(claim.id)));
+            bench.receipt();
+            waiting.retain(|(hold, item)| {
+                let decision = bench.replica.decision(*hold);
+                told.extend(decision.map(|decision| (item.clone(), decision.is_ok())));
+                let is_over = decision.is_some() || bench.replica.check_deciding(*hold).is_err();
+                is_over.then(|| bench.replica.release(*hold)).is_none()
+            });
+            let earlier = std::mem::replace(&mut shown, bench.shown());
+            assert!(earlier.iter().all(|row| shown.contains(row)), "seed {seed}: the view goes back");
+        }
+        for (item, is_granted) in told {
+            let is_held = bench.replica.holdings().iter().any(|held| held.item == item);
+            assert_eq!(is_held, is_granted, "seed {seed}: {item}");
+        }
+    }
+}

@@ -191,3 +191,19 @@ fn a_claim_that_was_refused_does_not_make_its_own_sales_next_one_too_many() {
     let second = claim_after(Some(10), pending(1), meanwhile, pending(2));
     assert_eq!(second, Err(vec![(ClaimId(2), Refusal::Unavailable)]));
 }
+
+/// The till holds nothing, and would hand the first hold's grant back.
+#[test]
+fn a_hold_that_has_had_no_answer_does_not_make_the_next_one_too_many() {
+    for is_told in [false, true] {
+        let meanwhile = |allowances: &mut Allowances, _: &dyn Fn(&mut Allowances, Claim) -> bool| {
+            if is_told {
+                refuse(allowances, Refusal::Unavailable);
+            }
+        };
+        assert_eq!(
+            claim_after(None, hold(1), meanwhile, hold(2)),
+            Err(vec![(ClaimId(2), Refusal::Unavailable)])
+        );
+    }
+}
