@@ -13,15 +13,14 @@ A kill may have come between a sale and its witness. If that sale were shown, a 
 
 A reserve file would have been less code. But it must be as large as a flush, some 20 MiB, and whatever is filling the disk takes the room as soon as it is given up.
 
-**What is left.** These fail to open, as before, and lose nothing. Each has an expected failure.
+**A new holder.** At first a restored copy did not open, and a device could neither follow a restore of the cluster nor give up a lost cut, since each must record a new holder. Now that write waits in memory with the open's own.
+The holder claims nothing until it is on the disk, so it may be forgotten: the next open finds the same files, and comes to the same conclusion. The app may thus be told of several holders, none of which had a right.
+A device whose outbox is empty calls no server until it has room, so only then does it hear of a lost cut.
 
-| case | why |
-| --- | --- |
-| A restored copy, or a device that has lost its witness. | It must record its new holder before the app is told of it. |
-| A device that was killed in the middle of a sale or an open, on a disk that cannot even overwrite, as one that copies on write may not. | The sale can be neither witnessed nor, for good, undone. |
-
-Nor can a device on a full disk follow a restore of the cluster, or give up a lost cut. It uploads once it has room. `a_till_on_a_full_disk_uploads_to_a_restored_cluster` is expected to fail.
+**What is left.** A device that was killed in the middle of a sale or an open fails to open on a disk that cannot even overwrite, as one that copies on write may not. It loses nothing.
+If it showed the sale, an earlier backup could sell those units again. If it did not, the next open would bring back a sale that the app had been told was not there, since this one can leave no trace.
+That would take every open to drop what is unsaved, and yet keep what the witness has. `a_till_that_was_killed_in_a_sale_opens_where_nothing_can_be_overwritten` is expected to fail.
 
 **Cost.** None with room, and no encoding changes. On a disk that is nearly full, each try may merge the whole journal before it fails, and holds the device meanwhile. Each open on a full disk uploads the whole outbox again.
 
-**Test.** `salvage::a_device_opens_on_a_full_disk` was the expected failure. `full_disks::` has the rest, on processes, and `crates/device-store/src/tests.rs` has two of a read-only store.
+**Test.** `salvage::a_device_opens_on_a_full_disk` was the expected failure. So were `a_restored_copy_opens_on_a_full_disk` and `a_till_on_a_full_disk_uploads_to_a_restored_cluster`. `full_disks::` has those and the rest, on processes, and `crates/device-store/src/tests.rs` has two of a read-only store.

@@ -18,11 +18,11 @@ Servers skip those that they have, and take the others as they take [any outbox]
 
 We rejected a list of spent units from the till's view. The view keeps no right that is used up, the lender could not tell a lost grant from a retired one, and the sale itself would have stayed lost.
 
-**Cost.** Up to 4 MiB more on each device's disk, and each group is written there a second time, with the cut that covers it. That was not measured. The device's format changes, and the wire does not.
+**Cost.** Up to 4 MiB more on each device's disk, and at first each group was written there a second time. The device's format changes, and the wire does not.
 After a lost cut a device uploads all that it has kept, before any newer edit. No server can check its sales on lost rights, and [an alarm says so](stranded-1-honest-till-spent-twice.md).
 
 **Older groups.** 4 MiB were too few for a busy device while the third host was away. So before it drops any, a device now [consults](../crates/device/src/replica/third_disk.rs) its home's hosts, and keeps all that three of them have not confirmed.
-That costs three empty reads for every 4 MiB, repeated every few seconds while a host is away and the device commits, and up to 128 MiB of its disk for that long. No format changes.
+That costs three empty reads for every 4 MiB, repeated every few seconds while a host is away and the device commits, and some of its disk for that long. No format changes.
 
 **After a salvage.** A salvage dropped those groups. It cannot wait to be told that its cut is lost, since the cut's name may be among the damage. So it now puts all that are intact back into the outbox, with stand-ins for the rest.
 The server's marks take out again those that it has, before any is sent. A sale that it lacks is taken as [any salvaged one](uploads-4-salvage-and-lost-cut.md), and its lender is told.
@@ -32,15 +32,18 @@ The cost is a larger outbox until the first cut. And if the cluster is restored 
 So a move now [consults](../crates/device/src/shell/moving.rs) the old home's hosts, and fails with a clear error unless three have it all, or all if there are fewer. The cost is that no device can leave a home while fewer than three of its hosts are up.
 The test is `moving::it_waits_until_three_hosts_have_what_it_wrote`.
 
-**What is left.** A restore of the cluster drops those groups on purpose.
+**However many.** At first no more than 128 MiB were kept. We tried keeping up to a quarter of the disk's free room, in the commit "Try keeping covered groups for as long as the disk has room", and undid it:
+putting 488 MiB back took 2,993 MiB of memory. The 128 MiB were [too much for a handheld already](copies-1-requeued-in-memory.md). Now that nothing reads them all into memory, a device keeps half as many bytes as its disk has free, and at least 128 MiB.
 
-- Past 128 MiB the oldest are dropped all the same. We first had no bound. But then one dead server fills the disk of every busy gateway, and all of it must go back into the outbox in one write.
-  We then tried keeping up to a quarter of the disk's free room, in the commit "Try keeping covered groups for as long as the disk has room", and undid it. It kept the oldest group, but on real files putting 488 MiB back took 9 s and 2,993 MiB of memory.
-  A handheld would be killed each time that it was told to start over, and its newer sales, which no server has, would never leave. At that rate even 128 MiB take some 800, which was not measured.
-  Leaving the groups in place would mend only that write: the first cut after it and a salvage each read them all into memory too. Paging all three was not built.
-  A finite disk must at some point drop them or stop selling. `a_group_is_uploaded_again_however_much_has_followed_it` is expected to fail.
-- The device's copy is the third, and can be lost too: by damage, or by a restore of the device. The first cut after a salvage drops it too, for the groups before a damaged one.
+Some bound there must be. A host may stay away for ever, the device must go on saving edits, and its disk is finite. The half is a choice: a salvage needs room for two copies of the files.
+The cost is up to a third of the room that the disk had, while a host is away. The file does not shrink afterwards, but its room is used again.
+
+**What is left.** A restore of the cluster drops those groups on purpose. And the device's copy is the third, so it can be lost too: by damage, or by a restore of the device.
+
+The first cut after a salvage also drops the intact groups before a damaged one. To put those back, the stand-in would have to be uploaded as a late group although servers had once merged the real one. If a removed server then brought that,
+hosts would differ on what the dot means. Leaving the stand-in out takes a greeting and an outbox whose runs have holes, which was not built. `a_group_from_before_a_damaged_one_is_uploaded_again_after_a_later_lost_cut` is expected to fail.
 
 **Tests.** The scene `a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again`, with the fail point `lost-cut-loses-its-sales`; the trace `lost-sales`; `lost_cuts::` in the device's scripted tests; `lost_disks::` on real processes; and the simulator's `script::lost_disks`, which plays random trade and loses two disks once or twice, with salvages and without.
 For a salvage, the scene `nor_is_it_if_its_till_has_been_salvaged`, with `salvage-drops-covered-groups` and `salvaged-sale-stays-on-sale`.
 The traces `lost-cut-is-given-up` and `lost-cut-comes-after-all` required that the covered group was lost. They now require that it is back, once.
+For the bound, `a_group_is_uploaded_again_however_much_has_followed_it`, which was the expected failure, and `a_host_that_stays_away_does_not_fill_the_disk`.

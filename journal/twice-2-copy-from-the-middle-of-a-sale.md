@@ -17,15 +17,24 @@ Now the note is written last, and covers only what had been written when the syn
 
 That costs no further sync. But while the witness cannot be written the note stands still, so [no cut is shown meanwhile](opened-1-cut-shown-while-the-witness-fails.md).
 
-**What is left.** The database does not say which of its records were saved. So a copy still has a sale that was *filed* and never witnessed: by a flush just before a crash, by an open that crashes too, or by a close while the witness fails.
-With the two restores above, that uploads both sales, and raises `DoubleSpend`. Only one customer was told yes. And a `Storage` of your own has no such check at all. Three ways were weighed, and none was built:
+**A third way.** The database does not say which of its records were saved. So a copy still had a sale that was *filed* and never witnessed: by a flush just before a crash, by an open that crashed too, by a salvage, or by a close while the witness failed.
+Now no sale is filed until the witness covers it.
 
-- The witness lists how far each run came, and each unwitnessed group has a record that undoes it, memos and all. That would serve any storage. But a sector holds only some 25 runs. And if the witness was rolled back with a snapshot,
+- A flush waits until its last sale is saved, and the journal goes on in its other file meanwhile.
+- A close files just the saved records, so `device.db` alone is still a backup.
+- An open that finds an unsaved sale first brings the witness up to it, as one on a full disk does.
+- A salvage files nothing in the damaged files. Before it installs new ones, it leaves a witness that vouches for no backup.
+
+That costs one more sync at an open after a kill in a sale. And while no sync succeeds the journal has no bound, though the unsaved groups are in memory anyway.
+
+**What is left.** A `Storage` of your own has no such check at all. Two ways were weighed, and neither was built:
+
+- The witness lists how far each run came, and each unwitnessed group has a record that undoes it, memos and all. But a sector holds only some 25 runs. And if the witness was rolled back with a snapshot,
   a later backup would drop a *confirmed* sale in silence, where it now uploads it.
-- Nothing is filed until it is witnessed. Then `device.db` alone is no backup of a device that was closed with a failing witness, and its journal has no bound.
-- Filing first tells the witness that no earlier backup may pass for a restart. A crash in two opens running gets round that, and it does nothing for a `Storage` of your own.
+- Each such record is deleted once its group is witnessed, and a copy undoes those that are left. Unless every sale waited for one more sync, a power cut could bring a record back, and a copy would then drop a confirmed sale.
 
 **Tests.** In `crates/device/tests/on_disk.rs`, `a_copy_from_the_middle_of_a_sale_that_a_power_cut_undid_does_not_bring_it_back` and `a_copy_has_no_sale_that_only_an_earlier_groups_sync_took_to_the_disk`.
 In the device's store, `a_copy_has_no_sale_that_was_synced_and_never_witnessed` and `a_salvage_leaves_out_an_unsaved_sale_only_if_its_files_are_a_copy`. No test shows the sync before a flush.
-`a_copy_has_no_sale_that_was_filed_and_never_witnessed` is expected to fail. So are two in `crates/device/tests/scripted/restore.rs`, whose storage is in memory:
+For the third way, `a_copy_has_no_sale_that_was_filed_and_never_witnessed`, which was an expected failure, and the three after it. `no_two_copies_of_a_device_show_two_sales_of_one_unit` kills, closes and restores real files at random.
+Two in `crates/device/tests/scripted/restore.rs`, whose storage is in memory, are expected to fail:
 `a_copy_does_not_bring_back_an_unconfirmed_sale_that_an_earlier_restore_undid` and `a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed`.

@@ -54,6 +54,7 @@ fn hello(Topology { incarnation, version, .. }: Topology) -> Hello {
         shapes,
         runs,
         late_runs: Vec::new(),
+        run_ends: Vec::new(),
         life: LifeId(1),
         incarnation,
         topology_version: version,

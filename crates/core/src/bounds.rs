@@ -47,6 +47,7 @@ impl ToServer {
             Self::Upload(upload) => at_most(UPLOAD_WINDOW_GROUPS, "groups in an upload", upload.groups.len()),
             Self::Watch(_, shape, _) => check_key(&shape.prefix),
             Self::Read(_, read) | Self::ReadHeld(_, read, _) => read.check(),
+            Self::ReadSettlement(_, key) => check_key(key),
             Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),
             Self::TopUps(top_ups) => at_most(CLAIMS_MAX, "top-ups in a message", top_ups.len()),
             Self::Lost(lost) => {
@@ -81,6 +82,7 @@ impl Hello {
     fn check(&self) -> Result<(), OverLimit> {
         at_most(RUNS_MAX, "runs on a connection", self.runs.len())?;
         at_most(RUNS_MAX, "late runs on a connection", self.late_runs.len())?;
+        at_most(RUNS_MAX, "ends of runs on a connection", self.run_ends.len())?;
         at_most(SHAPES_MAX, "shapes", self.shapes.len())?;
         for watched in &self.shapes {
             check_key(&watched.shape.prefix)?;

@@ -18,10 +18,16 @@ const OVERFLOW_BYTES: usize = PAGE_BYTES - size_of::<u32>();
 /// A column of this type is an empty blob. Each further byte adds two.
 const EMPTY_BLOB: usize = 12;
 
-/// The last column of every row, in any table, that ends with a blob.
-pub(super) fn last_columns(database: &[u8]) -> impl Iterator<Item = Vec<u8>> {
-    let leaves = database.chunks(PAGE_BYTES).filter(|page| page[0] == LEAF);
-    leaves.flat_map(cells).filter_map(|cell| last_column(row(cell, database)?))
+/// The last column of every row, in any table, that ends with a blob. The file has so many `pages`.
+pub(super) fn last_columns(
+    pages: usize,
+    read_page: &impl Fn(usize) -> Vec<u8>,
+) -> impl Iterator<Item = Vec<u8>> {
+    let leaves = (0..pages).map(read_page).filter(|page| page.first() == Some(&LEAF));
+    leaves.flat_map(move |leaf| {
+        let cells = Vec::from_iter(cells(&leaf).map(|cell| leaf.len() - cell.len()));
+        cells.into_iter().filter_map(move |at| last_column(row(&leaf[at..], pages, read_page)?))
+    })
 }
 
 /// Each row's bytes, to the end of its page.
@@ -31,20 +37,21 @@ fn cells(leaf: &[u8]) -> impl Iterator<Item = &[u8]> {
     (0..count).filter_map(move |index| leaf.get(number_at(OFFSETS_OFFSET + 2 * index)?..))
 }
 
-fn row(mut cell: &[u8], database: &[u8]) -> Option<Vec<u8>> {
-    let bytes = take_number(&mut cell).filter(|bytes| *bytes <= database.len())?;
+fn row(mut cell: &[u8], pages: usize, read_page: impl Fn(usize) -> Vec<u8>) -> Option<Vec<u8>> {
+    let bytes = take_number(&mut cell).filter(|bytes| *bytes <= pages.saturating_mul(PAGE_BYTES))?;
     let _rowid = take_number(&mut cell)?;
     if bytes <= LOCAL_BYTES_MAX {
         return Some(cell.get(..bytes)?.to_vec());
     }
     let fitting = LOCAL_BYTES_MIN + (bytes - LOCAL_BYTES_MIN) % OVERFLOW_BYTES;
     let local_bytes = if fitting <= LOCAL_BYTES_MAX { fitting } else { LOCAL_BYTES_MIN };
-    let (local, mut link) = cell.split_at_checked(local_bytes)?;
-    let mut row = local.to_vec();
+    let (local, link) = cell.split_at_checked(local_bytes)?;
+    let (mut row, mut link) = (local.to_vec(), *link.first_chunk()?);
     while row.len() < bytes {
-        let number = u32::from_be_bytes(*link.first_chunk()?) as usize;
-        link = database.chunks_exact(PAGE_BYTES).nth(number.checked_sub(1)?)?;
-        row.extend(&link[size_of::<u32>()..]);
+        let index = (u32::from_be_bytes(link) as usize).checked_sub(1).filter(|index| *index < pages)?;
+        let page = Some(read_page(index)).filter(|page| page.len() == PAGE_BYTES)?;
+        link = *page.first_chunk()?;
+        row.extend(&page[link.len()..]);
     }
     row.truncate(bytes);
     Some(row)

@@ -20,6 +20,11 @@ pub trait Storage {
 
     /// Makes all of a batch's changes, or fails and makes none. It need not wait for the disk.
     fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError>;
+
+    /// How much more its disk can take, if that is known.
+    fn room_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// A key and its value.

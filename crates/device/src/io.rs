@@ -19,6 +19,9 @@ pub(crate) struct Io<S> {
     storage: AsSaved<S>,
     /// Whether the open's own writes are only in memory. They reach the disk with the first write that succeeds.
     is_read_only: bool,
+    /// Has the storage of such an open keep further writes in memory, or stop that.
+    hold: fn(&mut S, bool),
+    is_holding: bool,
     unsynced_bytes: usize,
     is_sync_wanted: bool,
     syncs_begun: u64,
@@ -34,6 +37,8 @@ impl<S: Storage> Io<S> {
         Self {
             storage: AsSaved::new(storage),
             is_read_only: false,
+            hold: |_, _| (),
+            is_holding: false,
             unsynced_bytes: 0,
             is_sync_wanted: true,
             syncs_begun: 0,
@@ -53,10 +58,17 @@ impl<S: Storage> Io<S> {
         &self.storage
     }
 
-    /// Has no sync begin until a write has succeeded. Returns the storage, which must stop holding writes.
-    pub fn begin_read_only(&mut self) -> &mut S {
+    /// Has no sync begin until a write has succeeded. The storage has held the writes so far, as `hold` makes it do.
+    pub fn begin_read_only(&mut self, hold: fn(&mut S, bool)) {
         self.is_read_only = true;
-        self.storage.latest_mut()
+        self.hold = hold;
+        self.hold_writes(false);
+    }
+
+    /// While this is set, a run that was opened on a full disk writes only to memory, as its open did.
+    pub fn hold_writes(&mut self, is_holding: bool) {
+        self.is_holding = is_holding && self.is_read_only;
+        (self.hold)(self.storage.latest_mut(), self.is_holding);
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -66,7 +78,7 @@ impl<S: Storage> Io<S> {
     pub fn write(&mut self, batch: &WriteBatch) -> Result<(), Error> {
         self.check_running()?;
         self.storage.write(batch).inspect_err(|error| self.note_error(error))?;
-        self.is_read_only = false;
+        self.is_read_only = self.is_holding;
         self.unsynced_bytes += batch.bytes();
         self.is_sync_wanted |= self.unsynced_bytes > UNSYNCED_BYTES_MAX;
         Ok(())

@@ -19,6 +19,7 @@ pub(crate) enum Table {
     Rows = b'g',
     ResumeToken = b'h',
     HolderEpoch = b'i',
+    /// The device's own groups: the outbox, and before it the last that have left it.
     Outbox = b'j',
     LateRuns = b'k',
     /// The last group that a salvage kept.
@@ -28,7 +29,7 @@ pub(crate) enum Table {
     OwnWrites = b'n',
     /// The cuts that are written, and not yet in the rows.
     Arrived = b'q',
-    /// The last groups that have left the outbox, and before them their numbers.
+    /// Which groups have left the outbox, and are kept.
     Recent = b'r',
     /// The last of those that have gone back into it, until a cut replaces the rows that include them.
     Repeated = b't',
@@ -74,17 +75,26 @@ pub(crate) fn for_each<T: DeserializeOwned>(
     numbers: Range<u64>,
     mut visit: impl FnMut(u64, T),
 ) -> Result<(), StorageError> {
+    let keys = table.key_at(numbers.start, "")..table.key_at(numbers.end, "");
+    for_each_record(storage, keys, |(key, value)| {
+        visit(Table::split(&key)?.0, codec::decode(&value)?);
+        Ok(())
+    })
+}
+
+/// The same for the records with keys in a range, as they are stored.
+pub(crate) fn for_each_record(
+    storage: &dyn Storage,
+    Range { start: mut from, end }: Range<Vec<u8>>,
+    mut visit: impl FnMut(Record) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
     const PAGE_RECORDS: usize = 128;
-    let (mut from, end) = (table.key_at(numbers.start, ""), table.key_at(numbers.end, ""));
     while from < end {
         let page = storage.scan(&from..&end, PAGE_RECORDS)?;
-        for (key, value) in &page {
-            visit(Table::split(key)?.0, codec::decode(value)?);
-        }
-        match page.get(PAGE_RECORDS - 1) {
-            Some((last, _)) => from = [last, &[0][..]].concat(),
-            None => break,
-        }
+        let next = page.get(PAGE_RECORDS - 1).map(|(last, _)| [last, &[0][..]].concat());
+        page.into_iter().try_for_each(&mut visit)?;
+        let Some(next) = next else { break };
+        from = next;
     }
     Ok(())
 }

@@ -497,12 +497,17 @@ async fn with_a_skipped_group() -> (Cluster, RawDevice) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_page_of_any_scope_tells_an_older_copy_just_which_of_its_groups_came_late() {
-    let (cluster, raw) = with_a_skipped_group().await;
     for scope in [north(), south()] {
+        let (cluster, raw) = with_a_skipped_group().await;
         let read = Read { scope, keys: vec!["sold".into()], prefixes: Vec::new(), after: None };
+        // A page follows a cut, which waits for the first group. That comes after the read, and edits another row.
+        let upload =
+            ToServer::Upload(Upload { run: RUN, first: 1, groups: vec![vec![add(north(), "other")]] });
         eventually("a page", async || {
-            let mut session = raw.welcomed(&cluster, 1).await;
-            session.sender.send(&ToServer::Read(RequestId(1), read.clone())).await.ok();
+            let older = Hello { run_ends: vec![3], ..hello(vec![RUN]) };
+            let (mut session, _) = raw.greeted_with(&cluster, 1, &older).await;
+            session.sender.queue(&ToServer::Read(RequestId(1), read.clone()));
+            session.sender.send(&upload).await.ok();
             let Ok(ToDevice::Read(_, Ok(page))) = session.answer(|it| matches!(it, ToDevice::Read(..))).await
             else {
                 return false;
@@ -521,7 +526,7 @@ async fn a_page_of_any_scope_tells_an_older_copy_just_which_of_its_groups_came_l
 /// The older copy uploads just the first group, so a cut must mark the second because it came late.
 async fn assert_first_cut_marks_both_groups(late_runs: Vec<Range<u64>>) {
     let (cluster, raw) = with_a_skipped_group().await;
-    let older = Hello { late_runs, ..hello(vec![RUN]) };
+    let older = Hello { late_runs, run_ends: vec![3], ..hello(vec![RUN]) };
     let upload = ToServer::Upload(Upload { run: RUN, first: 1, groups: vec![vec![add(north(), "sold")]] });
     eventually("a cut", async || {
         let (mut session, _) = raw.greeted_with(&cluster, 1, &older).await;
@@ -540,22 +545,66 @@ async fn no_cut_has_a_late_group_that_its_device_is_not_given_a_mark_for() {
     assert_first_cut_marks_both_groups(vec![Range { start: 1, end: 3 }]).await;
 }
 
-/// Its first group may be a stand-in, which it uploads only after a cut.
+/// Its first group may be a stand-in, which it uploads only once it knows its marks.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_salvaged_copy_gets_a_cut_before_it_has_uploaded_a_skipped_group() {
-    let (cluster, raw) = with_a_skipped_group().await;
-    let older = Hello { late_runs: vec![Range { start: 1, end: 3 }], ..hello(vec![RUN]) };
-    eventually("a cut", async || {
-        let (mut session, _) = raw.greeted_with(&cluster, 1, &older).await;
-        session.sender.send(&ToServer::Canvass).await.ok();
-        session.answer(|it| matches!(it, ToDevice::Cut(_))).await.is_ok()
-    })
-    .await;
+async fn a_salvaged_copy_gets_its_marks_before_it_has_uploaded_a_skipped_group_and_a_cut_afterwards() {
+    for late_runs in [vec![Range { start: 1, end: 3 }], Vec::new()] {
+        let (cluster, raw) = with_a_skipped_group().await;
+        let older = Hello { late_runs, run_ends: vec![3], ..hello(vec![RUN]) };
+        let stand_in = ToServer::Upload(Upload { run: RUN, first: 1, groups: vec![Vec::new()] });
+        let has_marks = |it: &ToDevice| matches!(it, ToDevice::Cut(_) | ToDevice::Marks(_));
+        eventually("a cut", async || {
+            let (mut session, _) = raw.greeted_with(&cluster, 1, &older).await;
+            session.sender.send(&ToServer::Canvass).await.ok();
+            let mut answer = session.answer(has_marks).await;
+            if let Ok(ToDevice::Marks(marks)) = &answer {
+                assert!(marks.iter().all(|mark| mark.sequence < 2));
+                session.sender.send(&stand_in).await.ok();
+                answer = session.answer(has_marks).await;
+            }
+            let Ok(ToDevice::Cut(cut)) = answer else { return false };
+            assert!(cut.marks.iter().any(|mark| mark.sequence == 2), "the second group is counted twice");
+            true
+        })
+        .await;
+    }
 }
 
-/// What is left of limits-8. This copy saw no lost cut, so it does not say which groups it has.
+/// This copy saw no lost cut.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the second group is counted twice")]
 async fn no_cut_has_an_unmarked_late_group_of_a_copy_that_has_not_started_over() {
     assert_first_cut_marks_both_groups(Vec::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_role_that_may_only_write_a_row_learns_whether_it_is_a_settlement_and_nothing_else() {
+    let cluster = Cluster::start_with(3, "[role.clerk]\nwrite = [\"@home:sale/\"]\n").await;
+    let clerk = RawDevice::join_as(&cluster, north(), "clerk").await;
+    let row = |state, intent: &'static str| {
+        seamline_core::codec::encode(&seamline_device::PendingRow {
+            state,
+            needs: Vec::new(),
+            intent: intent.into(),
+        })
+    };
+    let confirmed = row(seamline_device::PendingState::Confirmed, "");
+    let pending = row(seamline_device::PendingState::Pending, "for Ada");
+    let rows = [("sale/1", confirmed.clone()), ("sale/2", pending), ("sale/3", b"secret".into())];
+    clerk
+        .upload(&cluster, 1, rows.map(|(key, value)| blind_write(north(), key, value)).into())
+        .await
+        .unwrap();
+    let ask = async |key: &str| {
+        let mut session = clerk.welcomed(&cluster, 1).await;
+        let read = ToServer::ReadSettlement(RequestId(1), key.into());
+        let ToDevice::Read(_, page) = session.ask(read, |it| matches!(it, ToDevice::Read(..))).await else {
+            unreachable!()
+        };
+        page.ok().map(|page| Vec::from_iter(page.rows.iter().map(|it| it.1.value().unwrap().to_vec())))
+    };
+    assert_eq!(ask("sale/1").await, Some(vec![confirmed]));
+    for key in ["sale/2", "sale/3", "sale/4"] {
+        assert_eq!(ask(key).await, Some(Vec::new()));
+    }
+    assert_eq!((ask("other").await, ask("$item/cap").await), (None, None));
 }

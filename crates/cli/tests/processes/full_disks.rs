@@ -114,27 +114,58 @@ async fn a_till_that_was_killed_in_a_sale_opens_where_nothing_can_be_overwritten
     Staff::reopen_on_full_disk(&cluster, "till", 0).await;
 }
 
-/// A known bug, limits-14.
 #[tokio::test]
-#[should_panic(expected = "it does not open")]
 async fn a_restored_copy_opens_on_a_full_disk() {
-    let cluster = Cluster::start(3).await;
-    sell_offline(&cluster).await.stop().await;
-    fs::remove_file(cluster.path("till.witness")).unwrap();
-    Staff::reopen_on_full_disk(&cluster, "till", SECTOR_BYTES).await;
+    for has_witness in [false, true] {
+        let cluster = Cluster::start(3).await;
+        let mut till = sell_offline(&cluster).await;
+        copy_files(&cluster, "till", "backup");
+        till.sell("1B", &[line("1B", 10)]).await;
+        till.stop().await;
+        copy_files(&cluster, "backup", "till");
+        if !has_witness {
+            fs::remove_file(cluster.path("till.witness")).unwrap();
+        }
+        Staff::reopen_on_full_disk(&cluster, "till", SECTOR_BYTES).await.stop().await;
+        let mut till = Staff::reopen_on_full_disk(&cluster, "till", 0).await;
+        assert_has(&till.ask(order("1A")).await["order"], json!({ "state": "confirmed" }));
+        cluster.let_name_reach("till", &[1, 2, 3]);
+        till.until(json!({ "op": "status" }), json!({ "unreceived_groups": 0 })).await;
+        till.event(json!({ "event": "ready", "restored": true })).await;
+
+        limit_file_size(till.process_id(), None).await;
+        till.sync().await;
+        till.go_offline(&cluster).await;
+        assert_eq!(till.ask(sell("1B")).await["outcome"], "refused");
+        let mut till = till.restart(&cluster, || {}).await;
+        assert_eq!(till.ask(sell("1B")).await["outcome"], "refused");
+    }
 }
 
-/// A known bug, limits-14.
 #[tokio::test]
-#[should_panic(expected = "its sale waits for room")]
 async fn a_till_on_a_full_disk_uploads_to_a_restored_cluster() {
     let mut cluster = Cluster::start(3).await;
     sell_offline(&cluster).await.stop().await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
     found(&mut cluster, &[1, 2, 3]).await;
-    let mut till = Staff::reopen_on_full_disk(&cluster, "till", 0).await;
     cluster.let_name_reach("till", &[1, 2, 3]);
-    let receipt = till.until(json!({ "op": "status" }), json!({ "unreceived_groups": 0 }));
-    timeout(Duration::from_secs(10), receipt).await.expect("its sale waits for room");
+    let uploaded = async || {
+        let mut till = Staff::reopen_on_full_disk(&cluster, "till", 0).await;
+        let receipt = till.until(json!({ "op": "status" }), json!({ "unreceived_groups": 0 }));
+        timeout(Duration::from_secs(10), receipt).await.expect("its sale waits for room");
+        till
+    };
+    uploaded().await.stop().await;
+    let mut till = uploaded().await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    office.until(order("1A"), json!({ "order": { "state": "confirmed" } })).await;
+
+    // With room, it has given up its rights for good.
+    limit_file_size(till.process_id(), None).await;
+    till.sync().await;
+    till.go_offline(&cluster).await;
+    let mut till = till.restart(&cluster, || {}).await;
+    assert_eq!(till.ask(sell("1B")).await["outcome"], "refused");
+    assert_has(&till.ask(order("1A")).await["order"], json!({ "state": "confirmed" }));
 }

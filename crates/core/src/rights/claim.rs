@@ -149,3 +149,16 @@ impl Refusal {
         matches!(self, Self::SoldOut | Self::SeatTaken)
     }
 }
+
+/// Whether a value is that of a pending sale's row once it is confirmed or declined. Such a value tells nothing else.
+pub fn is_settlement(value: &[u8]) -> bool {
+    /// As the device library encodes it, before the lengths of the sale's needs and intent.
+    #[derive(Deserialize, PartialEq)]
+    enum State {
+        Pending,
+        Declined(usize, Refusal),
+        Confirmed,
+    }
+    crate::codec::decode::<(State, usize, usize)>(value)
+        .is_ok_and(|row| matches!(row, (state, 0, 0) if state != State::Pending))
+}

@@ -44,7 +44,7 @@ mod slice;
 mod stock;
 mod top_up;
 
-pub use claim::{Claim, ClaimId, Refusal, Shortage, Want};
+pub use claim::{Claim, ClaimId, Refusal, Shortage, Want, is_settlement};
 pub use ledger::{
     CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, LOST_SEATS_PREFIX, Lent, Loan, OPEN_PREFIX, SeatMap,
     TWICE_PREFIX, Terms,

@@ -5,73 +5,75 @@
 //! not know which were lost: a late group is merged once, so a server skips those that it has, however long ago their
 //! units were refunded or their rights retired.
 //!
+//! A group's record stays where it was committed. One small record says which numbers are kept, and all after those are
+//! the outbox. So any number of groups leave it, or go back, in one small write.
+//!
 //! A group stays until it is known to be on a third disk, and then for as long as it is among the last few megabytes.
-//! But a host that stays away must not fill the device's disk, so there is a bound on those that wait for it.
-//! They keep their numbers, which follow one another up to the last group that is covered.
+//! But a host that stays away must not fill the device's disk, which would refuse its sales.
 
 use std::ops::Range;
 
-use seamline_core::{codec, fail_point};
 use serde::{Deserialize, Serialize};
 
 use super::{GroupNumber, Queued};
-use crate::storage::{self, Record, Storage, StorageError, Table, WriteBatch};
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
 /// Some thousands of sales. So much is kept even once it is on three disks.
-const BYTES_KEPT: usize = 4 << 20;
-/// No more is kept, whatever the servers have. All of it may go back into the outbox in one write.
-const BYTES_MAX: usize = 128 << 20;
+const BYTES_KEPT: u64 = 4 << 20;
+/// So much may wait for a third disk, however little room there is.
+const BYTES_SPARED_MIN: u64 = 128 << 20;
+/// More may only while the disk has this much room for each byte. A salvage needs that.
+const ROOM_PER_BYTE: u64 = 2;
 /// The oldest are dropped until this much is free, so that few cuts have to read any.
-const STEP_BYTES: usize = 32 << 10;
+const STEP_BYTES: u64 = 32 << 10;
 /// So that dropping many holds no sale up.
 const STEP_GROUPS_MAX: usize = 4096;
+const STEP_READ_BYTES_MAX: usize = 16 << 20;
+const SCAN_GROUPS: usize = 16;
 /// About what a record takes besides its value.
-const RECORD_BYTES: usize = 32;
+const RECORD_BYTES: u64 = 32;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Recent {
-    pub(super) numbers: Range<u64>,
-    bytes: usize,
-}
-
-fn key(number: u64) -> Vec<u8> {
-    Table::Recent.key_at(number, "")
+    /// The groups from this one to the first that is kept are given up, and have yet to be deleted.
+    undeleted: u64,
+    /// None of these is a stand-in.
+    pub numbers: Range<u64>,
+    bytes: u64,
 }
 
 impl Recent {
+    /// No groups, in front of an outbox that begins at `first`.
+    pub fn none_before(first: u64) -> Self {
+        Self { undeleted: first, numbers: first..first, bytes: 0 }
+    }
+
     pub fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
-        Ok(storage::load(storage, &Table::Recent.key())?.unwrap_or_default())
+        Ok(storage::load(storage, &Table::Recent.key())?.unwrap_or(Self::none_before(1)))
     }
 
-    /// The groups among what is left of damaged files, in key order, with their numbers.
-    pub fn salvage(records: &[Record]) -> Vec<(u64, Queued)> {
-        let (table, numbers) = (Table::Recent.key(), Self::salvage_numbers(records));
-        let group = |(key, value): &Record| {
-            let (number, group) = (Table::split(key).ok()?.0, codec::decode::<Queued>(value).ok()?);
-            let is_kept = numbers.as_ref().is_none_or(|numbers| numbers.contains(&number));
-            (is_kept && !group.is_stand_in()).then_some((number, group))
-        };
-        records.iter().filter(|(key, _)| key.starts_with(&table)).filter_map(group).collect()
+    pub fn store(&self, batch: &mut WriteBatch) {
+        batch.put(Table::Recent.key(), self);
     }
 
-    /// Their numbers, if the record of those is left. It may be an old one, but every group in it was once covered.
-    pub fn salvage_numbers(records: &[Record]) -> Option<Range<u64>> {
-        let table = Table::Recent.key();
-        let (_, head) = records.iter().find(|(key, _)| *key == table)?;
-        Some(codec::decode::<Self>(head).ok()?.numbers)
+    /// What a record of this length counts for.
+    pub fn bytes_of(length: usize) -> u64 {
+        length as u64 + RECORD_BYTES
     }
 
-    /// Adds groups that are leaving the outbox, the first of which has the number `first`.
-    pub fn add(mut self, (first, groups): (u64, &[Queued]), batch: &mut WriteBatch) {
-        if self.numbers.end != first {
-            self = self.forget(first, batch);
+    /// Adds groups that are leaving the outbox. If they do not follow those that it has, it gives those up.
+    pub fn add(&mut self, numbers: Range<u64>, bytes: u64) {
+        if self.numbers.end != numbers.start {
+            self.keep_none_before(numbers.start);
         }
-        for value in groups.iter().map(codec::encode) {
-            self.bytes = self.bytes.saturating_add(value.len() + RECORD_BYTES);
-            batch.changes.push((key(self.numbers.end), Some(value)));
-            self.numbers.end += 1;
-        }
-        batch.put(Table::Recent.key(), &self);
+        self.numbers.end = numbers.end;
+        self.bytes = self.bytes.saturating_add(bytes);
+    }
+
+    /// Has the outbox begin at `first`, and gives up all before it.
+    pub fn keep_none_before(&mut self, first: u64) {
+        self.numbers = first..first;
+        self.bytes = 0;
     }
 
     /// Whether there are more than need be kept once they are on three disks.
@@ -79,51 +81,65 @@ impl Recent {
         self.bytes > BYTES_KEPT
     }
 
-    /// Whether to [trim](Self::trim), if the groups up to `safe` are on three disks.
-    pub fn is_too_large(&self, safe: GroupNumber) -> bool {
-        self.bytes > self.bytes_max(safe) && !self.numbers.is_empty()
-    }
-
-    fn bytes_max(&self, safe: GroupNumber) -> usize {
-        if self.numbers.start <= safe.0 { BYTES_KEPT } else { BYTES_MAX }
-    }
-
-    /// The batch that drops some of the oldest.
-    pub fn trim(mut self, storage: &dyn Storage, safe: GroupNumber) -> Result<WriteBatch, StorageError> {
-        let mut batch = WriteBatch::default();
-        while self.bytes > self.bytes_max(safe) - STEP_BYTES
-            && batch.changes.len() < STEP_GROUPS_MAX
-            && let Some(oldest) = self.numbers.next()
-        {
-            let bytes = storage.get(&key(oldest))?.map_or(0, |value| value.len());
-            self.bytes = self.bytes.saturating_sub(bytes + RECORD_BYTES);
-            batch.delete(key(oldest));
-        }
-        batch.put(Table::Recent.key(), &self);
-        Ok(batch)
-    }
-
-    /// The groups before the number `end`, oldest first, as far back as each `is_wanted`.
-    pub fn before(
-        &self,
+    /// The batch that drops some of the oldest, if any should go. The groups up to `safe` are on three disks.
+    pub fn trim(
+        &mut self,
         storage: &dyn Storage,
-        end: u64,
-        is_wanted: impl Fn(&Queued) -> bool,
-    ) -> Result<Vec<Queued>, StorageError> {
-        let mut groups = Vec::new();
-        for number in (self.numbers.start..end).rev().filter(|_| !fail_point!("lost-cut-loses-its-sales")) {
-            let Some(group) = storage::load(storage, &key(number))?.filter(&is_wanted) else { break };
-            groups.push(group);
+        safe: GroupNumber,
+    ) -> Result<Option<WriteBatch>, StorageError> {
+        let room_bytes = if self.bytes > BYTES_SPARED_MIN / 2 { storage.room_bytes() } else { None };
+        let spared_bytes = BYTES_SPARED_MIN.max(room_bytes.unwrap_or(0) / ROOM_PER_BYTE);
+        let should_drop = |it: &Self, margin_bytes: u64| {
+            let bytes_max = if it.numbers.start <= safe.0 { BYTES_KEPT } else { spared_bytes };
+            it.undeleted < it.numbers.start || (it.bytes > bytes_max - margin_bytes && !it.numbers.is_empty())
+        };
+        if !should_drop(self, 0) {
+            return Ok(None);
         }
-        groups.reverse();
-        Ok(groups)
+        let (mut batch, mut read_bytes) = (WriteBatch::default(), 0);
+        while should_drop(self, STEP_BYTES)
+            && batch.changes.len() < STEP_GROUPS_MAX
+            && read_bytes < STEP_READ_BYTES_MAX
+        {
+            read_bytes += if self.undeleted < self.numbers.start {
+                self.delete_given_up(storage, &mut batch)?
+            } else {
+                self.delete_oldest(storage, &mut batch)?
+            };
+        }
+        self.store(&mut batch);
+        Ok(Some(batch))
     }
 
-    /// Drops them all. Numbers go on from `next`, so that a salvage cannot take a dropped group for a later one.
-    pub fn forget(self, next: u64, batch: &mut WriteBatch) -> Self {
-        self.numbers.for_each(|number| batch.delete(key(number)));
-        let none = Self { numbers: next..next, bytes: 0 };
-        batch.put(Table::Recent.key(), &none);
-        none
+    /// Returns how much it has read. Their numbers have gaps, where stand-ins were.
+    fn delete_given_up(
+        &mut self,
+        storage: &dyn Storage,
+        batch: &mut WriteBatch,
+    ) -> Result<usize, StorageError> {
+        let [from, end] = [self.undeleted, self.numbers.start].map(|it| Queued::key(GroupNumber(it)));
+        let records = storage.scan(&from..&end, SCAN_GROUPS)?;
+        self.undeleted = match records.get(SCAN_GROUPS - 1) {
+            Some((last, _)) => Table::split(last)?.0 + 1,
+            None => self.numbers.start,
+        };
+        let read_bytes = records.iter().map(|(_, value)| value.len()).sum();
+        records.into_iter().for_each(|(key, _)| batch.delete(key));
+        Ok(read_bytes)
+    }
+
+    /// Returns how much it has read.
+    fn delete_oldest(
+        &mut self,
+        storage: &dyn Storage,
+        batch: &mut WriteBatch,
+    ) -> Result<usize, StorageError> {
+        let key = Queued::key(GroupNumber(self.numbers.start));
+        let length = storage.get(&key)?.map_or(0, |value| value.len());
+        self.bytes = self.bytes.saturating_sub(Self::bytes_of(length));
+        self.numbers.start += 1;
+        self.undeleted = self.numbers.start;
+        batch.delete(key);
+        Ok(length)
     }
 }

@@ -23,11 +23,24 @@ pub(super) struct Arrivals {
     waiting: VecDeque<ToDevice>,
     /// How many of the cuts the sync that is under way will make durable.
     written_cuts: usize,
+    /// Whether its first cut [could not be shown](super::repeating). All that builds on that cut is then dropped too.
+    is_passed_over: bool,
 }
 
 impl<S: Storage> Replica<S> {
     /// Routes a message of the current session, now or in its turn.
     pub(super) fn arrive(&mut self, now: Moment, message: ToDevice) -> Result<(), Error> {
+        if let ToDevice::Cut(cut) = &message
+            && self.arrivals().waiting.is_empty()
+            && !self.arrivals.is_passed_over
+            && self.lacks_too_much(&cut.marks)?
+        {
+            self.arrivals.is_passed_over = true;
+            self.uplink.skip_through(self.outbox.reached_by(&cut.marks));
+        }
+        if self.passes_over_cuts() && follows_cuts(&message) && !matches!(message, ToDevice::AllHeard) {
+            return Ok(());
+        }
         let waiting = &mut self.arrivals().waiting;
         let must_wait =
             matches!(message, ToDevice::Cut(_)) || (!waiting.is_empty() && follows_cuts(&message));
@@ -78,6 +91,10 @@ impl<S: Storage> Replica<S> {
         (1..).zip(&cuts).try_for_each(|(count, cut)| self.take_cut(now, cut, count == cuts.len()))
     }
 
+    pub(super) fn passes_over_cuts(&mut self) -> bool {
+        self.arrivals().is_passed_over
+    }
+
     /// Those of the current session.
     fn arrivals(&mut self) -> &mut Arrivals {
         let connection = self.uplink.connection();
@@ -106,6 +123,7 @@ fn follows_cuts(message: &ToDevice) -> bool {
         | ToDevice::Heartbeat
         | ToDevice::Credit(_)
         | ToDevice::Receipt(_)
+        | ToDevice::Marks(_)
         | ToDevice::Lead(_)
         | ToDevice::Certificate(_)
         | ToDevice::Topology(_)

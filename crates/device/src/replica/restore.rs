@@ -22,7 +22,7 @@ use seamline_core::{LifeId, Moment, RunId, Topology};
 
 use super::Replica;
 use crate::Error;
-use crate::outbox::{HolderEpoch, NamedRuns, Outbox, Queued};
+use crate::outbox::{HolderEpoch, NamedRuns, Outbox};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::view::ViewState;
 use crate::wallet::Holder;
@@ -99,14 +99,17 @@ impl<S: Storage> Replica<S> {
         let mut batch = WriteBatch::default();
         // A restore is an operator's choice to go back, and it has frozen the units.
         let is_cut_lost = topology.incarnation == self.topology.incarnation;
-        let is_wanted = |group: &Queued| is_cut_lost && !group.is_stand_in();
-        let requeued = self.outbox.requeue(self.io.storage(), is_wanted, &mut batch)?;
+        let requeued = self.outbox.requeue(self.io.storage(), is_cut_lost, &mut batch)?;
         let late_runs = requeued.runs();
         let repeated = (requeued.covered() < self.outbox.covered()).then_some(self.outbox.covered());
         epoch.store(&mut batch);
         let lost = self.store_topology(&topology, &mut batch);
         batch.put(Table::LateRuns.key(), &late_runs);
-        self.view.start_over(&mut self.io, &self.wallet.holder().rights, &holder.rights, repeated, batch)?;
+        self.io.hold_writes(true);
+        let written =
+            self.view.start_over(&mut self.io, &self.wallet.holder().rights, &holder.rights, repeated, batch);
+        self.io.hold_writes(false);
+        written?;
 
         // Receipts were for disks that are gone. And no power cut must undo this once a server has heard of the new holder.
         self.outbox.start_over(&mut self.io, RunId(self.random.random()), epoch, requeued);

@@ -40,7 +40,7 @@ impl ThirdDisk {
     pub fn start_over(&mut self, uplink: &mut Uplink) {
         let requests = self.round.take().into_iter().flat_map(|round| round.requests);
         requests.for_each(|id| uplink.abandon_request(id));
-        *self = Self::default();
+        *self = Self { is_due: true, ..Self::default() };
     }
 
     fn take_answers(&mut self, uplink: &mut Uplink) {
@@ -67,9 +67,8 @@ impl<S: Storage> Replica<S> {
         if !self.third_disk.is_due {
             return Ok(());
         }
-        let recent = Recent::load(self.io.storage())?;
-        if recent.is_too_large(self.third_disk.through) {
-            let batch = recent.trim(self.io.storage(), self.third_disk.through)?;
+        let mut recent = Recent::load(self.io.storage())?;
+        if let Some(batch) = recent.trim(self.io.storage(), self.third_disk.through)? {
             return self.io.write(&batch);
         }
         if recent.has_surplus() && self.third_disk.round.is_none() {

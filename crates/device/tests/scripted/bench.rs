@@ -28,6 +28,7 @@ pub struct Platter {
     pub synced: Records,
     pub witness: Option<Witness>,
     pub is_full: bool,
+    pub room_bytes: Option<u64>,
     pub writes: usize,
 }
 
@@ -35,6 +36,10 @@ pub struct Platter {
 pub struct Disk(pub Rc<RefCell<Platter>>);
 
 impl Storage for Disk {
+    fn room_bytes(&self) -> Option<u64> {
+        self.0.borrow().room_bytes
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
         Ok(self.0.borrow().written.get(key).cloned())
     }

@@ -27,12 +27,7 @@ fn lose_cut(bench: &mut Bench) {
 /// Connects, and returns all that is uploaded.
 fn deliver(bench: &mut Bench) -> Vec<Dot> {
     bench.connect();
-    let mut dots = Vec::new();
-    while let uploads @ [.., (last, _)] = &bench.uploads()[..] {
-        dots.extend(uploads.iter().map(|(dot, _)| *dot));
-        bench.receive(ToDevice::Receipt(*last));
-    }
-    dots
+    receive_all(bench)
 }
 
 #[test]
@@ -146,25 +141,106 @@ fn a_group_is_uploaded_again_although_many_megabytes_have_followed_it() {
 
 /// Covers 150 MB while no host answers.
 fn cover_far_too_much(bench: &mut Bench) -> Vec<Dot> {
-    (0..15).flat_map(|_| cover_too_much(bench)).collect()
+    (0..15).flat_map(|_| cover_at_once(bench, 100)).collect()
+}
+
+/// The bench copies its disk at every sync.
+fn cover_at_once(bench: &mut Bench, count: usize) -> Vec<Dot> {
+    let put = |tx: &mut seamline_device::Transaction<'_>| tx.put(home(), "large", vec![7; 100_000]);
+    let dots = Vec::from_iter((0..count).map(|_| bench.replica.commit(bench.now, put).unwrap().dot.unwrap()));
+    bench.poll();
+    receive_all(bench);
+    bench.cut(&dots[count - 1..], Vec::new());
+    dots
 }
 
 #[test]
 fn a_host_that_stays_away_does_not_fill_the_disk() {
     let mut bench = Bench::online();
+    let bytes = |bench: &Bench| bench.disk.0.borrow().written.values().map(Vec::len).sum::<usize>();
+    bench.disk.0.borrow_mut().room_bytes = Some(280 << 20);
     cover_far_too_much(&mut bench);
-    let bytes = bench.backup().values().map(Vec::len).sum::<usize>();
-    assert!((127 << 20..129 << 20).contains(&bytes), "{bytes}");
+    assert!((139 << 20..141 << 20).contains(&bytes(&bench)), "{}", bytes(&bench));
+    for room_bytes in [Some(0), None] {
+        bench.disk.0.borrow_mut().room_bytes = room_bytes;
+        covered(&mut bench, "large", vec![7; 100_000]);
+        assert!((127 << 20..129 << 20).contains(&bytes(&bench)), "{}", bytes(&bench));
+    }
 }
 
-/// What is left of lostcut-4 in the README.
 #[test]
-#[should_panic(expected = "the oldest group is lost")]
 fn a_group_is_uploaded_again_however_much_has_followed_it() {
     let mut bench = Bench::online();
+    bench.disk.0.borrow_mut().room_bytes = Some(8 << 30);
     let dots = cover_far_too_much(&mut bench);
     lose_cut(&mut bench);
     assert!(deliver(&mut bench).contains(&dots[0]), "the oldest group is lost");
+}
+
+/// Gives receipts until nothing more is uploaded. Returns what was.
+fn receive_all(bench: &mut Bench) -> Vec<Dot> {
+    let mut dots = Vec::new();
+    while let uploads @ [.., (last, _)] = &bench.uploads()[..] {
+        dots.extend(uploads.iter().map(|(dot, _)| *dot));
+        bench.receive(ToDevice::Receipt(*last));
+    }
+    dots
+}
+
+/// Each connection goes on from its server's marks. No cut is shown meanwhile, or the later groups would not be on it.
+#[test]
+fn a_cut_that_lacks_too_much_to_lay_on_top_is_shown_only_after_the_upload() {
+    for is_salvaged in [false, true] {
+        let mut bench = Bench::online();
+        bench.cut(&[], vec![(FIRST_SHAPE, vec![register("seen", "before")])]);
+        let dots = Vec::from_iter((0..3).flat_map(|_| cover_at_once(&mut bench, 100)));
+        if is_salvaged {
+            let mut records = bench.backup();
+            records.insert(b"a".to_vec(), Vec::new());
+            let batch = seamline_device::salvage_records(records.into_iter().collect()).unwrap();
+            bench.restore(batch.changes.into_iter().filter_map(|(key, value)| Some((key, value?))).collect());
+        } else {
+            lose_cut(&mut bench);
+        }
+        let call = |bench: &mut Bench, mark: Dot| {
+            let hello = bench.accept();
+            bench.receive(ToDevice::Welcome);
+            bench.cut(&[mark], hello.shapes.iter().map(|watched| (watched.id, Vec::new())).collect());
+            bench.receive(ToDevice::AllHeard);
+        };
+        call(&mut bench, dots[9]);
+        assert!(!bench.replica.is_caught_up() && (is_salvaged || bench.shown() == ["seen=before"]));
+        bench.replica.disconnected(bench.now, bench.connection, "reset");
+        bench.poll();
+
+        call(&mut bench, dots[99]);
+        let mut uploaded = receive_all(&mut bench);
+        // It begins to upload before the marks have come.
+        let early = uploaded.iter().zip(&dots[..100]).take_while(|(one, other)| one == other).count();
+        assert!(early < 100 && uploaded.split_off(early) == dots[100..]);
+        assert!(!bench.is_connected() && !bench.replica.is_caught_up());
+
+        call(&mut bench, dots[299]);
+        assert!(bench.replica.status(bench.now).is_synced());
+    }
+}
+
+/// What is left of lostcut-4 in the README. Damage takes the second group, and a cut that has all three is lost later.
+#[test]
+#[should_panic(expected = "the intact first group is lost")]
+fn a_group_from_before_a_damaged_one_is_uploaded_again_after_a_later_lost_cut() {
+    let mut bench = Bench::online();
+    let dots = ["a", "b", "c"].map(|key| covered(&mut bench, key, Vec::new()));
+    let mut records = bench.backup();
+    records.remove(&group_key(2)).unwrap();
+    crate::salvage::salvage(&mut bench, records);
+    deliver_salvaged(&mut bench, &dots[2..]);
+    lose_cut(&mut bench);
+    assert!(deliver_salvaged(&mut bench, &[]).contains(&(dots[0], true)), "the intact first group is lost");
+}
+
+fn group_key(number: u64) -> Vec<u8> {
+    [&b"j"[..], &number.to_be_bytes()].concat()
 }
 
 #[test]
@@ -198,7 +274,7 @@ fn a_salvaged_device_uploads_just_what_its_server_lacks_of_the_groups_that_were_
         dots.push(covered(&mut bench, "d", Vec::new()));
         dots.push(bench.commit(|tx| tx.put(home(), "last", "")).unwrap());
         let mut records = bench.backup();
-        for key in [b"h".to_vec(), b"r".to_vec(), [&b"r"[..], &2u64.to_be_bytes()].concat()] {
+        for key in [b"h".to_vec(), b"r".to_vec(), group_key(2)] {
             records.remove(&key).unwrap();
         }
         crate::salvage::salvage(&mut bench, records);
@@ -208,34 +284,36 @@ fn a_salvaged_device_uploads_just_what_its_server_lacks_of_the_groups_that_were_
     }
 }
 
-/// The write that took the second group out of the outbox is lost, so that is still there. The later ones are not.
+/// The writes that took groups out of the outbox are lost, from the second group's on.
 #[test]
 fn a_salvage_puts_back_the_groups_that_were_covered_after_a_lost_write() {
     for has_last in [false, true] {
         let mut bench = Bench::online();
-        let mut dots = Vec::from(["a", "b", "c", "d"].map(|key| covered(&mut bench, key, Vec::new())));
+        let mut dots = vec![covered(&mut bench, "a", Vec::new())];
+        let numbers = bench.backup().remove(&b"r"[..]).unwrap();
+        dots.extend(["b", "c", "d"].map(|key| covered(&mut bench, key, Vec::new())));
         dots.extend(has_last.then(|| bench.commit(|tx| tx.put(home(), "last", "")).unwrap()));
-        let (mut records, key) = (bench.backup(), |table: &[u8]| [table, &2u64.to_be_bytes()].concat());
-        let second = records.remove(&key(b"r")).unwrap();
-        records.insert(key(b"j"), second);
+        let mut records = bench.backup();
+        records.insert(b"r".to_vec(), numbers);
         crate::salvage::salvage(&mut bench, records);
         assert_eq!(deliver_salvaged(&mut bench, &[]), Vec::from_iter(dots.iter().map(|dot| (*dot, true))));
     }
 }
 
-/// Salvages a device that has lost the write which covered the last group of its first run, and these records.
+/// Salvages a device that has lost the writes which covered all but its first group, and these records.
 /// Returns whether it then uploads just all its groups.
 fn puts_back_later_runs(has_last: bool, lost_keys: &[&[u8]]) -> bool {
-    let (mut bench, mut dots) = (Bench::online(), Vec::new());
+    let mut bench = Bench::online();
+    let mut dots = vec![covered(&mut bench, "first", Vec::new())];
+    let numbers = bench.backup().remove(&b"r"[..]).unwrap();
     for _ in 0..3 {
         dots.extend(["one", "other"].map(|key| covered(&mut bench, key, Vec::new())));
         bench.restart();
         bench.connect();
     }
     dots.extend(has_last.then(|| bench.commit(|tx| tx.put(home(), "last", "")).unwrap()));
-    let (mut records, key) = (bench.backup(), |table: &[u8]| [table, &2u64.to_be_bytes()].concat());
-    let second = records.remove(&key(b"r")).unwrap();
-    records.insert(key(b"j"), second);
+    let mut records = bench.backup();
+    records.insert(b"r".to_vec(), numbers);
     lost_keys.iter().for_each(|key| drop(records.remove(*key).unwrap()));
     crate::salvage::salvage(&mut bench, records);
     deliver_salvaged(&mut bench, &[]) == Vec::from_iter(dots.iter().map(|dot| (*dot, true)))
@@ -246,11 +324,12 @@ fn so_it_does_those_of_later_runs_that_have_no_group_in_the_outbox() {
     assert!(puts_back_later_runs(false, &[]) && puts_back_later_runs(true, &[]));
 }
 
-/// Without the record of their numbers, they cannot be told from the group in the next test.
 #[test]
-#[should_panic(expected = "the later runs are dropped")]
 fn a_salvage_puts_back_later_runs_although_the_record_of_their_numbers_is_lost_too() {
-    assert!(puts_back_later_runs(false, &[b"r"]), "the later runs are dropped");
+    assert!(
+        puts_back_later_runs(false, &[b"r"]) && puts_back_later_runs(true, &[b"r"]),
+        "the later runs are dropped"
+    );
 }
 
 /// A restore has the device drop its covered groups. The damaged files yield those, and the record of their numbers.
@@ -259,7 +338,7 @@ fn groups_that_were_dropped_never_follow_one_that_no_server_has() {
     let mut bench = Bench::online();
     let old = ["a", "b"].map(|key| covered(&mut bench, key, Vec::new()));
     let mut stale = bench.backup();
-    stale.retain(|key, _| key.starts_with(b"r") && !key.ends_with(&1u64.to_be_bytes()));
+    stale.retain(|key, _| key == b"r" || *key == group_key(2));
     let mut restored = setup(7, 0, None, bench.now).topology;
     restored.incarnation = Incarnation(1);
     bench.receive(ToDevice::Topology(restored));
@@ -272,17 +351,20 @@ fn groups_that_were_dropped_never_follow_one_that_no_server_has() {
     assert_eq!(deliver_salvaged(&mut bench, &old[1..]), [(new, true)]);
 }
 
-/// A mark for a group that was deleted long ago must not take a newer one out of the outbox.
+/// A mark for a group that was deleted long ago must not take a newer one out of the outbox. An earlier salvage had lost
+/// it, and all before it.
 #[test]
 fn but_none_of_another_run_after_a_group_that_no_server_has() {
     let mut bench = Bench::online();
-    let old = covered(&mut bench, "old", Vec::new());
-    bench.restart();
+    let [.., old] = ["a", "b", "old"].map(|key| covered(&mut bench, key, Vec::new()));
+    let mut records = bench.backup();
+    let stale = records.remove(&group_key(3)).unwrap();
+    records.retain(|key, _| !b"jr".contains(&key[0]));
+    crate::salvage::salvage(&mut bench, records);
     let new = bench.commit(|tx| tx.put(home(), "new", "")).unwrap();
-    let (mut records, key) = (bench.backup(), |number: u64| [&b"r"[..], &number.to_be_bytes()].concat());
+    let mut records = bench.backup();
     records.remove(&b"r"[..]).unwrap();
-    let stale = records.remove(&key(1)).unwrap();
-    records.insert(key(3), stale);
+    records.insert(group_key(3), stale);
     crate::salvage::salvage(&mut bench, records);
     assert_eq!(deliver_salvaged(&mut bench, &[old]), [(new, true)]);
 }
@@ -294,10 +376,8 @@ fn a_salvage_puts_back_the_groups_of_a_later_run_that_were_covered_after_a_lost_
     bench.restart();
     bench.connect();
     let later = covered(&mut bench, "b", Vec::new());
-    let (mut records, key) = (bench.backup(), |table: &[u8]| [table, &1u64.to_be_bytes()].concat());
-    let first = records.remove(&key(b"r")).unwrap();
-    records.insert(key(b"j"), first);
-    assert!(records.contains_key(&[&b"r"[..], &2u64.to_be_bytes()].concat()));
+    let mut records = bench.backup();
+    records.remove(&b"r"[..]).unwrap();
     crate::salvage::salvage(&mut bench, records);
     assert!(deliver_salvaged(&mut bench, &[]).contains(&(later, true)), "an intact group is dropped");
 }
@@ -310,7 +390,7 @@ fn stale_records_cannot_put_a_salvaged_outbox_out_of_order() {
     bench.restart();
     bench.connect();
     let dots = [first, covered(&mut bench, "b", Vec::new()), covered(&mut bench, "c", Vec::new())];
-    let (mut records, key) = (bench.backup(), |number: u64| [&b"r"[..], &number.to_be_bytes()].concat());
+    let (mut records, key) = (bench.backup(), group_key);
     records.remove(&b"r"[..]).unwrap();
     let groups = [1, 2, 3].map(|number| records.remove(&key(number)).unwrap());
     records.extend((1..).zip([2, 0, 2, 0, 2, 1, 2]).map(|(number, at)| (key(number), groups[at].clone())));
@@ -365,7 +445,13 @@ fn no_mix_of_old_records_has_a_salvage_drop_an_intact_group_that_no_server_has()
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (mut bench, mut marks, mut copies) = (Bench::online(), Vec::<Dot>::new(), Vec::new());
         for step in 1..10 {
-            match random.random_range(0..5) {
+            match random.random_range(0..6) {
+                5 => {
+                    let mut records = bench.backup();
+                    records.retain(|key, _| key[0] != b'j' || random.random());
+                    crate::salvage::salvage(&mut bench, records);
+                    deliver_salvaged(&mut bench, &marks);
+                }
                 0 => {
                     let mut restored = setup(7, 0, None, bench.now).topology;
                     restored.incarnation = Incarnation(step);
@@ -388,12 +474,15 @@ fn no_mix_of_old_records_has_a_salvage_drop_an_intact_group_that_no_server_has()
             }
             copies.push(bench.backup());
         }
+        let old = bench.backup();
         let new = [(); 2].map(|()| {
             bench.restart();
             (bench.commit(|tx| tx.put(home(), "new", "")).unwrap(), true)
         });
         let mut records = bench.backup();
-        records.retain(|key, _| key[0] != b'r' || random.random_ratio(3, 4));
+        records.retain(|key, _| {
+            !(b"jr".contains(&key[0]) && old.contains_key(key)) || random.random_ratio(3, 4)
+        });
         for (key, value) in copies.into_iter().flatten().filter(|(key, _)| b"jr".contains(&key[0])) {
             if random.random_ratio(1, 4) && !(key[0] == b'j' && records.contains_key(&key)) {
                 records.insert(key, value);
@@ -402,4 +491,20 @@ fn no_mix_of_old_records_has_a_salvage_drop_an_intact_group_that_no_server_has()
         crate::salvage::salvage(&mut bench, records);
         assert_eq!(deliver_salvaged(&mut bench, &marks), new, "seed {seed}");
     }
+}
+
+/// Another copy has brought later groups, so the server holds back its cuts.
+#[test]
+fn a_salvaged_device_says_where_its_runs_end_and_uploads_from_marks_that_come_without_a_cut() {
+    let mut bench = Bench::online();
+    let dots = ["a", "b", "c"].map(|key| bench.commit(|tx| tx.put(home(), key, "")).unwrap());
+    let mut records = bench.backup();
+    records.retain(|key, _| ![group_key(1), group_key(2)].contains(key));
+    crate::salvage::salvage(&mut bench, records);
+    let new = bench.commit(|tx| tx.put(home(), "new", "")).unwrap();
+    assert_eq!(bench.accept().run_ends, [4]);
+    [ToDevice::Welcome, ToDevice::AllHeard].into_iter().for_each(|message| bench.receive(message));
+    assert_eq!(bench.uploads(), []);
+    bench.receive(ToDevice::Marks(vec![dots[0]]));
+    assert_eq!(receive_all(&mut bench), [dots[1], dots[2], new]);
 }

@@ -265,22 +265,40 @@ fn a_restored_copy_waits_for_a_silent_host_only_until_that_is_replaced() {
     settle(&mut bench).unwrap_err();
 }
 
-/// A known bug, what is left of limits-10.
 #[test]
-#[should_panic(expected = "a confirmed sale is declined")]
 fn a_restored_copy_declines_no_confirmed_sale_whose_row_its_role_may_not_read() {
-    let mut bench = deferred(1);
-    let backup = bench.backup();
-    bench.connect();
-    settle(&mut bench).unwrap();
-    bench.receipt();
+    for is_confirmed in [true, false] {
+        let mut bench = deferred(1);
+        let backup = bench.backup();
+        bench.connect();
+        settle(&mut bench).unwrap();
+        bench.receipt();
 
-    bench.restore(backup);
-    bench.connect();
-    answer_as(&mut bench, &[1, 2, 3]);
-    let read = |sent| if let ToServer::Read(id, _) = sent { Some(id) } else { None };
-    let id = std::mem::take(&mut bench.sent).into_iter().find_map(read).unwrap();
-    let forbidden = Forbidden::Read("clerk".parse().unwrap(), home(), "p".into());
-    bench.receive(ToDevice::Read(id, Err(ReadError::Forbidden(forbidden))));
-    assert!(!bench.replica.can_settle(), "a confirmed sale is declined");
+        bench.restore(backup);
+        bench.connect();
+        answer_as(&mut bench, &[1, 2, 3]);
+        let read = |sent| if let ToServer::Read(id, _) = sent { Some(id) } else { None };
+        let id = std::mem::take(&mut bench.sent).into_iter().find_map(read).unwrap();
+        let forbidden = Forbidden::Read("clerk".parse().unwrap(), home(), "p".into());
+        bench.receive(ToDevice::Read(id, Err(ReadError::Forbidden(forbidden))));
+        assert!(!bench.replica.can_settle(), "a confirmed sale is declined");
+
+        assert!(bench.sent.contains(&ToServer::ReadSettlement(id, "p".into())));
+        let row = PendingRow { state: PendingState::Confirmed, needs: Vec::new(), intent: "".into() };
+        let rows = Vec::from_iter(is_confirmed.then(|| register("p", codec::encode(&row))));
+        bench.receive(ToDevice::Read(id, Ok(page(rows))));
+        let pending = bench.replica.status(bench.now).pending;
+        assert_eq!((bench.replica.can_settle(), pending), (!is_confirmed, usize::from(!is_confirmed)));
+    }
+}
+
+#[test]
+fn a_server_knows_a_settlement_as_a_device_encodes_it() {
+    let is_one = |state, intent: &'static str| {
+        let row = PendingRow { state, needs: Vec::new(), intent: intent.into() };
+        seamline_core::rights::is_settlement(&codec::encode(&row))
+    };
+    let declined = PendingState::Declined(Refused { need: 300, reason: Refusal::Abandoned });
+    assert!(is_one(PendingState::Confirmed, "") && is_one(declined, ""));
+    assert!(!is_one(PendingState::Pending, "") && !is_one(PendingState::Confirmed, "secret"));
 }

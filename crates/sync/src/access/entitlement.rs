@@ -9,7 +9,7 @@ use std::time::Duration;
 use seamline_cluster::{Current, Ruling};
 use seamline_core::protocol::{Bar, Goodbye};
 use seamline_core::rights::Enrolment;
-use seamline_core::{Edit, EditionId, Forbidden, Identity, Issuance, Moment, SealedEdition};
+use seamline_core::{Edit, EditionId, Forbidden, Identity, Issuance, Moment, Op, SealedEdition, key};
 use seamline_store::disk;
 
 use super::provenance::{Proof, Provenance, enrolment_of};
@@ -139,6 +139,17 @@ impl Entitlement {
 
     pub fn lost_editions(&self) -> &[SealedEdition] {
         &self.lost_editions
+    }
+
+    /// Checks that an edition which the device can have known lets it replace a row of its app's in its home.
+    pub fn check_change(&self, identity: &Identity, key: &str, current: &Current) -> Result<(), Forbidden> {
+        if key::is_system(key) {
+            return Err(Forbidden::Write(identity.role, identity.home, key.into()));
+        }
+        let removal =
+            [Edit { scope: identity.home, key: key.into(), op: Op::Remove { replaces: Vec::new() } }];
+        let known = (self.presented.issuance.edition, &self.lost_editions[..]);
+        current.topology.check_group_since(identity, known, &removal).map(drop)
     }
 
     /// Checks a group against every edition of the role that the device can have known when it committed it.

@@ -81,6 +81,7 @@ impl Cost {
                 let time = request.changes.iter().map(|(_, change)| LOOKUP_NS + change.seats() * SEAT_NS);
                 Self::of_time(time.sum()) + Self::of_bytes(codec::encoded_len(request))
             }
+            ToServer::ReadSettlement(_, key) => Self::of_time(LOOKUP_NS) + Self::of_bytes(key.len()),
             ToServer::Lost(lost) => Self::of_bytes(codec::encoded_len(lost)),
             ToServer::Timings(_) => Self::of_time(TIMINGS_NS),
             ToServer::Applied(_)

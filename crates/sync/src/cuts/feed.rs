@@ -28,6 +28,7 @@ pub(super) struct Feed {
     pub writers: Vec<WriterId>,
     pub marks: BTreeMap<WriterId, u64>,
     pub late: LateGroups,
+    has_told_marks: bool,
     /// Answers that must follow the next cut.
     pub after_cut: Vec<ToDevice>,
     /// Whether a cut is owed even if it is empty.
@@ -73,6 +74,7 @@ impl Feed {
             writers,
             marks: BTreeMap::new(),
             late,
+            has_told_marks: false,
             after_cut: Vec::new(),
             is_owed: true,
             window: Window::default(),
@@ -109,6 +111,14 @@ impl Feed {
         let last = self.news_sent_at.filter(|&at| now - at <= within).map(|_| self.news_waited);
         let wait = last.max(self.news_at.map(|at| now - at))?;
         Some(wait + self.window.lag(now)?)
+    }
+
+    /// Tells the device the marks that the next cut will have, if it has not been told any in this way.
+    pub fn tell_marks_once(&mut self, outbox: &mut Outbox) {
+        if !std::mem::replace(&mut self.has_told_marks, true) {
+            let marks = self.marks.iter().map(|(&writer, &sequence)| Dot { writer, sequence });
+            outbox.tell_device(self.session, ToDevice::Marks(marks.collect()));
+        }
     }
 
     pub fn has_room(&self) -> bool {

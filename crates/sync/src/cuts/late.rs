@@ -5,9 +5,13 @@
 //! ones. So the device says what it holds, and is given a mark only as far as every one of those groups has been merged.
 //! While a group beyond those marks may have been merged, the device gets no cut, or it would show that group's additions twice.
 //!
+//! That holds for a copy that has not started over too. Its runs are *timely*: it uploads each in order, which raises the
+//! run's mark. But a repeat raises none if a stand-in has taken its place, so an ended run is marked once all of it is merged.
+//!
 //! A page of a detached read may be of a scope that only some of those groups edit, so no mark can say which it has. It lists them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
 use std::ops::Range;
 
 use seamline_core::protocol::Read;
@@ -28,6 +32,18 @@ pub(super) struct LateGroups {
     finished: usize,
     /// Whether none of the rest had been merged at the last look, and none of the device's groups has been since.
     is_in_order: bool,
+    /// The device's other runs, which come after those.
+    timely: Vec<TimelyRun>,
+    /// Whether a late group of one of them may have been merged beyond its mark.
+    is_timely_in_doubt: bool,
+}
+
+struct TimelyRun {
+    writer: WriterId,
+    /// The groups before this one are known to be merged. It moves only while the run is overtaken.
+    next: u64,
+    /// Where the device's groups end.
+    end: u64,
 }
 
 /// One of the runs of a device that reads, with the groups of it that a page may lack.
@@ -36,8 +52,8 @@ pub struct OwnRun {
     writer: WriterId,
     /// The device's home has merged those of its groups that come before this one.
     first: u64,
-    /// Where the device's groups end. It says so only of a late run.
-    end: Option<u64>,
+    /// Where the device's groups end.
+    end: u64,
 }
 
 /// A page's marks, and the late groups that it has beyond them. None if there are too many to look up, which passes as the
@@ -51,27 +67,30 @@ pub(super) fn merged_of(
     for &OwnRun { writer, first, end } in runs {
         let last = state.last_merged(scope, writer)?;
         let mark = state.mark(scope, writer)?.max(first.saturating_sub(1)).min(last);
-        let doubtful = end.map_or(last, |end| last.min(end.saturating_sub(1))).saturating_sub(mark);
-        if doubtful <= lookups_left {
-            lookups_left -= doubtful;
-            state.meter.count(doubtful as usize, 0);
-            for dot in (1..=doubtful).map(|beyond| Dot { writer, sequence: mark + beyond }) {
-                late.extend(state.is_merged(scope, dot)?.then_some(dot));
-            }
-            marks.push(Dot { writer, sequence: mark });
-        } else if end.is_some() {
-            return Ok(None);
-        } else {
-            // This copy may not have those groups at all, so no upload of its own would let it read again.
-            marks.push(Dot { writer, sequence: last });
+        let doubtful = last.min(end.saturating_sub(1)).saturating_sub(mark);
+        let Some(left) = lookups_left.checked_sub(doubtful) else { return Ok(None) };
+        lookups_left = left;
+        state.meter.count(doubtful as usize, 0);
+        for dot in (1..=doubtful).map(|beyond| Dot { writer, sequence: mark + beyond }) {
+            late.extend(state.is_merged(scope, dot)?.then_some(dot));
         }
+        marks.push(Dot { writer, sequence: mark });
     }
     Ok(Some((marks, late)))
 }
 
 impl LateGroups {
-    pub fn new(writers: &[WriterId], sequences: Vec<Range<u64>>) -> Self {
-        Self { runs: writers.iter().copied().zip(sequences).collect(), finished: 0, is_in_order: false }
+    /// Takes what a greeting says of its runs.
+    pub fn new(writers: &[WriterId], sequences: Vec<Range<u64>>, ends: &[u64]) -> Self {
+        let ends = ends.iter().copied().chain(iter::repeat(u64::MAX));
+        let timely = writers.iter().skip(sequences.len()).zip(ends);
+        Self {
+            timely: timely.map(|(&writer, end)| TimelyRun { writer, next: 1, end }).collect(),
+            is_timely_in_doubt: true,
+            runs: writers.iter().copied().zip(sequences).collect(),
+            finished: 0,
+            is_in_order: false,
+        }
     }
 
     pub fn has_run(&self, writer: WriterId) -> bool {
@@ -79,33 +98,35 @@ impl LateGroups {
     }
 
     /// What a host must know of a device's runs, late or not, to answer a read. Its cut must include this one.
-    pub fn own_runs(
-        &self,
-        writers: &[WriterId],
-        read: &Read,
-        home: Scope,
-        state: &State,
-    ) -> Result<Vec<OwnRun>> {
-        let (late, has_app_rows) = (BTreeMap::from_iter(self.runs.iter().cloned()), read.has_app_rows());
-        state.meter.count(writers.len(), 0);
-        let own_run = |&writer| {
-            Ok(match late.get(&writer) {
-                // The device lays nothing over Seamline's own rows.
-                _ if !has_app_rows => OwnRun { writer, first: u64::MAX, end: None },
-                Some(sequences) => OwnRun { writer, first: sequences.start, end: Some(sequences.end) },
-                None => OwnRun { writer, first: state.mark(home, writer)?.saturating_add(1), end: None },
-            })
-        };
-        writers.iter().map(own_run).collect()
+    pub fn own_runs(&self, read: &Read, home: Scope, state: &State) -> Result<Vec<OwnRun>> {
+        state.meter.count(self.runs.len() + self.timely.len(), 0);
+        let mut runs = Vec::new();
+        for (writer, sequences) in &self.runs {
+            runs.push(OwnRun { writer: *writer, first: sequences.start, end: sequences.end });
+        }
+        for &TimelyRun { writer, next, end } in &self.timely {
+            runs.push(OwnRun { writer, first: next.max(state.mark(home, writer)?.saturating_add(1)), end });
+        }
+        // The device lays nothing over Seamline's own rows.
+        if !read.has_app_rows() {
+            runs.iter_mut().for_each(|run| run.first = u64::MAX);
+        }
+        Ok(runs)
     }
 
     /// Notes that one of the device's groups has been merged.
-    pub fn note_merged(&mut self) {
+    pub fn note_merged(&mut self, is_late: bool) {
         self.is_in_order = false;
+        self.is_timely_in_doubt |= is_late;
     }
 
-    /// Whether a group may have been merged that [`Self::advance`] could give no mark for. That ends as the device uploads.
-    pub fn is_overtaken(&mut self, state: &State, home: Scope) -> Result<bool> {
+    /// Whether a group may have been merged that `marks` can give no mark for. That ends as the device uploads.
+    pub fn is_overtaken(
+        &mut self,
+        state: &State,
+        home: Scope,
+        marks: &mut BTreeMap<WriterId, u64>,
+    ) -> Result<bool> {
         if !self.is_in_order {
             for (writer, sequences) in &self.runs[self.finished..] {
                 if !sequences.is_empty() && state.last_merged(home, *writer)? >= sequences.start {
@@ -113,6 +134,37 @@ impl LateGroups {
                 }
             }
             self.is_in_order = true;
+        }
+        self.is_timely_in_doubt = self.is_timely_in_doubt && self.is_timely_overtaken(state, home, marks)?;
+        Ok(self.is_timely_in_doubt)
+    }
+
+    fn is_timely_overtaken(
+        &mut self,
+        state: &State,
+        home: Scope,
+        marks: &mut BTreeMap<WriterId, u64>,
+    ) -> Result<bool> {
+        // A mark covers the runs before its own too.
+        let mut lookups_left = if self.finished == self.runs.len() { STEP_GROUPS } else { 0 };
+        for TimelyRun { writer, next, end } in &mut self.timely {
+            let unmarked = state.mark(home, *writer)?.saturating_add(1);
+            if unmarked.max(*next) >= *end {
+                continue;
+            }
+            if state.last_merged(home, *writer)? < unmarked {
+                lookups_left = 0;
+                continue;
+            }
+            *next = unmarked.max(*next);
+            while next < end {
+                if lookups_left == 0 || !state.is_merged(home, Dot { writer: *writer, sequence: *next })? {
+                    return Ok(true);
+                }
+                lookups_left -= 1;
+                *next += 1;
+            }
+            marks.insert(*writer, *end - 1);
         }
         Ok(false)
     }

@@ -41,6 +41,7 @@ impl World {
             shapes: Vec::new(),
             runs: vec![run],
             late_runs: Vec::new(),
+            run_ends: Vec::new(),
             life: LifeId(0),
             incarnation: self.plan.topology.incarnation,
             topology_version: 0,

@@ -57,6 +57,7 @@ impl World {
             shapes: Vec::new(),
             runs: Vec::new(),
             late_runs: Vec::new(),
+            run_ends: Vec::new(),
             life: LifeId(0),
             incarnation: self.plan.topology.incarnation,
             topology_version: self.plan.topology.version,

@@ -30,11 +30,12 @@ pub fn add(scope: Scope, key: &str) -> Edit {
     Edit { scope, key: key.to_owned(), op: Op::Add(1) }
 }
 
-/// The greeting of a device that has seen nothing.
+/// The greeting of a device that has seen nothing, and lays no group on top of its cuts.
 pub fn hello(runs: Vec<RunId>) -> Hello {
     Hello {
         shown: None,
         shapes: Vec::new(),
+        run_ends: vec![0; runs.len()],
         runs,
         late_runs: Vec::new(),
         life: LifeId(1),

@@ -1,0 +1,40 @@
+//! Uploading before being shown a cut.
+//!
+//! After a lost cut or a salvage, the outbox may begin with gigabytes of groups that cuts had covered once. The first cut
+//! has those that it lacks laid on top, in memory. If that is too much, the device takes only the cut's marks, uploads
+//! from there, and calls again. It keeps the view that it has meanwhile, as it would offline.
+
+use seamline_core::{Dot, Moment};
+
+use super::Replica;
+use crate::storage::{Storage, StorageError};
+
+/// So much of those groups may be laid on top of a cut.
+const LAID_BYTES_MAX: usize = 16 << 20;
+const READ_GROUPS: u64 = 32;
+
+impl<S: Storage> Replica<S> {
+    /// Whether a cut with these marks lacks too many repeated groups to be shown.
+    pub(super) fn lacks_too_much(&self, marks: &[Dot]) -> Result<bool, StorageError> {
+        let Some(last) = self.view.repeated() else { return Ok(false) };
+        let (mut first, mut bytes) = (self.outbox.reached_by(marks).0 + 1, 0);
+        while first <= last.0 && bytes <= LAID_BYTES_MAX {
+            let end = (first + READ_GROUPS).min(last.0 + 1);
+            let groups = self.outbox.read(self.io.storage(), first..end)?;
+            bytes += groups.iter().map(|(_, group)| group.bytes()).sum::<usize>();
+            first = self.outbox.next_with_edits(end);
+        }
+        Ok(bytes > LAID_BYTES_MAX)
+    }
+
+    /// Ends a session whose cuts were passed over, once its server has the repeated groups.
+    pub(super) fn leave_if_repeated(&mut self, now: Moment) {
+        if self.passes_over_cuts() && self.view.repeated().is_none_or(|last| self.uplink.has_delivered(last))
+        {
+            self.leave(
+                now,
+                "the edits that servers had lost are uploaded again, so this device can be shown a cut",
+            );
+        }
+    }
+}
