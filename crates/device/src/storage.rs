@@ -35,7 +35,7 @@ pub(crate) enum Table {
     Repeated = b't',
     /// The scopes and editions that the device has known, and the cluster has lost.
     Lost = b'x',
-    /// A copy for a salvage, far enough from the first to be in another block.
+    /// A copy for a salvage, which is in another block if the database is large. A device's own files have a third.
     SpareCredentials = b'y',
     Certificate = b'z',
 }

@@ -19,6 +19,10 @@ use tempfile::tempdir;
 use tokio::net::TcpListener;
 
 async fn enrolled(directory: &Path) -> Device {
+    enrol(directory).await.unwrap()
+}
+
+async fn enrol(directory: &Path) -> Result<Device, Error> {
     let (authority, server, root) = (Authority::generate(), ServerId(1), "tour".parse().unwrap());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let info = ServerInfo { address: listener.local_addr().unwrap().to_string(), region: String::new() };
@@ -43,7 +47,8 @@ async fn enrolled(directory: &Path) -> Device {
         let application = Application::receive(link, &identity, SystemTime::now()).await.unwrap();
         application.answer(Ok(topology)).await.unwrap();
     };
-    tokio::join!(Device::open(Options::new(directory).token(token)), admit).0.unwrap()
+    tokio::spawn(admit);
+    Device::open(Options::new(directory).token(token)).await
 }
 
 #[tokio::test]
@@ -333,4 +338,59 @@ fn a_copy_has_no_sale_that_only_an_earlier_groups_sync_took_to_the_disk() {
         let copy = Device::open(Options::new(backup.path())).await.unwrap();
         assert_eq!(copy.status().unwrap().outbox_groups, 2);
     });
+}
+
+/// A till with twenty sales as a kill leaves it. If it `was_closed` once, its key is in its database of one block.
+async fn killed_with_sales(was_closed: bool) -> (tempfile::TempDir, Identity) {
+    let directory = tempdir().unwrap();
+    let mut device = enrolled(directory.path()).await;
+    if was_closed {
+        device.close().await;
+        Device::open(Options::new(directory.path())).await.unwrap().close().await;
+        device = Device::open(Options::new(directory.path())).await.unwrap();
+    }
+    for _ in 0..20 {
+        device.transact(|tx| tx.add(device.home(), "sold", 1)).await.unwrap();
+    }
+    (copy_of(directory.path()), device.identity().clone())
+}
+
+#[tokio::test]
+async fn no_one_harm_parts_a_tills_sales_from_its_key() {
+    for (was_closed, name) in [(true, "device.db"), (false, "device.journal-0"), (true, "device.key")] {
+        let (killed, identity) = killed_with_sales(was_closed).await;
+        let intact = fs::read(killed.path().join(name)).unwrap_or_default();
+        let used = Vec::from_iter((0..intact.len()).filter(|at| intact[*at] != 0));
+        for &at in used.iter().step_by(used.len() / 12 + 1) {
+            let damaged = copy_of(killed.path());
+            fs::write(
+                damaged.path().join(name),
+                [&intact[..at], &[intact[at] ^ 1], &intact[at + 1..]].concat(),
+            )
+            .unwrap();
+            let options = Options::new(damaged.path());
+            Device::salvage(&options).await.unwrap();
+            let device = Device::open(options).await.unwrap();
+            assert!(
+                device.status().unwrap().outbox_groups >= 19 && *device.identity() == identity,
+                "{name} at {at}"
+            );
+            assert!(seamline_device_store::read_spare(damaged.path()).is_some());
+        }
+    }
+}
+
+/// Servers would refuse those sales for ever, and with them all that the new device confirmed.
+#[tokio::test]
+async fn a_till_that_has_lost_its_enrolment_does_not_enrol_as_another_with_its_sales() {
+    let (killed, _) = killed_with_sales(false).await;
+    let path = killed.path().join("device.journal-0");
+    let mut journal = fs::read(&path).unwrap();
+    let second = 8 + u32::from_le_bytes(*journal.first_chunk().unwrap()) as usize;
+    journal[second + 100] ^= 1;
+    fs::write(path, journal).unwrap();
+    fs::remove_file(killed.path().join("device.key")).ok();
+    Device::salvage(&Options::new(killed.path())).await.unwrap().unwrap();
+    let opened = enrol(killed.path()).await;
+    assert!(opened.is_err_and(|error| error.to_string().contains("only its own token")));
 }

@@ -253,12 +253,8 @@ async fn kills_and_damage_lose_no_sale_in_silence_and_sell_no_unit_twice() {
         }
         if is_damaged {
             past.is_just_salvaged = true;
-            match Device::salvage(&Options::new(&directory)).await {
-                Err(Error::KeyLost) => till = None,
-                salvage => {
-                    fs::remove_dir_all(salvage.unwrap().expect("it was damaged").damaged_files).unwrap()
-                }
-            }
+            let salvage = Device::salvage(&Options::new(&directory)).await.unwrap();
+            fs::remove_dir_all(salvage.expect("it was damaged").damaged_files).unwrap();
         } else if has_opened && random_bool(0.6) {
             past.harms.push(damage(directory));
         }
