@@ -1,5 +1,7 @@
 //! Looking at what revoked devices have uploaded, and accepting it.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail};
 use seamline_console::{Deed, PaymentLine, SoldLine, describe_edit};
 use seamline_core::{DeviceId, Dot, Group};
@@ -34,6 +36,12 @@ pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The devices that have groups there.
+pub async fn devices(operator: &mut Operator<'_>) -> Result<BTreeSet<DeviceId>> {
+    let (_, homes) = roster(operator).await?;
+    Ok(runs(operator, &homes).await?.iter().map(|run| run.identity.device).collect())
 }
 
 /// One device's groups, oldest first.

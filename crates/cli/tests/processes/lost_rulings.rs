@@ -6,7 +6,7 @@ use seamline_core::{DeviceId, Permissions, Role};
 use seamline_server::{Overview, Ruling};
 
 use crate::harness::*;
-use crate::placement::{FORCE, change};
+use crate::placement::{FORCE, change, until_leaderless};
 use crate::restoring::{back_up, found, restore};
 
 const WIDE: &str = "[role.clerk]\nread = [\"@home:\"]\n";
@@ -70,6 +70,44 @@ async fn a_root_whose_last_orders_died_with_it_can_be_forced_and_gets_them_again
     .await;
     change(&cluster, &format!("force-seam tour {FORCE}")).await;
     assert_eq!(access(&cluster, &devices).await, due);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_orders_that_a_force_loses_are_repeated_although_its_command_was_killed() {
+    let mut cluster = Cluster::start_with(5, WIDE).await;
+    let devices = enrol_two(&cluster).await;
+    fs::create_dir(cluster.path("copy")).unwrap();
+    for name in ["cluster.toml", "authority.pem"] {
+        fs::copy(cluster.path(name), cluster.path("copy").join(name)).unwrap();
+    }
+    cluster.set_linked(&[1, 2], &[3, 4, 5], false);
+    cluster.let_name_reach("operator", &[1, 2]);
+    change(&cluster, &format!("revoke {}", devices[0])).await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.let_name_reach("operator", &[3, 4, 5]);
+    until_leaderless(&cluster, tour()).await;
+
+    // With no majority the command gets no further than to say what is lost. Another then forces, as its server would have.
+    cluster.kill(5).await;
+    eventually("server 5 to be missed", async || overview(&cluster).await.absent.len() == 3).await;
+    assert_fails(
+        &mut cluster.command("cluster", &format!("force-seam tour {FORCE} --cluster .")),
+        "more than half",
+    )
+    .await;
+    cluster.restart(5);
+    eventually("a majority", async || {
+        overview(&cluster).await.present.values().filter(|it| it.is_serving).count() == 3
+    })
+    .await;
+    output_of(&mut cluster.command("cluster", &format!("force-seam tour {FORCE} --cluster copy"))).await;
+    overview(&cluster).await;
+    change(&cluster, "devices").await;
+    assert_eq!(access(&cluster, &devices).await.0, [Some(Ruling::Revoked), None]);
+
+    change(&cluster, &format!("reinstate {}", devices[0])).await;
+    assert!(change(&cluster, "devices").await.contains("reinstated"), "it is repeated only once");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

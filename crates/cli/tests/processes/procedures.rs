@@ -150,6 +150,22 @@ async fn what_was_accepted_before_a_discard_can_be_accepted_again_after_a_restor
 }
 
 #[tokio::test]
+async fn what_was_accepted_before_a_discard_can_be_accepted_again_after_a_rollback() {
+    let mut cluster = Cluster::start(3).await;
+    let stolen = cluster.device("stolen", north()).await;
+    cluster.order("revoke stolen").await;
+    bump(&stolen, north(), "sold").await;
+    until_quarantined(&cluster, "stolen", 1).await;
+    stolen.close().await;
+    copy_all_disks(&mut cluster, "data", "old").await;
+    cluster.order("accept stolen").await;
+    cluster.order("discard stolen").await;
+    copy_all_disks(&mut cluster, "old", "data").await;
+    cluster.order("accept stolen").await;
+    until_count(&cluster.device("watcher", north()).await, north(), "sold", 1).await;
+}
+
+#[tokio::test]
 async fn no_command_succeeds_by_leaving_out_a_devices_home() {
     let mut cluster = Cluster::start(6).await;
     let stolen = cluster.device("till", south()).await;
