@@ -23,8 +23,10 @@ four minutes. There were three causes, each hidden by the one before.
 **The audit's reading.** An audit read all of an item's loans in one turn, at some tens of microseconds each. Now the leader reads some 256 in each decision, and keeps what is out on each in memory (`escrow/src/census.rs`).
 Loans that it writes meanwhile go straight in, so none has to stand still. Counting each unit's loans in the books was the other option, but a count that a force had made wrong could sell a unit twice.
 
-**What is left.** A seam that was ever forced still reads them in one turn, since its loans can have a second writer. So does any seam when a site gives back a unit that is out twice, since a site's notices cannot be postponed.
-With thousands of loans that takes over 100 ms.
+**A site's notice.** It cannot be postponed, so a unit that was out twice and came back from a slice had all the loans read in one turn. If they are more than one decision reads, the seam now leaves that unit on no sale, and writes a row that asks for the audit.
+That row is postponed as a return is, and a new leader finds it. After a restore it freezes the unit.
+
+**What is left.** A seam that was ever forced still reads them in one turn, which with thousands of loans takes over 100 ms. Its loans can have a second writer, whose late sale of a unit that is out changes no other row that a census would notice. A stale census would then free a sold unit, which is worse.
 
 The list has no bound, and is written whole. At 200,000 runs, a turn that audits it took 50 to 140 ms on a busy machine, in a build that was not fully optimised. To bound it, sales beyond it would have to wait unnoted, and their units could be
 freed and sold a third time.
@@ -34,7 +36,7 @@ A decision can hold two long lists, where it held one. A release whose seam has 
 
 **Tests.** In the escrow, `made_up_sales_of_a_unit_that_is_out_read_no_other_loans`, `returns_of_a_unit_that_is_out_twice_share_audits_and_hold_up_no_other`,
 `a_long_list_of_units_that_are_out_twice_does_not_fill_a_decision_for_each_return`, `a_list_of_units_out_twice_that_is_larger_than_a_decision_leaves_room_for_many_sales_and_their_returns`,
-`the_audit_that_a_return_brings_about_is_spread_over_decisions` and `a_unit_is_free_just_when_no_loan_has_it_however_loans_change_while_they_are_read`.
+`the_audit_that_a_return_brings_about_is_spread_over_decisions`, `the_audit_that_a_sites_notice_brings_about_is_spread_over_decisions` and `a_unit_is_free_just_when_no_loan_has_it_however_loans_change_while_they_are_read`.
 On real processes, `a_till_that_makes_up_many_lost_grants_is_slowed` and `a_till_that_has_split_the_list_of_units_out_twice_can_be_released`.
 `the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decisions` is expected to fail.
-So are `the_audit_that_a_sites_notice_brings_about_is_spread_over_decisions` and `one_more_unit_that_is_out_twice_is_noted_in_a_small_decision`.
+So is `one_more_unit_that_is_out_twice_is_noted_in_a_small_decision`.

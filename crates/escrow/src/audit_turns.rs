@@ -4,10 +4,14 @@
 //! tampered till can put a unit on thousands of made-up loans, and then return each. So one audit serves all of an item's
 //! returns that come together, and audits keep within a budget. Beyond that such returns are postponed, and items take
 //! turns. That delays no other return.
+//!
+//! A site's notice cannot be postponed, since later ones build on it. So it leaves such units on no sale, and writes a row
+//! that asks for the audit. That row is postponed as a return is, and outlasts the leader.
 
 use std::time::Duration;
 
-use seamline_core::{Moment, Units, fail_point};
+use seamline_core::rights::DUE_AUDIT_PREFIX;
+use seamline_core::{Incarnation, Moment, Units, codec, fail_point};
 
 use super::scatter::Obstacle;
 use super::{Book, Draft};
@@ -81,6 +85,36 @@ impl Draft<'_> {
             due.frozen = &due.frozen | &twice;
         }
         Some(twice)
+    }
+
+    /// Must follow a site's giving back of units. Takes back any that are still out somewhere else.
+    pub(super) fn audit_given_back(&mut self, name: &str) {
+        let free = self.item_mut(name).free.clone();
+        let twice = self.out_twice(name, &free);
+        if twice.is_empty() {
+            return;
+        } else if self.advance_census(name) {
+            return self.audit_now(name);
+        }
+        self.balances.waive();
+        self.item_mut(name).free = &free - &twice;
+        let key = format!("{DUE_AUDIT_PREFIX}{:x}", self.next_grant_number());
+        self.write(key, &(name, twice, self.cut.incarnation()));
+    }
+
+    /// Acts on the row that [`Self::audit_given_back`] has left. A restore since then has not found those units to freeze.
+    pub(super) fn take_word_of_audit(&mut self, value: &[u8]) {
+        let Ok((name, units, incarnation)) = codec::decode::<(String, Units, Incarnation)>(value) else {
+            return;
+        };
+        if self.item(&name).is_none() || !self.has_turn_to_audit(&name) {
+            return;
+        }
+        self.balances.waive();
+        let due = self.due_audit.get_or_insert_with(|| DueAudit { name, frozen: Units::default() });
+        if incarnation != self.cut.incarnation() {
+            due.frozen = &due.frozen | &units;
+        }
     }
 
     /// Makes the audit that the returns so far call for, so that later requests find their units.

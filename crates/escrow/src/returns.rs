@@ -10,8 +10,8 @@
 //! the alarm unless it shows them handed back. The forger gains no more than by using the right twice.
 
 use seamline_core::rights::{
-    CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan, NOTICE_PREFIX, Notice,
-    REFUND_PREFIX, RELAYED_REFUND_PREFIX, Return, Terms,
+    CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan,
+    NOTICE_PREFIX, Notice, REFUND_PREFIX, RELAYED_REFUND_PREFIX, Return, Terms,
 };
 use seamline_core::{Op, Scope, Units, codec, fail_point};
 
@@ -56,6 +56,8 @@ impl Draft<'_> {
                 Notice::decode_in(self.cut, key, &version.value)
                     .into_iter()
                     .for_each(|notice| self.take_notice(notice));
+            } else if key.starts_with(DUE_AUDIT_PREFIX) {
+                self.take_word_of_audit(&version.value);
             } else if let Ok(returned) = codec::decode::<Return>(&version.value)
                 && is_item_name(&returned.grant.item)
             {

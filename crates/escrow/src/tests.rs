@@ -872,16 +872,30 @@ fn the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decision
     assert!(rows.iter().all(|&rows| rows < MADE_UP), "one decision reads every loan");
 }
 
-/// A known bug, what is left of cuts-9.
 #[test]
-#[should_panic(expected = "one decision reads every loan")]
 fn the_audit_that_a_sites_notice_brings_about_is_spread_over_decisions() {
     let (mut seam, ..) = Seam::with_made_up_loans();
+    // The second is on no loan, as when two sites have each given it back.
+    seam.decide(|draft| draft.note_twice(ITEM, &(0..2).into()));
     seam.catch_up(usize::MAX);
-    let slice = Slice { dealt: (0..1).into(), given_back: (0..1).into(), ..Slice::default() };
+    let slice = Slice { dealt: (0..2).into(), given_back: (0..2).into(), ..Slice::default() };
     let cut = Counted(&seam.cut, Default::default());
-    seam.book.draft(&cut).take_notice(Notice { from: "south".parse().unwrap(), name: ITEM.into(), slice });
+    let mut draft = seam.book.draft(&cut);
+    draft.take_notice(Notice { from: "south".parse().unwrap(), name: ITEM.into(), slice });
+    seam.in_flight.extend(draft.finish());
     assert!(((cut.read_bytes() / Counted::ROW_BYTES) as u64) < MADE_UP, "one decision reads every loan");
+    seam.catch_up(usize::MAX);
+    assert_eq!(seam.item().free, (2..10).into());
+
+    seam.book = Book::new(scope(), seam.book.sequence());
+    let keys = Vec::from_iter(seam.cut.scan(DUE_AUDIT_PREFIX).into_iter().map(|(key, _)| key));
+    assert!(seam.take_keys(&keys, Moment::default()).0 < MADE_UP / 2);
+    let rows = seam.take_patiently([].into_iter(), Moment::default());
+    assert!(rows.iter().all(|&rows| rows < MADE_UP / 2), "one decision reads every loan");
+    seam.catch_up(usize::MAX);
+    assert_eq!(seam.item().free, (1..10).into(), "the next leader has not made the audit");
+    assert_eq!(seam.values::<Units>(TWICE_PREFIX), [(0..1).into()]);
+    assert!(seam.cut.scan(DUE_AUDIT_PREFIX).is_empty());
 }
 
 /// A known bug, what is left of cuts-9.

@@ -51,8 +51,9 @@ pub use ledger::{
 };
 pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use right::{
-    CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX,
-    RELAYED_REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, SeatPrint, Spend, TRUSTED_PREFIX,
+    CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns,
+    REFUND_PREFIX, RELAYED_REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, SeatPrint, Spend,
+    TRUSTED_PREFIX,
 };
 pub use scatter::Scatter;
 pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
