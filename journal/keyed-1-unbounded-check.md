@@ -13,3 +13,5 @@ A group may use 1,024 rights. That was not run: it would be 150 million runs, re
 made a library leave even 16,384. Checking a group over several turns would avoid the refusal, but the group could then only be accepted by holding up every host: [keyed-2](keyed-2-dear-acceptance.md).
 
 **Tests.** `tampering::no_small_group_of_a_revoked_device_has_its_server_read_any_number_of_large_rights`. `quarantine_takes_a_sale_from_however_many_scattered_rights` is expected to fail.
+
+**Since.** That refusal could strand an outbox, so [last-2](last-2-scattered-by-twins.md) has replaced it, and its test: quarantine now spreads the reading over turns.

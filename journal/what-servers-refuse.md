@@ -33,4 +33,4 @@ There is no longer a limit on a device's runs in quarantine: [security-1](securi
 These were found by reading, and each needs an operator to have lost something first.
 
 - A restore from a `cluster.toml` that lacks a scope or an edition which a device has saved under. The device shows the authority's signature of what is missing, and is refused only until a lost scope has been made again: [uploads-12](uploads-12-edition-lost-twice.md).
-- Copies of a device that were restored *with their witness* use the same rights. Their uses together can be more scattered than any of them knows. Past 147,456 runs of units in a right, or 524,288 in a group, only quarantine takes them, and only up to 524,288 in a group besides its largest right: [last-2](last-2-scattered-by-twins.md).
+- Copies of a device that were restored *with their witness* use the same rights. Their uses together can be more scattered than any of them knows. A group that would rewrite over 524,288 runs of units is refused until its most scattered rights are written off, which the server does by itself: [last-2](last-2-scattered-by-twins.md).

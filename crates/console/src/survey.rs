@@ -92,6 +92,7 @@ pub(crate) struct DoubleSpend {
     pub units: u64,
     /// Whether any of them was handed back, as an operator's release does too.
     pub is_handed_back: bool,
+    pub is_written_off: bool,
 }
 
 pub(crate) struct Examples<T> {
@@ -373,7 +374,8 @@ impl Surveyor<'_> {
                 if !twice.is_empty() {
                     let right = Right::from_row(row).map(|(right, _)| right);
                     let is_handed_back = !(&twice & &usage.handed_back).is_empty();
-                    found.add(DoubleSpend { key: key.clone(), right, units: twice.len(), is_handed_back });
+                    let (units, is_written_off) = (twice.len(), usage.is_written_off());
+                    found.add(DoubleSpend { key: key.clone(), right, units, is_handed_back, is_written_off });
                 }
             }
         }

@@ -217,6 +217,16 @@ impl Row {
 }
 
 impl Usage {
+    /// Every unit that there can be. A right that is *written off* has had them all spent, and all handed back.
+    pub fn all_units() -> Units {
+        (0..u64::MAX).into()
+    }
+
+    /// Whether its uses were too scattered to be kept. It then says nothing of which units were sold.
+    pub fn is_written_off(&self) -> bool {
+        self.twice.len() == u64::MAX
+    }
+
     /// Spent or handed back.
     pub fn used(&self) -> Units {
         &self.spent | &self.handed_back

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use seamline_console::{Console, Error, Unordered};
-use seamline_core::{DeviceId, codec};
+use seamline_core::{DeviceId, Scope, codec};
 use seamline_server::{DeviceAnswer, DeviceCall, DeviceRefusal, Ruling, Unsold};
 use tokio::time::sleep;
 
@@ -36,11 +36,9 @@ pub async fn run(
         if with_unordered { find_unordered(operator, &console, device).await? } else { Vec::new() };
     let (mut homes, mut total) = (Vec::new(), 0);
     for &home in &possible_homes.served {
-        let DeviceAnswer::Unsold(items) = operator.ask_home(home, DeviceCall::Unsold(device)).await? else {
-            bail!("a server did not list the device's units")
-        };
+        let items = unsold(operator, home, device).await?;
         homes.extend((!items.is_empty()).then_some(home));
-        for Unsold { scope, item, count } in items {
+        for ((scope, item), count) in items {
             println!("{count:>8} {scope}:{item}");
             total += count;
         }
@@ -68,6 +66,29 @@ pub async fn run(
     refund(operator, &console, unordered).await?;
     println!("Released {total} units.");
     Ok(())
+}
+
+/// How many units a device holds of each item.
+async fn unsold(
+    operator: &mut Operator<'_>,
+    home: Scope,
+    device: DeviceId,
+) -> Result<BTreeMap<(Scope, String), u64>> {
+    let (mut counts, mut after) = (BTreeMap::<_, u64>::new(), None);
+    loop {
+        let DeviceAnswer::Unsold(items, next) =
+            operator.ask_home(home, DeviceCall::Unsold(device, after)).await?
+        else {
+            bail!("a server did not list the device's units")
+        };
+        for Unsold { scope, item, count } in items {
+            *counts.entry((scope, item)).or_default() += count;
+        }
+        if next.is_none() {
+            return Ok(counts);
+        }
+        after = next;
+    }
 }
 
 async fn find_unordered(

@@ -4,9 +4,11 @@ use std::fs;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use seamline_core::limits::{GRANT_RUNS_MAX, RUNS_MAX, SCATTER_MAX, SEATS_MAX, UPLOAD_GROUPS_UNASKED};
+use seamline_core::limits::{
+    GRANT_RUNS_MAX, MERGE_USED_RUNS_MAX, RUNS_MAX, SCATTER_MAX, SEATS_MAX, UPLOAD_GROUPS_UNASKED,
+};
 use seamline_core::protocol::{Goodbye, Hello, Read, RequestId, ToDevice, ToServer, Upload};
-use seamline_core::rights::{Grant, Right, Scatter};
+use seamline_core::rights::{Grant, Return, Right, Scatter};
 use seamline_core::{Edit, RunId, Usage, WriterId};
 use seamline_device::{Basket, Device, Error, Need, Outcome, SeatMap, Supply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
@@ -160,7 +162,7 @@ async fn a_right_that_another_copy_has_had_retired_may_have_been_in_any_number_o
     eventually("the sale to be taken", async || raw.upload(&cluster, 1, sale.clone()).await.is_ok()).await;
 }
 
-/// So many copies leave a right in more runs than a merge may rewrite.
+/// So many copies leave a right in more runs than one copy can, however it was granted.
 const COPIES_TOO_MANY: u64 = (GRANT_RUNS_MAX / SCATTER_MAX + 2) as u64;
 
 #[tokio::test]
@@ -175,12 +177,32 @@ async fn quarantine_takes_an_outbox_however_many_copies_have_scattered_its_right
     until_spent(&office, &right, COPIES_TOO_MANY as usize * SCATTER_MAX + 1).await;
 }
 
-/// What is left of last-2.
 #[tokio::test]
-#[should_panic(expected = "too many runs")]
 async fn no_outbox_waits_for_an_operator_however_many_copies_have_scattered_its_right() {
-    let (cluster, _office, raw, right) = scattered_by_copies(COPIES_TOO_MANY).await;
+    let (cluster, office, raw, right) = scattered_by_copies(COPIES_TOO_MANY).await;
     raw.upload(&cluster, 1, saved_by_copy(&right, &mut Usage::default(), 0, 1)).await.unwrap();
+    until_spent(&office, &right, COPIES_TOO_MANY as usize * SCATTER_MAX + 1).await;
+}
+
+#[tokio::test]
+async fn a_right_that_no_merge_could_rewrite_is_written_off_and_its_sales_are_taken_and_can_be_refunded() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    let right = right_to_all(&cluster, &office, &raw, north(), 1 << 22).await;
+    let copies = (MERGE_USED_RUNS_MAX / SCATTER_MAX + 2) as u64;
+    for copy in 0..copies {
+        let mut sale = saved_by_copy(&right, &mut Usage::default(), copy << 16, SCATTER_MAX);
+        sale.push(add(north(), "sales"));
+        raw.upload_from_runs(&cluster, 77 + copy..78 + copy, |_| sale.clone()).await;
+    }
+    until_count(&office, north(), "sales", copies.cast_signed()).await;
+    eventually("the alarm", async || cluster.alarms().await.contains("that right is written off")).await;
+    let report = async || office.item_report(north(), "pass").await.unwrap().unwrap();
+    assert_eq!((report().await.free, report().await.alarms[0].units.len()), (0, 1 << 22));
+
+    let refund = Return::new(right.grant.clone(), (0..1).into(), false).refund_edit();
+    raw.upload(&cluster, 1, vec![refund]).await.unwrap();
+    eventually("the refund", async || report().await.free == 1).await;
 }
 
 #[tokio::test]

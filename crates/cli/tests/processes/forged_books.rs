@@ -43,7 +43,7 @@ impl Festival {
     }
 }
 
-fn seat_sale(id: &str, seat: &str) -> Sale {
+pub fn seat_sale(id: &str, seat: &str) -> Sale {
     Sale::new(sale(id).parse().unwrap(), [Offer::new(Need::seats(north(), "arena", [seat]), Money(100))])
 }
 

@@ -37,6 +37,7 @@ mod lost_disks;
 mod lost_editions;
 mod lost_rulings;
 mod lost_sales;
+mod made_up_rights;
 mod moving;
 mod mute_logs;
 mod new_scopes;

@@ -207,18 +207,8 @@ async fn no_small_group_rewrites_many_large_rights_that_are_made_up() {
     raw.upload_at(cluster, 1, 2, filler.small_uses()[2..].to_vec()).await.unwrap();
 }
 
+/// Copies of an honest device could leave real rights so scattered.
 #[tokio::test]
-async fn no_small_group_of_a_revoked_device_has_its_server_read_any_number_of_large_rights() {
-    let filler @ Filler { cluster, raw, .. } = &Filler::start(false).await;
-    filler.revoke().await;
-    let reason = raw.upload_at(cluster, 1, 2, filler.small_uses()).await.expect_err("it was taken");
-    assert!(reason.contains("the rights that one group uses"), "{reason}");
-    raw.upload_at(cluster, 1, 2, filler.small_uses()[1..].to_vec()).await.unwrap();
-}
-
-/// What is left of last-2. Copies of an honest device could leave real rights so scattered.
-#[tokio::test]
-#[should_panic(expected = "the rights that one group uses")]
 async fn quarantine_takes_a_sale_from_however_many_scattered_rights() {
     let filler = Filler::start(false).await;
     filler.revoke().await;
@@ -245,9 +235,7 @@ async fn small_groups_that_use_large_rights_are_accepted_a_few_at_a_time() {
     assert_eq!(filler.first_kept(last.writer).await, None);
 }
 
-/// What is left of keyed-2.
 #[tokio::test]
-#[should_panic(expected = "one merge rewrote too much")]
 async fn no_accepted_group_rewrites_any_number_of_rights_that_were_filled_in_quarantine() {
     let mut filler = Filler::start(true).await;
     let dear = filler.deliver(filler.small_uses()).await;
@@ -259,8 +247,35 @@ async fn no_accepted_group_rewrites_any_number_of_rights_that_were_filled_in_qua
         })
         .await;
     }
-    let answer = filler.call(DeviceCall::Accept(dear)).await;
-    assert!(matches!(answer, DeviceAnswer::Refused(_)), "one merge rewrote too much");
+    filler.call(DeviceCall::Accept(dear)).await;
+    let written_off = async || filler.cluster.alarms().await.matches("is written off").count();
+    let is_merged = async || filler.first_kept(dear.writer).await.is_none();
+    eventually("a merge", async || written_off().await > 0 || is_merged().await).await;
+    assert!(!is_merged().await, "one merge rewrote too much");
+    filler.cluster.order("accept raw").await;
+    assert!(is_merged().await);
+    eventually("two rights to be written off", async || written_off().await == 2).await;
+}
+
+#[tokio::test]
+async fn a_small_group_that_uses_many_large_rights_is_taken_once_enough_are_written_off() {
+    let mut filler = Filler::start(false).await;
+    filler.deliver(filler.small_uses()).await;
+    let written_off = async || filler.cluster.alarms().await.matches("is written off").count();
+    eventually("two rights to be written off", async || written_off().await == 2).await;
+}
+
+#[tokio::test]
+async fn a_release_finds_the_units_that_lie_behind_many_large_rights() {
+    let filler @ Filler { cluster, raw, .. } = &Filler::start(false).await;
+    let office = cluster.operator("stockist", north()).await;
+    in_time("an item", office.create_item(north(), "cap", Supply::Count(3))).await.unwrap();
+    let right = claimed(cluster, &office, raw, Claim::new(ClaimId(2), north(), "cap", Want::Count(3))).await;
+    assert!(filler.keys.iter().all(|key| *key < right.grant.right_key()));
+    filler.revoke().await;
+    assert!(cluster.order("release raw --accept-selling-twice").await.contains("Released 3 units"));
+    let is_free = async || office.item_report(north(), "cap").await.unwrap().unwrap().free == 3;
+    eventually("its units", is_free).await;
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use seamline_core::rights::Spend;
 use seamline_tickets::Sold;
 
 use super::stock::{Seller, used_twice};
-use super::{Auditor, Flaw, Folio};
+use super::{Auditor, Flaw, Folio, Sources};
 use crate::Error;
 use crate::lines::lock;
 
@@ -89,8 +89,9 @@ impl Auditor<'_> {
                 }
             }
         }
-        let rights = self.read_rows(repeats.iter().map(|(right, ..)| right.clone()).collect()).await?;
-        repeats.retain(|(right, units, ..)| !units.is_subset(&used_twice(rights.get(right))));
+        let rights = repeats.iter().map(|(right, ..)| right.clone()).collect();
+        let rights = self.read_rights(&Sources::any(self.console), rights).await?;
+        repeats.retain(|(right, units, ..)| !units.is_subset(&used_twice(right, &rights)));
         repeats.dedup_by(|(.., tag, sale), (.., last_tag, last_sale)| tag == last_tag && sale == last_sale);
         for (_, _, tag, sale) in repeats {
             self.record((tag, Flaw::Repeated), sale);

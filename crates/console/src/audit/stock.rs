@@ -38,9 +38,24 @@ impl Seller {
     }
 }
 
+/// Where the uses of a right that were taken on trust are noted.
+fn trusted_place((home, key): &RowKey) -> RowKey {
+    (*home, Right::trusted_key(key))
+}
+
 /// The units of a right that have raised `DoubleSpend`. An honest device can do that, and one alarm is enough.
-pub(super) fn used_twice(right: Option<&Row>) -> Units {
-    right.and_then(|row| row.usage.as_ref()).map(|usage| usage.twice.clone()).unwrap_or_default()
+pub(super) fn used_twice(right: &RowKey, rows: &Evidence) -> Units {
+    let Some((row, usage)) = rows.get(right).and_then(|row| Some((row, row.usage.as_ref()?))) else {
+        return Units::default();
+    };
+    &usage.twice - &Right::used_on_trust(row, rows.get(&trusted_place(right)))
+}
+
+/// Those that were sold on trust, which raises `LostHistory`. A hand-back on trust raises nothing.
+fn sold_on_trust(right: &RowKey, rows: &Evidence) -> Units {
+    let trusted = rows.get(&trusted_place(right));
+    let sold = rows.get(right).zip(trusted.and_then(|row| row.usage.as_ref()));
+    sold.map(|(row, usage)| &usage.spent & &Right::used_on_trust(row, trusted)).unwrap_or_default()
 }
 
 /// A line, and what needs stock behind it.
@@ -71,7 +86,7 @@ impl Auditor<'_> {
         let places = cases.iter().flat_map(|case| self.seam_places(case)).collect();
         let mut rows = self.read_rows_from(sources, places).await?;
         let rights = spends().map(|(case, grant)| self.right_place(case, grant, &rows)).collect();
-        rows.extend(self.read_rows_from(sources, rights).await?);
+        rows.extend(self.read_rights(sources, rights).await?);
 
         let mut charges = Vec::from_iter(folios.iter().map(Folio::lost_sale));
         for case in &cases {
@@ -82,6 +97,20 @@ impl Auditor<'_> {
             charges[case.folio].extend(case.sold.enders().map(|tag| (tag.to_owned(), Flaw::NotReturned)));
         }
         Ok(charges)
+    }
+
+    /// Some rights, and what was taken on trust of those that show a second use.
+    pub(super) async fn read_rights(
+        &self,
+        sources: &Sources<'_>,
+        rights: Vec<RowKey>,
+    ) -> Result<Evidence, Error> {
+        let mut rows = self.read_rows_from(sources, rights).await?;
+        let doubtful =
+            rows.iter().filter(|(_, row)| row.usage.as_ref().is_some_and(|it| !it.twice.is_empty()));
+        let notes = doubtful.map(|(right, _)| trusted_place(right)).collect();
+        rows.extend(self.read_rows_from(sources, notes).await?);
+        Ok(rows)
     }
 
     /// The rows of the catalog, the loans and the seat maps that a line is judged by.
@@ -126,8 +155,9 @@ impl Auditor<'_> {
             return self.flaw_of_old_seats(spend, &loans, rows);
         }
         let out: Units = loans.iter().flat_map(|loan| loan.out.ranges()).collect();
-        let row = rows.get(&self.right_place(case, &spend.grant, rows));
-        let units = &spend.units - &used_twice(row);
+        let right = self.right_place(case, &spend.grant, rows);
+        let row = rows.get(&right);
+        let units = &(&spend.units - &used_twice(&right, rows)) - &sold_on_trust(&right, rows);
         if units.is_empty() {
             return None;
         } else if !units.is_subset(&out) {

@@ -49,10 +49,14 @@ impl<'a> StoredRow<'a> {
         self.head().map(|(row, tally)| row.is_empty() && tally.is_none())
     }
 
+    /// Whether it has any versions that have not spilled, as a right's never do. An encoded row begins with their number.
+    pub fn has_own_versions(&self) -> bool {
+        self.encoded.first() != Some(&0)
+    }
+
     /// About what [`Self::decode`] reads.
     pub fn bytes(&self) -> usize {
-        // An encoded row begins with the number of its versions, and one that has spilled has none of its own.
-        let tally = (self.encoded.first() == Some(&0)).then(|| self.head().ok()?.1).flatten();
+        let tally = (!self.has_own_versions()).then(|| self.head().ok()?.1).flatten();
         self.key.len() + self.encoded.len() + tally.map_or(0, |tally| tally.shown_bytes(self.key))
     }
 }

@@ -271,7 +271,7 @@ proptest! {
     fn a_cut_that_was_given_up_and_comes_after_all_merges_once_and_alike(
         on_time in 0..7usize,
         covered in 0..7usize,
-        turns in prop::collection::vec(any::<bool>(), 14),
+        turns in prop::collection::vec(any::<bool>(), 21),
         together in 1..4usize,
     ) {
         let right = format!("{RIGHT_PREFIX}0/north/1");
@@ -285,12 +285,13 @@ proptest! {
         let grant = group(dot(9, 1), [(&right, Op::Write { replaces: Vec::new(), value: "granted".into() })]);
         let all = Vec::from_iter([grant].into_iter().chain((1..=6).map(sale)));
         let lost_side = all[..=on_time].to_vec();
-        let outbox = Vec::from_iter(all[covered.min(on_time) + 1..].iter().cloned().map(late));
+        let [mut host, mut other, mut unharmed] = [(); 3].map(|()| Host::new(Incarnation::FIRST));
+        let taken = |sale: &Group| host.state.after_word_of_lost_grants(late(sale.clone()), false).unwrap();
+        let outbox = Vec::from_iter(all[covered.min(on_time) + 1..].iter().flat_map(taken));
 
         let (mut sides, mut order) = ([lost_side.iter(), outbox.iter()], Vec::new());
         order.extend(turns.iter().filter_map(|&turn| sides[usize::from(turn)].next()).cloned());
         order.extend(sides.into_iter().flatten().cloned());
-        let [mut host, mut other, mut unharmed] = [(); 3].map(|()| Host::new(Incarnation::FIRST));
         for step in order.chunks(together) {
             prop_assert_eq!(host.merge(step).forged, []);
         }
@@ -361,11 +362,78 @@ fn a_right_that_comes_after_all_takes_over_what_a_salvaged_device_has_sold() {
     let sale = |unit: u64| use_of_lost_right(unit + 1, Op::Spend((unit..unit + 1).into(), Vec::new()));
     let uploaded =
         [0, 1].map(|unit| host.state.after_word_of_lost_grants(sale(unit), true).unwrap()).concat();
-    assert_eq!(uploaded.len(), 6, "each has word for the lender, and a note");
+    assert_eq!(uploaded.len(), 8, "each has word for the lender, and two notes");
     other.merge(&[vec![grant.clone()], uploaded.clone()].concat());
-    let order = [&uploaded[..5], &[grant], &uploaded[5..]].concat();
+    let order = [&uploaded[..7], &[grant], &uploaded[7..]].concat();
     assert_eq!(host.merge(&order).double_spends, 0);
     assert_eq!((host.row(&lost_right()), host.digest()), (other.row(&lost_right()), other.digest()));
+}
+
+/// Some uses that reach one host before their right, and the other after it. Each comes with whether its device says that it
+/// was salvaged.
+fn host_after_a_race(uses: &[(Op, bool)]) -> Host {
+    let [mut host, mut other] = [(); 2].map(|()| Host::new(Incarnation::FIRST));
+    let grant =
+        group(dot(9, 1), [(lost_right(), Op::Write { replaces: Vec::new(), value: "granted".into() })]);
+    let taken = uses.iter().zip(1..).flat_map(|((op, is_salvaged), sequence)| {
+        host.state.after_word_of_lost_grants(use_of_lost_right(sequence, op.clone()), *is_salvaged).unwrap()
+    });
+    let taken = Vec::from_iter(taken);
+    other.merge(&[vec![grant.clone()], taken.clone()].concat());
+    host.merge(&[taken, vec![grant]].concat());
+    assert_eq!(host.row(&lost_right()), other.row(&lost_right()), "the hosts differ");
+    assert_eq!(host.digest(), other.digest());
+    host
+}
+
+/// A tampered till can guess the grant that its claim will get, and use it at once.
+#[test]
+fn uses_that_outrun_their_right_leave_every_host_the_same() {
+    let (spend, hand_back) = (Op::Spend((0..2).into(), Vec::new()), Op::HandBack((1..3).into()));
+    let usage = host_after_a_race(&[(spend.clone(), false)]).row(&lost_right()).usage.unwrap();
+    assert_eq!((usage.spent, usage.twice), ((0..2).into(), Units::default()));
+    for [first, second] in [[false, false], [false, true], [true, false], [true, true]] {
+        let host = host_after_a_race(&[(spend.clone(), first), (hand_back.clone(), second)]);
+        assert_eq!(host.row(&lost_right()).usage.unwrap().twice, (1..2).into());
+    }
+}
+
+#[test]
+fn no_use_on_trust_hides_another_of_the_same_unit() {
+    for [first, second] in [[false, true], [true, false]] {
+        let mut host = Host::new(Incarnation::FIRST);
+        host.take(use_of_lost_right(1, Op::Spend((0..1).into(), Vec::new())), first);
+        let (_, on_trust) = host.take(use_of_lost_right(2, Op::HandBack((0..1).into())), second);
+        assert_eq!(on_trust, Units::default(), "the alarm is gone");
+    }
+}
+
+#[test]
+fn a_write_off_leaves_the_same_few_runs_wherever_it_comes_among_a_rights_uses() {
+    let seam = |sequence, op| vec![group(dot(9, sequence), [(lost_right(), op)])];
+    let taker = Host::new(Incarnation::FIRST);
+    let taken = |sequence, op| {
+        taker.state.after_word_of_lost_grants(late(use_of_lost_right(sequence, op)), false).unwrap()
+    };
+    let life = [
+        taken(1, Op::Spend((0..20).step_by(2).collect(), Vec::new())),
+        seam(1, Op::Write { replaces: Vec::new(), value: "granted".into() }),
+        taken(2, Op::HandBack((0..20).step_by(3).collect())),
+        seam(2, Op::ConfirmHandBack((0..30).into())),
+        seam(3, Op::Retire),
+    ];
+    for end in 1..=life.len() {
+        let digests = Vec::from_iter((0..=end).map(|place| {
+            let mut host = Host::new(Incarnation::FIRST);
+            let write_off = vec![write_off(north(), &lost_right())];
+            host.merge(&[life[..place].concat(), write_off, life[place..end].concat()].concat());
+            let mut usages = host.state.noted_uses(north(), &lost_right()).unwrap();
+            usages.push(*host.row(&lost_right()).usage.unwrap());
+            assert!(usages.iter().all(|usage| usage.is_written_off() && usage.runs() <= 3), "{usages:?}");
+            host.digest()
+        }));
+        assert!(digests.iter().all(|digest| *digest == digests[0]), "after {end} edits");
+    }
 }
 
 /// Numbers that are the same in every run.

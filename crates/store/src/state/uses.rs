@@ -12,20 +12,23 @@
 //! lender to the same group. Nothing then depends on the device, which may be revoked, or a restored copy.
 //!
 //! A right can also be lost with a cut. Its [late](super::late) use then finds no right, and the row must take it for a
-//! second one, since it would be if the right were retired. If the cut comes after all, the right finds that in its row. So late
-//! uses are also kept in a row of their own, from which the right takes them over as if it had come first.
+//! second one, since it would be if the right were retired. If the cut comes after all, the right finds that in its row. So does
+//! one that a tampered device has used before it was granted. So a server that takes a use and has no right for it notes that
+//! use in a row of its own, from which the right takes it over as if it had come first.
 //!
-//! The server that takes such a use tells the lender of a sale, and it is the lender that finds any second buyer. It also notes
-//! beside the right that it has taken the use [on trust](Right::used_on_trust), so that nobody calls it a double spend. Both
-//! are groups of their own: the copy of the use that comes on time has neither.
+//! If the right may be lost, that server also tells the lender of a sale, and it is the lender that finds any second buyer. And it
+//! notes beside the right that it has taken the use [on trust](Right::used_on_trust), so that nobody calls it a double spend.
+//! All three are groups of their own: the copy of the use that comes after its right has none.
 
 use seamline_core::rights::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return, Right};
-use seamline_core::{Dot, Edit, Group, Incarnation, Op, Row, Units, Usage, codec, fail_point};
+use seamline_core::{
+    Dot, Edit, Group, Incarnation, Op, Row, Scope, Units, Usage, WriterId, codec, fail_point,
+};
 
-use super::{State, late};
+use super::{State, StoredRow, late, layout};
 use crate::disk::Result;
 
-/// With a right's key after it, the row of that right's late uses.
+/// With a right's key after it, the row of the uses that servers took while they did not have that right.
 pub(super) const LATE_USES_PREFIX: &str = "$late/";
 
 /// Whether an edit brings a right that has been used already.
@@ -36,19 +39,34 @@ pub(super) fn is_used_before_granted(key: &str, row: &Row, op: &Op) -> bool {
         && key.starts_with(RIGHT_PREFIX)
 }
 
+/// The key of the row of a right's uses that were taken without it.
+pub(super) fn late_uses_key(right_key: &str) -> String {
+    [LATE_USES_PREFIX, right_key].concat()
+}
+
 /// Makes first uses of those that were taken for second ones, for lack of their right.
-pub(super) fn take_over(row: &mut Row, late_uses: Option<Box<Usage>>, trusted: &Row) {
-    let on_trust = Right::used_on_trust(row, Some(trusted));
-    if let Some(alarm) = row.usage.as_ref().filter(|_| late_uses.is_some() || !on_trust.is_empty()) {
-        let mut usage = late_uses.unwrap_or_default();
-        // A salvaged device's uses need not be late.
-        if let Some(trusted) = &trusted.usage {
-            usage.spent = &usage.spent | &(&trusted.spent & &on_trust);
-            usage.handed_back = &usage.handed_back | &(&trusted.handed_back & &on_trust);
-        }
-        usage.twice = &usage.twice | &(&alarm.twice - &usage.used());
-        row.usage = Some(usage);
+pub(super) fn take_over(row: &mut Row, noted: Option<Box<Usage>>) {
+    if let Some((usage, noted)) = row.usage.as_mut().zip(noted) {
+        // A note comes before its use.
+        let [spent, handed_back, twice] =
+            [noted.spent, noted.handed_back, noted.twice].map(|units| &units & &usage.twice);
+        let unnoted = &usage.twice - &(&spent | &handed_back);
+        **usage = Usage { spent, handed_back, twice: &twice | &unnoted };
     }
+}
+
+/// The group that *writes off* a right whose uses are too scattered to be kept, by using every unit twice.
+///
+/// That leaves each of its rows one run, which no other use changes, in whatever order they come. It has no units left, and
+/// raises the alarm. Its loan stays as it is, so nothing goes on sale, and its sales can still be refunded.
+pub fn write_off(home: Scope, right_key: &str) -> Group {
+    let keys = [late_uses_key(right_key), Right::trusted_key(right_key), right_key.to_owned()];
+    let edits = keys.into_iter().flat_map(|key| {
+        let ops = [Op::Spend(Usage::all_units(), Vec::new()), Op::HandBack(Usage::all_units())];
+        ops.map(|op| Edit { scope: home, key: key.clone(), op })
+    });
+    let writer = WriterId::of_seam(home).derive("written off", right_key.as_bytes());
+    Group { dot: Dot { writer, sequence: 1 }, home, edits: edits.collect() }
 }
 
 /// Whether a key is that of a right which was granted before the cluster's last restore.
@@ -80,19 +98,28 @@ pub fn with_late_sales(edits: Vec<Edit>, incarnation: Incarnation) -> Vec<Edit> 
 }
 
 impl State {
-    /// A group for the lane, after word of each of its uses whose right was lost with a cut. That may be so if the group is
-    /// late, or if it is new and `is_salvaged`, since its device may then have forgotten its last cut.
+    /// A group for the lane, after a note of each of its uses whose right is not here, and word of those whose right was lost
+    /// with a cut. That may be so if the group is late, or if it is new and `is_salvaged`, since its device may then have
+    /// forgotten its last cut.
     ///
-    /// A word's dot comes of what it says, so it is merged once, however many servers send it.
+    /// The dot of a word or a note comes of what it says, so it is merged once, however many servers send it.
     pub fn after_word_of_lost_grants(&self, group: Group, is_salvaged: bool) -> Result<Vec<Group>> {
         let is_salvaged = is_salvaged && !fail_point!("salvaged-sale-stays-on-sale");
-        let (mut groups, may_have_any) = (Vec::new(), is_salvaged || late::is_late(&group));
+        let (mut groups, is_on_trust) = (Vec::new(), is_salvaged || late::is_late(&group));
         let dot = |kind, said: Vec<u8>| Dot { writer: group.dot.writer.derive(kind, &said), sequence: 1 };
-        for Edit { key, op, .. } in group.edits.iter().filter(|_| may_have_any) {
-            if let Op::Spend(units, _) | Op::HandBack(units) = op
-                && let Some(grant) =
-                    Grant::of_right_key(key).filter(|it| !it.is_from_before(self.incarnation))
-                && self.row(group.home, key)?.versions.is_empty()
+        for Edit { key, op, .. } in &group.edits {
+            let (Op::Spend(units, _) | Op::HandBack(units)) = op else { continue };
+            if self.has_right(group.home, key)? || may_be_lost(key, self.incarnation) {
+                continue;
+            }
+            let note = |key| {
+                let note = Edit { scope: group.home, key, op: op.clone() };
+                let dot = dot("note of a use", codec::encode(&(group.dot.sequence, &note)));
+                Group { dot, home: group.home, edits: vec![note] }
+            };
+            groups.push(note(late_uses_key(key)));
+            if let Some(grant) =
+                Grant::of_right_key(key).filter(|it| is_on_trust && !it.is_from_before(self.incarnation))
             {
                 if let Op::Spend(_, seats) = op
                     && !fail_point!("lost-grant-stays-on-sale")
@@ -101,13 +128,23 @@ impl State {
                     let dot = dot("sale", codec::encode(&word));
                     groups.push(Group { dot, home: word.grant.lender, edits: vec![word.edit()] });
                 }
-                let note = Edit { scope: group.home, key: Right::trusted_key(key), op: op.clone() };
-                let dot = dot("trusted", codec::encode(&(group.dot.sequence, &note)));
-                groups.push(Group { dot, home: group.home, edits: vec![note] });
+                groups.push(note(Right::trusted_key(key)));
             }
         }
         groups.push(group);
         Ok(groups)
+    }
+
+    /// What the notes of a right's uses add up to. While the right is not here, each use rewrites these too.
+    pub fn noted_uses(&self, home: Scope, right_key: &str) -> Result<Vec<Usage>> {
+        let [late, trusted] =
+            [late_uses_key(right_key), Right::trusted_key(right_key)].map(|key| self.row(home, &key));
+        Ok([late?, trusted?].into_iter().filter_map(|row| row.usage).map(|usage| *usage).collect())
+    }
+
+    fn has_right(&self, home: Scope, key: &str) -> Result<bool> {
+        let Some(value) = self.store.get(&layout::row(home, key))? else { return Ok(false) };
+        Ok(StoredRow::parse(&*self.store, home, key.as_bytes(), &value)?.has_own_versions())
     }
 }
 

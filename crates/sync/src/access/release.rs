@@ -18,6 +18,8 @@ use super::{Clerk, DeviceAnswer, DeviceRefusal, quarantine};
 
 /// About how much is handed back in one group.
 const GROUP_BYTES: usize = 128 << 10;
+/// About how much of a device's rights is read in one turn. A tampered one can make up any number.
+const PAGE_BYTES: usize = 1 << 20;
 
 /// What a device holds of one item, as far as servers have heard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,18 +32,26 @@ pub struct Unsold {
     pub count: u64,
 }
 
-pub(super) fn unsold(home: Scope, device: DeviceId, current: &Current) -> Result<Vec<Unsold>> {
-    let mut counts = BTreeMap::<_, u64>::new();
-    for (Grant { scope, item, .. }, units) in unsold_rights(home, device, current)? {
+pub(super) fn unsold(
+    home: Scope,
+    device: DeviceId,
+    after: Option<&str>,
+    current: &Current,
+) -> Result<DeviceAnswer> {
+    let (mut counts, Page { rights, next }) =
+        (BTreeMap::<_, u64>::new(), unsold_rights(home, device, after, current)?);
+    for (Grant { scope, item, .. }, units) in rights {
         *counts.entry((scope, item)).or_default() += units.len();
     }
-    Ok(counts.into_iter().map(|((scope, item), count)| Unsold { scope, item, count }).collect())
+    let items = counts.into_iter().map(|((scope, item), count)| Unsold { scope, item, count });
+    Ok(DeviceAnswer::Unsold(items.collect(), next))
 }
 
-/// Hands back one more group of a device's rights, unless the last is still on its way.
+/// Hands back one more group of a device's rights after a key, unless the last is still on its way.
 pub(super) fn release(
     home: Scope,
     device: DeviceId,
+    after: Option<String>,
     clerk: &mut Clerk,
     current: &Current,
 ) -> Result<DeviceAnswer> {
@@ -50,22 +60,23 @@ pub(super) fn release(
             return Ok(DeviceAnswer::Refused(DeviceRefusal::NotRevoked(device)));
         }
         Some(Ruling::Revoked) => {
-            let after = clerk.listed.take().filter(|after| after.device == device);
-            let (runs, next) = quarantine::runs_of(current.state, home, device, after.map(|it| it.writer))?;
+            let listed = clerk.listed.take().filter(|listed| listed.device == device);
+            let (runs, next) = quarantine::runs_of(current.state, home, device, listed.map(|it| it.writer))?;
             if !runs.is_empty() {
                 return Ok(DeviceAnswer::Refused(DeviceRefusal::HasQuarantine(device)));
             } else if next.is_some() {
                 clerk.listed = next;
-                return Ok(DeviceAnswer::Release(Progress::Submitted));
+                return Ok(DeviceAnswer::Release(Progress::Submitted, after));
             }
         }
         Some(Ruling::Discarded) => {}
     }
     if clerk.is_releasing(current.state)? {
-        return Ok(DeviceAnswer::Release(Progress::Submitted));
+        return Ok(DeviceAnswer::Release(Progress::Submitted, after));
     }
     let (mut edits, mut bytes) = (Vec::new(), 0);
-    for (grant, units) in unsold_rights(home, device, current)? {
+    let Page { rights, next } = unsold_rights(home, device, after.as_deref(), current)?;
+    for (grant, units) in rights {
         let using = Edit { scope: home, key: grant.right_key(), op: Op::HandBack(units.clone()) };
         let pair = [Return::new(grant, units, true).edit(), using];
         bytes += codec::encoded_len(&pair);
@@ -75,11 +86,12 @@ pub(super) fn release(
         }
     }
     if edits.is_empty() {
-        return Ok(DeviceAnswer::Release(Progress::Agreed));
+        let progress = if next.is_some() { Progress::Submitted } else { Progress::Agreed };
+        return Ok(DeviceAnswer::Release(progress, next));
     }
     edits.push(Edit { scope: home, key: released_key(device), op: Op::Add(1) });
     clerk.release = Some((home, edits));
-    Ok(DeviceAnswer::Release(Progress::Submitted))
+    Ok(DeviceAnswer::Release(Progress::Submitted, after))
 }
 
 /// Whether an operator has ever released any of a device's units.
@@ -126,18 +138,27 @@ pub(super) fn refund(
     Ok(DeviceAnswer::Refund(Progress::Agreed))
 }
 
-/// The rights of all of a device's lives that have units left, but for those whose units a restore has frozen.
-fn unsold_rights(home: Scope, device: DeviceId, current: &Current) -> Result<Vec<(Grant, Units)>> {
-    let mut rights = Vec::new();
-    current.state.scan(home, &Right::prefix_of_device(device), None, |stored| {
+/// Some of a device's rights that have units left.
+#[derive(Default)]
+struct Page {
+    rights: Vec<(Grant, Units)>,
+    /// The key at which it ends, if more may follow.
+    next: Option<String>,
+}
+
+/// Of all of a device's lives, but for the rights whose units a restore has frozen.
+fn unsold_rights(home: Scope, device: DeviceId, after: Option<&str>, current: &Current) -> Result<Page> {
+    let (mut page, read_bytes) = (Page::default(), current.state.meter.start());
+    current.state.scan(home, &Right::prefix_of_device(device), after, |stored| {
         if let Some((right, left)) = Right::from_row(&stored.decode()?)
             && right.device == device
             && !left.is_empty()
             && !may_be_lost(stored.key, current.topology.incarnation)
         {
-            rights.push((right.grant, left));
+            page.rights.push((right.grant, left));
         }
-        Ok(ControlFlow::Continue(()))
+        page.next = (read_bytes() >= PAGE_BYTES).then(|| stored.key.to_owned());
+        Ok(if page.next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
-    Ok(rights)
+    Ok(page)
 }

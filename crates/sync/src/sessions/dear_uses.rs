@@ -6,14 +6,16 @@ use seamline_core::protocol::Upload;
 use seamline_core::rights::{ClaimId, Grant, Right};
 use seamline_core::{
     Dot, Edit, Group, HolderId, Identity, LaneId, LifeId, Moment, Op, Position, RunId, ServerId, Units,
-    WriterId,
+    WriterId, codec,
 };
+use seamline_log::ParcelNumber;
 use seamline_store::storage::Database;
 use seamline_store::{Frontier, Readiness, State, Step};
 use tempfile::TempDir;
 
 use super::uploads::Uploads;
 use crate::access::{Clerk, Custody, Entitlement, till};
+use crate::credit::Credit;
 use crate::outbox::Outbox;
 
 const LANE: LaneId = LaneId { server: ServerId(1), nonce: 1 };
@@ -94,10 +96,40 @@ fn a_stand_in_takes_as_much_of_a_turn_as_the_uses_that_it_brings_out_of_quaranti
                 custody.wrap((&home.till, false), Dot { writer, sequence }, &[edit], &home.state).unwrap(),
             );
         }
-        let taken = home.admit(run, vec![Vec::new(); 12]);
+        let mut taken = home.admit(run, vec![Vec::new(); 12]);
+        // Each comes after the server's note of its use.
+        taken.retain(|group| group.dot.writer == writer);
         assert!(taken.iter().all(|group| !group.edits.is_empty()));
         assert_eq!(taken.len(), 1 + usize::from(is_filled_in_quarantine), "one turn takes too many");
     }
+}
+
+#[test]
+fn quarantine_reads_a_groups_large_rights_over_several_turns_and_then_gives_one_receipt() {
+    let (mut home, run) = (Home::new(), RunId(1));
+    (1..=3 * RIGHTS).for_each(|number| home.write(vec![home.sale(number, filling())]));
+    let current = Current::new(Moment::default(), LANE.server, &home.cluster_map, &home.state);
+    let mut entitlement = Entitlement::new(&home.till, Default::default(), &current).unwrap().unwrap();
+    let (session, mut uploads) = (SessionId(1), Uploads::new(Clerk::new(LANE)));
+    let writers = vec![WriterId::of_run(home.till.device, run)];
+    uploads.open(session, &writers.clone(), 0, Some(Custody { writers }));
+
+    let uses = (1..=3 * RIGHTS).map(|number| home.sale(number, Units::from(1..2)));
+    let mut rest = Some(Upload { run, first: 1, groups: vec![uses.collect()] });
+    let (mut outbox, mut credit) = (Outbox::default(), Credit::new(&Default::default()));
+    // What one live group may cost: the rows, and the charge for their runs.
+    let bytes_max = (RIGHTS as usize + 1) * (codec::encoded_len(&filling()) + 12 * RUNS + 1024);
+    while let Some(upload) = rest {
+        assert!(outbox.actions.is_empty(), "it has a receipt too soon");
+        let (device, read_bytes) = ((&home.till, &mut entitlement), home.state.meter.start());
+        let admitted = uploads.admit(session, device, upload, Default::default(), &current, &mut outbox);
+        rest = admitted.ok().expect("quarantine takes it").1;
+        assert!(read_bytes() < bytes_max, "one turn reads them all");
+        assert_eq!(uploads.take(usize::MAX).len(), usize::from(rest.is_none()));
+        uploads.on_handed_over(ParcelNumber::default());
+        uploads.on_cut(ParcelNumber::default(), &mut credit, &current, &mut outbox);
+    }
+    assert_eq!(outbox.actions.len(), 1);
 }
 
 /// What is left of keyed-3. Each host lets in one such group before it has charged the device.

@@ -8,8 +8,8 @@
 //! alarm is kept as small as any right's.
 //!
 //! A library [counts](Scatter) how small, but only on the uses that it knows of. Another copy of the device may have made
-//! more. So a row that passes the library's limit only raises an alarm. Just one that would take too long to merge is
-//! refused. Quarantine, which merges nothing, takes even that, but not a group that has many such rows to be read.
+//! more. So a row that passes the library's limit only raises an alarm. One that would take too long to merge is
+//! [written off](Rewrite). Quarantine merges nothing, so it takes any group, and spreads the reading of its rights over turns.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,13 +17,13 @@ use seamline_cluster::Current;
 use seamline_core::limits::MERGE_USED_RUNS_MAX;
 use seamline_core::rights::{Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right, Scatter};
 use seamline_core::{
-    Edit, Identity, InvalidGroup, Op, Permit, SealedEdition, Units, Usage, codec, fail_point,
+    Edit, Identity, InvalidGroup, Op, Permit, Row, SealedEdition, Units, Usage, codec, fail_point,
 };
 use seamline_store::disk::{Result as DiskResult, Volume};
 use seamline_store::may_be_lost;
 
 use super::Trouble;
-use crate::access::was_released;
+use crate::access::{Rewrite, was_released};
 use crate::outbox::Outbox;
 
 /// A run of units in a right costs as much to merge as reading this many bytes.
@@ -44,25 +44,29 @@ pub(super) struct Uses {
     pub is_salvaged: bool,
     /// Whether one has found its rights more scattered than any one copy of a device would leave them.
     is_overscattered: bool,
+    /// A group for quarantine whose check has yet to end, and how far that has come.
+    paused: Option<(Vec<Edit>, Check)>,
 }
 
-/// The runs of units in the rights that one group uses, counted for each limit.
+/// The check of one group. It counts the runs of units in its rights, for each limit.
 #[derive(Default)]
-struct Scatters {
+struct Check {
+    /// How many edits have passed, and the rights that they use.
+    edits: usize,
+    used: BTreeSet<String>,
+    granted: GrantedRuns,
     /// Those that the group itself names. Its library has counted at least these.
     named: Scatter,
     /// All of them, as a library that knew of every use would count them.
     known: Scatter,
     /// All of them, against the most that a merge may rewrite.
-    rewritten: Scatter,
-    /// Those in their rows, which is all that quarantine counts.
+    rewritten: Rewrite,
+    /// Those that this turn has read for quarantine.
     read: usize,
-    /// Those in the largest row. It is left out, so that quarantine takes a use of any one right.
-    most_read: usize,
 }
 
 impl Uses {
-    /// Notes the session's next group, before it is checked.
+    /// Notes that the session's next group has passed its check, or needs none.
     pub fn note_uploaded(&mut self) {
         self.uploaded += 1;
     }
@@ -74,7 +78,7 @@ impl Uses {
     }
 
     /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged. The device comes with
-    /// the lost editions of its role that it has shown.
+    /// the lost editions of its role that it has shown. Returns false if it must be called again, in another turn.
     pub fn check(
         &mut self,
         edits: &[Edit],
@@ -82,7 +86,7 @@ impl Uses {
         holder @ (Identity { device, name, .. }, _): (&Identity, &[SealedEdition]),
         current: &Current,
         outbox: &mut Outbox,
-    ) -> Result<(), Trouble> {
+    ) -> Result<bool, Trouble> {
         let was_overscattered = self.is_overscattered;
         let verdict = self.check_each(edits, is_late, holder, current);
         if self.is_overscattered && !was_overscattered {
@@ -92,22 +96,44 @@ impl Uses {
         verdict
     }
 
-    /// Counts what merging a group from quarantine will rewrite. It had its receipt there, so it is not refused.
-    pub fn note_kept(&mut self, edits: &[Edit], current: &Current) -> DiskResult<()> {
-        let mut rewritten = 0;
-        for Edit { scope, key, op } in edits {
+    /// Counts what merging a group from quarantine will rewrite. The rest of its check was made there.
+    pub fn note_kept(&mut self, edits: &[Edit], current: &Current) -> Result<(), Trouble> {
+        let mut rewritten = Rewrite::default();
+        for edit @ Edit { scope, key, op } in edits {
             let (Op::Spend(units, _) | Op::HandBack(units)) = op else { continue };
-            let merged = current.state.row(*scope, key)?.usage.map_or(0, |usage| usage.runs());
-            let (coming, last) = self.coming.entry(key.clone()).or_default();
-            rewritten += merged.max(coming.runs());
-            let used = if matches!(op, Op::Spend(..)) { &mut coming.spent } else { &mut coming.handed_back };
-            (*used, *last) = (&*used | units, self.uploaded);
-            // No other group is charged for more, and to read on would hold up this turn.
-            if rewritten > MERGE_USED_RUNS_MAX {
-                break;
-            }
+            let row = self.with_coming(key, current.state.row(*scope, key)?);
+            self.note_coming((edit, units), row, &mut rewritten, current)?;
         }
-        current.state.meter.count(0, rewritten * RUN_BYTES);
+        Ok(())
+    }
+
+    /// A right's row, as it will be once this session's uses so far are merged.
+    fn with_coming(&self, key: &str, mut row: Row) -> Row {
+        if let Some((coming, _)) = self.coming.get(key) {
+            let usage = row.usage.get_or_insert_default();
+            usage.spent = &usage.spent | &coming.spent;
+            usage.handed_back = &usage.handed_back | &coming.handed_back;
+        }
+        row
+    }
+
+    /// Charges for the merge of a use, which will go through all of its right's, several times.
+    fn note_coming(
+        &mut self,
+        using @ (Edit { key, op, .. }, units): (&Edit, &Units),
+        row: Row,
+        rewritten: &mut Rewrite,
+        current: &Current,
+    ) -> Result<(), Trouble> {
+        let earlier_runs = rewritten.runs;
+        let verdict = rewritten.add(using, &row, current.state)?;
+        current.state.meter.count(0, (rewritten.runs - earlier_runs) * RUN_BYTES);
+        self.is_overscattered |= verdict.is_err();
+        verdict?;
+        let mut usage = *row.usage.unwrap_or_default();
+        let used = if matches!(op, Op::Spend(..)) { &mut usage.spent } else { &mut usage.handed_back };
+        *used = &*used | units;
+        self.coming.insert(key.clone(), (usage, self.uploaded + 1));
         Ok(())
     }
 
@@ -117,26 +143,26 @@ impl Uses {
         is_late: bool,
         holder: (&Identity, &[SealedEdition]),
         current: &Current,
-    ) -> Result<(), Trouble> {
-        let (mut used, mut scatters, mut granted) =
-            (BTreeSet::new(), Scatters::default(), GrantedRuns::default());
-        for edit @ Edit { key, op, .. } in edits {
+    ) -> Result<bool, Trouble> {
+        let paused = self.paused.take().filter(|(paused, _)| self.is_in_custody && paused == edits);
+        let mut check = paused.map(|(_, check)| Check { read: 0, ..check }).unwrap_or_default();
+        while let Some(edit @ Edit { key, op, .. }) = edits.get(check.edits) {
+            if check.read > MERGE_USED_RUNS_MAX {
+                self.paused = Some((edits.to_vec(), check));
+                return Ok(false);
+            }
+            check.edits += 1;
             match op {
-                Op::Spend(..) | Op::HandBack(_) if !used.insert(key) => {
+                Op::Spend(..) | Op::HandBack(_) if !check.used.insert(key.clone()) => {
                     return Err(format!("one group uses {key} twice").into());
                 }
                 Op::Spend(units, _) | Op::HandBack(units) if units.is_empty() => {
                     return Err(format!("a use of {key} names no units").into());
                 }
                 Op::Spend(units, _) | Op::HandBack(units) => {
-                    granted = granted.with(self.check_use(
-                        (edit, units),
-                        is_late,
-                        &mut scatters,
-                        holder,
-                        current,
-                    )?);
-                    if !granted.fit_a_group() {
+                    let granted_runs = self.check_use((edit, units), is_late, &mut check, holder, current)?;
+                    check.granted = check.granted.with(granted_runs);
+                    if !check.granted.fit_a_group() {
                         return Err(InvalidGroup::RightsTooScattered.to_string().into());
                     }
                 }
@@ -149,15 +175,15 @@ impl Uses {
                 _ => {}
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Returns how many runs of units the right was granted in.
     fn check_use(
         &mut self,
-        (Edit { key, op, .. }, units): (&Edit, &Units),
+        using @ (Edit { key, .. }, units): (&Edit, &Units),
         is_late: bool,
-        scatters: &mut Scatters,
+        check: &mut Check,
         holder @ (identity, _): (&Identity, &[SealedEdition]),
         current: &Current,
     ) -> Result<usize, Trouble> {
@@ -174,40 +200,27 @@ impl Uses {
         if right.is_none() && row.usage.is_none() && !self.is_in_custody && !self.coming.contains_key(key) {
             current.state.meter.count(0, UNKNOWN_RIGHT_BYTES);
         }
-        let mut usage = *row.usage.unwrap_or_default();
+        let has_hand_back = row.usage.as_ref().is_some_and(|usage| !usage.handed_back.is_empty());
         // The row is not what the device knows if some of its uses are lost or kept apart, or an operator has made one.
         let is_in_doubt = self.is_in_custody
             || is_late
             || (self.is_salvaged && right.is_none())
             || may_be_lost(key, current.topology.incarnation)
-            || ((right.is_none() || !usage.handed_back.is_empty()) && was_released(identity, current.state)?);
-        if let Some((coming, _)) = self.coming.get(key) {
-            usage.spent = &usage.spent | &coming.spent;
-            usage.handed_back = &usage.handed_back | &coming.handed_back;
-        }
-        // The merge will go through them all, several times.
-        let used_runs = usage.runs();
-        current.state.meter.count(0, (granted_runs + used_runs) * RUN_BYTES);
+            || ((right.is_none() || has_hand_back) && was_released(identity, current.state)?);
+        current.state.meter.count(0, granted_runs * RUN_BYTES);
         let allowed_runs = (!is_in_doubt).then_some(allowed_runs);
         // A right that another copy has had retired may have been granted in any number of runs.
-        let named = scatters.named.add(key, right.and(allowed_runs), &Usage::default(), units);
+        let named = check.named.add(key, right.and(allowed_runs), &Usage::default(), units);
         named.map_err(|error| error.to_string())?;
+        let (row, unused) = (self.with_coming(key, row), Usage::default());
+        let usage = row.usage.as_deref().unwrap_or(&unused);
         if self.is_in_custody {
-            scatters.read += used_runs;
-            scatters.most_read = scatters.most_read.max(used_runs);
-            if scatters.read - scatters.most_read > MERGE_USED_RUNS_MAX {
-                return Err(InvalidGroup::GroupTooScattered.to_string().into());
-            }
-            return Ok(granted_runs);
+            current.state.meter.count(0, usage.runs() * RUN_BYTES);
+            check.read += usage.runs();
+        } else {
+            self.is_overscattered |= check.known.add(key, allowed_runs, usage, units).is_err();
+            self.note_coming(using, row, &mut check.rewritten, current)?;
         }
-        self.is_overscattered |= scatters.known.add(key, allowed_runs, &usage, units).is_err();
-        scatters.rewritten.add(key, None, &usage, units).map_err(|error| {
-            format!("{error}. If an operator revokes this device, quarantine may take its outbox")
-        })?;
-
-        let used = if matches!(op, Op::Spend(..)) { &mut usage.spent } else { &mut usage.handed_back };
-        *used = &*used | units;
-        self.coming.insert(key.clone(), (usage, self.uploaded));
         Ok(granted_runs)
     }
 }

@@ -8,6 +8,7 @@ use seamline_store::{Frontier, Readiness, State, Step};
 
 use super::reused_numbers::{HOLDER, hold, till};
 use super::*;
+use crate::access::DeviceAnswer;
 use crate::access::release::unsold;
 
 const RIGHTS: usize = 16;
@@ -54,13 +55,20 @@ fn no_claim_has_all_of_its_devices_rights_read_and_none_passes_until_all_are_cou
     });
 }
 
-/// What is left of keyed-3.
 #[test]
-#[should_panic(expected = "one turn reads them all")]
 fn no_release_has_all_of_its_devices_rights_read_at_once() {
     with_made_up_rights(|identity, current, half_bytes| {
-        let read_bytes = current.state.meter.start();
-        unsold(identity.home, identity.device, current).unwrap();
-        assert!(read_bytes() < half_bytes, "one turn reads them all");
+        let (mut after, mut count) = (None::<String>, 0);
+        loop {
+            let read_bytes = current.state.meter.start();
+            let answer = unsold(identity.home, identity.device, after.as_deref(), current).unwrap();
+            assert!(read_bytes() < half_bytes, "one turn reads them all");
+            let DeviceAnswer::Unsold(items, next) = answer else { panic!("{answer:?}") };
+            count += items.iter().map(|item| item.count).sum::<u64>();
+            after = next;
+            if after.is_none() {
+                return assert_eq!(count, 1);
+            }
+        }
     });
 }
