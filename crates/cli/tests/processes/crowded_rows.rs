@@ -26,10 +26,20 @@ async fn what_a_whole_fleet_wrote_under_one_key_is_shown_and_removed_at_once() {
     let shown = || Vec::from_iter(entries().iter().map(|it| (it.values().count() as u64, it.hidden())));
     assert_eq!(shown(), [(0, 0), (FLEET, 0), (FLEET, 0)]);
 
+    let bytes_at = async |server| {
+        let scopes = cluster.report(server).await.unwrap().status.scopes;
+        scopes.iter().find(|it| it.scope == north()).unwrap().bytes
+    };
     till.transact(|tx| tx.put(north(), "register", "mine")).await.unwrap();
     till.transact(|tx| tx.remove_member(north(), "set", "member")).await.unwrap();
     assert_eq!(shown(), [(0, 0), (1, 0)]);
     in_time("a cut", till.sync()).await.unwrap();
     assert_eq!(shown(), [(0, 0), (1, 0)]);
     assert_eq!(till.read(|view| view.contains(north(), "set", "member")), Ok::<_, Error>(false));
+
+    // Nothing more is written, and the versions go all the same. Each run keeps a mark and a fingerprint.
+    for server in 1..=3 {
+        eventually("the versions to be deleted", async || bytes_at(server).await < FLEET * 100).await;
+    }
+    assert!(!cluster.alarms().await.contains("Diverged"));
 }

@@ -74,7 +74,7 @@ impl Digest {
         self.drawer_mut(drawer).add(stored, value);
         match drawer {
             Drawer::Even | Drawer::Odd | Drawer::Late => add_fingerprint(&mut self.groups, value),
-            Drawer::Notes => {}
+            Drawer::Notes | Drawer::Doomed => {}
             Drawer::Forgotten => {
                 // One that is malformed does not add up.
                 let Forgotten { sum, turn } = codec::decode(value).unwrap_or_default();
@@ -92,9 +92,23 @@ impl Digest {
         &mut self.drawers[drawer as usize]
     }
 
-    /// The part that hosts compare. It does not depend on what each has forgotten.
+    /// The sums that the settling of a spilled row changes.
+    pub(super) fn rows_and_doomed(&mut self) -> (&mut Sum, &mut Sum) {
+        (&mut self.rows, &mut self.drawers[Drawer::Doomed as usize])
+    }
+
+    pub(super) fn has_doomed_versions(&self) -> bool {
+        self.drawer(Drawer::Doomed).bytes > 0
+    }
+
+    /// The part that hosts compare. It does not depend on what each has forgotten. While this one has yet to delete
+    /// [doomed](super::doomed) versions, its marks match only those of a host with the very same rows.
     pub fn shared(&self) -> Self {
-        Self { marks: self.marks, rows: self.rows, groups: self.groups, ..Self::default() }
+        let mut marks = self.marks;
+        if self.has_doomed_versions() {
+            marks.add_sum(self.rows);
+        }
+        Self { marks, rows: self.rows, groups: self.groups, ..Self::default() }
     }
 
     /// Adds one of [`State::gains`].

@@ -10,22 +10,25 @@
 //! | its value, unless that is short | writer | read it |
 //!
 //! A row has at most one version by each writer, so an edit costs one lookup for its own writer and one for each dot
-//! that it names, whatever the row holds. Copies and backups take the entries a page at a time, like any others.
+//! that it names, whatever the row holds. One that names thousands has them [doomed](super::doomed) instead.
+//! Copies and backups take the entries a page at a time, like any others.
 //!
 //! Nothing is dropped, so merging is just that of [`Row::merge`], and commutes as that does. Whether a row is spilled
-//! depends only on the versions that it has now, so hosts that have merged the same groups store the same bytes.
+//! depends only on the versions that it has now, so hosts that have merged the same groups, and deleted what those
+//! have doomed, store the same bytes.
 //! The bound is on what is *shown*: the first versions by place, up to [`ROW_VERSIONS_SHOWN_MAX`], with their values up to
 //! [`ROW_BYTES_SHOWN_MAX`]. The row says what is [`Hidden`]. That too depends only on the versions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use seamline_core::limits::{ROW_BYTES_SHOWN_MAX, ROW_VERSIONS_SHOWN_MAX};
+use seamline_core::limits::{GROUP_EDITS_MAX, ROW_BYTES_SHOWN_MAX, ROW_VERSIONS_SHOWN_MAX};
 use seamline_core::rights::RETURN_PREFIX;
 use seamline_core::{Bytes, Dot, Hidden, Op, Rank, Row, Scope, Version, WriterId, codec, key, rank_of};
 use serde::{Deserialize, Serialize};
 
 use super::digest::Sum;
+use super::doomed::{Doomed, Dooms};
 use super::layout::{self, Changes, Part};
 use crate::disk::{DiskError, Result, Snapshot, Volume};
 
@@ -42,11 +45,12 @@ const SHORT_BYTES_MAX: usize = 256;
 /// A seam reads a return in every step that changes it. It takes so many versions and bytes at a time, and removes those.
 const RETURNS_SHOWN_MAX: (usize, usize) = (1024, 1 << 20);
 
-/// How many versions a row has, and the size of their values.
+/// How many versions a row has, and the size of their values. Both count any that are doomed.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Tally {
     versions: u64,
     bytes: u64,
+    doomed: Doomed,
 }
 
 /// All that it takes to remove a spilled version.
@@ -84,6 +88,9 @@ pub(super) struct Spill {
     has_stored: bool,
     added: BTreeMap<WriterId, Version>,
     dropped: BTreeMap<WriterId, Stub>,
+    dooms: Dooms,
+    /// How many dots this merge has doomed.
+    put_off: usize,
 }
 
 /// Whether devices write a key's versions. The rest are written by servers, which bound them and read them whole.
@@ -99,11 +106,11 @@ pub(super) fn overflows(row: &Row) -> bool {
 impl Tally {
     fn with(self, versions: &[Version]) -> Self {
         let bytes: usize = versions.iter().map(|version| version.value.len()).sum();
-        Self { versions: self.versions + versions.len() as u64, bytes: self.bytes + bytes as u64 }
+        Self { versions: self.versions + versions.len() as u64, bytes: self.bytes + bytes as u64, ..self }
     }
 
     fn fits_inline(self) -> bool {
-        self.bytes <= INLINE_BYTES_MAX && self.versions <= INLINE_VERSIONS_MAX
+        self.bytes <= INLINE_BYTES_MAX && self.versions <= INLINE_VERSIONS_MAX && self.doomed.is_empty()
     }
 
     /// About what it costs to read the versions that are shown.
@@ -112,7 +119,7 @@ impl Tally {
         let places = self.versions.min(versions_max as u64) as usize;
         let bytes = self.bytes.min(bytes_max as u64) as usize;
         let lookups = places.min(bytes / SHORT_BYTES_MAX);
-        bytes + lookups * LOOKUP_BYTES + (places - lookups) * PLACE_BYTES
+        bytes + lookups * LOOKUP_BYTES + (places - lookups + self.doomed.dots as usize) * PLACE_BYTES
     }
 }
 
@@ -126,7 +133,8 @@ impl Shelf<'_> {
     pub fn show(self, tally: Tally, row: &mut Row) -> Result<()> {
         let (versions_max, bytes_max) = shown_max(self.key);
         let (mut shown, mut bytes, mut hidden) = (Vec::new(), 0, None::<Hidden>);
-        self.list(|Place { dot, rank, value_bytes, short }| {
+        let mut has_unnamed = false;
+        self.list(tally, |Place { dot, rank, value_bytes, short }| {
             let has_room = shown.len() + hidden.as_ref().map_or(0, |it| it.dots.len()) < versions_max;
             if has_room && bytes < bytes_max {
                 shown.push((dot, short.map(Bytes::copy_from_slice)));
@@ -138,10 +146,13 @@ impl Shelf<'_> {
             }
             let hidden = hidden.get_or_insert(Hidden { dots: Vec::new(), unnamed: 0, rank });
             hidden.dots.extend(has_room.then_some(dot));
+            has_unnamed = !has_room;
             has_room
         })?;
-        if let Some(hidden) = &mut hidden {
-            hidden.unnamed = tally.versions.saturating_sub((shown.len() + hidden.dots.len()) as u64);
+        if let Some(hidden) = hidden.as_mut().filter(|_| has_unnamed) {
+            // That is too few if a doomed version was gone already, until the step that finds that out shows the row again.
+            let others = (shown.len() + hidden.dots.len()) as u64 + tally.doomed.dots;
+            hidden.unnamed = tally.versions.saturating_sub(others).max(1);
         }
         row.hidden = hidden.map(Box::new);
         // In the order of their keys, which is the quickest to look up.
@@ -152,15 +163,16 @@ impl Shelf<'_> {
         Ok(())
     }
 
-    /// Visits the versions by place, for as long as `wants_more`.
-    pub fn list(self, mut wants_more: impl FnMut(Place) -> bool) -> Result<()> {
-        let (from, to) = layout::places(self.scope, self.key);
+    /// Visits the versions by place, but for any that are doomed, for as long as `wants_more`.
+    pub fn list(self, tally: Tally, mut wants_more: impl FnMut(Place) -> bool) -> Result<()> {
+        let ((from, to), doomed) = (layout::places(self.scope, self.key), tally.doomed.load(self)?);
         let mut outcome = Ok(true);
         self.store.scan(&from, &to, &mut |key, entry| {
             let descending = &key[key.len().saturating_sub(size_of::<(Rank, WriterId)>())..];
             let rank = rank_of(descending).map(|byte| !byte);
             outcome = codec::decode_front(entry).map(|((dot, value_bytes), rest)| {
-                wants_more(Place { dot, rank, value_bytes, short: is_short(value_bytes).then_some(rest) })
+                let short = is_short(value_bytes).then_some(rest);
+                doomed.contains(&dot) || wants_more(Place { dot, rank, value_bytes, short })
             });
             if outcome == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
@@ -168,8 +180,10 @@ impl Shelf<'_> {
     }
 
     /// The version by one writer, if there is one.
-    pub fn dot_of(self, writer: WriterId) -> Result<Option<Dot>> {
-        Ok(self.stub(writer)?.map(|stub| Dot { writer, sequence: stub.sequence }))
+    pub fn dot_of(self, tally: Tally, writer: WriterId) -> Result<Option<Dot>> {
+        let Some(Stub { sequence, .. }) = self.stub(writer)? else { return Ok(None) };
+        let dot = Dot { writer, sequence };
+        Ok((!tally.doomed.load(self)?.contains(&dot)).then_some(dot))
     }
 
     fn stub(self, writer: WriterId) -> Result<Option<Stub>> {
@@ -239,13 +253,52 @@ impl Spill {
         Self { tally, has_stored: true, ..Self::default() }
     }
 
-    /// Forgets the spilled versions that an edit replaces. [`Row::merge`] does the rest.
-    pub fn merge(&mut self, by: Dot, op: &Op, shelf: Shelf) -> Result<()> {
+    /// Forgets the spilled versions that an edit replaces, or dooms them if they are many and the step has no more lookups
+    /// left. [`Row::merge`] does the rest.
+    pub fn merge(
+        &mut self,
+        by: Dot,
+        op: &Op,
+        shelf: Shelf,
+        (lookups_left, step_dots): (&mut usize, usize),
+    ) -> Result<()> {
         let (Op::Write { replaces, .. } | Op::Remove { replaces }) = op else { return Ok(()) };
         self.forget(by.writer, |_| true, shelf)?;
         // In the order of their keys, which is the quickest to look up.
-        let replaces = BTreeSet::from_iter(replaces);
-        replaces.iter().try_for_each(|dot| self.forget(dot.writer, |it| it == dot.sequence, shelf))
+        let mut replaces = Vec::from_iter(BTreeSet::from_iter(replaces.iter().copied()));
+        // A group's edits may each name a few. Seamline's own versions have no notes, so a name does not rule one out for good.
+        let may_wait = replaces.len() > (*lookups_left).max(2 * step_dots / GROUP_EDITS_MAX)
+            && self.has_stored
+            && self.tally.doomed.has_room(replaces.len())
+            && !key::is_system(shelf.key);
+        if may_wait {
+            let is_stored = |dot: &mut Dot| dot.writer != by.writer && !self.added.contains_key(&dot.writer);
+            let stored = Vec::from_iter(replaces.extract_if(.., is_stored));
+            stored.chunks(step_dots).for_each(|dots| self.dooms.put(&mut self.tally.doomed, dots));
+            self.put_off += stored.len();
+        }
+        *lookups_left = lookups_left.saturating_sub(replaces.len());
+        self.forget_all(&replaces, shelf)
+    }
+
+    /// Forgets the versions on the row's top list of doomed ones, which is stored as this.
+    pub fn delete_doomed(&mut self, list: Vec<u8>, shelf: Shelf) -> Result<()> {
+        let dots = self.dooms.take(&mut self.tally.doomed, list, shelf.scope)?;
+        self.forget_all(&dots, shelf)
+    }
+
+    /// Whether the row has any versions, taking each doomed dot for one that it had.
+    pub fn has_versions(&self) -> bool {
+        self.tally.doomed.is_empty() || self.tally.versions > self.tally.doomed.dots || !self.added.is_empty()
+    }
+
+    /// How many entries later steps may have to delete for this merge: a stub and a place for each dot that it has doomed.
+    pub fn put_off_entries(&self) -> usize {
+        2 * self.put_off
+    }
+
+    fn forget_all(&mut self, dots: &[Dot], shelf: Shelf) -> Result<()> {
+        dots.iter().try_for_each(|dot| self.forget(dot.writer, |it| it == dot.sequence, shelf))
     }
 
     fn forget(&mut self, writer: WriterId, is_replaced: impl Fn(u64) -> bool, shelf: Shelf) -> Result<()> {
@@ -283,14 +336,15 @@ impl Spill {
         mut self,
         row: &mut Row,
         shelf: Shelf,
-        sum: &mut Sum,
+        (sum, doomed_sum): (&mut Sum, &mut Sum),
         changes: &mut Changes,
     ) -> Result<Option<Tally>> {
         self.absorb(row);
+        std::mem::take(&mut self.dooms).write(shelf, doomed_sum, changes);
         let fits_inline = self.tally.fits_inline();
         if fits_inline && self.tally.versions > self.added.len() as u64 {
             let mut left = Vec::new();
-            shelf.list(|Place { dot, short, .. }| {
+            shelf.list(self.tally, |Place { dot, short, .. }| {
                 if !self.dropped.contains_key(&dot.writer) {
                     left.push((dot, short.map(Bytes::copy_from_slice)));
                 }

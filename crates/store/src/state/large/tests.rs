@@ -72,6 +72,14 @@ impl Host {
         let applied = self.state.apply(Step { position, causes: Vec::new(), groups })?;
         Ok((applied, self.moved_bytes.get()))
     }
+
+    /// Takes steps until it has deleted all that is doomed.
+    fn settle(&mut self) -> Result<()> {
+        while self.state.has_doomed_versions() {
+            self.step(Vec::new())?;
+        }
+        Ok(())
+    }
 }
 
 fn scope() -> Scope {
@@ -188,6 +196,43 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(128))]
+
+    /// One host deletes two versions a step at most, and is copied while it has more to do.
+    #[test]
+    fn doomed_versions_are_never_shown_and_leave_no_trace(actions in actions(), together in 1..8usize) {
+        let groups = Vec::from_iter(history(actions).into_iter().map(|(group, _)| group));
+        let [mut slow, mut quick, mut copy] = [Host::new()?, Host::new()?, Host::new()?];
+        slow.state.step_dots = 1;
+        slow.step(Vec::new())?;
+        let mut shown = BTreeMap::new();
+        for groups in groups.chunks(together) {
+            shown.extend(slow.step(groups.to_vec())?.0.rows.into_iter().map(|(_, row)| row));
+            quick.step(groups.to_vec())?;
+            for key in KEYS {
+                let expected = quick.state.row(scope(), key)?;
+                for writer in (0..WRITERS).map(|writer| dot(writer, 0).writer) {
+                    let [one, other] = [&slow, &quick].map(|host| host.state.dot_of(scope(), key, writer));
+                    prop_assert_eq!(one, other);
+                }
+                prop_assert_eq!(slow.state.dots(scope(), key, usize::MAX)?.len(), expected.versions.len());
+                prop_assert_eq!(&slow.state.row(scope(), key)?, &expected);
+                prop_assert_eq!(shown.get(key).cloned().unwrap_or_default(), expected);
+            }
+            let [one, other] = [&slow, &quick].map(|host| host.state.digest(scope()).unwrap());
+            prop_assert!(one == other || one.marks != other.marks, "they seem to differ");
+            prop_assert!(Recount::of(slow.state.snapshot(scope()).unwrap()).step(usize::MAX)?);
+        }
+        let (entries, _) = slow.state.snapshot(scope()).unwrap().page(&[], usize::MAX)?;
+        copy.state.copy_in(scope(), entries, Readiness::Hosted)?;
+        for host in [&mut slow, &mut copy] {
+            host.settle()?;
+            prop_assert_eq!(host.state.whole_digest(scope()), quick.state.whole_digest(scope()));
+        }
+    }
+}
+
 #[test]
 fn a_small_group_costs_little_however_large_the_rows_that_it_touches() -> Result<()> {
     let (mut host, keys) = (Host::new()?, (0..200).map(|row| row.to_string()));
@@ -221,19 +266,23 @@ fn a_crowded_row_shows_its_greatest_versions_and_then_the_next() -> Result<()> {
         assert_eq!(host.state.dots(scope(), "x", usize::MAX)?.len(), left);
         host.step(vec![group(dot(count, sequence), [("x".into(), Op::Remove { replaces: row.dots() })])])?;
     }
+    host.settle()?;
     assert_eq!(host.state.digest(scope()).unwrap().rows, Default::default());
     Ok(())
 }
 
-/// A known bug, cuts-11. The step may cost twice what the removal of 4,096 versions does, which took under 50 ms.
+/// The step may cost twice what the removal of 4,096 versions does, which took under 50 ms.
 #[test]
-#[should_panic(expected = "one step removes them all")]
 fn the_removal_of_a_whole_crowd_is_spread_over_steps() {
     let moved_bytes = |count| -> Result<usize> {
         let mut host = Host::new()?;
         host.step((0..count).map(|writer| blind_write(writer, "x", vec![1])).collect())?;
         let replaces = host.state.row(scope(), "x")?.dots();
-        Ok(host.step(vec![group(dot(count, 1), [("x".into(), Op::Remove { replaces })])])?.1)
+        let (_, bytes) = host.step(vec![group(dot(count, 1), [("x".into(), Op::Remove { replaces })])])?;
+        assert_eq!(host.state.row(scope(), "x")?, Row::default());
+        host.settle()?;
+        assert_eq!(host.state.digest(scope()).unwrap().rows, Default::default());
+        Ok(bytes)
     };
     let [some, all] = [4096, ROW_VERSIONS_SHOWN_MAX].map(|count| moved_bytes(count).unwrap());
     assert!(all < 2 * some, "one step removes them all");
