@@ -12,3 +12,4 @@ Its keeper then had just the rows and the word that it would have if only the gr
 **Cost.** That of twice-1.
 
 **Tests.** In `escrow`, `a_seat_that_a_cut_lost_is_not_sold_again_although_its_item_was_first_created_in_another_order`, which was expected to fail, and `a_seat_that_a_cut_lost_is_not_sold_again_although_it_was_first_added_in_another_place`.
+On processes, `early_versions::a_sale_on_a_lost_grant_takes_the_seats_that_it_names_wherever_they_are_added`.

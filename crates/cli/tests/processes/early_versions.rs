@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use seamline_core::protocol::{Hello, Read, RequestId, ToDevice, ToServer, Upload};
-use seamline_core::rights::{ClaimId, Grant, Return};
+use seamline_core::rights::{ClaimId, Grant, Return, SeatPrint};
 use seamline_core::{Dot, Edit, HolderId, Incarnation, LifeId, Op, Salt, Scope, WriterId};
 use serde_json::json;
 
@@ -156,6 +156,29 @@ async fn units_spent_on_a_made_up_lost_grant_raise_an_alarm_and_can_be_released(
     output_of(&mut cluster.command("cluster", "release raw --cluster . --unordered --accept-selling-twice"))
         .await;
     office.until_stock("tour", "shirt", json!({ "free": 10, "sold": 0 })).await;
+}
+
+/// The map that was lost began with 2D and 3A.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sale_on_a_lost_grant_takes_the_seats_that_it_names_wherever_they_are_added() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
+    let (scope, item) = (north(), "arena".into());
+    let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
+    let op = Op::Spend((0..2).into(), ["2D", "3A"].map(SeatPrint::of).into());
+    upload_late(&cluster, &raw, 1, Edit { scope, key: grant.right_key(), op }).await;
+    office.until_stock("north", "arena", json!({ "free": 7, "sold": 1 })).await;
+    let items = json!([{ "item": "arena", "seats": [["3B", "3A"]] }]);
+    office.until(json!({ "op": "add_stock", "key": "row 3", "items": items }), json!({})).await;
+    office.until_stock("north", "arena", json!({ "free": 8, "sold": 2 })).await;
+
+    office.sell("unsold", &["1A", "1B", "3B"].map(|seat| line(seat, 10))).await;
+    for seat in ["2D", "3A"] {
+        let sell = json!({ "op": "sell", "sale": sale(seat), "lines": [line(seat, 10)] });
+        office.until(sell, json!({ "outcome": "refused", "reason": "seat_taken" })).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
