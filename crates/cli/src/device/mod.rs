@@ -34,13 +34,13 @@ pub struct Arguments {
 /// Which device to be.
 #[derive(clap::Args)]
 pub struct Opening {
-    /// The device's own directory, made if it is missing
+    /// The device's own directory, made when it first enrols
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
     /// The file that tells a restart from a restore. Keep it out of backups [default: DIR/witness]
     #[arg(long, value_name = "FILE")]
     witness: Option<PathBuf>,
-    /// From `seamline token`. Needed the first time only
+    /// From `seamline token`. Needed the first time, and to move
     #[arg(long, env = "SEAMLINE_TOKEN", hide_env_values = true)]
     token: Option<Token>,
     /// Connect through socks5://USER:PASS@HOST:PORT
