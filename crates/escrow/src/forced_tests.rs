@@ -1162,9 +1162,21 @@ fn a_refund_that_comes_before_its_sale_on_a_lost_grant_waits_for_it() {
     assert_eq!(side.item(root()).free, (0..2).into(), "a refunded seat stays off sale");
 }
 
-/// A known bug, bounds-4.
+/// A claim that was on its way as the cut was lost is granted afterwards, and an operator takes that back.
 #[test]
-#[should_panic(expected = "rows are left behind")]
+fn it_does_so_although_a_later_grant_to_that_holder_has_been_retired() {
+    let (mut before_loss, mut side) = (Side::with(row("A B")), Side::with(row("A B")));
+    let lost = before_loss.claim(root(), Want::Seats(seats("A"))).unwrap().grant;
+    side.claim(root(), Want::Seats(seats("no such seat"))).unwrap_err();
+    let later = side.claim(root(), Want::Seats(seats("B"))).unwrap();
+    assert!(later.grant.holder == lost.holder && later.grant.claim > lost.claim);
+    side.use_up(&later.grant, later.units, false);
+    side.refund(&lost, (0..1).into());
+    side.upload(vec![Return::late_sale(lost, (0..1).into()).edit()]);
+    assert_eq!(side.item(root()).free, (0..2).into(), "a refunded seat stays off sale");
+}
+
+#[test]
 fn refunds_that_are_repeated_leave_nothing_behind() {
     let mut side = Side::with(row("A B"));
     let mut rows_after_a_sale = || {
