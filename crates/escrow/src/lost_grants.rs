@@ -9,7 +9,7 @@
 //! A refund can come before the word of its sale. A seam cannot tell that from a repeated refund of a grant that it has
 //! retired, so it keeps both. Such a row is no return: nothing reads it unless a sale on that grant is booked.
 
-use seamline_core::rights::{ClaimId, Grant, Loan, Return, Terms};
+use seamline_core::rights::{Grant, Loan, Return, Terms};
 use seamline_core::{DeviceId, Scope, Units, codec};
 
 use super::Draft;
@@ -27,21 +27,6 @@ impl Draft<'_> {
 
     fn other_keeper_of(&self, grant: &Grant) -> Option<Scope> {
         Some(self.keeper_of(grant.scope, &grant.item)).filter(|&keeper| keeper != self.scope())
-    }
-
-    /// Keeps the number of the latest grant that is retired, for each holder.
-    pub(super) fn note_retired(&mut self, grant: &Grant) {
-        if grant.lender == self.scope() && !self.has_retired_as_late(grant) {
-            self.write(format!("$retired-through/{}", grant.holder), &ClaimId(grant.number));
-        }
-    }
-
-    /// A lost cut takes a seam's last decisions. So a grant is not lost if one of its holder's that is as late is retired.
-    pub(super) fn has_retired_as_late(&self, grant: &Grant) -> bool {
-        let through = self.read::<ClaimId>(&format!("$retired-through/{}", grant.holder));
-        grant.lender == self.scope()
-            && !self.is_from_before_a_restore(grant)
-            && through.is_some_and(|through| grant.number <= through.0)
     }
 
     /// Keeps what a refund that has found no right names of a grant that may be lost, and that its loan has never had.

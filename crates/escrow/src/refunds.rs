@@ -39,9 +39,6 @@ impl Draft<'_> {
             return;
         }
         let loan = self.loan(&refund.grant);
-        if loan.is_none() && self.has_retired_as_late(&refund.grant) {
-            return;
-        }
         if !self.keep_unmatched_refund(&refund, loan.as_ref().map(|(loan, _)| loan)) {
             return;
         }

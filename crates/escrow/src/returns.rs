@@ -193,7 +193,6 @@ impl Draft<'_> {
         let is_settled = loan.out.is_empty() || (fail_point!("right-retired-early") && !is_open);
         if is_settled && !may_lack_right {
             self.retire(&loan);
-            self.note_retired(&loan.grant);
         }
         if !self.has_return_in_hand && !fail_point!("unit-out-twice-freed") {
             self.audit_if_out_twice(name, &places);
