@@ -46,12 +46,12 @@ The shared disk is the cause. With the same build and seed and all disks in memo
 | a force cannot be taken back | it has asked a voter | promises-8 |
 | the end of a shift waits for another site | an earlier run had claimed there | blind-3 |
 | a restored copy's pending sales wait | a host of its home is silent | limits-10 |
-| a device keeps up to 128 MiB of received edits | a host of its home is away | lostcut-4 |
+| a device keeps received edits, as far as it has room | a host of its home is away | lostcut-4 |
 | a device cannot move to another site | fewer than three hosts of its home answer | lostcut-4 |
 | a device uploads 200 sales a second | they are on rights that a restore lost | cuts-9 |
 | a pending sale keeps its room under its role's limit for 10 s more | its claim was given up, sent again and refused | fresh-3 |
 | a device gets no news, rights or pages | its witness cannot be written | opened-1 |
-| quarantine refuses a sale for good | its rights are in over 524,288 runs of units, besides the largest | keyed-1 |
+| a right is written off | the rights of one sale are in over 524,288 runs of units | last-2 |
 | a lost read, or a server that gives no receipts, is noticed later | the device's downlink is kept full | turns-1 |
 | a store waits for its disk | that is a whole filing behind | turns-2 |
 | `force-seam` waits for scopes to move | it has lost the drain of a server that was shut out | turns-3 |

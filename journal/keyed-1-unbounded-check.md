@@ -12,6 +12,6 @@ A group may use 1,024 rights. That was not run: it would be 150 million runs, re
 **Cost.** This gives back a corner of last-2. If copies of an honest device leave the rights of one sale that scattered, the sale is refused for good, as it was before that fix. That takes over half a million separate runs of sold units, and no test has
 made a library leave even 16,384. Checking a group over several turns would avoid the refusal, but the group could then only be accepted by holding up every host: [keyed-2](keyed-2-dear-acceptance.md).
 
-**Tests.** `tampering::no_small_group_of_a_revoked_device_has_its_server_read_any_number_of_large_rights`. `quarantine_takes_a_sale_from_however_many_scattered_rights` is expected to fail.
+**Tests.** Since the second fix of [last-2](last-2-scattered-by-twins.md), quarantine refuses no such group: `quarantine_reads_a_groups_large_rights_over_several_turns_and_then_gives_one_receipt` and `quarantine_takes_a_sale_from_however_many_scattered_rights`.
 
 **Since.** That refusal could strand an outbox, so [last-2](last-2-scattered-by-twins.md) has replaced it, and its test: quarantine now spreads the reading over turns.
