@@ -1,22 +1,26 @@
 //! The cuts that this server holds for detached reads of several pages, so that no writer can keep one from ending.
 //!
 //! Nothing here is promised. A page says which cut it is of, and a device whose cut is gone begins again.
+//!
+//! A held cut keeps the store from freeing the rows that have been replaced since. So a read pays for its time with the rows
+//! that it takes: each earns as long as it needs on a thin link. A row earns that only once, and a cut has only so many.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::protocol::Hold;
-use seamline_core::{DeviceId, Moment, Scope};
+use seamline_core::limits::time_on_a_thin_link;
+use seamline_core::protocol::{Hold, Page};
+use seamline_core::{DeviceId, Moment, Scope, codec};
 use seamline_store::ScopeSnapshot;
 
 /// Each may pin what the store had in memory.
 const HELD_MAX: usize = 16;
 const HELD_PER_DEVICE_MAX: usize = 4;
-/// As long as a full page takes to reach a device at 20 kbit/s. Only then does it ask for the next.
+/// How long a device may take to ask for the next page, once the last has had time to reach it.
 const IDLE_MAX: Duration = Duration::from_secs(120);
 /// A cut that has been idle for this long makes room for another. Were it any cut, too many readers would all fail.
 const IDLE_WHEN_FULL_MAX: Duration = Duration::from_secs(3);
-/// A held cut keeps the store from freeing the rows that have been replaced since.
+/// How long a cut is held, beyond the time that its rows have earned.
 const AGE_MAX: Duration = Duration::from_secs(600);
 
 /// A device, its name for a read, and the number of its first page's cut. A first page may be asked for twice.
@@ -27,8 +31,12 @@ pub(super) struct Holds(BTreeMap<Key, Held>);
 
 struct Held {
     cut: ScopeSnapshot,
-    since: Moment,
+    until: Moment,
     read_at: Moment,
+    /// How long the last page may take to arrive.
+    page_time: Duration,
+    /// The last key that has earned time.
+    through: Option<String>,
 }
 
 impl Holds {
@@ -46,7 +54,9 @@ impl Holds {
         if self.has_room(device)
             && let Some(cut) = cut()
         {
-            self.0.insert((device, name, cut.at.number), Held { cut, since: now, read_at: now });
+            let held =
+                Held { cut, until: now + AGE_MAX, read_at: now, page_time: Duration::ZERO, through: None };
+            self.0.insert((device, name, held.cut.at.number), held);
         }
     }
 
@@ -59,13 +69,28 @@ impl Holds {
         Some(&held.cut)
     }
 
+    /// Gives a read the time for a page that it has been sent, if that is of a held cut.
+    pub fn note_page(&mut self, device: DeviceId, name: u64, page: &Page) {
+        let Some(held) = page.standing.and_then(|it| self.0.get_mut(&(device, name, it.at.number))) else {
+            return;
+        };
+        let (old, new) =
+            page.rows.split_at(page.rows.partition_point(|row| Some(&row.0) <= held.through.as_ref()));
+        let [old_time, new_time] = [old, new].map(|rows| time_on_a_thin_link(codec::encoded_len(&rows)));
+        held.page_time = old_time + new_time;
+        if let Some(last) = new.last() {
+            held.until = held.until + new_time;
+            held.through = Some(last.0.clone());
+        }
+    }
+
     pub fn end(&mut self, device: DeviceId, hold: Hold) {
         hold.at.and_then(|at| self.0.remove(&(device, hold.name, at.number)));
     }
 
     pub fn expire(&mut self, is_hosted: impl Fn(Scope) -> bool, now: Moment) {
-        self.0.retain(|_, Held { cut, since, read_at }| {
-            now - *read_at < IDLE_MAX && now - *since < AGE_MAX && is_hosted(cut.scope())
+        self.0.retain(|_, Held { cut, until, read_at, page_time, .. }| {
+            now - *read_at < IDLE_MAX + *page_time && now < *until && is_hosted(cut.scope())
         });
     }
 
@@ -91,7 +116,8 @@ impl Holds {
 
 #[cfg(test)]
 mod tests {
-    use seamline_core::{LaneId, Position, ServerId};
+    use seamline_core::protocol::Standing;
+    use seamline_core::{Dot, LaneId, Op, Position, Row, ServerId, WriterId};
     use seamline_store::disk::Result;
     use seamline_store::storage::Database;
     use seamline_store::{Frontier, Readiness, State, Step};
@@ -120,19 +146,44 @@ mod tests {
         assert!(holds.get(honest, hold, scope, now).is_some(), "no cut is held for it");
     }
 
-    /// A known bug, foreign-4. At 64 kbit/s a page takes 33 s, and this read has 5 MiB.
+    /// At 64 kbit/s a page takes 33 s, and this read has 5 MiB. At 4 kbit/s a page takes nine minutes.
     #[test]
-    #[should_panic(expected = "its read must begin again")]
     fn a_read_that_goes_on_keeps_its_cut_however_long_it_takes() {
+        for page_s in [33, 528] {
+            assert_eq!(pages_of_one_cut(20, page_s, |page| page), 20, "its read must begin again");
+        }
+    }
+
+    #[test]
+    fn a_device_cannot_keep_a_cut_by_reading_the_same_rows_again() {
+        assert!(pages_of_one_cut(1000, 33, |page| page % 2) < 100);
+    }
+
+    /// How many of so many full pages are of the held cut, if each takes so long and has a key with that number.
+    fn pages_of_one_cut(pages: u32, page_s: u64, number: impl Fn(u32) -> u32) -> u32 {
         let (directory, scope) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());
         let (state, position) = state_with_a_cut(directory.path(), scope).unwrap();
         let (mut holds, start, slow) = (Holds::default(), Moment::default(), DeviceId(1));
         holds.begin(slow, 0, || state.snapshot(scope), start);
-        for page in 1..20 {
-            let (hold, now) = (Hold { name: 0, at: Some(position) }, start + page * Duration::from_secs(33));
+        let mut row = Row::default();
+        let write = Op::Write { replaces: Vec::new(), value: vec![0; 256 << 10].into() };
+        row.merge(Dot { writer: WriterId([1; 10]), sequence: 1 }, &write);
+        for page in 1..pages {
+            let rows = vec![(format!("{:04}", number(page)), row.clone()).into()];
+            let standing = Some(Standing { since: position.number, at: position });
+            holds.note_page(
+                slow,
+                0,
+                &Page { rows, stopped_at: None, marks: Vec::new(), late: [].into(), standing },
+            );
+            let (hold, now) =
+                (Hold { name: 0, at: Some(position) }, start + page * Duration::from_secs(page_s));
             holds.expire(|_| true, now);
-            assert!(holds.get(slow, hold, scope, now).is_some(), "its read must begin again");
+            if holds.get(slow, hold, scope, now).is_none() {
+                return page;
+            }
         }
+        pages
     }
 
     #[test]
