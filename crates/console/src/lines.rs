@@ -6,19 +6,20 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use seamline_core::{ServerId, Topology};
-use seamline_link::{Dialer, LinkError, Receiver, Sender};
+use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{Finding, Inquiry};
-use tokio::time::timeout;
 
 use crate::Error;
 
-/// How long a server that is thought to be running has to answer.
+/// How long a server that is thought to be running may be silent. An answer that is arriving is waited for.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// For one that its peers don't hear either. A frozen server would otherwise slow every page down.
 const PATIENCE_WITH_ABSENTEES: Duration = Duration::from_millis(400);
 
 type Line = (Sender<OperatorCall>, Receiver<OperatorAnswer>);
+/// Where a server's line is kept, and when that server was last heard from.
+type Place = Arc<(tokio::sync::Mutex<Option<Line>>, Activity)>;
 
 pub(crate) struct Lines {
     dialer: Dialer,
@@ -27,7 +28,7 @@ pub(crate) struct Lines {
     /// The servers that their peers were not hearing from, when last asked.
     absentees: Mutex<BTreeSet<ServerId>>,
     /// Each carries one call at a time, so a console never has more than one in a server's queue.
-    lines: Mutex<BTreeMap<ServerId, Arc<tokio::sync::Mutex<Option<Line>>>>>,
+    lines: Mutex<BTreeMap<ServerId, Place>>,
 }
 
 impl Lines {
@@ -66,6 +67,7 @@ impl Lines {
         let topology = self.topology();
         let address = &topology.servers.get(&server).ok_or_else(|| unanswered(&"it was removed"))?.address;
         let place = lock(&self.lines).entry(server).or_default().clone();
+        let (place, activity) = &*place;
         let answered = async {
             let mut place = place.lock().await;
             // A line is put back only with its answer read, so a call that is given up leaves none behind.
@@ -75,14 +77,15 @@ impl Lines {
             };
             let (line, answer) = match reused {
                 Some(exchanged) => exchanged,
-                None => exchange(self.dialer.connect(server, address).await?, &call).await?,
+                None => exchange(self.dialer.connect_noting(server, address, activity).await?, &call).await?,
             };
             *place = Some(line);
             Ok::<_, LinkError>(answer)
         };
         let patience =
             if lock(&self.absentees).contains(&server) { PATIENCE_WITH_ABSENTEES } else { PATIENCE };
-        let answer = timeout(patience, answered).await.map_err(|_| unanswered(&"timed out"))?;
+        let answer =
+            activity.unless_silent(patience, answered).await.map_err(|_| unanswered(&"timed out"))?;
         answer.map_err(|error| unanswered(&error))
     }
 }

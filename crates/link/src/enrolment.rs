@@ -14,6 +14,7 @@
 use std::time::{Duration, SystemTime};
 
 use rcgen::SubjectPublicKeyInfo;
+use seamline_core::limits::time_on_a_thin_link;
 use seamline_core::rights::Enrolment;
 use seamline_core::{Issuance, ServerId, Topology};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ use tokio::time::timeout;
 
 use crate::notary::Endorsement;
 use crate::signature::SecretKey;
+use crate::tls::{HANDSHAKE_TIME_MAX, STRANGER_SILENCE_MAX};
 use crate::token::Warrant;
 use crate::{
     Credentials, DeviceKey, Dialer, InvalidCredentials, Link, LinkError, Proxy, Sender, ServerIdentity,
@@ -30,7 +32,7 @@ use crate::{ShownToken, Token, certificate, unix_seconds};
 
 /// All that a caller without a certificate can make a server read.
 const REQUEST_BYTES_MAX: usize = 8 << 10;
-/// How long either end waits for the other's one message.
+/// How long a device waits for its answer to begin, or to go on, once its request has had time to arrive.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
@@ -136,8 +138,9 @@ pub async fn enrol(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Res
 
 async fn ask(dialer: &Dialer, host: ServerId, address: &str, request: &Request) -> Result<Answer, LinkError> {
     let (mut sender, mut receiver) = dialer.connect(host, address).await?;
-    sender.send(request).await?;
-    timeout(MESSAGE_TIMEOUT, receiver.receive()).await?
+    let bytes = sender.queue(request);
+    sender.flush().await?;
+    receiver.receive_unless_silent(MESSAGE_TIMEOUT + time_on_a_thin_link(bytes)).await
 }
 
 /// The server's end of an enrolment, once the token has proved good. Whether it is unused is still open.
@@ -160,10 +163,13 @@ impl<'a> Application<'a> {
         now: SystemTime,
     ) -> Result<Self, EnrolRefusal> {
         let (mut sender, mut receiver) = link.split::<Answer, Request>(REQUEST_BYTES_MAX);
-        let examined = match timeout(MESSAGE_TIMEOUT, receiver.receive()).await {
-            Ok(Ok(request)) => examine(&request, server, now),
-            _ => Err(EnrolRefusal::Malformed),
-        };
+        let examined =
+            match timeout(HANDSHAKE_TIME_MAX, receiver.receive_unless_silent(STRANGER_SILENCE_MAX)).await {
+                Ok(Ok(request)) => examine(&request, server, now),
+                // The link may be better next time.
+                Ok(Err(LinkError::TimedOut)) | Err(_) => Err(EnrolRefusal::Unavailable),
+                _ => Err(EnrolRefusal::Malformed),
+            };
         match examined {
             Ok((enrolment, key, warrant)) => Ok(Self { enrolment, key, warrant, server, sender }),
             Err(refusal) => {
@@ -181,8 +187,8 @@ impl<'a> Application<'a> {
     /// Gives the device its certificate, or the refusal.
     pub async fn answer(mut self, admission: Admission) -> Result<(), LinkError> {
         let answer = admission.map(|topology| (self.chain(&topology), topology));
-        self.sender.queue(&answer);
-        timeout(MESSAGE_TIMEOUT, self.sender.close()).await?
+        let bytes = self.sender.queue(&answer);
+        timeout(MESSAGE_TIMEOUT + time_on_a_thin_link(bytes), self.sender.close()).await?
     }
 
     fn chain(&self, topology: &Topology) -> Vec<Vec<u8>> {

@@ -13,6 +13,7 @@
 //! who the [`Caller`] is, from its certificate and never from its address. Both ends then have a
 //! [`Sender`] and a [`Receiver`] of typed frames. With no connection at all, a [`Notary`] signs and checks statements.
 
+mod activity;
 mod authority;
 mod certificate;
 mod credentials;
@@ -27,6 +28,7 @@ mod tests;
 mod tls;
 mod token;
 
+pub use activity::Activity;
 pub use authority::{Authority, ServerIdentity};
 pub use certificate::{Caller, DeviceCertificate};
 pub use credentials::{Credentials, DeviceKey, InvalidCredentials};
@@ -35,5 +37,5 @@ pub use error::LinkError;
 pub use frame::{Link, Receiver, Sender};
 pub use notary::{Endorsement, Notary, Signatory, Unproven};
 pub use proxy::{InvalidProxy, Proxy};
-pub use tls::{Acceptor, Dialer, HANDSHAKE_TIMEOUT, protocol};
+pub use tls::{Acceptor, Dialer, HANDSHAKE_TIME_MAX, protocol};
 pub use token::{InvalidToken, ShownToken, Token, unix_seconds};

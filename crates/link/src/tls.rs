@@ -19,12 +19,13 @@ use seamline_core::codec::FORMAT;
 use seamline_core::limits::{DEVICE_RECORD_BYTES_MAX, FRAME_BYTES_MAX};
 use seamline_core::{Incarnation, ServerId};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::activity::Socket;
 use crate::signature::PublicKey;
 use crate::{
-    Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender, ServerIdentity,
+    Activity, Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender,
+    ServerIdentity,
 };
 use crate::{Token, certificate, proxy};
 
@@ -33,8 +34,12 @@ pub fn protocol() -> String {
     format!("seamline/{FORMAT}")
 }
 
-/// Long enough for a bad mobile link. A caller in more of a hurry sets its own limit around the call.
-pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a caller waits for the next bytes of a handshake, unless it has a limit of its own.
+const DIAL_SILENCE_MAX: Duration = Duration::from_secs(10);
+/// The same for a server. On the thinnest link one packet takes 12 s, and it may be lost.
+pub(crate) const STRANGER_SILENCE_MAX: Duration = Duration::from_secs(60);
+/// How long a server lets a stranger trickle a handshake, or a request to enrol. Either has about 2 kB.
+pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(180);
 
 #[derive(Debug)]
 struct FixedDate;
@@ -103,12 +108,23 @@ impl Dialer {
         server: ServerId,
         address: &str,
     ) -> Result<(Sender<Sent>, Receiver<Received>), LinkError> {
+        let activity = Activity::default();
+        activity.unless_silent(DIAL_SILENCE_MAX, self.connect_noting(server, address, &activity)).await?
+    }
+
+    /// The same with no limit on time, for a caller that judges by the connection's `activity`. That begins when the
+    /// other machine takes the call.
+    pub async fn connect_noting<Sent, Received>(
+        &self,
+        server: ServerId,
+        address: &str,
+        activity: &Activity,
+    ) -> Result<(Sender<Sent>, Receiver<Received>), LinkError> {
         let name = ServerName::try_from(certificate::server_name(server)).expect("it is a DNS name");
-        let handshake = async {
-            let stream = proxy::dial(address, self.proxy.as_ref()).await?;
-            agreed(self.connector.connect(name, stream).await?.into())
-        };
-        Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.split(FRAME_BYTES_MAX))
+        let stream = proxy::dial(address, self.proxy.as_ref()).await?;
+        activity.note();
+        let socket = Socket { stream, activity: activity.clone() };
+        Ok(agreed(self.connector.connect(name, socket).await?.into())?.split(FRAME_BYTES_MAX))
     }
 }
 
@@ -146,7 +162,9 @@ impl Acceptor {
     /// Shakes hands, and says who called.
     pub async fn accept(&self, stream: TcpStream) -> Result<(Caller, Link), LinkError> {
         stream.set_nodelay(true)?;
-        let link = agreed(timeout(HANDSHAKE_TIMEOUT, self.tls.accept(stream)).await??.into())?;
+        let activity = Activity::default();
+        let handshake = self.tls.accept(Socket { stream, activity: activity.clone() });
+        let link = agreed(activity.unless_silent(STRANGER_SILENCE_MAX, handshake).await??.into())?;
         let Some(chain @ [certificate, ..]) = link.0.get_ref().1.peer_certificates() else {
             return Ok((Caller::Stranger, link));
         };
@@ -171,7 +189,7 @@ impl Acceptor {
 }
 
 /// TLS itself fails if the two ends offer different protocols, but not if one offers none.
-fn agreed(stream: TlsStream<TcpStream>) -> Result<Link, LinkError> {
+fn agreed(stream: TlsStream<Socket>) -> Result<Link, LinkError> {
     if stream.get_ref().1.alpn_protocol() == Some(protocol().as_bytes()) {
         Ok(Link(stream))
     } else {

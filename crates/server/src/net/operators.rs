@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use seamline_cluster::SessionId;
+use seamline_core::limits::time_on_a_thin_link;
 use seamline_link::Link;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -12,7 +13,8 @@ use crate::{OperatorAnswer, OperatorCall};
 
 /// The largest call names a position in every lane that there has ever been.
 const CALL_BYTES_MAX: usize = 4 << 20;
-/// An operator's command calls several times a second, so one that is silent for this long has gone.
+/// An operator's command calls several times a second, so one that is silent for this long has gone. But it cannot call until it
+/// has the last answer, which may still be on its way.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
 /// A call that is not allowed ends the connection. Trust is asked about once the answer is there, since a server that is
@@ -25,13 +27,18 @@ pub(super) async fn serve(
     inbox: &Inbox,
 ) {
     let (mut answers, mut calls) = link.split::<OperatorAnswer, OperatorCall>(CALL_BYTES_MAX);
-    while let Ok(Ok(call)) = timeout(IDLE_MAX, calls.receive()).await
+    let mut idle_max = IDLE_MAX;
+    while let Ok(call) = calls.receive_unless_silent(idle_max).await
         && is_allowed(&call)
     {
         let (reply, answer) = oneshot::channel();
         inbox.post_from_caller(Input::Operator(session, call, reply), 0).await;
         let Ok(answer) = answer.await else { break };
-        if !is_trusted() || !matches!(timeout(IDLE_MAX, answers.send(&answer)).await, Ok(Ok(()))) {
+        if !is_trusted() {
+            break;
+        }
+        idle_max = IDLE_MAX + time_on_a_thin_link(answers.queue(&answer));
+        if !matches!(timeout(idle_max, answers.flush()).await, Ok(Ok(()))) {
             break;
         }
     }

@@ -9,17 +9,19 @@ use seamline_control::{
     BackupAnswer, BackupError, BackupRequest, Census, Course, Label, Overview, Piece, Shortfall, Writer,
 };
 use seamline_core::{Scope, ServerId, codec};
-use seamline_link::{Dialer, Receiver, Sender};
-use tokio::time::{Instant, sleep, timeout};
+use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
+use tokio::time::{Instant, sleep};
 
 use crate::{OperatorAnswer, OperatorCall};
 
-/// Less than a server waits on an idle connection, so that one slow host is named before the others hang up.
+/// How long nothing at all may arrive. It is less than a server waits on an idle connection, so that one slow host is named before the others hang up.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A member that takes longer to say what it holds, or to pass that on, counts as silent.
 const CENSUS_PATIENCE: Duration = Duration::from_secs(10);
 /// A host that is not ready needs one more step, which takes a beat or two.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// A cut takes a few rounds, and on a thin link one of them can outlast all patience.
+const ROUNDS_MIN: u32 = 4;
 
 type Result<T> = std::result::Result<T, BackupError>;
 type Lines = BTreeMap<Scope, Line>;
@@ -74,13 +76,13 @@ pub async fn take_backup(
     };
     judge(&census)?;
     course.include(&census);
-    let opened = try_join_all(sources.into_iter().map(|server| Line::open(dialer, overview, server))).await?;
+    // The lines share the operator's link, so no page is late while another is arriving.
+    let activity = Activity::default();
+    let opened =
+        try_join_all(sources.into_iter().map(|server| Line::open(dialer, overview, server, &activity)))
+            .await?;
     let mut lines: Lines = topology.scopes.keys().copied().zip(opened).collect();
-    let Ok(label) = timeout(PATIENCE, take_snapshots(&mut course, &mut lines)).await else {
-        let (laggard, _) = course.requests()[0];
-        return Err(lines[&laggard].failed("it did not catch up with the others"));
-    };
-    let mut label = label?;
+    let mut label = take_snapshots(&mut course, &mut lines).await?;
     label.cluster = cluster.to_owned();
     census.hold_against(&course);
     let shortfall = judge(&census)?;
@@ -100,9 +102,11 @@ pub async fn take_backup(
 /// A member that is cut off from the rest counts as silent, since no cut of theirs will include what it holds.
 async fn take_census(dialer: &Dialer, overview: &Overview) -> Census {
     let topology = &overview.placement.topology;
+    let activity = Activity::default();
     let ask = async |server| {
-        let exchange = async { Line::open(dialer, overview, server).await?.ask(Census::request()).await };
-        Some((server, timeout(CENSUS_PATIENCE, exchange).await.ok()?.ok()?))
+        let exchange =
+            async { Line::open(dialer, overview, server, &activity).await?.ask(Census::request()).await };
+        Some((server, activity.unless_silent(CENSUS_PATIENCE, exchange).await.ok()?.ok()?))
     };
     let present = topology.servers.keys().copied().filter(|server| overview.present.contains_key(server));
     let mut census = Census::new(topology);
@@ -114,14 +118,19 @@ async fn take_census(dialer: &Dialer, overview: &Overview) -> Census {
 }
 
 async fn take_snapshots(course: &mut Course, lines: &mut Lines) -> Result<Label> {
-    let started = Instant::now();
+    let (started, mut rounds) = (Instant::now(), 0);
     loop {
-        if started.elapsed() > CENSUS_PATIENCE {
+        rounds += 1;
+        if started.elapsed() > CENSUS_PATIENCE && rounds > ROUNDS_MIN {
             course.take_any_cut();
         }
         exchange(course, lines).await?;
         match course.label() {
             Some(label) => return Ok(label),
+            None if started.elapsed() > PATIENCE && rounds > 2 * ROUNDS_MIN => {
+                let (laggard, _) = course.requests()[0];
+                return Err(lines[&laggard].failed("it did not catch up with the others"));
+            }
             None => sleep(RETRY_INTERVAL).await,
         }
     }
@@ -142,24 +151,28 @@ async fn exchange(course: &mut Course, lines: &mut Lines) -> Result<Vec<Piece>> 
 }
 
 impl Line {
-    async fn open(dialer: &Dialer, overview: &Overview, server: ServerId) -> Result<Self> {
+    async fn open(
+        dialer: &Dialer,
+        overview: &Overview,
+        server: ServerId,
+        activity: &Activity,
+    ) -> Result<Self> {
         let member = overview.placement.topology.servers.get(&server);
         let info = member.ok_or_else(|| BackupError::Interrupted(server, "it is no member".into()))?;
-        let connected = dialer.connect(server, &info.address).await;
+        let connected = activity
+            .unless_silent(CENSUS_PATIENCE, dialer.connect_noting(server, &info.address, activity))
+            .await
+            .flatten();
         let (calls, answers) =
             connected.map_err(|error| BackupError::Interrupted(server, error.to_string()))?;
         Ok(Self { server, calls, answers })
     }
 
     async fn ask(&mut self, request: BackupRequest) -> Result<BackupAnswer> {
-        let exchange = async {
-            self.calls.send(&OperatorCall::Backup(request)).await?;
-            self.answers.receive().await
-        };
-        match timeout(PATIENCE, exchange).await {
-            Ok(Ok(OperatorAnswer::Backup(answer))) => Ok(answer),
-            Ok(Err(error)) => Err(self.failed(&error.to_string())),
-            Ok(Ok(_)) | Err(_) => Err(self.failed("it did not answer")),
+        match self.calls.ask(&OperatorCall::Backup(request), &mut self.answers, PATIENCE).await {
+            Ok(OperatorAnswer::Backup(answer)) => Ok(answer),
+            Ok(_) | Err(LinkError::TimedOut) => Err(self.failed("it did not answer")),
+            Err(error) => Err(self.failed(&error.to_string())),
         }
     }
 
