@@ -8,4 +8,5 @@
 
 **Cost.** None.
 
-**Tests.** `a_pass_that_panics_has_failed_and_is_no_longer_running` and `a_request_that_panics_is_answered`. Each fails with its guard taken out. They test the two guards, and not the places that use them.
+**Tests.** `a_pass_that_panics_has_failed_and_is_no_longer_running` and `a_request_that_panics_is_answered`. Each fails with its guard taken out. They test the two guards.
+`a_search_and_an_audit_outlive_their_panics` and `a_tally_outlives_its_panic` test the console's three uses: outside a runtime, its first timer panics. The use in the TypeScript SDK has no test, since it needs Node and a way to panic.

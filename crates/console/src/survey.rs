@@ -473,8 +473,43 @@ impl<T> Default for Examples<T> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
+    use seamline_core::{Incarnation, ServerId, ServerInfo, Topology};
+    use seamline_link::{Authority, Dialer};
+
     use super::*;
+
+    /// A console, and its one scope. Outside a runtime, whatever it asks of a server panics.
+    pub fn doomed_console() -> (Arc<Console>, Scope) {
+        let (root, info) =
+            ("tour".parse().unwrap(), ServerInfo { address: "127.0.0.1:1".into(), region: String::new() });
+        let topology = Topology {
+            incarnation: Incarnation::FIRST,
+            roles: Default::default(),
+            revoked: Default::default(),
+            distrust: Default::default(),
+            sealed_scopes: Default::default(),
+            stock_scopes: Default::default(),
+            version: 1,
+            root,
+            servers: [(ServerId(1), info)].into(),
+            scopes: [(root, vec![ServerId(1)])].into(),
+        };
+        (
+            Console::new(Dialer::new(&Authority::generate().operator_credentials(), None).unwrap(), topology),
+            root,
+        )
+    }
+
+    #[test]
+    fn a_search_and_an_audit_outlive_their_panics() {
+        let (console, scope) = doomed_console();
+        console.surveys.note_look();
+        console.clone().run_pass(scope).now_or_never().unwrap();
+        assert!(lock(&console.surveys.scopes)[&scope].has_failed);
+        console.clone().run_audit().now_or_never().unwrap();
+        assert!(lock(&console.surveys.audit).has_failed);
+    }
 
     #[test]
     fn a_pass_that_panics_has_failed_and_is_no_longer_running() {

@@ -347,4 +347,13 @@ mod tests {
         let charted: u64 = tally.spans[&Span::Day].steps.values().map(|step| step.sales).sum();
         assert_eq!((charted, tally.misdated, tally.days.0["fri"].takings), (2, 2, Money(25)));
     }
+
+    #[test]
+    fn a_tally_outlives_its_panic() {
+        let ((console, scope), mut coverage) = (crate::survey::tests::doomed_console(), Coverage::default());
+        console.surveys.note_look();
+        futures::FutureExt::now_or_never(console.clone().run_tally((scope, None))).unwrap();
+        lock(&console.tallies.subjects)[&(scope, None)].last_found(scope, &mut coverage);
+        assert_eq!(coverage.unserved, [scope]);
+    }
 }
