@@ -1,11 +1,12 @@
-# foreign-5: a move gives up on a large group that is on its way (open)
+# foreign-5: a move gave up on a large group that was on its way
 
 **How it showed.** A till with a group of 512 kB in its outbox, and an uplink of 64 kbit/s, was told to move. That failed with `Offline` after 60 s.
 
-**Cause.** A move has 60 s to empty the outbox. Small groups that got through stay through, so asking again helps. But one group that takes longer starts afresh each time.
+**Cause.** A move had 60 s to empty the outbox. Small groups that got through stayed through, but one group that took longer started afresh each time.
 
-**Why it is open.** A move cannot see how much of a group has arrived, and a longer limit would keep every move with no network waiting too. No fix was tried.
+**Fix.** The 60 s count from when syncing last got anywhere: a receipt, the server's word that an upload is arriving, a piece of a catch-up, or a part of a message while no receipt is due.
+The first connections that a device leaves as silent count too, since on a thin link it takes those to find its timeout.
 
-**What to do.** Open the device, let it sync, and then move it. Nothing is lost.
+**Cost.** None with no network. Among servers that take calls and then go silent, a move can take about two minutes to fail. One whose catch-up [never ends](limits-16-one-device-delays-others.md) waits until it is cancelled, where it used to say `Offline`.
 
-**Test.** `long_reads::a_move_waits_for_a_group_that_is_on_its_way` is expected to fail.
+**Test.** `long_reads::a_move_waits_for_a_group_that_is_on_its_way`.

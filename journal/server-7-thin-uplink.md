@@ -21,14 +21,31 @@ Measured with real processes and the kernel's TCP, once each. The device's uplin
 | 3 kbit/s | 20 kB | not tried | not in 240 s; in a second run 317 s, over 4 |
 | 2 kbit/s | 20 kB | never connected again | never connected again, in 240 s |
 
-**What is left.** The scripted test passes at 2 kbit/s, but it has no handshake and loses no packet. On a real link that thin, a handshake must fit in 10 s, while the device tries up to three hosts at once.
-At 3 kbit/s it connects, but connections end after about a minute, presumably as TCP backs off for longer than either end waits.
+**Handshakes and lost packets.** That left a handshake 10 s, and at 3 kbit/s connections ended as TCP backed off for longer than either end waited. So:
 
-Neither cure was built. Longer handshakes, one at a time, would let strangers hold the lobby for longer, and slow a device's return when its network comes back. An upload that goes on where another connection left off
-needs servers to keep parts of groups.
+- Bytes are [noted beneath TLS](../crates/link/src/activity.rs), at both ends. A server gives a handshake 60 s of silence, and three minutes in all. A full lobby still turns the oldest out.
+- An attempt that has reached its host gets more time with each packet. If it runs out all the same, the next on that host may be silent for twice as long, up to 48 s. One that reaches nobody is as short as ever.
+- A server waits 150 s for the rest of a message. A device waits for a large group as long again as that has been on its way, up to the same.
+- It does not move to the lead host meanwhile. That had thrown a minute's upload away, and its attempts took some of the link.
+  Nor does it move until a cut covers the group, since each connection uploads all that none has. With only the first rule, seed 20000000274 uploaded one group, moved, and began again for ever.
 
-**Cost.** None in format. Large uploads take 4% more bytes. A device on a thin link still leaves a connection or two before its timeout suffices.
+Measured as above, but shaped before the device started, with its first connections in the time:
+
+| uplink | group | before | after |
+| --- | --- | --- | --- |
+| 3 kbit/s | 20 kB | see above | 167 s |
+| 3 kbit/s | 60 kB | not tried | 266 s |
+| 2 kbit/s | 20 kB | not in 400 s; with only the first two changes, not in 500 s | 217 s and 222 s |
+| 1 kbit/s | 5 kB | not tried | with the first two changes, not in 500 s |
+
+**What is left.** At 1 kbit/s the device's calls to three hosts fill the link by themselves, as TCP's acknowledgements of heartbeats would. In the simulator, which has neither, the limit is the device's longest timeout of 32 s for its half of the handshake.
+Fewer calls and heartbeats would slow every failover, and were not tried. A connection that does break still costs the part of the group that had arrived.
+
+**Cost.** None in format. Large uploads take 4% more bytes. A device on a thin link still leaves a few connections before its timeout suffices, which at 2 kbit/s takes two minutes.
+Strangers can stay in a lobby that has room for longer. A server that goes silent in the middle of a large group is left later, by up to as long as that group had taken. A shell of your own should call `Replica::connecting`.
 
 **Tests.** `a_device_is_told_to_go_on_waiting_while_a_large_group_arrives` and `…once_a_little_of_a_large_group_has_arrived`, in [the process tests](../crates/cli/tests/processes/delivery.rs), for the server and the records.
 `the_largest_group_and_a_backlog_of_large_ones_get_through_a_thin_uplink` and `a_large_group_gets_through_the_thinnest_uplink`, in [the scripted tests](../crates/device/tests/scripted/delivery.rs), for the device at 64 and 2 kbit/s.
-Those take the size of a record from the constant that the dialer uses. `a_device_connects_over_the_thinnest_uplink`, at 1 kbit/s, is expected to fail.
+Those take the size of a record from the constant that the dialer uses. `a_device_connects_over_the_thinnest_uplink` and `…_downlink`, on processes, for the handshake.
+The scene `a_large_group_gets_through_although_lost_packets_stall_it` (`stalled-upload-starts-again`, `device-drops-a-long-upload`), and the scripted `a_device_moves_to_the_lead_only_once_its_large_group_is_through`.
+The scene `a_device_gets_through_however_thin_its_uplink_is` is expected to fail.

@@ -9,6 +9,7 @@ And the host gave up the read's cut 30 s after it had sent the page.
 
 **Cost.** On a link that is kept full, a lost read or a server that gives no receipts is noticed later. An abandoned cut is held for longer. A shell of your own should report parts with `Replica::receive_part`.
 
-**What it leaves.** A server's TLS records have 16 KiB, so a device on such a link leaves a few connections before its timeout suffices. If it changes its server between two pages and the rows have changed, the read begins again.
+**What it left.** A server's TLS records have 16 KiB, so a device on such a link left a few connections before its timeout sufficed. And if it changed its server between two pages, the read began again.
+[server-7](server-7-thin-uplink.md) and [foreign-4](foreign-4-read-outlasts-its-cut.md) mended those.
 
 **Tests.** `long_reads::a_full_page_gets_through_a_thin_downlink`, and the scripted `nothing_starts_again_while_a_large_message_arrives_and_a_lost_read_still_ends`.

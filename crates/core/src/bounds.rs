@@ -62,6 +62,7 @@ impl ToServer {
             | Self::Insist
             | Self::MoreRuns
             | Self::Canvass
+            | Self::Ping
             | Self::Backlog(_)
             | Self::Timings(_)
             | Self::Consult(..)

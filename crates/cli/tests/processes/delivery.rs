@@ -449,9 +449,8 @@ async fn a_device_is_told_to_go_on_waiting_once_a_little_of_a_large_group_has_ar
     until_told_to_go_on_waiting(3750).await;
 }
 
-/// What is left of server-7. A handshake takes more than its 10 s at 1 kbit/s.
+/// A handshake takes more than 10 s at 1 kbit/s.
 #[tokio::test]
-#[should_panic(expected = "the server hangs up while bytes are arriving")]
 async fn a_device_connects_over_the_thinnest_uplink() {
     let cluster = Cluster::start(3).await;
     let raw = RawDevice::join(&cluster, north()).await;

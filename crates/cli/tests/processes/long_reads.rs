@@ -1,9 +1,12 @@
 //! A read that is going well is not given up for taking long.
 
 use std::fs;
+use std::process::Stdio;
 use std::time::Duration;
 
 use reqwest::Method;
+use seamline_core::ServerId;
+use seamline_core::protocol::{Hold, Page, Read, RequestId, ToDevice, ToServer};
 use seamline_core::rights::StockChange;
 use seamline_device::{Device, Error, Options, Supply};
 use serde_json::json;
@@ -145,28 +148,137 @@ async fn an_operator_waits_for_an_answer_that_is_arriving() {
     show_a_large_placement_at(8000).await;
 }
 
-/// A known bug, foreign-3. The command calls all three servers at once, so each has a third of 64 kbit/s.
+/// The command calls all three servers at once, so each has a third of 64 kbit/s.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "no server that has scope tour is serving")]
 async fn an_operator_gets_an_answer_although_its_calls_share_a_thin_link() {
     show_a_large_placement_at(8000 / 3).await;
 }
 
-async fn show_a_large_placement_at(bytes_per_s: u32) {
+/// At 64 kbit/s the order takes 6 s to arrive, and nothing comes back meanwhile.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_waits_for_a_large_order_to_arrive() {
     let cluster = Cluster::start(3).await;
+    write_wide_roles(&cluster);
+    cluster.limit_uplink("operator", 8000);
+    cluster.order(&format!("--proxy {} set-roles roles.toml", cluster.proxy_for("operator"))).await;
+}
+
+/// At 64 kbit/s the placement takes some 6 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_waits_for_an_answer_that_is_arriving() {
+    let cluster = Cluster::start(3).await;
+    write_wide_roles(&cluster);
+    cluster.order("set-roles roles.toml").await;
+    cluster.limit_downlink("operator", 8000);
+    let arguments = format!("--cluster . --proxy {} devices", cluster.proxy_for("operator"));
+    output_of(&mut cluster.command("status", &arguments)).await;
+}
+
+/// At 40 kbit/s the page takes 24 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_waits_for_a_page_that_is_arriving() {
+    let cluster = Cluster::start(3).await;
+    let office = cluster.device("office", south()).await;
+    let value = Vec::from_iter((0..120_000).map(|_| rand::random::<u8>()));
+    office.transact(|tx| tx.put(south(), "far/large", value)).await.unwrap();
+    in_time("the row", office.sync()).await.unwrap();
+    cluster.limit_downlink("operator", 5000);
+    let arguments = format!("--cluster . --proxy {} all.backup", cluster.proxy_for("operator"));
+    output_of(&mut cluster.command("backup", &arguments)).await;
+}
+
+/// The server's half of a handshake takes over 12 s, and comes in one packet.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_device_connects_over_the_thinnest_downlink() {
+    let cluster = Cluster::start(3).await;
+    cluster.device_as("till", north(), "member").await.close().await;
+    cluster.limit_downlink("till", 50);
+    let mut till = Staff::reopen(&cluster, "till").await;
+    eventually("a handshake", async || {
+        let status = till.ask(json!({ "op": "status" })).await;
+        status["server"].is_number()
+            || status["last_error"].as_str().is_some_and(|error| error.starts_with("left server"))
+    })
+    .await;
+}
+
+/// The answer has all the roles, which take some 15 s at 24 kbit/s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_device_waits_for_an_enrolment_that_is_arriving() {
+    let cluster = Cluster::start(3).await;
+    write_wide_roles(&cluster);
+    cluster.order("set-roles roles.toml").await;
+    cluster.limit_downlink("till", 3000);
+    let token = cluster.token("till", north()).await.to_string();
+    output_of(cluster.device_command("till").args(["--token", &token]).stdin(Stdio::null())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_keeps_its_cut_when_its_device_changes_host_and_goes_on_if_that_host_dies() {
+    let mut cluster = Cluster::start_tuned(3, "page_bytes = 2000").await;
+    let office = cluster.device("office", north()).await;
+    let write = async |value: u8| {
+        let keys = Vec::from_iter((0..10).map(|number| format!("far/{number}")));
+        office
+            .transact(|tx| keys.iter().try_for_each(|key| tx.put(north(), key, vec![value; 1000])))
+            .await
+            .unwrap();
+        for host in 1..=3 {
+            in_time("the rows", office.sync()).await.unwrap();
+            eventually("a host", async || office.catch_up_with(ServerId(host)).await.is_ok()).await;
+        }
+    };
+    write(1).await;
+    let raw = RawDevice::join(&cluster, north()).await;
+    let page_at = async |cluster: &Cluster, server, first: Option<&Page>| {
+        let after = first.and_then(|first| first.stopped_at.clone());
+        let read = Read { scope: north(), keys: Vec::new(), prefixes: vec!["far/".into()], after };
+        let hold = Hold { name: 1, at: first.map(|first| first.standing.unwrap().at) };
+        let mut session = raw.welcomed(cluster, server).await;
+        session.sender.send(&ToServer::ReadHeld(RequestId(1), read, hold)).await.ok()?;
+        match session.until(|message| matches!(message, ToDevice::Read(..))).await {
+            Ok(ToDevice::Read(_, page)) => Some(page.unwrap()),
+            _ => None,
+        }
+    };
+    let mut first = None;
+    eventually("a first page", async || {
+        first = page_at(&cluster, 1, None).await.filter(|page| page.stopped_at.is_some());
+        first.is_some()
+    })
+    .await;
+    write(2).await;
+    let (cut, first) = (|page: &Page| page.standing.unwrap().at, first.unwrap());
+    // On a busy machine the first host may be late, and then the second answers for it.
+    eventually("a page of the first one's cut", async || {
+        page_at(&cluster, 2, Some(&first)).await.is_some_and(|page| cut(&page) == cut(&first))
+    })
+    .await;
+    cluster.kill(1).await;
+    eventually("a page of the second host's own", async || {
+        page_at(&cluster, 2, Some(&first)).await.is_some_and(|page| cut(&page).lane.server == ServerId(2))
+    })
+    .await;
+}
+
+fn write_wide_roles(cluster: &Cluster) {
     let role = |role| {
         let prefixes = Vec::from_iter((0..20).map(|number| format!("@home:{number:0>60}/")));
         format!("[role.wide{role}]\nread = {prefixes:?}\n")
     };
     fs::write(cluster.path("roles.toml"), String::from_iter((0..32).map(role))).unwrap();
+}
+
+async fn show_a_large_placement_at(bytes_per_s: u32) {
+    let cluster = Cluster::start(3).await;
+    write_wide_roles(&cluster);
     cluster.order("set-roles roles.toml").await;
     cluster.limit_downlink("operator", bytes_per_s);
     cluster.order(&format!("--proxy {} show", cluster.proxy_for("operator"))).await;
 }
 
-/// A known bug, foreign-5. At 64 kbit/s the group takes 64 s.
+/// At 64 kbit/s the group takes 64 s.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the move gave up: Offline")]
 async fn a_move_waits_for_a_group_that_is_on_its_way() {
     let cluster = Cluster::start(3).await;
     let till = cluster.device_as("till", north(), "member").await;

@@ -121,6 +121,7 @@ fn follows_cuts(message: &ToDevice) -> bool {
         ToDevice::Waiting
         | ToDevice::Welcome
         | ToDevice::Heartbeat
+        | ToDevice::Pong
         | ToDevice::Credit(_)
         | ToDevice::Receipt(_)
         | ToDevice::Marks(_)

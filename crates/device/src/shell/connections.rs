@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::future::pending;
+use std::pin::pin;
 
 use seamline_core::ServerId;
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_link::{Dialer, LinkError, Receiver, Sender};
+use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
+use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
@@ -18,6 +20,8 @@ type Halves = (Sender<ToServer>, Receiver<ToDevice>);
 
 /// What happened on a connection.
 pub(super) enum News {
+    /// An attempt has reached its host, or got more of its handshake.
+    Connecting,
     Connected,
     Message(ToDevice),
     /// Some more of a message that is not yet whole.
@@ -25,8 +29,11 @@ pub(super) enum News {
     Failed(LinkError),
 }
 
-#[derive(Default)]
+/// One is enough for each attempt, and there are only a few of those.
+const PROGRESS_NOTES_MAX: usize = 16;
+
 pub(super) struct Connections {
+    progress: (mpsc::Sender<ConnectionId>, mpsc::Receiver<ConnectionId>),
     handshakes: JoinSet<(ConnectionId, Result<Halves, LinkError>)>,
     dialling: BTreeMap<ConnectionId, AbortHandle>,
     /// A replica closes all but one as soon as it hears of them.
@@ -34,8 +41,24 @@ pub(super) struct Connections {
 }
 
 impl Connections {
+    pub fn new() -> Self {
+        let progress = mpsc::channel(PROGRESS_NOTES_MAX);
+        Self { progress, handshakes: JoinSet::new(), dialling: BTreeMap::new(), open: BTreeMap::new() }
+    }
+
+    /// The attempt has no limit on time here. The replica closes it.
     pub fn dial(&mut self, id: ConnectionId, dialer: Dialer, server: ServerId, address: String) {
-        let handshake = self.handshakes.spawn(async move { (id, dialer.connect(server, &address).await) });
+        let progress = self.progress.0.clone();
+        let handshake = self.handshakes.spawn(async move {
+            let activity = Activity::default();
+            let mut handshake = pin!(dialer.connect_noting(server, &address, &activity));
+            loop {
+                match activity.or_progress(&mut handshake).await {
+                    Some(outcome) => return (id, outcome),
+                    None => drop(progress.try_send(id)),
+                }
+            }
+        });
         self.dialling.insert(id, handshake);
     }
 
@@ -66,6 +89,7 @@ impl Connections {
             let ended = tokio::select! {
                 biased;
                 Some(ended) = self.handshakes.join_next(), if !self.handshakes.is_empty() => ended,
+                Some(id) = self.progress.1.recv() => return (id, News::Connecting),
                 news = talking => return news,
             };
             // One that was closed may have ended first all the same.

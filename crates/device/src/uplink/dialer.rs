@@ -30,6 +30,9 @@ const ATTEMPTS_MAX: usize = 3;
 const ATTEMPT_TIME: Duration = Duration::from_secs(3);
 /// Every third attempt on a host gets this long instead, so that even a very slow link connects.
 const LONG_ATTEMPT_TIME: Duration = Duration::from_secs(12);
+/// An attempt that has reached its host shows that there is a network. If it then runs out of time, the link may be too
+/// thin for that, so the next may be silent for twice as long.
+const STALL_DOUBLINGS_MAX: u32 = 4;
 /// The pause after a host has failed once. It doubles with each failure, up to the time of an attempt.
 const BACKOFF_MIN: Duration = Duration::from_millis(100);
 /// How long a device without a server may still be failing over. After that it counts as offline.
@@ -60,6 +63,8 @@ pub(super) struct Dialer {
     current: Option<ServerId>,
     /// The host that the current server has told the device to move to.
     lead: Option<ServerId>,
+    /// Whether that must wait.
+    is_staying: bool,
     offline_at: Moment,
     random: ChaCha8Rng,
 }
@@ -71,6 +76,8 @@ struct Host {
     failures: u32,
     /// How many of those were timeouts of a session. Each costs more than the last, so it outweighs any refusals.
     timeouts: u32,
+    /// How many were attempts that reached it, and then ran out of time.
+    stalls: u32,
     retry_at: Moment,
     /// Whether an attempt on it has failed since the device was last served.
     is_unreachable: bool,
@@ -91,6 +98,7 @@ impl Host {
             address,
             failures: 0,
             timeouts: 0,
+            stalls: 0,
             retry_at: Moment::default(),
             is_unreachable: false,
             return_at: Moment::default(),
@@ -106,6 +114,7 @@ struct Attempt {
     connection: ConnectionId,
     server: ServerId,
     deadline: Moment,
+    has_reached: bool,
 }
 
 impl Dialer {
@@ -119,6 +128,7 @@ impl Dialer {
             hedge_at: now,
             current: None,
             lead: None,
+            is_staying: false,
             offline_at: now + FAILOVER_TIME,
             random: ChaCha8Rng::seed_from_u64(seed),
         };
@@ -143,8 +153,12 @@ impl Dialer {
     pub fn dial(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Option<ServerId> {
         let mut silent = None;
         while let Some(overdue) = self.attempts.iter().find(|attempt| attempt.deadline <= now) {
-            outputs.push(Output::Close(overdue.connection));
-            silent = self.attempt_failed(now, overdue.connection);
+            let Attempt { connection, server, has_reached, .. } = *overdue;
+            if let Some(host) = self.host(server).filter(|_| has_reached) {
+                host.stalls = STALL_DOUBLINGS_MAX.min(host.stalls + 1);
+            }
+            outputs.push(Output::Close(connection));
+            silent = self.attempt_failed(now, connection);
         }
         let ready = self.candidates().filter(|&(_, ready_at)| ready_at <= now).map(|(host, _)| host);
         if let Some(host) = ready.min_by_key(|host| (host.timeouts, host.failures)) {
@@ -160,6 +174,17 @@ impl Dialer {
         silent
     }
 
+    /// Gives an attempt that is getting somewhere more time.
+    pub fn note_progress(&mut self, now: Moment, connection: ConnectionId) {
+        let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.connection == connection) else {
+            return;
+        };
+        let host = self.hosts.iter().find(|host| host.server == attempt.server);
+        let silence_max = ATTEMPT_TIME * (1 << host.map_or(0, |host| host.stalls));
+        attempt.deadline = attempt.deadline.max(now + silence_max);
+        attempt.has_reached = true;
+    }
+
     /// Notes where the current server says that the device should be.
     pub fn set_lead(&mut self, lead: ServerId, outputs: &mut Vec<Output>) {
         self.lead = Some(lead).filter(|&lead| Some(lead) != self.current);
@@ -167,12 +192,20 @@ impl Dialer {
         outputs.extend(elsewhere.map(|attempt| Output::Close(attempt.connection)));
     }
 
+    /// Puts off the move to the lead, which would have a large group start again, and take some of its link meanwhile.
+    pub fn set_staying(&mut self, is_staying: bool, outputs: &mut Vec<Output>) {
+        self.is_staying = is_staying;
+        if is_staying {
+            outputs.extend(self.attempts.drain(..).map(|attempt| Output::Close(attempt.connection)));
+        }
+    }
+
     /// The hosts that may be dialled next, each with its time. A device that has a session dials only the lead.
     fn candidates(&self) -> impl Iterator<Item = (&Host, Moment)> {
         let has_choice = self.hosts.iter().any(|host| !host.has_had_chance && host.insist_at.is_none());
         self.idle_hosts().filter_map(move |host| {
             let not_before = match self.current {
-                Some(_) if self.lead != Some(host.server) => return None,
+                Some(_) if self.is_staying || self.lead != Some(host.server) => return None,
                 Some(_) => host.return_at,
                 None => host.insist_at.filter(|_| has_choice).unwrap_or_default().max(self.hedge_at),
             };
@@ -189,7 +222,7 @@ impl Dialer {
         let connection = ConnectionId(self.connections_made);
         self.connections_made += 1;
         outputs.push(Output::Connect { connection, server, address });
-        self.attempts.push(Attempt { connection, server, deadline });
+        self.attempts.push(Attempt { connection, server, deadline, has_reached: false });
     }
 
     fn next_ask_at(&self) -> Option<Moment> {
@@ -252,6 +285,7 @@ impl Dialer {
                 if was_healthy {
                     host.failures = 0;
                     host.timeouts = 0;
+                    host.stalls = 0;
                 }
             }
         }

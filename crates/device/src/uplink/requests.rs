@@ -39,6 +39,8 @@ struct Request {
     deadline: Moment,
     /// The place of its last copy among all that were sent.
     turn: u64,
+    /// How many copies have been sent on this connection, to the scope that it now names.
+    copies: u32,
     /// None while the current server can be relied on to answer.
     send_at: Option<Moment>,
     /// Whether it may have had an effect, so that "offline" would be a misleading answer.
@@ -59,6 +61,7 @@ impl Requests {
             message,
             deadline,
             turn: 0,
+            copies: 0,
             send_at: Some(now),
             may_have_acted: false,
             abandoned: false,
@@ -84,6 +87,13 @@ impl Requests {
         }
     }
 
+    /// The server says that what the device has sent is arriving, or is in a queue that moves. A request may be that, or be
+    /// behind it. One that has been repeated gets no time, or its own copies could keep it from ever ending.
+    pub fn note_credit(&mut self, now: Moment) {
+        let first_copies = self.waiting.values_mut().filter(|request| request.copies == 1);
+        first_copies.for_each(|request| request.deadline = now + ANSWER_TIME);
+    }
+
     pub fn answer(&mut self, id: RequestId, answer: Result<Reply, Error>, outputs: &mut Vec<Output>) {
         if let Some(request) = self.waiting.remove(&id).filter(|request| !request.abandoned) {
             self.answered.insert(id, answer);
@@ -99,11 +109,13 @@ impl Requests {
             return false;
         };
         // The root answers every copy that it got, and only the first answer is news.
-        if let Some(Request { message: ToServer::Stock(request), send_at, .. }) = self.waiting.get_mut(&id)
+        if let Some(Request { message: ToServer::Stock(request), send_at, copies, .. }) =
+            self.waiting.get_mut(&id)
             && request.scope != keeper
         {
             request.scope = keeper;
             *send_at = Some(now);
+            *copies = 0;
         }
         true
     }
@@ -122,7 +134,10 @@ impl Requests {
 
     pub fn connection_lost(&mut self, now: Moment) {
         self.waiting.retain(|_, request| !request.abandoned);
-        self.waiting.values_mut().for_each(|request| request.send_at = Some(now));
+        for request in self.waiting.values_mut() {
+            request.send_at = Some(now);
+            request.copies = 0;
+        }
     }
 
     /// Fails the requests that should wait no longer.
@@ -139,15 +154,20 @@ impl Requests {
         }
     }
 
-    /// The messages to send now.
-    pub fn take_due(&mut self, now: Moment) -> Vec<ToServer> {
+    /// The messages to send now. A congested link gets no repeats.
+    pub fn take_due(&mut self, now: Moment, is_congested: bool) -> Vec<ToServer> {
         let due = self.waiting.values_mut().filter(|request| request.send_at.is_some_and(|at| at <= now));
-        due.map(|request| {
+        due.filter_map(|request| {
+            if is_congested && request.copies > 0 {
+                request.send_at = Some(now + STOCK_RESEND_INTERVAL);
+                return None;
+            }
+            request.copies += 1;
             self.sent += 1;
             request.turn = self.sent;
             request.may_have_acted = matches!(request.message, ToServer::Stock(_));
             request.send_at = request.may_have_acted.then_some(now + STOCK_RESEND_INTERVAL);
-            request.message.clone()
+            Some(request.message.clone())
         })
         .collect()
     }

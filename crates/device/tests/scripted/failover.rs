@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_core::protocol::{Goodbye, Page, ToDevice, ToServer};
+use seamline_core::rights::StockChange;
 use seamline_core::{Moment, ServerId, ServerInfo};
 use seamline_device::*;
 
@@ -304,4 +305,42 @@ fn a_request_is_not_given_the_time_that_a_message_took_before_it_was_made() {
     bench.receive(ToDevice::Heartbeat);
     bench.idle_ms(31_000);
     assert_eq!(bench.replica.take_reply(lost), Some(Err(Error::TimedOut)));
+}
+
+/// The request takes two minutes to arrive, and the server says all the while that it is arriving.
+#[test]
+fn a_large_stock_request_is_neither_repeated_nor_given_up_while_it_is_on_its_way() {
+    let mut bench = Bench::online();
+    let item = |number| (format!("{number:0>100}"), StockChange::Create(Supply::Count(1)));
+    let request =
+        bench.replica.request_stock(bench.now, home(), (0..1000).map(item).collect(), false, None).unwrap();
+    for _ in 0..300 {
+        bench.idle_ms(400);
+        bench.receive(ToDevice::Credit(16));
+    }
+    let copies = |bench: &Bench| bench.sent.iter().filter(|it| matches!(it, ToServer::Stock(_))).count();
+    assert_eq!((copies(&bench), bench.replica.take_reply(request)), (1, None));
+
+    // It has arrived, and is lost between servers.
+    bench.receive(ToDevice::Pong);
+    for _ in 0..100 {
+        bench.idle_ms(400);
+        bench.receive(ToDevice::Credit(16));
+    }
+    assert_eq!((copies(&bench), bench.replica.take_reply(request)), (2, Some(Err(Error::TimedOut))));
+}
+
+#[test]
+fn a_device_moves_to_the_lead_only_once_its_large_group_is_through() {
+    let mut bench = Bench::online();
+    let dot = bench.commit(|tx| tx.put(home(), "large", vec![0; 20_000])).unwrap();
+    bench.receive(ToDevice::Lead(ServerId(2)));
+    for step in 0..60 {
+        bench.idle_ms(400);
+        bench.receive(if step == 50 { ToDevice::Receipt(dot) } else { ToDevice::Credit(16) });
+        let is_dialling = bench.dialled[1..].iter().any(|(attempt, _)| !bench.closed.contains(attempt));
+        assert!(!is_dialling, "the group would start again");
+    }
+    bench.cut(&[dot], Vec::new());
+    assert!(matches!(bench.dialled.last(), Some((attempt, ServerId(2))) if !bench.closed.contains(attempt)));
 }

@@ -86,6 +86,7 @@ impl Cost {
             ToServer::Timings(_) => Self::of_time(TIMINGS_NS),
             ToServer::Applied(_)
             | ToServer::Heartbeat
+            | ToServer::Ping
             | ToServer::Cancel(..)
             | ToServer::Consult(..)
             | ToServer::Backlog(_)
