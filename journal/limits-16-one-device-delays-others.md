@@ -17,6 +17,7 @@ So one tampered device could leave a site's tills unable to start offline, and t
 | --- | --- |
 | Keep the old rows, and send the rights ahead. | The till would show its resale beside the first sale, with no refund. |
 | Send ahead only units that were free at the device's last cut. | It may be the fix. But a seam does not know since when a unit is free, and the device would need a second resume token. |
+| Hold one cut for the till, send it all of that, and show it, however old it is by then. | The right still waits for all of the shape that has changed, which in this scene is 18 MB, and for longer each time if the flood makes new rows. Passes, marks and bookmarks also assume that a device is sent the latest cut. |
 | Slow the writers. | They may be on other servers, and a floor that spares honest backlogs is above a poor radio. A tampered watcher could also slow honest writers. |
 
 An operator can end it by revoking the device.

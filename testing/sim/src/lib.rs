@@ -8,7 +8,7 @@
 //! | `theme` | kinds of run, which aim at what chance seldom arranges |
 //! | `story` | the phases of a run, and what must hold at the end of each |
 //! | `disaster`, `relapse` | the phases that end some runs |
-//! | `churn`, `forgery`, `ousting`, `parting`, `revival`, `rot`, `twins` | the scripts that themes add |
+//! | `churn`, `forgery`, `ousting`, `parting`, `revival`, `rot`, `thinning`, `twins` | the scripts that themes add |
 //! | `steps` | what all those are made of: healing, waiting and auditing |
 //! | `world` | time, the network, the processes, and the faults that befall them |
 //! | `machine` | the clock and the disks under one process |
@@ -43,6 +43,7 @@ mod story;
 mod stranding;
 mod swindle;
 mod theme;
+mod thinning;
 mod twins;
 mod usurping;
 mod violation;

@@ -25,13 +25,18 @@ pub(crate) const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 /// Ends the traffic and every fault, and waits for the cluster to come to rest.
 pub(crate) fn heal(world: &mut World) -> Verdict {
+    mend_all(world);
+    come_to_rest(world)
+}
+
+/// The same without the wait.
+pub(crate) fn mend_all(world: &mut World) {
     tracing::warn!("healing");
     world.has_traffic = false;
     world.mend_servers();
     world.mend_devices();
     world.clear_weather();
     world.handhelds.iter_mut().for_each(|handheld| handheld.offline_until = Duration::ZERO);
-    come_to_rest(world)
 }
 
 /// Waits until nothing is left to do, and for a good while no server has sealed a batch and no seam has held an election.

@@ -58,10 +58,12 @@ pub enum Theme {
     Purge,
     /// One device expires, one moves to another home, and one is stolen and discarded. Its script is `parting`.
     Parting,
+    /// Devices have links of 2 to 1,000 kbit/s, first amid faults and then with large groups. Its script is `thinning`.
+    Thin,
 }
 
 impl Theme {
-    const ALL: [Self; 20] = [
+    const ALL: [Self; 21] = [
         Self::General,
         Self::Access,
         Self::Chase,
@@ -82,6 +84,7 @@ impl Theme {
         Self::Festival,
         Self::Purge,
         Self::Parting,
+        Self::Thin,
     ];
 
     /// The first of its seeds.
@@ -117,6 +120,7 @@ impl Theme {
             Self::Festival => plan = for_festival(plan, dice),
             Self::Purge => plan = for_purge(plan, dice),
             Self::Parting => plan = for_parting(plan, dice),
+            Self::Thin => plan = widened(plan, dice),
         }
         plan
     }

@@ -197,3 +197,9 @@ fn the_ticket_books_outlast_changes_to_the_cluster_and_a_restore() {
         &["backup: lost nothing", "change: scope moved", "tickets: refunded in part"],
     );
 }
+
+#[test]
+fn nothing_starts_again_for_good_on_a_thin_link() {
+    let paths = ["thin: a large group got through", "thin: a large row got through", "thin: under 8 kbit/s"];
+    assert_theme(Theme::Thin, 24, &paths);
+}

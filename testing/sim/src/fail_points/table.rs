@@ -4,7 +4,7 @@ use super::Guard;
 use crate::scenes::{
     backups, books, bounds, bulk, busy_forgeries, catching_up, devices, disks, last_copies, last_units,
     latecomers, leads, legacies, lost_cuts, orders, outboxes, patience, plenty, pruning, rates, rebuilding,
-    restocks, schisms, shifts, slow_sites, slowness, standstills, voters,
+    restocks, schisms, shifts, slow_sites, slowness, standstills, thin_links, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -473,6 +473,14 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("lost-right-taken-for-retired", General, &[Alarm]),
     // A device is given a late group's mark only once all before it in its outbox are merged.
     Guard::scene("late-mark-passes-unmerged", outboxes::late_groups_stay_in_the_outbox_until_they_are_merged, &[Durability, Convergence]),
+
+    // == Thin links ==
+    // A device repeats no claim while its link is still carrying earlier copies.
+    Guard::scene("repeats-fill-a-thin-link", thin_links::many_pending_sales_settle_over_a_thin_uplink, &[Progress]),
+    // A server waits out TCP's longest pause for the rest of a message.
+    Guard::scene("stalled-upload-starts-again", thin_links::a_large_group_gets_through_although_lost_packets_stall_it, &[Progress]),
+    // A device waits for a large group for as long as it would take to get as far again.
+    Guard::scene("device-drops-a-long-upload", thin_links::a_large_group_gets_through_although_lost_packets_stall_it, &[Progress]),
 
     // == Tickets ==
     // A refund reaches the gate list of every day of a pass.

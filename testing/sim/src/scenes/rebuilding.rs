@@ -80,6 +80,15 @@ pub(crate) fn a_copy_gets_through_a_link_on_which_a_page_outlasts_its_patience()
     require_fit_within(&mut world, ServerId(3), ms(900_000))
 }
 
+/// A known bug, thin-3. 1 MB at 48 kbit/s needs 170 s, and one page takes longer than a link waits for a frame.
+#[test]
+#[should_panic(expected = "server 3 is not back")]
+fn a_copy_gets_through_however_long_a_page_takes() {
+    let mut world = begin_rebuild(20, Tuning::default()).unwrap();
+    world.links.throttle(ServerId(3), 6000);
+    require_fit_within(&mut world, ServerId(3), ms(1_800_000)).unwrap();
+}
+
 /// A far server has missed 10 MB. At the lower rate, a reply of the usual size takes longer than a link allows.
 #[cfg_attr(test, test)]
 pub(crate) fn a_catch_up_gets_through_a_thin_link() -> Verdict {

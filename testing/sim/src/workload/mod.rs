@@ -74,6 +74,8 @@ pub(crate) struct Run {
     pub insistent: Option<(BasketId, Option<Result<(), Refusal>>)>,
     /// The items for which this run has made a forecast that surely still stands.
     pub forecasts: BTreeSet<String>,
+    /// How the last read of rows that the oracle does not know has ended.
+    pub unchecked_answer: Option<Result<(), Error>>,
     has_failed_to_settle: bool,
     /// Whether its first sync has ended, which an open waits for.
     is_open: bool,
@@ -82,6 +84,8 @@ pub(crate) struct Run {
 enum Request {
     /// The answer must be no older than `since`.
     Fetch { bucket: Bucket, since: Past },
+    /// Of rows that the oracle does not know.
+    Unchecked,
     /// A change by so many units to the item with this index.
     Restock { index: usize, units: i64, keyed: Option<(String, StockChange)>, may_be_refused: bool },
     /// Such a change again, under its idempotency key.
@@ -111,6 +115,7 @@ impl Run {
             failed_requests,
             insistent: None,
             forecasts: BTreeSet::new(),
+            unchecked_answer: None,
             has_failed_to_settle: false,
             is_open: false,
         }
@@ -293,6 +298,10 @@ impl App<'_> {
         }
         match (request, reply) {
             (Request::Fetch { bucket, since }, Ok(Reply::Page(page))) => self.on_fetched(bucket, since, page),
+            (Request::Unchecked, reply) => {
+                self.run.unchecked_answer = Some(reply.map(drop));
+                Ok(())
+            }
             (Request::Restock { index, units, keyed, .. }, reply) => {
                 if matches!(reply, Ok(_) | Err(Error::Stock(_) | Error::Offline)) {
                     self.coverage.note(if reply.is_ok() {

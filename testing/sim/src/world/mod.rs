@@ -13,6 +13,7 @@ mod inspector;
 mod links;
 mod operator;
 mod plots;
+mod radio;
 mod servers;
 mod sieges;
 mod threads;
@@ -70,6 +71,11 @@ enum Happening {
         wire: WireId,
         to: End,
         packet: Packet,
+    },
+    /// A device's thin link has carried some more.
+    Carried {
+        device: usize,
+        to: End,
     },
     ServerSynced {
         server: ServerId,
@@ -209,6 +215,7 @@ impl World {
             Happening::Turn(node) => self.give_turn(node)?,
             Happening::PeerMessage { from, to, message } => self.deliver_to_peer(from, to, message),
             Happening::Packet { wire, to, packet } => self.deliver_packet(wire, to, packet)?,
+            Happening::Carried { device, to } => self.end_carrying(device, to),
             Happening::ServerSynced { server, incarnation, volume } => {
                 self.end_server_sync(server, incarnation, volume)
             }
