@@ -36,8 +36,9 @@ That argument does not cover a decision which is intact somewhere while one of i
 and every seam that lost a decision doing so before any of them leads, since a unit may have passed between them. It was not built.
 
 **Cost.** The seam log's format. A server that is deciding or voting writes each batch a third time, and a decision's sync has up to 256 KiB more to write. A server whose seams are idle writes only what exceeds that between two checkpoints.
-The seams' log holds up to a checkpoint's worth of batches beyond its 8 MiB, and begins a new file more often. What that does to speed was not measured.
+The seams' log holds up to a checkpoint's worth of batches beyond its 8 MiB, and begins a new file more often. [limits-4](limits-4-damaged-logs.md) has a rough figure for both fixes.
 
 **Test.** `a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself` was an expected failure. It now also has another till buy all that it can, and guards the fail points `seam-log-keeps-no-batches` and `rewrite-drops-the-past`.
 `seams_go_on_and_sell_nothing_twice_after_every_lane_log_has_rotted` plays random sales, refunds and hand-backs, cuts the power in the middle of a claim, ruins every lane log once or twice, and sells while the tills are away.
+On real processes, `a_seam_goes_on_and_keeps_a_seat_sold_although_every_lane_log_is_lost_in_a_crash`.
 `a_seam_goes_on_by_itself_although_its_own_logs_have_lost_the_batch_too` is expected to fail. The scene beside it shows the alarm and the force, and now damages the seam logs too in order to get there.

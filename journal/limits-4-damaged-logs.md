@@ -27,7 +27,9 @@ And if the batch had edited their scope, those edits were gone, and this file sa
 
 **Cost.** The seam log's format, with about six bytes more in a record, and one more write and sync after each lull. Two seam logs that have really lost records now need an operator.
 Every server writes each batch, compressed as it is, to its state as well as its log, and deletes it about two checkpoints later. While the floor is held back, the state grows as fast as the log, so [limits-7](limits-7-overlong-log.md) fills a disk twice as fast.
-The formats of the state, the lane log and one message between servers change. What that does to speed was not measured.
+The formats of the state, the lane log and one message between servers change.
+With [escrow-4](escrow-4-seam-waits-for-a-force.md), a sale took 1,846 and 1,428 µs of the servers' CPU where it had taken 1,521 and 1,288, on two seeds of `smoke` with 700 actions a second and no faults.
+The servers were starved and their disks were in memory, so that is only a rough figure. The extra writes have not been timed on a real disk, or at `peak`. In a soak of five minutes, neither the state nor the seams' log kept growing.
 
 **Test.** The scenes of the fail points `damaged-logs-count-as-sound`, `stuck-seam-is-repaired` and `dead-end-is-silent`, and `one_bad_bit_in_each_quiet_seam_log_stops_nothing`.
 For the copies: all of `lost_batches.rs`, such as `a_site_gets_a_lost_batch_that_edited_it`, `a_busy_site_gets_lost_batches_of_two_lanes_of_another` and `a_site_gets_forty_lost_batches_although_all_servers_restart_meanwhile`,
