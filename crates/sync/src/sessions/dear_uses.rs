@@ -104,6 +104,26 @@ fn a_stand_in_takes_as_much_of_a_turn_as_the_uses_that_it_brings_out_of_quaranti
     }
 }
 
+/// Each may make a loan for good.
+#[test]
+fn stand_ins_bring_uses_of_made_up_rights_out_of_quarantine_no_faster_than_they_can_be_uploaded() {
+    const GROUPS: u64 = 12;
+    let (mut home, run) = (Home::new(), RunId(1));
+    let writer = WriterId::of_run(home.till.device, run);
+    let count = |taken: Vec<Group>| taken.iter().filter(|group| group.dot.writer == writer).count();
+    let sales = Vec::from_iter((1..=GROUPS).map(|number| vec![home.sale(number, Units::from(0..1))]));
+    let uploaded = count(home.admit(run, sales.clone()));
+    for (edits, sequence) in sales.iter().zip(1..) {
+        let custody = Custody { writers: vec![writer] };
+        home.write(custody.wrap((&home.till, false), Dot { writer, sequence }, edits, &home.state).unwrap());
+    }
+    let brought = count(home.admit(run, vec![Vec::new(); GROUPS as usize]));
+    assert!(
+        uploaded < GROUPS as usize && (1..=uploaded).contains(&brought),
+        "{brought} in one turn, not {uploaded}"
+    );
+}
+
 #[test]
 fn quarantine_reads_a_groups_large_rights_over_several_turns_and_then_gives_one_receipt() {
     let (mut home, run) = (Home::new(), RunId(1));

@@ -125,6 +125,9 @@ impl Uses {
         rewritten: &mut Rewrite,
         current: &Current,
     ) -> Result<(), Trouble> {
+        if row.value().is_none() && row.usage.is_none() {
+            current.state.meter.count(0, UNKNOWN_RIGHT_BYTES);
+        }
         let earlier_runs = rewritten.runs;
         let verdict = rewritten.add(using, &row, current.state)?;
         current.state.meter.count(0, (rewritten.runs - earlier_runs) * RUN_BYTES);
@@ -197,9 +200,6 @@ impl Uses {
             None if may_be_gone(key, is_late || self.is_salvaged, holder, current)? => (1, 1),
             _ => return Err(format!("these units of {key} were never granted to this device").into()),
         };
-        if right.is_none() && row.usage.is_none() && !self.is_in_custody && !self.coming.contains_key(key) {
-            current.state.meter.count(0, UNKNOWN_RIGHT_BYTES);
-        }
         let has_hand_back = row.usage.as_ref().is_some_and(|usage| !usage.handed_back.is_empty());
         // The row is not what the device knows if some of its uses are lost or kept apart, or an operator has made one.
         let is_in_doubt = self.is_in_custody
