@@ -25,5 +25,6 @@ We also weighed a fingerprint of the whole map in each grant. That tells that th
 Seats whose sale is lost too, and counted stock that is added again, rest on the operator's word. A seat that was withdrawn before its sale arrived stays withdrawn, and its ticket has an alarm that says so.
 
 **Tests.** In `escrow`, `a_lost_seat_is_on_sale_just_if_it_has_no_buyer_and_has_an_alarm_just_if_it_has_two` plays additions, lost sales, refunds and new sales in any order, after a restore or a lost cut, with or without a stock scope.
+It found that a sale was booked again after its refund if its seat was added in the decision that took its word, which `a_sale_is_booked_once_although_its_seat_is_added_in_the_decision_that_takes_its_word` now covers.
 `made_up_sales_of_seats_free_none_twice_and_lose_none` does so for a tampered till. `a_lost_seat_that_is_added_in_another_place_cannot_be_released_until_its_sale_is_refunded` replaces the expected failure, whose second sale can no longer be made.
 On processes, in `restored_books::`, `a_lost_seats_till_is_not_accused_after_a_second_restore`, which was expected to fail, and the tests around it. In `last_copies::`, `a_sold_seat_that_its_lenders_old_rows_lack_is_not_on_sale_when_it_is_added_again`.

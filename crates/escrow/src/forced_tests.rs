@@ -731,6 +731,19 @@ fn a_lost_seat_is_not_on_sale_although_one_side_of_a_force_had_its_sale_and_the_
     }
 }
 
+#[test]
+fn a_sale_is_booked_once_although_its_seat_is_added_in_the_decision_that_takes_its_word() {
+    let (mut side, word) = lose_added_seats();
+    let Op::Write { value, .. } = &word[0].op else { unreachable!() };
+    let Return { grant, sold, .. } = codec::decode(value).unwrap();
+    side.refund(&grant, sold);
+    side.merge(Group { dot: Dot { writer: WriterId([1; 10]), sequence: 1 }, home: side.home, edits: word });
+    assert!(side.change(StockChange::Add(row("C B"))));
+    assert_eq!(side.rows[&root()].scan("$return/+")[0].1.versions.len(), 1);
+    side.settle();
+    assert!(side.change(StockChange::ReleaseAll) && sells(&mut side, "B"), "a refunded seat stays sold");
+}
+
 /// Word of a sale that names any seats under any numbers.
 fn made_up_word(grant: &Grant, units: Units, labels: &str) -> Vec<Edit> {
     let prints = Vec::from_iter(labels.split_whitespace().map(SeatPrint::of));

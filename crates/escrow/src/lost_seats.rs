@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use seamline_core::rights::{LOST_SEATS_PREFIX, Loan, Return};
-use seamline_core::{HolderId, Units, codec};
+use seamline_core::{HolderId, Op, Scope, Units, codec};
 
 use super::Draft;
 use super::seating::Seating;
@@ -122,9 +122,9 @@ impl Draft<'_> {
                     if keeper == self.scope() { units.into_iter().collect() } else { returned.sold.clone() };
                 let [due, rest] = [&units, &(&returned.sold - &units)].map(|units| returned.part(units));
                 if returned.sold.is_empty() {
-                    self.put(keeper, returned.refund_key(), Some(codec::encode(returned).into()));
+                    self.post(keeper, returned.refund_key(), returned);
                 } else if !due.sold.is_empty() {
-                    self.put(keeper, due.key(), Some(codec::encode(&due).into()));
+                    self.post(keeper, due.key(), &due);
                 }
                 left.extend((!rest.sold.is_empty()).then_some(rest));
             }
@@ -135,6 +135,13 @@ impl Draft<'_> {
         let sold = &item.free & &places.into_iter().collect();
         (item.free, item.frozen) = (&item.free - &sold, &item.frozen | &sold);
         self.put_item(name, item);
+    }
+
+    /// This very decision may have taken that return, and this edit then takes the place of its removal. A sale that was
+    /// left there twice would be booked again after its refund.
+    fn post(&mut self, keeper: Scope, key: String, returned: &Return) {
+        let replaces = if keeper == self.scope() { self.cut.row(&key).dots() } else { Vec::new() };
+        self.edit(keeper, key, Op::Write { replaces, value: codec::encode(returned).into() });
     }
 }
 
