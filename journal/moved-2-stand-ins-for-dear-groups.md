@@ -7,7 +7,7 @@ Twelve uses of a few bytes, of one right with 131,000 runs of units, went into t
 
 **Fix.** Its uses are counted as any others are, with those that are still on their way. So the turn ends after a dear one, and the device waits for its budget. Nothing is refused.
 
-**What is left.** One such group may still use any number of rights that were filled in quarantine, just as an accepted one may. That is keyed-2's entry in the README.
+**Since.** One such group could still use any number of rights that were filled in quarantine. Its most scattered ones are now written off first: see [keyed-2](keyed-2-dear-acceptance.md).
 
 **Cost.** A stand-in reads its group's rights.
 
