@@ -4,6 +4,7 @@ use seamline_device::Error;
 use serde_json::json;
 
 use crate::harness::*;
+use crate::placement::{FORCE, change};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lost_devices_units_are_released_after_a_warning_and_a_sale_that_turns_up_raises_the_alarm() {
@@ -39,6 +40,43 @@ async fn a_lost_devices_units_are_released_after_a_warning_and_a_sale_that_turns
     lost.until(json!({ "op": "holdings" }), json!({ "rights": [] })).await;
     let listed = cluster.alarms().await;
     assert!(listed.starts_with("Alarms: 1\n") && listed.contains("Double Spend: lost"), "{listed}");
+}
+
+#[tokio::test]
+async fn a_release_that_two_hosts_carry_out_raises_no_alarm() {
+    let cluster = Cluster::start(5).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let lost = cluster.device("lost", north()).await;
+    hold_shirts(&lost, tour(), 10).await;
+    lost.close().await;
+    cluster.order("revoke lost").await;
+    let listing = format!("release lost --cluster . --proxy {}", cluster.proxy_for("operator"));
+    for host in [1, 2] {
+        cluster.let_name_reach("operator", &[host]);
+        eventually("a host to list the units", async || {
+            let listed = cluster.command("cluster", &listing).output().await.unwrap();
+            String::from_utf8_lossy(&listed.stdout).contains("10 tour:shirt")
+        })
+        .await;
+    }
+    cluster.set_linked(&[1, 4], &[2, 3, 5], false);
+    for host in [1, 2] {
+        cluster.let_name_reach("operator", &[host]);
+        let said = change(&cluster, &format!("release lost {FORCE}")).await;
+        assert!(said.contains("Released 10 units"), "{said}");
+    }
+    cluster.set_linked(&[1, 4], &[2, 3, 5], true);
+    let witnesses = [cluster.device_at("one", north(), 1).await, cluster.device_at("two", north(), 2).await];
+    for witness in &witnesses {
+        bump(witness, north(), "healed").await;
+    }
+    for witness in &witnesses {
+        until_count(witness, north(), "healed", 2).await;
+    }
+    office.until_stock("tour", "shirt", json!({ "free": 10, "held": 0 })).await;
+    for host in [1, 2] {
+        assert_eq!(cluster.report(host).await.unwrap().status.counters.double_spends, 0);
+    }
 }
 
 #[tokio::test]

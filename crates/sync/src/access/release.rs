@@ -1,15 +1,18 @@
 //! Putting the units of a lost device back on sale, on an operator's word that it did not sell them.
 //!
-//! A host of the device's home makes the hand-backs that the device would have made, under a dot of its own. So nothing
+//! A host of the device's home makes the hand-backs that the device would have made, under a dot that no device has. So nothing
 //! else needs a rule for this. If a sale of a released unit turns up after all, it is the second use of that unit: both
-//! are kept, and the right raises the alarm. Releasing one device at two hosts at once also raises it, needlessly.
+//! are kept, and the right raises the alarm.
+//!
+//! A command that loses its host asks another, and the first may still deliver. So the dot comes of what the group says, and
+//! the two are merged once.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use seamline_cluster::{Current, Progress, Ruling};
 use seamline_core::rights::{Grant, Return, Right};
-use seamline_core::{DeviceId, Edit, Identity, Op, Scope, Units, codec};
+use seamline_core::{DeviceId, Dot, Edit, Identity, Op, Scope, Units, WriterId, codec};
 use seamline_store::disk::Result;
 use seamline_store::{State, may_be_lost};
 use serde::{Deserialize, Serialize};
@@ -90,7 +93,10 @@ pub(super) fn release(
         return Ok(DeviceAnswer::Release(progress, next));
     }
     edits.push(Edit { scope: home, key: released_key(device), op: Op::Add(1) });
-    clerk.release = Some((home, edits));
+    // With the count, no such dot can have been merged already.
+    let said = codec::encode(&(current.state.row(home, &released_key(device))?.count, &edits));
+    let dot = Dot { writer: WriterId::of_seam(home).derive("release", &said), sequence: 1 };
+    clerk.release = Some((home, edits, Some(dot)));
     Ok(DeviceAnswer::Release(Progress::Submitted, after))
 }
 
@@ -134,7 +140,7 @@ pub(super) fn refund(
             edits.push(edit);
         }
     }
-    clerk.release = (!edits.is_empty()).then_some((home, edits));
+    clerk.release = (!edits.is_empty()).then_some((home, edits, None));
     Ok(DeviceAnswer::Refund(Progress::Agreed))
 }
 
