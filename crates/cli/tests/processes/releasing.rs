@@ -52,7 +52,7 @@ async fn a_release_that_two_hosts_carry_out_raises_no_alarm() {
     cluster.order("revoke lost").await;
     let listing = format!("release lost --cluster . --proxy {}", cluster.proxy_for("operator"));
     for host in [1, 2] {
-        cluster.let_name_reach("operator", &[host]);
+        cluster.let_name_reach("operator", &[host, host + 3]);
         eventually("a host to list the units", async || {
             let listed = cluster.command("cluster", &listing).output().await.unwrap();
             String::from_utf8_lossy(&listed.stdout).contains("10 tour:shirt")
@@ -61,7 +61,7 @@ async fn a_release_that_two_hosts_carry_out_raises_no_alarm() {
     }
     cluster.set_linked(&[1, 4], &[2, 3, 5], false);
     for host in [1, 2] {
-        cluster.let_name_reach("operator", &[host]);
+        cluster.let_name_reach("operator", &[host, host + 3]);
         let said = change(&cluster, &format!("release lost {FORCE}")).await;
         assert!(said.contains("Released 10 units"), "{said}");
     }
