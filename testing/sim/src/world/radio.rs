@@ -59,7 +59,7 @@ impl World {
             (Packet::Open, End::Server) => CALL_BYTES,
             (Packet::Open, End::Device) => ANSWER_BYTES,
             (Packet::Certificate, _) => CERTIFICATE_BYTES,
-            (Packet::Part, _) | (Packet::Close, End::Device) => 0,
+            (Packet::Accept | Packet::Part, _) | (Packet::Close, End::Device) => 0,
             (Packet::Close, End::Server) => {
                 // The first bytes that come to a closed socket reset it, which ends what either end had left to send.
                 ways.iter_mut().for_each(|way| way.turns.retain(|(other, _)| *other != wire));
