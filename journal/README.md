@@ -130,6 +130,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - audit: [1](audit-1-first-read.md), [2](audit-2-killed-in-a-sync.md), [3](audit-3-unsaved-in-a-copy.md)
 - blind: [1](blind-1-basket-above-the-rate.md), [2](blind-2-pending-sales-at-the-limit.md), [3](blind-3-shift-forgets-other-sites.md), [4](blind-4-put-off-claim-blocks-its-retries.md)
 - bounds: [1](bounds-1-fingerprints.md), [2](bounds-2-notes.md), [3](bounds-3-absent-member.md), [4](bounds-4-repeated-refunds.md), [5](bounds-5-wide-salt.md), [6](bounds-6-pending-row.md)
+- copies: [1](copies-1-requeued-in-memory.md), [2](copies-2-false-too-many.md), [3](copies-3-hold-gives-back-its-own-grant.md), [4](copies-4-key-in-one-record.md)
 - cuts: [1](cuts-1-endless-pass.md), [2](cuts-2-chasing-pieces.md), [3](cuts-3-unread-rows.md), [4](cuts-4-hidden-versions.md), [5](cuts-5-capped-lane.md), [6](cuts-6-piece-over-a-frame.md), [7](cuts-7-held-cuts-evicted.md), [8](cuts-8-large-reads-unpaid.md), [9](cuts-9-made-up-loans.md), [10](cuts-10-layers-pile-up.md), [11](cuts-11-dearest-removal.md)
 - deletions: [1](deletions-1-edited-file.md), [2](deletions-2-overlapping-backups.md), [3](deletions-3-restored-directory.md), [4](deletions-4-last-host.md)
 - device: [1](device-1-seventeenth-creation.md), [2](device-2-scattered-seat-maps.md), [3](device-3-lost-page.md), [4](device-4-silent-loss.md), [5](device-5-stale-store.md), [6](device-6-empty-database.md), [7](device-7-torn-witness.md), [8](device-8-shared-witness.md), [9](device-9-counted-twice.md), [10](device-10-half-a-group.md), [11](device-11-early-version.md), [12](device-12-slow-link.md), [13](device-13-notes-times-namesakes.md), [14](device-14-salvaged-shift.md), [15](device-15-salvaged-forger.md), [16](device-16-move-on-a-full-disk.md), [17](device-17-pending-after-narrowing.md)
@@ -148,10 +149,12 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - moved: [1](moved-1-doubted-seat-back-on-sale.md), [2](moved-2-stand-ins-for-dear-groups.md)
 - numbers: [1](numbers-1-withdrawn-place.md), [2](numbers-2-whole-item-frozen.md)
 - opened: [1](opened-1-cut-shown-while-the-witness-fails.md), [2](opened-2-noted-before-witnessed.md)
+- ops: [1](ops-1-rollback-locks-operator-out.md), [2](ops-2-ready-without-its-sites.md), [3](ops-3-backup-forgets-removed-servers.md), [4](ops-4-second-restore-loses-rulings.md), [5](ops-5-restore-keeps-discard-without-accept.md), [6](ops-6-home-left-out.md), [7](ops-7-cancelled-drain.md), [8](ops-8-interrupted-force.md), [9](ops-9-release-at-two-hosts.md)
 - promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md), [8](promises-8-force-beside-a-takeover.md), [9](promises-9-shown-before-saved.md)
 - recovery: [1](recovery-1-death-in-a-handover.md), [2](recovery-2-scope-added-after-a-restore.md), [3](recovery-3-forced-keeper-sells-twice.md), [4](recovery-4-forced-keeper-leaks.md), [5](recovery-5-incarnation-guessed.md), [6](recovery-6-late-sale-not-counted.md), [7](recovery-7-lost-revocations.md), [8](recovery-8-lost-cut.md), [9](recovery-9-parted-root.md), [10](recovery-10-full-log.md), [11](recovery-11-force-locked-out.md), [12](recovery-12-false-success.md), [13](recovery-13-false-alarm-in-a-restore.md), [14](recovery-14-removed-server.md)
 - restoring: [1](restoring-1-recall-hides-retirement.md), [2](restoring-2-late-sales-in-two-epochs.md), [3](restoring-3-late-sale-on-a-hidden-loan.md), [4](restoring-4-refund-before-its-late-sale.md), [5](restoring-5-seats-moved-after-two-forces.md), [6](restoring-6-twice-out-unit-leaks.md)
 - rests: [1](rests-1-seats-added-again-after-a-lost-cut.md), [2](rests-2-salvage-drops-later-runs.md), [3](rests-3-refused-copies.md), [4](rests-4-accepted-sale-not-counted.md), [5](rests-5-salvaged-sale-in-quarantine.md)
+- seats: [1](seats-1-new-seats-frozen-unnoticed.md), [2](seats-2-stand-ins-for-made-up-rights.md)
 - second: [1](second-1-forgery-under-load.md), [2](second-2-raw-json-and-dates.md)
 - security: [1](security-1-quarantine-freeze.md), [2](security-2-orders-exhaust-memory.md), [3](security-3-spent-on-nothing.md), [4](security-4-forgotten-forgery.md), [5](security-5-equal-digests.md), [6](security-6-pinned-watches.md), [7](security-7-outrun-audit.md), [8](security-8-empty-groups.md), [9](security-9-last-word-scan.md), [10](security-10-ways-round-limits.md), [11](security-11-removed-server.md)
 - seeds: [1](seeds-1-endless-elections.md), [2](seeds-2-far-read.md), [3](seeds-3-slow-grants.md), [4](seeds-4-accept-again.md), [5](seeds-5-empty-backup.md), [6](seeds-6-many-runs.md), [7](seeds-7-voters-wait.md)
@@ -161,9 +164,12 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - starts: [1](starts-1-second-shut-out.md), [2](starts-2-unused-census.md), [3](starts-3-order-out-of-reach.md)
 - stock: [1](stock-1-pending-in-its-own-way.md), [2](stock-2-too-many-claims.md), [3](stock-3-scattered-refunds.md), [4](stock-4-withdrawal-falsely-refused.md), [5](stock-5-stale-sold-out.md), [6](stock-6-report-hides-sales.md), [7](stock-7-refund-overwrites-refund.md), [8](stock-8-recall-ends-top-ups.md), [9](stock-9-restock-reaches-no-till.md), [10](stock-10-recall-outlives-leader.md), [11](stock-11-salvaged-shift.md), [12](stock-12-pending-keeps-seats.md), [13](stock-13-refused-hold-kept.md), [14](stock-14-hold-refused-for-ever.md), [15](stock-15-given-back-for-good.md), [16](stock-16-scattered-right.md), [17](stock-17-sold-out-with-units-left.md), [18](stock-18-refund-of-unknown-scope.md), [19](stock-19-declined-for-a-silent-site.md), [20](stock-20-replaced-leader-says-sold-out.md), [21](stock-21-pending-sale-against-top-ups.md), [22](stock-22-refused-for-its-own-claim.md), [23](stock-23-frozen-although-sold.md)
 - stranded: [1](stranded-1-honest-till-spent-twice.md), [2](stranded-2-salvage-forgets-a-shown-cut.md)
+- thief: [1](thief-1-unbounded-notes.md), [2](thief-2-ticket-on-a-hand-back.md), [3](thief-3-use-before-its-grant.md)
+- thin: [1](thin-1-backup-and-status.md), [2](thin-2-repeats-fill-the-link.md), [3](thin-3-page-between-servers.md)
 - third: [1](third-1-told-before-its-sync.md), [2](third-2-stuck-at-a-slow-slice.md), [3](third-3-refund-lost-to-a-hand-back.md)
 - tickets: [1](tickets-1-gate-after-a-restore.md), [2](tickets-2-numbers-changed.md), [3](tickets-3-async-closure.md), [4](tickets-4-events-dropped.md), [5](tickets-5-stale-takings.md), [6](tickets-6-partition-blames-a-till.md), [7](tickets-7-python-aborts-at-exit.md), [8](tickets-8-upgrade-charged-twice.md), [9](tickets-9-empty-list-refunds-all.md), [10](tickets-10-receipt-before-answer.md), [11](tickets-11-stream-reports-a-loss.md), [12](tickets-12-gateways-share-keys.md), [13](tickets-13-stock-routes-and-keys.md), [14](tickets-14-large-refund.md), [15](tickets-15-nan-sells-one.md), [16](tickets-16-note-taken-for-a-sale.md), [17](tickets-17-restored-till-says-declined.md), [18](tickets-18-booked-to-another-till.md), [19](tickets-19-leak-in-flight.md)
 - together: [1](together-1-planted-notes.md)
+- trade: [1](trade-1-lines-in-each-others-way.md), [2](trade-2-held-neighbours.md), [3](trade-3-new-item-unavailable.md), [4](trade-4-prompt-hides-refunds.md)
 - true: [1](true-1-release-that-left-units-frozen.md), [2](true-2-prompt-escapes-its-own-line.md)
 - trust: [1](trust-1-short-prefix.md), [2](trust-2-made-up-date.md), [3](trust-3-badges-on-a-servers-word.md), [4](trust-4-borrowed-edition.md), [5](trust-5-second-enrolment.md), [6](trust-6-widened-role.md), [7](trust-7-force-loses-shut-out.md), [8](trust-8-roll-as-json.md)
 - turns: [1](turns-1-thin-downlink.md), [2](turns-2-layers-during-a-filing.md), [3](turns-3-force-loses-a-drain.md), [4](turns-4-another-clusters-data.md), [5](turns-5-tasks-that-die-unseen.md), [6](turns-6-boxed-nan-from-to-json.md)
