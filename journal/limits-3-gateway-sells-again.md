@@ -8,6 +8,6 @@
 A memo under its holder says that this is done, so an ordinary restart does not wait.
 
 **Cost.** A new message from devices, `Consult`. A gateway's first start, and its first after a restore of its disk or of the cluster, waits until every host of its home answers or is replaced.
-A disk that is rolled back together with its witness is not noticed, here as elsewhere.
+A disk that is rolled back together with its witness was not noticed, which is [keys-1](keys-1-gateway-rolled-back-in-place.md).
 
 **Test.** `gateway_keys::a_restored_gateway_answers_nobody_until_every_host_has_told_it_of_its_keys`.

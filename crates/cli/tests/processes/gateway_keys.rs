@@ -1,10 +1,14 @@
 //! A gateway's key has one answer also on a restored disk, and also if it is for a change to stock.
 
 use std::fs;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use seamline_core::ServerId;
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::harness::*;
 use crate::selling::copy_directory;
@@ -14,7 +18,7 @@ async fn a_restored_gateway_answers_nobody_until_every_host_has_told_it_of_its_k
     let cluster = Cluster::start(4).await;
     cluster.let_name_reach("web", &[3]);
     let (gateway, shop) = Gateway::start(&cluster).await;
-    let back_up_and_split = async {
+    let back_up_and_move = async {
         copy_directory(&cluster, "web", "backup");
         cluster.let_name_reach("web", &[1]);
         // Server 1 takes the gateway only once it has all that server 3 has shown it.
@@ -22,10 +26,9 @@ async fn a_restored_gateway_answers_nobody_until_every_host_has_told_it_of_its_k
         let helper = cluster.device("helper", north()).await;
         eventually("server 1 to catch up", async || helper.catch_up_with(ServerId(3)).await.is_ok()).await;
         helper.close().await;
-        cluster.set_linked(&[1, 2], &[3, 4], false);
     };
-    // Its own disk has its keys, so it starts although a host is silent.
-    let gateway = gateway.restart(&cluster, Signal::SIGTERM, back_up_and_split).await;
+    let gateway = gateway.restart(&cluster, Signal::SIGTERM, back_up_and_move).await;
+    cluster.set_linked(&[1, 2], &[3, 4], false);
     let body = json!({ "sale": sale("s"), "lines": [{ "item": "beer", "price": 5, "unlimited": true }] });
     let sold = shop.post("/v1/sales", "key", &body).await;
     assert_eq!(sold.status, 200);
@@ -46,6 +49,134 @@ async fn a_restored_gateway_answers_nobody_until_every_host_has_told_it_of_its_k
     };
     let ((_gateway, again), ()) = tokio::join!(retrying, mending);
     assert!(again.is_replay && again.body == sold.body, "{again:?} after {sold:?}");
+}
+
+/// The gateway's files and its witness, as a snapshot of its whole machine has them.
+struct Snapshot(Vec<(PathBuf, Vec<u8>)>);
+
+impl Snapshot {
+    /// Stops the gateway for it, and starts it again.
+    async fn take(gateway: Gateway, cluster: &Cluster) -> (Gateway, Self) {
+        let mut files = Vec::new();
+        let copy = async {
+            let paths = fs::read_dir(cluster.path("web")).unwrap().map(|file| file.unwrap().path());
+            for path in paths.chain([cluster.path("web.witness")]) {
+                files.push((path.clone(), fs::read(path).unwrap()));
+            }
+        };
+        (gateway.restart(cluster, Signal::SIGTERM, copy).await, Self(files))
+    }
+
+    /// Overwrites the files in place, so that nothing tells the device of it.
+    fn roll_back(&self, cluster: &Cluster) {
+        for path in fs::read_dir(cluster.path("web")).unwrap().map(|file| file.unwrap().path()) {
+            if !self.0.iter().any(|(kept, _)| *kept == path) {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        self.0.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    }
+}
+
+fn beer() -> Value {
+    json!({ "sale": sale("s"), "lines": [{ "item": "beer", "price": 5, "unlimited": true }] })
+}
+
+async fn sell_beer_for_a_receipt(shop: &Shop) -> Answer {
+    eventually("a receipt", async || shop.post("/v1/sales", "key", &beer()).await.status == 200).await;
+    shop.post("/v1/sales", "key", &beer()).await
+}
+
+/// Rolls the gateway back, repeats the sale, and mends the cluster only once the gateway has had time to answer wrongly.
+async fn assert_one_answer(
+    (gateway, shop): (Gateway, &Shop),
+    (cluster, snapshot): (&Cluster, &Snapshot),
+    sold: &Answer,
+    mend: impl FnOnce(),
+) {
+    let mut retrying = pin!(async {
+        let gateway = gateway.restart(cluster, Signal::SIGKILL, async { snapshot.roll_back(cluster) }).await;
+        (gateway, shop.post("/v1/sales", "key", &beer()).await)
+    });
+    let (_gateway, again) = match timeout(Duration::from_secs(10), &mut retrying).await {
+        Ok(answered) => answered,
+        Err(_) => {
+            mend();
+            retrying.await
+        }
+    };
+    assert!(again.is_replay && again.body == sold.body, "it sold again: {again:?} after {sold:?}");
+}
+
+/// Leaves a sale on server 1 and on server 4, which is no host. Both stay cut off from the rest, and server 1 is dead.
+async fn sell_behind_a_partition(cluster: &mut Cluster) -> (Gateway, Shop, Snapshot, Answer) {
+    cluster.let_name_reach("web", &[1]);
+    let (gateway, shop) = Gateway::start(cluster).await;
+    let (gateway, snapshot) = Snapshot::take(gateway, cluster).await;
+    // Its bookmark must be of a cut that the others have.
+    let helper = cluster.device_at("helper", north(), 1).await;
+    helper.sync_with_every_host().await.unwrap();
+    helper.close().await;
+    cluster.set_linked(&[1, 4], &[2, 3, 5], false);
+    let sold = sell_beer_for_a_receipt(&shop).await;
+    cluster.kill(1).await;
+    (gateway, shop, snapshot, sold)
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_rolled_back_with_its_witness_waits_for_one_of_the_servers_with_its_answer() {
+    let mut cluster = Cluster::start(5).await;
+    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster).await;
+    cluster.let_name_reach("web", &[2, 3]);
+    let mend = || cluster.set_linked(&[4], &[2, 3, 5], true);
+    assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
+}
+
+#[tokio::test]
+async fn a_gateway_starts_again_while_any_one_server_is_dead_or_its_site_has_no_uplink() {
+    let mut cluster = Cluster::start(5).await;
+    let (mut gateway, shop) = Gateway::start(&cluster).await;
+    let sold = sell_beer_for_a_receipt(&shop).await;
+    for server in 1..=4 {
+        cluster.kill(server).await;
+        gateway = gateway.restart(&cluster, Signal::SIGKILL, async {}).await;
+        cluster.restart(server);
+        cluster.until_all_serve().await;
+    }
+    cluster.set_linked(&[1, 2, 3], &[4, 5], false);
+    let _gateway = gateway.restart(&cluster, Signal::SIGKILL, async {}).await;
+    assert_eq!(shop.post("/v1/sales", "key", &beer()).await.body, sold.body);
+}
+
+/// keys-2.
+#[tokio::test]
+#[should_panic(expected = "it sold again")]
+async fn a_rolled_back_gateway_keeps_a_key_although_the_servers_with_its_answer_are_replaced_while_silent() {
+    let mut cluster = Cluster::start(5).await;
+    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster).await;
+    cluster.order("move north --to 2,3,5").await;
+    cluster.let_name_reach("web", &[2, 3]);
+    let mend = || cluster.set_linked(&[4], &[2, 3, 5], true);
+    assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
+}
+
+/// keys-2.
+#[tokio::test]
+#[should_panic(expected = "it sold again")]
+async fn a_rolled_back_gateway_keeps_a_key_although_one_server_with_its_answer_is_silent_and_the_other_forgot()
+ {
+    let mut cluster = Cluster::start(5).await;
+    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster).await;
+    fs::remove_dir_all(cluster.path("data-1")).unwrap();
+    cluster.set_linked(&[1], &[4], false);
+    cluster.set_linked(&[1], &[2, 3, 5], true);
+    cluster.let_name_reach("web", &[]);
+    cluster.restart(1);
+    let is_ready = async || cluster.get(1, "/readyz").send().await.is_ok_and(|it| it.status().is_success());
+    eventually("server 1 to have its scopes", is_ready).await;
+    let mend = || cluster.set_linked(&[4], &[1, 2, 3, 5], true);
+    cluster.let_name_reach("web", &[2, 3]);
+    assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
 }
 
 #[tokio::test]

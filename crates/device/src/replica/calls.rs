@@ -212,7 +212,7 @@ impl<S: Storage> Replica<S> {
         Ok(RequestId(self.random.random()))
     }
 
-    /// Starts a detached read of no rows, which only one host of the home may answer.
+    /// Starts a detached read of no rows, which only one server may answer.
     pub fn request_consultation(&mut self, now: Moment, host: ServerId) -> Result<RequestId, Error> {
         self.uplink.check_not_barred()?;
         let id = RequestId(self.random.random());
