@@ -6,6 +6,6 @@
 
 **Fix.** After five seconds any command settles for a server that sees the root's leader, and a majority of the members with one placement. No later one can then be in force. The command repeats the lost orders that a force would, and rewrites `cluster.toml`.
 
-**Cost.** Five seconds, once. The loss is noticed by the placement's version. So it goes unnoticed if the cluster has by itself made as many changes as it lost, by replacing silent hosts, before the next command.
+**Cost.** Five seconds, once. The loss was noticed only by the placement's version, which left [keys-4](keys-4-lost-orders-outrun.md).
 
 **Test.** `procedures::a_cluster_whose_disks_were_all_rolled_back_takes_orders_and_gets_its_revocations_again`.

@@ -6,6 +6,6 @@
 
 **Fix.** Before it forces, the command keeps that configuration as `lost-orders.toml`. It, or the next command that finds the root at work, repeats what the cluster lacks of that, and then deletes it. `show` only says that it is there.
 
-**Cost.** The command's words about lost orders are now on standard error. `restore` does not read that file, so run a command first, or repeat what `force-seam` has printed.
+**Cost.** The command's words about lost orders are now on standard error. `restore` did not read that file, which was [keys-5](keys-5-restore-ignores-lost-orders.md).
 
 **Test.** `lost_rulings::the_orders_that_a_force_loses_are_repeated_although_its_command_was_killed`.

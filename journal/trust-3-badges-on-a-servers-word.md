@@ -24,7 +24,7 @@ Believing every endorsed badge, with no roll, would have let a used token and a 
 **Cost.** The formats of tokens, codes, a device's credentials, the topology, `cluster.toml` and the answer to a roll call change. A code is 208 characters longer, about 670, and takes QR version 17 in place of 13. A token is 131 longer.
 A scan recovers one more key and checks one more signature. After a restore and then a shut-out, the topology grows for good by 12 bytes for each device of the fleet, or 216 KB for 18,000, which every device is sent with each change.
 
-**What no design ends.** Each of these is two histories in which a device is shown the same bytes.
+**What no design ends while a device takes one server's word.** Each of these is two histories in which a device is shown the same bytes. A second server's signature would tell them apart: see [keys-3](keys-3-one-stolen-key-poses-as-a-server.md).
 
 - Whoever has a server's key *and* all of a token can do what an honest enrolment does. A gate that has not heard of the shut-out admits that, as it did before.
   A gate that has heard now admits it in one case: the key and the token are both from before a restore, and no other key had been known to use the token at the shut-out. That is just what a till with a lost enrolment looks like, so its tickets cannot be admitted without it.

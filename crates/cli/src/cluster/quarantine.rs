@@ -1,7 +1,5 @@
 //! Looking at what revoked devices have uploaded, and accepting it.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Context, Result, bail};
 use seamline_console::{Deed, PaymentLine, SoldLine, describe_edit};
 use seamline_core::{DeviceId, Dot, Group};
@@ -38,10 +36,18 @@ pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     Ok(())
 }
 
-/// The devices that have groups there.
-pub async fn devices(operator: &mut Operator<'_>) -> Result<BTreeSet<DeviceId>> {
-    let (_, homes) = roster(operator).await?;
-    Ok(runs(operator, &homes).await?.iter().map(|run| run.identity.device).collect())
+/// Those of some devices that have groups there, or may be of a home that is out of reach.
+pub async fn may_have_groups(
+    operator: &mut Operator<'_>,
+    mut devices: Vec<DeviceId>,
+) -> Result<Vec<DeviceId>> {
+    let (enrolled, homes) = roster(operator).await?;
+    let runs = runs(operator, &homes).await?;
+    devices.retain(|&device| {
+        let is_unseen = !homes.unserved.is_empty() && enrolled.iter().all(|it| it.device != device);
+        is_unseen || runs.iter().any(|run| run.identity.device == device)
+    });
+    Ok(devices)
 }
 
 /// One device's groups, oldest first.

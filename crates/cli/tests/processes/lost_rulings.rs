@@ -6,6 +6,7 @@ use seamline_core::{DeviceId, Permissions, Role};
 use seamline_server::{Overview, Ruling};
 
 use crate::harness::*;
+use crate::lost_disks::copy_all_disks;
 use crate::placement::{FORCE, change, until_leaderless};
 use crate::restoring::{back_up, found, restore};
 
@@ -108,6 +109,87 @@ async fn the_orders_that_a_force_loses_are_repeated_although_its_command_was_kil
 
     change(&cluster, &format!("reinstate {}", devices[0])).await;
     assert!(change(&cluster, "devices").await.contains("reinstated"), "it is repeated only once");
+}
+
+fn copy_the_directory(cluster: &Cluster) {
+    fs::create_dir(cluster.path("copy")).unwrap();
+    for name in ["cluster.toml", "authority.pem"] {
+        fs::copy(cluster.path(name), cluster.path("copy").join(name)).unwrap();
+    }
+}
+
+/// Rolls every disk back to before some orders. Another operator then makes more changes than were lost.
+async fn lose_orders_and_outrun_them(
+    cluster: &mut Cluster,
+    devices: &[DeviceId],
+) -> (Vec<Option<Ruling>>, Permissions) {
+    copy_the_directory(cluster);
+    copy_all_disks(cluster, "data", "old").await;
+    clamp_down(cluster).await;
+    let due = access(cluster, devices).await;
+    copy_all_disks(cluster, "old", "data").await;
+    for seconds in 1000..1005 {
+        output_of(&mut cluster.command("cluster", &format!("replace-after {seconds} --cluster copy"))).await;
+    }
+    due
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn orders_that_a_rollback_loses_are_repeated_although_the_cluster_has_changed_more_since() {
+    let mut cluster = Cluster::start_with(3, WIDE).await;
+    let devices = enrol_two(&cluster).await;
+    let due = lose_orders_and_outrun_them(&mut cluster, &devices).await;
+    overview(&cluster).await;
+    change(&cluster, "devices").await;
+    assert_eq!(access(&cluster, &devices).await, due);
+
+    output_of(&mut cluster.command("cluster", "reinstate lost --cluster copy")).await;
+    assert!(change(&cluster, "devices").await.contains("reinstated"), "a reinstatement is no loss");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_keeps_orders_that_a_rollback_had_lost_before_the_backup() {
+    let mut cluster = Cluster::start_with(3, WIDE).await;
+    let devices = enrol_two(&cluster).await;
+    let due = lose_orders_and_outrun_them(&mut cluster, &devices).await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "before").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    assert_eq!(access(&cluster, &devices).await, due);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_keeps_the_orders_that_an_interrupted_force_had_yet_to_repeat() {
+    let mut cluster = Cluster::start_with(5, WIDE).await;
+    let devices = enrol_two(&cluster).await;
+    back_up(&cluster).await;
+    copy_the_directory(&cluster);
+    cluster.set_linked(&[1, 2], &[3, 4, 5], false);
+    cluster.let_name_reach("operator", &[1, 2]);
+    change(&cluster, &format!("revoke {}", devices[0])).await;
+    narrow_the_role(&cluster).await;
+    let due = access(&cluster, &devices).await;
+    for server in [1, 2, 5] {
+        cluster.kill(server).await;
+    }
+    cluster.let_name_reach("operator", &[3, 4, 5]);
+    until_leaderless(&cluster, tour()).await;
+    eventually("server 5 to be missed", async || overview(&cluster).await.absent.len() == 3).await;
+    let force = |directory| format!("force-seam tour {FORCE} --cluster {directory}");
+    assert_fails(&mut cluster.command("cluster", &force(".")), "more than half").await;
+    cluster.restart(5);
+    eventually("a majority", async || {
+        overview(&cluster).await.present.values().filter(|it| it.is_serving).count() == 3
+    })
+    .await;
+    output_of(&mut cluster.command("cluster", &force("copy"))).await;
+    overview(&cluster).await;
+
+    [1, 2].into_iter().for_each(|server| cluster.restart(server));
+    cluster.set_linked(&[1, 2], &[3, 4, 5], true);
+    restore(&mut cluster, 5, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4, 5]).await;
+    assert_eq!(access(&cluster, &devices).await, due);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

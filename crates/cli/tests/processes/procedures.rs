@@ -166,6 +166,37 @@ async fn what_was_accepted_before_a_discard_can_be_accepted_again_after_a_rollba
 }
 
 #[tokio::test]
+async fn a_discard_is_not_repeated_after_a_rollback_while_its_quarantine_is_out_of_reach() {
+    let mut cluster = Cluster::start(7).await;
+    let stolen = cluster.device("stolen", south()).await;
+    cluster.order("revoke stolen").await;
+    bump(&stolen, south(), "sold").await;
+    until_quarantined(&cluster, "stolen", 1).await;
+    stolen.close().await;
+    let copy_and_start = async |cluster: &mut Cluster, names: [&str; 2], last| {
+        for server in 1..=7 {
+            cluster.stop(server).await;
+        }
+        for server in 1..=7 {
+            let [from, to] = names.map(|name| cluster.path(&format!("{name}-{server}")));
+            fs::remove_dir_all(&to).ok();
+            output_of(tokio::process::Command::new("cp").arg("-r").args([from, to])).await;
+        }
+        (1..=last).for_each(|server| cluster.restart(server));
+        cluster.until_all_serve().await;
+    };
+    copy_and_start(&mut cluster, ["data", "old"], 7).await;
+    cluster.order("accept stolen").await;
+    cluster.order("discard stolen").await;
+    copy_and_start(&mut cluster, ["old", "data"], 4).await;
+    cluster.order("devices").await;
+    (5..=7).for_each(|server| cluster.restart(server));
+    eventually("the south to serve", async || cluster.order("devices").await.contains("stolen")).await;
+    cluster.order("accept stolen").await;
+    until_count(&cluster.device("watcher", south()).await, south(), "sold", 1).await;
+}
+
+#[tokio::test]
 async fn no_command_succeeds_by_leaving_out_a_devices_home() {
     let mut cluster = Cluster::start(6).await;
     let stolen = cluster.device("till", south()).await;

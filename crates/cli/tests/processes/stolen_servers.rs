@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use data_encoding::BASE32_NOPAD;
 use seamline_core::protocol::{Bar, Goodbye, Read, RequestId, ToDevice, ToServer};
 use seamline_core::rights::Enrolment;
-use seamline_core::{DeviceId, Role, ServerId, Topology, codec};
+use seamline_core::{DeviceId, Dot, Role, ServerId, Topology, WriterId, codec};
 use seamline_link::{
     Acceptor, Application, Caller, Credentials, DeviceKey, Dialer, EnrolRefusal, Enrolled, Notary,
     ServerIdentity, Token, unix_seconds,
@@ -14,7 +14,7 @@ use seamline_link::{
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::delivery::set_clerk;
 use crate::harness::*;
@@ -752,4 +752,50 @@ async fn a_second_shut_out_after_a_restore_gives_the_key_no_credit_back() {
     let forged = forge(&code, &impersonate_with_secret(&stolen, &token, &victim.topology).await, &victim);
     assert_has(&scan(&mut gate, &forged).await, json!({ "reason": "revoked" }));
     assert_has(&scan(&mut gate, &forge(&code, &victim, &victim)).await, json!({ "verdict": "admitted" }));
+}
+
+/// keys-3.
+#[tokio::test]
+#[should_panic(expected = "one stolen key has given a receipt")]
+async fn the_key_of_one_removed_server_gives_no_receipt_to_a_device_that_has_not_heard() {
+    let mut cluster = Cluster::start(4).await;
+    let till = cluster.device_at("till", north(), 3).await;
+    till.sync().await.unwrap();
+    till.set_offline(true).unwrap();
+    let stolen = shut_out(&mut cluster).await;
+    let listener = TcpListener::bind(cluster.address(3)).await.unwrap();
+    let sale = bump(&till, north(), "sold").await;
+    till.set_offline(false).unwrap();
+
+    let serve = async |stream| {
+        let Ok((Caller::Device(_), link)) = Acceptor::new(&stolen).unwrap().accept(stream).await else {
+            return None;
+        };
+        let (mut sender, mut receiver) = link.split::<ToDevice, ToServer>(1 << 20);
+        loop {
+            let answers = match receiver.receive().await.ok()? {
+                ToServer::Hello(_) => vec![ToDevice::Welcome, ToDevice::Credit(100)],
+                ToServer::Upload(upload) => {
+                    let writer = WriterId::of_run(till.identity().device, upload.run);
+                    let sequence = upload.first + upload.groups.len() as u64 - 1;
+                    vec![ToDevice::Receipt(Dot { writer, sequence })]
+                }
+                _ => vec![ToDevice::Heartbeat],
+            };
+            for answer in answers {
+                sender.send(&answer).await.ok()?;
+            }
+        }
+    };
+    let posing = async {
+        loop {
+            let _: Option<()> = serve(listener.accept().await.unwrap().0).await;
+        }
+    };
+    tokio::select! {
+        () = posing => {}
+        received = timeout(Duration::from_secs(45), sale.received()) => {
+            assert!(!matches!(received, Ok(Ok(()))), "one stolen key has given a receipt");
+        }
+    }
 }
