@@ -423,6 +423,30 @@ async fn nor_is_a_till_accused_whose_lost_seat_was_added_again_and_withdrawn() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_one_whose_lost_item_is_created_again_with_seats_in_place_of_a_count() {
+    let mut cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    let create = |item| json!({ "op": "create_items", "items": [item] });
+    till.until(create(json!({ "item": "lawn", "count": 2 })), json!({})).await;
+    till.until(json!({ "op": "hold", "item": "lawn", "count": 1 }), json!({ "outcome": "held" })).await;
+    till.go_offline(&cluster).await;
+    till.sell("late", &[json!({ "item": "lawn", "count": 1, "price": 5 })]).await;
+    restore_all(&mut cluster, 3, "old").await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    office.until(create(json!({ "item": "lawn", "seats": [["A", "B"]] })), json!({})).await;
+    till.go_online(&cluster, &[1]).await;
+    till.sync().await;
+    eventually("the alarm", async || {
+        let shown = cluster.alarms().await;
+        assert!(!shown.contains("tampered"), "its honest till is accused: {shown}");
+        shown.contains("expected if the item was lost")
+    })
+    .await;
+}
+
 /// The sale books nothing, so no audit would name its till.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_made_up_sale_of_a_seat_that_there_never_was_takes_no_new_seat_off_sale() {

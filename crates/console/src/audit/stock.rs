@@ -141,11 +141,11 @@ impl Auditor<'_> {
         } else if self.catalog_places(sold).iter().any(|item| rows.get(item).and_then(Row::value).is_some()) {
             Some(if sold.line.detail.unlimited.is_some() { Flaw::Limited } else { Flaw::Namesake })
         } else {
-            // The flaw that may be honest comes last.
+            // The flaws that may be honest come last.
             valid
                 .iter()
                 .filter_map(|spend| self.flaw_of_spend(case, spend, rows))
-                .min_by_key(|it| *it == Flaw::SeatUnbooked)
+                .min_by_key(|it| matches!(it, Flaw::SeatUnbooked | Flaw::Seatless))
         }
     }
 
@@ -177,7 +177,9 @@ impl Auditor<'_> {
         let named = BTreeSet::from_iter(&spend.seats);
         let places =
             BTreeMap::from_iter(map.iter().flatten().zip(0..).filter(|(label, _)| named.contains(label)));
-        if spend.seats.len() as u64 != spend.units.len() && (named.is_empty() || !places.is_empty()) {
+        if named.is_empty() {
+            return Some(Flaw::Seatless);
+        } else if spend.seats.len() as u64 != spend.units.len() && !places.is_empty() {
             return Some(Flaw::NotSpent);
         }
         let items = self.kept_places(&spend.grant, Item::key);
