@@ -53,6 +53,7 @@ pub use availability::{Availability, Verdict, check_claim, check_top_up};
 pub use book::{Book, Draft, decided_value};
 pub use claims::{Claimant, Outcome};
 pub use decrees::{Decree, Guard};
+pub use lost_seats::awaited_item;
 pub use rows::{MemoryCut, Rows};
 pub use seating::{Seating, Seatings};
 pub use sharing::Shared;

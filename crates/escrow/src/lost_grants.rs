@@ -12,7 +12,7 @@
 use seamline_core::rights::{Grant, Loan, Return, Terms};
 use seamline_core::{DeviceId, Scope, Units, codec};
 
-use super::Draft;
+use super::{Booked, Draft};
 
 impl Draft<'_> {
     /// Whether a loan's right may never have reached this cluster, so that the lack of one says nothing.
@@ -41,13 +41,23 @@ impl Draft<'_> {
         {
             return true;
         }
+        self.add_unmatched_refund(grant, &loan.map_or_else(|| units.clone(), |loan| units - &loan.granted))
+    }
+
+    /// Returns false if the refund is to be postponed.
+    pub(super) fn add_unmatched_refund(&mut self, grant: &Grant, units: &Units) -> bool {
         let kept = self.unmatched_refund(grant);
-        let all = &kept | &loan.map_or_else(|| units.clone(), |loan| units - &loan.granted);
+        let all = &kept | units;
         if all == kept {
             return true;
         }
         let fits = self.make_room(grant, &kept, &all);
         if fits {
+            let name = &self.name_of(grant);
+            if self.item(name).is_some() {
+                // Another epoch that has booked the sale then finds the item contested, and looks at this row.
+                self.item_mut(name);
+            }
             self.write(Return::unmatched_refund_key(grant), &all);
         }
         fits
@@ -69,8 +79,26 @@ impl Draft<'_> {
         }
     }
 
+    /// One epoch may have booked a late sale while the other kept its refund. An audit cannot take a return, so it posts one.
+    pub(super) fn post_refunds_kept_apart(&mut self, loan @ Loan { grant, out, .. }: &Loan) {
+        if out.is_empty() || !self.may_lack_right(loan) {
+            return;
+        }
+        let mut kept = self.unmatched_refund(grant);
+        if self.is_from_before_a_restore(grant) {
+            kept = &kept | &self.early_units(&Return::early_refund_key(&grant.right_key()));
+        }
+        for refund in Return::in_parts(grant, &(&kept & out), false) {
+            self.write(refund.checked_refund_key(), &refund);
+        }
+    }
+
     fn unmatched_refund(&mut self, grant: &Grant) -> Units {
-        let kept = self.units_of_all_epochs(&Return::unmatched_refund_key(grant));
+        let key = Return::unmatched_refund_key(grant);
+        // The root has those that came while it listed no such item.
+        let roots = self.cut.catalog().map(|root| self.cut.row_in(root, &key).versions).unwrap_or_default();
+        let roots = roots.iter().filter_map(|version| Units::decode_in(self.cut, &key, &version.value));
+        let kept = roots.fold(self.units_of_all_epochs(&key), |all, units| &all | &units);
         self.note_grant_read(codec::encoded_len(&kept));
         kept
     }

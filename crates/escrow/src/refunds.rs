@@ -20,7 +20,9 @@ use super::Draft;
 impl Draft<'_> {
     pub(super) fn take_refund(&mut self, refund: Return) {
         if refund.grant.scope == self.scope() && self.item_or_listing(&refund.grant.item).is_none() {
-            return self.await_item(refund);
+            // The item may be lost, and nobody knows which seam will keep it once it is created again.
+            self.add_unmatched_refund(&refund.grant, &refund.units);
+            return;
         } else if self.books_late_sales_of(&refund.grant) {
             return self.take_refund_of_late_sale(refund);
         }
@@ -28,7 +30,7 @@ impl Draft<'_> {
         self.note_grant_read(codec::encoded_len(&row));
         if let Some((_, left)) = Right::from_row(&row).filter(|(right, _)| right.grant == refund.grant) {
             let key = Return::early_refund_key(&refund.grant.right_key());
-            let kept = self.read::<Return>(&key).map(|early| early.units).unwrap_or_default();
+            let kept = self.early_units(&key);
             let units = &refund.units | &kept;
             let (sold, early) = (&units & &row.usage.unwrap_or_default().spent, &units & &left);
             self.vouch_for(&Return { units: sold, ..refund.clone() });
@@ -64,7 +66,7 @@ impl Draft<'_> {
 
     fn take_refund_of_late_sale(&mut self, Return { grant, units, .. }: Return) {
         let key = Return::early_refund_key(&grant.right_key());
-        let kept = self.read::<Return>(&key).map(|early| early.units).unwrap_or_default();
+        let kept = self.early_units(&key);
         // Reading the item first lets an audit put its loans straight.
         self.item(&self.name_of(&grant));
         let booked = self.loan(&grant).map(|(loan, _)| loan.granted).unwrap_or_default();
@@ -103,6 +105,12 @@ impl Draft<'_> {
             self.take_refund(early);
             self.note_if_postponed(key);
         }
+    }
+
+    /// Each epoch of a forced seam may have kept other refunds of one grant.
+    pub(super) fn early_units(&self, key: &str) -> Units {
+        let kept = self.overruled_values::<Return>(key).into_iter().chain(self.read(key));
+        kept.fold(Units::default(), |all, early| &all | &early.units)
     }
 
     fn keep_early_refund(&mut self, key: String, early: &Return) {

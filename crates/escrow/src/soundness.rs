@@ -71,10 +71,10 @@ impl Booked for Enrolment {}
 impl Booked for Head {}
 impl Booked for Page {}
 impl Booked for Return {}
-impl Booked for Vec<Return> {}
 impl Booked for SeatMap {}
 impl Booked for (WriterId, SeatMap) {}
 impl Booked for Units {}
+impl Booked for u64 {}
 impl Booked for StockOutcome {}
 
 fn are_slices_sound<'a>(slices: impl Iterator<Item = &'a Slice> + Clone) -> bool {

@@ -12,8 +12,8 @@
 //! | `$closed/<item> <number>/<incarnation>/<holder>/<claim>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$twice/<item>` | the item | the seam | the units that are out in two places, while there are any |
 //! | `$once-twice/<item>` | the item | the seam | at least the units that ever were |
-//! | `$lost-seats/<item> <device>/sales` | the item | the seam | that device's late sales of seats that the map lacks, until they are added |
-//! | `$lost-seats/<item> <device>/refunds` | the item | the seam | the refunds of its grants, until an item that is lost is created again |
+//! | `$lost-seats/<item> <device>/<hash>` | the item | the seam | a late sale of seats that the map lacks, until they are added |
+//! | `$lost-seats/<item> <device>` | the item | the seam | how many seats that device's sales are waiting for |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |
 //! | `$return/+<number>/<hash>` | the item | a server | the same, if it tells of a sale from before a restore |
@@ -21,7 +21,7 @@
 //! | `$return/sold/<number>/<hash>` | the item | the holder's seam | the same, once it has |
 //! | `$return/doubted/<number>/<hash>` | the holder | a forced lender | the same, to be vouched for if the right is retired |
 //! | `$return/early/<grant>` | the holder, or after a restore the item | its seam | the same, until the sale has arrived |
-//! | `$unmatched/<grant>` | the item | the seam | the units of refunds that found no loan, in case the grant was lost with a cut |
+//! | `$unmatched/<grant>` | the item | the seam | the units of refunds that found no loan, in case the grant was lost with a cut, or its item is lost |
 //! | `$right/<grant>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$trusted/$right/<grant>` | the holder | a server | the [`crate::Usage`] that it took on trust, of a right that may be lost with a cut |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |

@@ -3,6 +3,7 @@
 mod availability;
 mod final_answers;
 mod leading;
+mod lost_items;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

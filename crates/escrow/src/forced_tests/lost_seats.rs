@@ -1,0 +1,218 @@
+//! Sales and refunds that wait for lost seats: in great numbers, and through further restores and forces.
+
+use seamline_core::limits::SEATS_MAX;
+
+use super::*;
+
+impl Side {
+    /// Has the root and any stock scope act on some edits. The item need not exist.
+    fn send(&mut self, edits: Vec<Edit>) {
+        self.counter += 1;
+        let dot = Dot { writer: WriterId::of_run(DeviceId(0), RunId(self.counter)), sequence: 1 };
+        self.merge(Group { dot, home: self.home, edits });
+        for scope in [self.stock_scope, Some(root())].repeat(3).into_iter().flatten() {
+            self.decide(scope, |_| ());
+        }
+    }
+
+    /// Returns the size of the decision.
+    fn create(&mut self, item: &str, supply: Supply) -> usize {
+        self.counter += 1;
+        let (id, changes) = (RequestId(self.counter), vec![(item.into(), StockChange::Create(supply))]);
+        let request = StockRequest { id, scope: root(), changes, dry_run: false, key: None };
+        self.decide(root(), |draft| draft.change_stock(DeviceId(0), &request)).unwrap();
+        codec::encoded_len(self.log.last().unwrap())
+    }
+}
+
+fn lost_grant(item: &str, number: u64) -> Grant {
+    let (holder, claim) = (HolderId::of_life(DeviceId(0), LifeId(0)), ClaimId(number));
+    let (item, incarnation) = (item.into(), Incarnation::FIRST);
+    Grant { scope: root(), item, lender: root(), number: number << 32, holder, claim, incarnation }
+}
+
+fn numbered_seats(count: u64) -> Supply {
+    Supply::Seats(SeatMap(vec![(0..count).map(|seat| seat.to_string()).collect()]))
+}
+
+fn sale_of_numbered_seat(grant: &Grant, seat: u64) -> Vec<Edit> {
+    made_up_word(grant, (seat..seat + 1).into(), &seat.to_string())
+}
+
+/// About 8 KiB, which any device that may refund can send for any holder.
+fn large_refund(grant: Grant) -> Edit {
+    Return::new(grant, every_other(0, 4096), false).refund_edit()
+}
+
+#[test]
+fn made_up_refunds_of_an_item_that_is_yet_to_come_do_not_swell_its_creation() {
+    let mut side = Side::empty(None);
+    let grant =
+        |device| Grant { holder: HolderId::of_life(DeviceId(device), LifeId(0)), ..lost_grant(ITEM, 1) };
+    side.send((0..500).map(grant).map(large_refund).collect());
+    let bytes = side.create(ITEM, row("A B"));
+    assert!(bytes < 1 << 10, "the creation takes {bytes} bytes");
+}
+
+#[test]
+fn nor_do_they_crowd_out_an_honest_refund() {
+    for (is_restored, depot) in [false, true].into_iter().flat_map(|it| [(it, None), (it, Some(scopes()[2]))])
+    {
+        let (mut side, grant) = (Side::empty(depot), lost_grant(ITEM, 1));
+        if is_restored {
+            side.restore();
+        }
+        side.send((2..200).map(|number| large_refund(lost_grant(ITEM, number))).collect());
+        side.send(made_up_word(&grant, (0..2).into(), "B A"));
+        side.send(vec![Return::new(grant, (0..1).into(), false).refund_edit()]);
+        side.create(ITEM, row("A B"));
+        side.send(Vec::new());
+        let Item { free, frozen, .. } = side.item(depot.unwrap_or(root()));
+        assert_eq!(&free | &frozen, (1..2).into(), "a refunded seat stays sold: {is_restored}, {depot:?}");
+    }
+}
+
+/// A leader reads 2 MiB a second for heavy returns. Meanwhile their seats can be released, or added, and sold again.
+#[test]
+fn the_late_sales_of_a_block_of_seats_that_was_sold_one_by_one_are_not_held_up() {
+    const SEATS: u64 = 2000;
+    for (is_restored, is_lost) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut side = Side::with(if is_lost { row("A") } else { numbered_seats(SEATS) });
+        if is_restored {
+            side.restore();
+        }
+        side.send((0..SEATS).flat_map(|seat| sale_of_numbered_seat(&lost_grant(ITEM, 1), seat)).collect());
+        let seconds = side.read_bytes >> 21;
+        assert!(seconds < 3, "they take {seconds} s: {is_restored}, {is_lost}");
+    }
+}
+
+#[test]
+fn one_device_can_have_sold_all_of_a_lost_map_whatever_its_item_is_called() {
+    let (mut side, item, seats) = (Side::empty(None), "x".repeat(128), SEATS_MAX as u64);
+    side.restore();
+    side.send(
+        (0..seats).flat_map(|seat| sale_of_numbered_seat(&lost_grant(&item, seat + 1), seat)).collect(),
+    );
+    side.create(&item, numbered_seats(seats));
+    let free = side.decide(root(), |draft| draft.item(&item).map(|it| it.free.len() + it.frozen.len()));
+    assert_eq!(free, Some(0), "sold seats are on sale again");
+}
+
+#[test]
+fn a_sale_that_one_epoch_has_booked_and_refunded_is_not_booked_again_for_the_other() {
+    for is_booked_by_old in [true, false] {
+        let (mut old, word) = lose_added_seats();
+        let Op::Write { value, .. } = &word[0].op else { unreachable!() };
+        let Return { grant, sold, .. } = codec::decode(value).unwrap();
+        old.merge(Group { dot: Dot { writer: WriterId([1; 10]), sequence: 1 }, home: old.home, edits: word });
+        let mut forced = old.divide();
+        [&mut old, &mut forced].into_iter().for_each(Side::settle);
+        let booker = if is_booked_by_old { &mut old } else { &mut forced };
+        assert!(booker.change(StockChange::Add(row("C B"))));
+        booker.refund(&grant, sold);
+        forced.heal(old);
+        assert!(forced.change(StockChange::ReleaseAll));
+        assert!(sells(&mut forced, "B"), "a refunded seat stays sold: {is_booked_by_old}");
+    }
+}
+
+#[test]
+fn refunds_that_wait_for_their_sale_stand_whichever_epoch_took_them() {
+    let (mut old, grant) = (Side::with(row("A B")), lost_grant(ITEM, 1));
+    old.restore();
+    let mut forced = old.divide();
+    old.refund(&grant, (0..1).into());
+    forced.refund(&grant, (1..2).into());
+    forced.heal(old);
+    forced.upload(made_up_word(&grant, (0..2).into(), "A B"));
+    assert_eq!(forced.item(root()).frozen, (0..2).into(), "a refunded seat stays sold");
+}
+
+#[test]
+fn so_does_one_whose_sale_the_other_epoch_has_booked() {
+    for (is_restored, is_booked_by_old) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut old, grant) = (Side::with(row("A")), lost_grant(ITEM, 1));
+        if is_restored {
+            old.restore();
+        }
+        let mut forced = old.divide();
+        let (booker, other) =
+            if is_booked_by_old { (&mut old, &mut forced) } else { (&mut forced, &mut old) };
+        booker.upload(made_up_word(&grant, (0..1).into(), "A"));
+        other.refund(&grant, (0..1).into());
+        forced.heal(old);
+        assert!(forced.change(StockChange::ReleaseAll));
+        assert!(sells(&mut forced, "A"), "a refunded seat stays sold: {is_restored}, {is_booked_by_old}");
+    }
+}
+
+#[test]
+fn a_seat_is_booked_although_a_force_has_given_it_the_place_of_one_that_is_back_from_that_grant() {
+    let (mut old, grant) = (Side::with(row("A")), lost_grant(ITEM, 1));
+    let mut forced = old.divide();
+    assert!(old.change(StockChange::Add(row("B"))) && forced.change(StockChange::Add(row("C"))));
+    forced.upload(made_up_word(&grant, (2..3).into(), "C"));
+    forced.refund(&grant, (2..3).into());
+    forced.heal(old);
+    forced.upload(made_up_word(&grant, (1..2).into(), "B"));
+    assert_eq!(["B", "C"].map(|seat| sells(&mut forced, seat)), [false, true], "B is sold twice");
+}
+
+/// A known bug, labels-6.
+#[test]
+#[should_panic(expected = "the seat is off sale, and on no loan")]
+fn a_made_up_sale_and_its_refund_freeze_no_seat_that_is_on_sale() {
+    let (mut side, grant) = (Side::with(row("A")), lost_grant(ITEM, 1));
+    side.restore();
+    assert!(side.change(StockChange::ReleaseAll));
+    side.upload(made_up_word(&grant, (0..1).into(), "A"));
+    side.refund(&grant, (0..1).into());
+    assert!(sells(&mut side, "A"), "the seat is off sale, and on no loan");
+}
+
+proptest! {
+    /// Two grants of two lost seats each. At some step there is another restore, or a force whose sides then share the steps.
+    #[test]
+    fn a_lost_seat_has_its_buyer_after_another_restore_or_a_force(
+        (is_restored, is_forced) in any::<(bool, bool)>(),
+        first_order in Just(seats("B C D E")).prop_shuffle(),
+        steps in Just(Vec::from_iter(0..12usize)).prop_shuffle(),
+        (sales, refunds, sides) in any::<([bool; 4], [bool; 4], [bool; 12])>(),
+        moment in 0..12usize,
+    ) {
+        let (mut side, mut forced) = (Side::with(row("A")), None);
+        if is_restored {
+            side.restore();
+        }
+        for (index, step) in steps.into_iter().enumerate() {
+            if index == moment && is_forced {
+                forced = Some(side.divide());
+            } else if index == moment {
+                side.settle();
+                side.restore();
+            }
+            let at = step % 4;
+            let (grant, unit) = (lost_grant(ITEM, 1 + at as u64 / 2), Units::from(at as u64 + 1..at as u64 + 2));
+            let here = forced.as_mut().filter(|_| sides[step]).unwrap_or(&mut side);
+            match step / 4 {
+                0 => prop_assert!(here.change(StockChange::Add(row(&first_order[(at + moment) % 4])))),
+                1 if sales[at] => here.upload(made_up_word(&grant, unit, &first_order[at])),
+                2 if sales[at] && refunds[at] => here.refund(&grant, unit),
+                _ => {}
+            }
+        }
+        if let Some(mut forced) = forced {
+            forced.heal(side);
+            side = forced;
+        }
+        side.settle();
+        prop_assert!(side.change(StockChange::ReleaseAll));
+        for (at, label) in first_order.iter().enumerate() {
+            let is_on_sale = sells(&mut side, label);
+            prop_assert!(!is_on_sale || !sales[at] || refunds[at], "{label} is sold twice");
+            prop_assert!(is_on_sale || sales[at] && !refunds[at], "{label} is off sale");
+        }
+        prop_assert_eq!((out_twice(&side), side.rows[&root()].scan(LOST_SEATS_PREFIX)), (vec![], vec![]));
+    }
+}

@@ -1,0 +1,69 @@
+//! An item that was lost whole, and that one side of a force creates again while the other is told of its sales.
+
+use seamline_core::rights::{Grant, Head, Item, Return, SeatPrint};
+use seamline_core::{Dot, Incarnation, WriterId};
+use seamline_escrow::{Book, Rows};
+
+use super::*;
+
+const FORCED_AT: u64 = 1 << 36;
+
+/// One epoch's decision, which creates the item or takes word of a sale of its seat B.
+fn decision(mut book: Book, creates: bool) -> Group {
+    let (holder, claim, incarnation) = (claimant(0).holder, ClaimId(1), Incarnation::FIRST);
+    let grant =
+        Grant { scope: scope(), item: ITEM.into(), lender: scope(), number: 1, holder, claim, incarnation };
+    let word = Return::late_sale(grant, (0..1).into()).of_seats(&[SeatPrint::of("B")]).edit();
+    let mut rows = BTreeMap::<String, Row>::new();
+    rows.entry(word.key.clone()).or_default().merge(Dot { writer: WriterId([1; 10]), sequence: 1 }, &word.op);
+    let mut draft = book.draft(&rows);
+    if creates {
+        let seats = Supply::Seats(SeatMap(vec![vec!["A".into(), "B".into()]]));
+        let changes = vec![(ITEM.into(), StockChange::Create(seats))];
+        let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false, key: None };
+        draft.change_stock(DeviceId(0), &request).unwrap();
+    } else {
+        draft.take_returns(&word.key);
+    }
+    draft.finish().unwrap()
+}
+
+fn merge(rows: &mut BTreeMap<String, Row>, Group { dot, edits, .. }: Group, mut leader: Option<&mut Leader>) {
+    for Edit { key, op, .. } in edits {
+        let row = rows.entry(key.clone()).or_default();
+        row.merge(dot, &op);
+        leader
+            .iter_mut()
+            .for_each(|leader| leader.note_row(&key, row, crate::Inflow::of(&key, row).as_ref()));
+    }
+}
+
+#[test]
+fn a_sold_seat_is_not_on_sale_although_only_the_other_epoch_heard_of_its_sale() {
+    for (is_created_by_old, is_leader_new) in [(false, false), (false, true), (true, false), (true, true)] {
+        let writer = WriterId::of_forced_seam(scope(), FORCED_AT);
+        let overruled = vec![Dot { writer: WriterId::of_seam(scope()), sequence: 0 }];
+        let charter = Charter { writer, overruled, ..Charter::first(scope(), Vec::new(), 1) };
+        let (mut rows, mut now, mut mark) = (BTreeMap::new(), Moment::default(), FORCED_AT + 1);
+        merge(&mut rows, decision(Book::new(scope(), FORCED_AT).kept_by(writer), !is_created_by_old), None);
+        let mut leader = Leader::new(scope(), &charter, 1, mark, &rows);
+        assert_eq!(leader.decide(now, &rows), None);
+
+        merge(&mut rows, decision(Book::new(scope(), 0), is_created_by_old), Some(&mut leader));
+        if is_leader_new {
+            leader = Leader::new(scope(), &charter, 2, mark, &rows);
+        }
+        while let Some(at) = leader.due_at().filter(|&at| at < Moment::default() + Duration::from_secs(5)) {
+            now = at.max(now);
+            if let Some(group) = leader.decide(now, &rows) {
+                merge(&mut rows, group, Some(&mut leader));
+                mark += 1;
+                leader.settle(now, mark);
+            }
+        }
+        let head: Head =
+            seamline_core::codec::decode(&rows.row(&Item::key(ITEM)).decided().unwrap().value).unwrap();
+        let Item { free, frozen, .. } = head.outline;
+        assert_eq!(&free | &frozen, (0..1).into(), "B is not sold: {is_created_by_old}, {is_leader_new}");
+    }
+}
