@@ -292,3 +292,30 @@ async fn a_move_waits_for_a_group_that_is_on_its_way() {
     let options = Options::new(cluster.path("till")).token(cluster.token("till", south()).await);
     Device::move_to(&Options { proxy, ..options }).await.expect("the move gave up");
 }
+
+/// With one voter dead and another restarted, no seam can end the shift. Meanwhile the till is sent a large cut every second.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_that_cannot_end_fails_although_news_keeps_coming() {
+    let mut cluster = Cluster::start(3).await;
+    let (office, till) = (cluster.device("office", north()).await, cluster.device("till", north()).await);
+    till.close().await;
+    let proxy = Some(cluster.proxy_for("till").parse().unwrap());
+    let options = Options::new(cluster.path("till")).token(cluster.token("till", south()).await);
+    cluster.kill(3).await;
+    cluster.kill(2).await;
+    cluster.restart(2);
+    let trade = async {
+        loop {
+            let value = Vec::from_iter((0..20_000).map(|_| rand::random::<u8>()));
+            office.transact(|tx| tx.put(north(), "news", value)).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let options = Options { proxy, ..options };
+    // A move waits for a minute, and a slow start may earn it more.
+    let outcome = tokio::select! {
+        outcome = tokio::time::timeout(2 * PATIENCE, Device::move_to(&options)) => outcome,
+        () = trade => unreachable!("trade goes on"),
+    };
+    assert_eq!(outcome.expect("the move waits for ever"), Err(Error::Offline));
+}
