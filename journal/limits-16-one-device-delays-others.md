@@ -26,4 +26,8 @@ There is no quota of rows, so such a device also [delays the alarms](security-7-
 little optimisation: see [cuts-4](cuts-4-hidden-versions.md) and [uploads-3](uploads-3-dear-groups.md). Those are times, which only the `hostile` benchmark measures.
 
 **Test.** The scene `a_till_gets_rights_although_a_shape_of_its_is_flooded` is expected to fail.
-So is `a_few_devices_cannot_take_every_held_cut`, for the [held cuts](shown-5-torn-fetch.md) that four devices can use up.
+So is `many_devices_cannot_take_every_held_cut`.
+
+**Held cuts.** Four devices could use up a host's sixteen [held cuts](shown-5-torn-fetch.md), and then end any read whose page took 3 s. A full host now takes a cut from the device that has the most, and from one that has a single cut only when nobody has two, or after two idle minutes.
+`a_few_devices_cannot_take_every_held_cut` shows that for up to fifteen devices. Sixteen still suffice, and more room would only raise the number, at a cost in memory.
+The cost: on a full host, a device with several reads under way may have to begin one again.

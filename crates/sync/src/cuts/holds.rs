@@ -99,16 +99,30 @@ impl Holds {
     }
 
     fn has_share(&self, device: DeviceId) -> bool {
-        self.0.keys().filter(|(holder, ..)| *holder == device).count() < HELD_PER_DEVICE_MAX
+        self.count(device) < HELD_PER_DEVICE_MAX
     }
 
-    /// Gives up the cut that has been idle for longest. A device that has used up its share can give up only its own.
+    fn count(&self, device: DeviceId) -> usize {
+        self.0.keys().filter(|(holder, ..)| *holder == device).count()
+    }
+
+    /// Gives up a cut that has been idle for long, or else one of the device that has the most.
+    ///
+    /// A cut in use goes only to even the shares, so reads cannot end each other in turn. And a device's only cut is safe for
+    /// as long as another has two. A device that has used up its share can give up only its own.
     fn make_room(&mut self, device: DeviceId, now: Moment) {
-        let has_share = self.has_share(device);
-        let idle = self.0.iter().filter(|((holder, ..), held)| {
-            (has_share || *holder == device) && now - held.read_at >= IDLE_WHEN_FULL_MAX
+        let (has_share, own) = (self.has_share(device), self.count(device));
+        let spare = self.0.iter().filter_map(|(&key @ (holder, ..), held)| {
+            let (count, idle) = (self.count(holder), now - held.read_at);
+            let may_go = match idle {
+                _ if holder == device => idle >= IDLE_WHEN_FULL_MAX,
+                _ if !has_share => false,
+                _ if idle >= IDLE_MAX => true,
+                _ => count > own + usize::from(idle < IDLE_WHEN_FULL_MAX),
+            };
+            may_go.then_some((idle >= IDLE_MAX, count, idle, key))
         });
-        if let Some((&key, _)) = idle.min_by_key(|(_, held)| held.read_at) {
+        if let Some((.., key)) = spare.max() {
             self.0.remove(&key);
         }
     }
@@ -133,17 +147,37 @@ mod tests {
         Ok((state, position))
     }
 
-    /// A known bug, limits-16.
+    #[test]
+    fn a_few_devices_cannot_take_every_held_cut() {
+        [4, 5, HELD_MAX as u64 - 1].into_iter().for_each(read_slowly_beside);
+    }
+
+    /// What is left of limits-16.
     #[test]
     #[should_panic(expected = "no cut is held for it")]
-    fn a_few_devices_cannot_take_every_held_cut() {
+    fn many_devices_cannot_take_every_held_cut() {
+        read_slowly_beside(HELD_MAX as u64);
+    }
+
+    /// So many devices take all that they can, before a read begins and while each of its pages is on its way.
+    fn read_slowly_beside(thieves: u64) {
         let (directory, scope) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());
         let (state, position) = state_with_a_cut(directory.path(), scope).unwrap();
-        let (mut holds, now, honest) = (Holds::default(), Moment::default(), DeviceId(9));
-        (0..16).for_each(|name| holds.begin(DeviceId(name / 4), name, || state.snapshot(scope), now));
+        let (mut holds, mut now, honest) = (Holds::default(), Moment::default(), DeviceId(99));
+        let mut names = 0..;
+        let mut steal = |holds: &mut Holds, now| {
+            for name in names.by_ref().take(4 * HELD_MAX) {
+                holds.begin(DeviceId(name % thieves), name, || state.snapshot(scope), now);
+            }
+        };
+        steal(&mut holds, now);
         holds.begin(honest, 0, || state.snapshot(scope), now);
-        let hold = Hold { name: 0, at: Some(position) };
-        assert!(holds.get(honest, hold, scope, now).is_some(), "no cut is held for it");
+        for _ in 0..5 {
+            let hold = Hold { name: 0, at: Some(position) };
+            assert!(holds.get(honest, hold, scope, now).is_some(), "no cut is held for it");
+            now = now + Duration::from_secs(33);
+            steal(&mut holds, now);
+        }
     }
 
     /// At 64 kbit/s a page takes 33 s, and this read has 5 MiB. At 4 kbit/s a page takes nine minutes.
