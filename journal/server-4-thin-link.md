@@ -8,7 +8,7 @@
 A copy that gives up its source begins again twice as patient. A link for bulk is idle only once it has nothing left to write.
 
 **Cost.** After a spell on a thin link, a lost pull is repeated later, until one is answered promptly. A pull has one more field, so the format changes.
-One page must still cross a link within 30 s, or 10 s for a copy to be quick. At the default `page_bytes` that takes 70 and 210 kbit/s.
+One page still had to cross a link within 30 s, until [thin-3](thin-3-page-between-servers.md).
 A copy that has slowed down takes up to 32 s to give up a dead source.
 
 **Test.** The simulator can now throttle a server's bulk. The scenes are `a_copy_gets_through_a_thin_link` (`copy-ignores-thin-link`), `a_copy_gets_through_a_link_on_which_a_page_outlasts_its_patience` (`copy-starts-over-as-hastily`) and `a_catch_up_gets_through_a_thin_link`

@@ -27,6 +27,9 @@ pub enum Event {
     Enrol(SessionId, Enrolment),
     /// Another server has said something. Such messages may be lost, repeated and reordered.
     Peer(ServerId, PeerMessage),
+    /// [Bulk](PeerMessage::is_bulk) from another server is on its way, and is taking its time. The log and the store are
+    /// each told so about once a tick, since what either has asked for may be that, or be behind it.
+    Arriving(ServerId, Part),
     /// The [`Action::Sync`] of this volume has succeeded. If one fails, the server must be stopped.
     Synced(Volume),
 }
@@ -52,6 +55,7 @@ impl Event {
     pub fn part(&self) -> Part {
         match self {
             Self::Peer(_, PeerMessage(Topic::Lanes(_))) | Self::Synced(Volume::Lanes) => Part::Log,
+            Self::Arriving(_, Part::Log) => Part::Log,
             _ => Part::Store,
         }
     }
@@ -61,6 +65,7 @@ impl Event {
             Self::Peer(from, PeerMessage(Topic::Lanes(message))) => {
                 Routed::Log(LogEvent::Peer(from, message))
             }
+            Self::Arriving(from, Part::Log) => Routed::Log(LogEvent::Arriving(from)),
             Self::Synced(Volume::Lanes) => Routed::Log(LogEvent::Synced),
             event => Routed::Store(event),
         }

@@ -249,6 +249,25 @@ async fn a_copy_shows_its_progress_and_resumes_after_a_kill() {
     assert_mended(&cluster, sales).await;
 }
 
+/// At 64 kbit/s the page takes 34 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_waits_for_a_page_that_is_arriving() {
+    let tuning = FORGETFUL.replace("page_bytes = 8192", "page_bytes = 400000");
+    let mut cluster = Cluster::start_tuned(3, &tuning).await;
+    let author = cluster.device_at("author", north(), 2).await;
+    let value = || Vec::from_iter((0..90_000).map(|_| rand::random::<u8>()));
+    let keys = ["a", "b", "c"];
+    author.transact(|tx| keys.iter().try_for_each(|key| tx.put(north(), key, value()))).await.unwrap();
+    in_time("the rows", author.sync()).await.unwrap();
+    sell_past_the_floor(&cluster, &author).await;
+    cluster.kill(1).await;
+    fs::remove_dir_all(cluster.path("data-1")).unwrap();
+    ["2", "3"].into_iter().for_each(|source| cluster.limit_uplink(source, 8000));
+    cluster.restart(1);
+    let has_page = |report: &Report| report.status.scopes.iter().any(|scope| scope.bytes > 270_000);
+    until_report(&cluster, 1, "to get the page", has_page).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_server_with_a_full_disk_sends_devices_away_and_comes_back_when_there_is_room() {
     let cluster = Cluster::start(3).await;

@@ -59,6 +59,10 @@ impl Source {
             Ask::Next { at, after } if self.0.get(&key).is_some_and(|giving| giving.snapshot.at == at) => {
                 after
             }
+            Ask::Keep => {
+                self.0.entry(key).and_modify(|giving| giving.asked_at = current.now);
+                return;
+            }
             Ask::Next { at, .. } => {
                 return outbox.tell_peer(from, CopyMessage::Lost { scope, at });
             }

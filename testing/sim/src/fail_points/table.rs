@@ -439,6 +439,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("pulls-ignore-thin-link", rebuilding::a_catch_up_gets_through_a_thin_link, &[Progress]),
     // And its answers then get smaller.
     Guard::scene("sequels-ignore-thin-link", rebuilding::a_catch_up_gets_through_a_thin_link, &[Progress]),
+    // A copy neither asks again nor gives up while a page is arriving.
+    Guard::scene("copy-gives-up-an-arriving-page", rebuilding::a_copy_gets_through_however_long_a_page_takes, &[Progress]),
+    // Its source keeps the snapshot meanwhile.
+    Guard::scene("source-forgets-a-slow-copy", rebuilding::a_copy_gets_through_however_long_a_page_takes, &[Progress]),
+    // A pull is not repeated while its answer is arriving.
+    Guard::scene("arriving-supply-is-pulled-again", rebuilding::a_catch_up_gets_through_however_long_a_reply_takes, &[Progress]),
 
     // == Stock scopes ==
     // The root lends nothing of an item that a stock scope keeps.

@@ -80,13 +80,27 @@ pub(crate) fn a_copy_gets_through_a_link_on_which_a_page_outlasts_its_patience()
     require_fit_within(&mut world, ServerId(3), ms(900_000))
 }
 
-/// A known bug, thin-3. 1 MB at 48 kbit/s needs 170 s, and one page takes longer than a link waits for a frame.
-#[test]
-#[should_panic(expected = "server 3 is not back")]
-fn a_copy_gets_through_however_long_a_page_takes() {
-    let mut world = begin_rebuild(20, Tuning::default()).unwrap();
-    world.links.throttle(ServerId(3), 6000);
-    require_fit_within(&mut world, ServerId(3), ms(1_800_000)).unwrap();
+/// 1 MB needs 170 s at 48 kbit/s. At 16 kbit/s one page takes longer than a source waits to be asked.
+#[cfg_attr(test, test)]
+pub(crate) fn a_copy_gets_through_however_long_a_page_takes() -> Verdict {
+    for bytes_per_s in [6000, 2000] {
+        let mut world = begin_rebuild(20, Tuning::default())?;
+        world.links.throttle_steadily(ServerId(3), bytes_per_s);
+        let needed = Duration::from_secs(20 * ROW_BYTES as u64 / u64::from(bytes_per_s));
+        require_fit_within(&mut world, ServerId(3), 3 * needed)?;
+    }
+    Ok(())
+}
+
+/// A far server has missed 2 MB, and at 32 kbit/s the least reply takes twice as long as its longest wait.
+#[cfg_attr(test, test)]
+pub(crate) fn a_catch_up_gets_through_however_long_a_reply_takes() -> Verdict {
+    let (mut world, far) = (stage(one_site(4, 1), 0)?, ServerId(4));
+    world.stop_server(far, FOR_GOOD);
+    write_noise(&mut world, 40)?;
+    world.links.throttle_steadily(far, 4000);
+    world.stop_server(far, Duration::ZERO);
+    require_fit_within(&mut world, far, 2 * Duration::from_secs(40 * ROW_BYTES as u64 / 4000))
 }
 
 /// A far server has missed 10 MB. At the lower rate, a reply of the usual size takes longer than a link allows.

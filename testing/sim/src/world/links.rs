@@ -8,7 +8,7 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use seamline_core::ServerId;
-use seamline_server::{Event, PeerDecoder, PeerEncoder, PeerMessage, Traffic};
+use seamline_server::{Event, Part, PeerDecoder, PeerEncoder, PeerMessage, TICK_INTERVAL, Traffic};
 
 use super::{Happening, World};
 use crate::dice::Dice;
@@ -27,12 +27,14 @@ pub(crate) struct Links {
 struct ThinLink {
     bytes_per_s: f64,
     busy_until: Duration,
+    /// Whether the receiver sees a frame come packet by packet. If not, the link is silent until all of it is through.
+    is_steady: bool,
 }
 
 impl ThinLink {
-    /// As in the shell: what a sender queues, and how long a receiver waits for a frame.
+    /// As in the shell: what a sender queues, and how long a receiver bears silence.
     const QUEUED_BYTES_MAX: f64 = (4 << 20) as f64;
-    const FRAME_TIME_MAX: Duration = Duration::from_secs(30);
+    const SILENCE_MAX: Duration = Duration::from_secs(30);
 
     /// When a frame that is sent now has come through, unless it is dropped.
     fn carry(&mut self, bytes: usize, now: Duration) -> Option<Duration> {
@@ -40,8 +42,9 @@ impl ThinLink {
             return None;
         }
         let time = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
-        self.busy_until = self.busy_until.max(now) + time.min(Self::FRAME_TIME_MAX);
-        (time < Self::FRAME_TIME_MAX).then_some(self.busy_until)
+        let time_max = if self.is_steady { Duration::MAX } else { Self::SILENCE_MAX };
+        self.busy_until = self.busy_until.max(now) + time.min(time_max);
+        (time < time_max).then_some(self.busy_until)
     }
 }
 
@@ -98,9 +101,16 @@ impl Links {
         self.links.entry((from, to)).or_default().held.take().unwrap_or_default()
     }
 
-    /// Limits the bulk that a server receives.
+    /// Limits the bulk that a server receives, and has it come in bursts of a frame.
     pub fn throttle(&mut self, to: ServerId, bytes_per_s: u32) {
-        self.thin.insert(to, ThinLink { bytes_per_s: bytes_per_s.into(), busy_until: Duration::ZERO });
+        let link = ThinLink { bytes_per_s: bytes_per_s.into(), busy_until: Duration::ZERO, is_steady: false };
+        self.thin.insert(to, link);
+    }
+
+    /// The same, a packet at a time.
+    pub fn throttle_steadily(&mut self, to: ServerId, bytes_per_s: u32) {
+        let link = ThinLink { bytes_per_s: bytes_per_s.into(), busy_until: Duration::ZERO, is_steady: true };
+        self.thin.insert(to, link);
     }
 
     pub fn rejoin(&mut self) {
@@ -147,8 +157,12 @@ impl World {
         link.last_arrival = link.last_arrival.max(now + delay + dice.up_to(delay / 2) + slowness);
         let mut arrival = link.last_arrival;
         if let Some(thin) = self.links.thin.get_mut(&to).filter(|_| message.is_bulk()) {
+            let first_report = thin.busy_until.max(now) + delay + TICK_INTERVAL;
             let Some(through_at) = thin.carry(frame.len(), now) else { return Ok(()) };
             arrival = arrival.max(through_at + delay);
+            if thin.is_steady && first_report < arrival {
+                self.agenda.schedule(first_report, Happening::Arriving { from, to, until: arrival });
+            }
         }
         if dice.percent(weather.repeated_percent) {
             let again = Happening::PeerMessage { from, to, message: message.clone() };
@@ -159,6 +173,17 @@ impl World {
         }
         self.agenda.schedule(arrival, Happening::PeerMessage { from, to, message });
         Ok(())
+    }
+
+    /// Says, as the shell does in every tick, that a frame is on its way.
+    pub(super) fn report_arriving(&mut self, from: ServerId, to: ServerId, until: Duration) {
+        if self.links.links[&(from, to)].cut_until <= self.now {
+            self.tell_server(to, Event::Arriving(from, Part::Log));
+            self.tell_server(to, Event::Arriving(from, Part::Store));
+        }
+        if self.now + TICK_INTERVAL < until {
+            self.agenda.schedule(self.now + TICK_INTERVAL, Happening::Arriving { from, to, until });
+        }
     }
 
     /// A message may reach a later process than the one that it was meant for.

@@ -67,6 +67,12 @@ enum Happening {
         to: ServerId,
         message: PeerMessage,
     },
+    /// A frame of bulk is on its way over a thin link.
+    Arriving {
+        from: ServerId,
+        to: ServerId,
+        until: Duration,
+    },
     Packet {
         wire: WireId,
         to: End,
@@ -214,6 +220,7 @@ impl World {
             Happening::Start(Node::Device(device)) => self.start_device(device)?,
             Happening::Turn(node) => self.give_turn(node)?,
             Happening::PeerMessage { from, to, message } => self.deliver_to_peer(from, to, message),
+            Happening::Arriving { from, to, until } => self.report_arriving(from, to, until),
             Happening::Packet { wire, to, packet } => self.deliver_packet(wire, to, packet)?,
             Happening::Carried { device, to } => self.end_carrying(device, to),
             Happening::ServerSynced { server, incarnation, volume } => {

@@ -59,7 +59,7 @@ impl Threads {
             let (hearing, work_before) = (EVENT_TIME * events.len() as u32, work_time(&server.counters()));
             for event in events {
                 match &event {
-                    Event::Peer(..) | Event::Synced(_) => tracing::trace!(?event),
+                    Event::Peer(..) | Event::Arriving(..) | Event::Synced(_) => tracing::trace!(?event),
                     _ => tracing::debug!(?event),
                 }
                 server.handle(event, clock_now)?;
