@@ -2,7 +2,7 @@
 //!
 //! The sharing rule alone would never stop: rates fade, targets are rounded, and a till counts for more while it asks.
 //! But units go round only by trims. So a seam trims, and a site reports, only for a while after a *cause*: a sale, a
-//! customer, a change of stock, or a demand that has risen. No trim and no answer to one is a cause.
+//! customer, a change of stock, or a demand that has risen or lapsed. No trim and no answer to one is a cause.
 //!
 //! Lending stops too. Once an item has settled after a cause, or after units came free, each till is looked at once more.
 

@@ -65,6 +65,11 @@ impl Demand {
         let differs = |one: u64, other: u64| one.abs_diff(other) > one.max(other) / 4;
         differs(self.units_per_hour, earlier.units_per_hour) || differs(self.want, earlier.want)
     }
+
+    /// Whether it has fallen to nothing, or to a quarter of the rate, so that others should have most of the share.
+    pub fn has_lapsed_since(self, earlier: Self) -> bool {
+        earlier.want > 0 && (self.want == 0 || self.units_per_hour < earlier.units_per_hour.div_ceil(4))
+    }
 }
 
 impl Add for Demand {

@@ -253,6 +253,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("claim-ends-before-its-customer", slow_sites::a_patient_customer_gets_all_that_is_free_although_a_site_is_very_slow, &[NoLeak]),
     // A till whose stock was recalled asks for more.
     Guard::scene("recall-ends-top-ups", plenty::a_till_is_stocked_again_after_a_recall, &[Stocked]),
+    // A till says when its demand has lapsed, although it has enough.
+    Guard::scene("lapsed-demand-is-never-told", plenty::a_till_is_stocked_once_anothers_large_orders_are_long_past, &[Stocked]),
+    // Its share then goes to those that are short.
+    Guard::scene("lapsed-demand-moves-nothing", plenty::a_till_is_stocked_once_anothers_forecast_is_withdrawn, &[Stocked]),
     // A top-up that its site has nothing for goes on to the item's own seam.
     Guard::scene("top-up-ends-at-the-site", plenty::a_till_is_stocked_with_units_that_its_site_has_given_back, &[Stocked]),
     // A router asks afresh for what it has cached, once it may have missed an update.

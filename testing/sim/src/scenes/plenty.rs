@@ -68,6 +68,62 @@ pub(crate) fn a_till_is_stocked_with_units_that_its_site_has_given_back() -> Ver
     audit(&mut world, false)
 }
 
+/// Two tills are in the north, and one in the south.
+const NEIGHBOUR: usize = 2;
+
+fn held(world: &World, till: usize) -> u64 {
+    let holdings = world.handhelds[till].run.iter().flat_map(|run| run.replica.holdings());
+    holdings.map(|holding| holding.units.len()).sum()
+}
+
+/// The north's till is given most of what is left. Then its demand ends, and nobody else wants what the other till does.
+fn stock_up_after(
+    owner: &str,
+    other: usize,
+    begin: impl Fn(&mut World) -> Verdict,
+    end: impl Fn(&mut World) -> Verdict,
+) -> Verdict {
+    let mut plan = Plan::calm(3);
+    plan.stock = vec![Stock::new(0, scope(owner), false, 1000)];
+    let mut world = stage(plan, 0)?;
+    begin(&mut world)?;
+    prepare(&mut world, other, 100)?;
+    world.run_for(ms(40_000))?;
+    end(&mut world)?;
+    world.run_for(ms(100_000))?;
+    let (kept, got) = (held(&world, NORTH), held(&world, other));
+    Rule::Stocked.require(got >= 75, || {
+        format!(
+            "till {other} has {got} of the 100 that it wants of the {owner}'s item, while {kept} lie idle"
+        )
+    })?;
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+const RIVALS: [(&str, usize); 3] = [("north", NEIGHBOUR), ("root", NEIGHBOUR), ("root", SOUTH)];
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_till_is_stocked_once_anothers_forecast_is_withdrawn() -> Verdict {
+    RIVALS.into_iter().try_for_each(|(owner, other)| {
+        stock_up_after(owner, other, |world| prepare(world, NORTH, 100_000), |world| prepare(world, NORTH, 0))
+    })
+}
+
+/// The till that had them is left with all that it wants, so it has no need to ask again.
+#[cfg_attr(test, test)]
+pub(crate) fn a_till_is_stocked_once_anothers_large_orders_are_long_past() -> Verdict {
+    let sell = |world: &mut World| {
+        (0..2).try_for_each(|_| {
+            world.with_app(NORTH, |app| app.insist(0, 200))?;
+            world.run_for(ms(1500))
+        })
+    };
+    RIVALS
+        .into_iter()
+        .try_for_each(|(owner, other)| stock_up_after(owner, other, sell, |world| world.run_for(ms(300_000))))
+}
+
 /// The sale needs part of the south's slice, and the south is cut off for longer than a gathering lasts.
 #[cfg_attr(test, test)]
 pub(crate) fn a_pending_sale_waits_for_a_site_that_is_cut_off() -> Verdict {

@@ -17,7 +17,7 @@ use super::need::check_item;
 use crate::Error;
 
 /// Demand fades by a factor of e in this time, so a steady seller holds one to two such spells of sales.
-const MEMORY: Duration = Duration::from_secs(300);
+pub(super) const MEMORY: Duration = Duration::from_secs(300);
 /// One customer is chance. A second, before the first has half faded, is demand.
 const REQUESTS_MIN: f64 = 1.5;
 /// Standard deviations of Poisson noise that a forecast's low mark covers.
@@ -154,6 +154,11 @@ impl Forecasts {
             high: planned.high.max(observed.high),
             units_per_hour: planned.units_per_hour.max(observed.units_per_hour),
         }
+    }
+
+    /// Whether an item's marks may fall with time alone.
+    pub fn is_fading(&self, now: Moment, item: &ItemId) -> bool {
+        self.observed.get(item).is_some_and(|observed| observed.marks(now) != Marks::default())
     }
 
     fn observe(&mut self, now: Moment, item: &ItemId) -> &mut Observed {
