@@ -7,10 +7,16 @@
 **Fix.** Of a basket's lines for one item, the till claims named seats first, then parties from the largest down, and then the rest. It already reserved held seats in that order.
 A pending sale's turn begins again at each step, or one with several could never be met where grants are slow.
 
-**What is left.** A seam gives each party the first run of seats that is long enough. That seats any two parties that can be seated, and any number of one size. Three or more of different sizes may be refused although they would fit another way.
-To find that way is bin packing, over seats that only the seam knows, so a claim would have to carry the whole basket. Naming the seats works.
+**That was not enough.** A seam gave each party the first run that was long enough, so three of different sizes could be refused although they fitted another way.
+A test against a brute-force oracle then found more, all on held seats. "Any two" reserved the seats that a party, still waiting, needed. A party took the middle of a held row that two could have shared, offline too.
 
-**Cost.** Such a basket takes a round trip for each step. No other basket changes.
+**Second fix.** An item's parties are seated all at once or not at all, and "any" reserves nothing before them. One [function](../crates/core/src/rights/parties.rs) places them, for the till on its own seats and for the seam on all.
+One claim, `Want::Parties`, carries their sizes. If the first fit fails, it searches the subsets of the parties, which is exact. And a pending sale's line that goes first no longer takes the held seats of a choosier one.
 
-**Tests.** In `baskets::`, `no_line_takes_the_seats_that_a_choosier_one_needs` and `nor_is_a_pending_sale_declined_for_that`. `three_parties_of_one_basket_are_seated_however_they_fit` is expected to fail.
+**What is left.** Bin packing has no quick exact answer, and a leader must not be held up. So there is no search past 4,096 subsets. That takes more than twelve parties, or twenty of five sizes. Naming the seats works.
+
+**Cost.** Such a basket takes up to three round trips. `Want` has a new variant on the wire. A claim for parties counts in full against the role's limit, also for those that end up on held seats.
+
+**Tests.** In `baskets::`, `no_line_takes_the_seats_that_a_choosier_one_needs`, `nor_is_a_pending_sale_declined_for_that` and `three_parties_of_one_basket_are_seated_however_they_fit`.
+`a_basket_is_sold_just_if_its_tills_seats_and_the_free_ones_can_seat_it` and the two after it draw baskets at random, and `parties_are_placed_just_if_they_can_be` draws rows. `however_many_parties_there_are` is expected to fail.
 In the device's scripted tests, `a_pending_sale_claims_a_named_seat_before_any_seat_although_that_line_had_no_answer`.

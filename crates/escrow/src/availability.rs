@@ -6,7 +6,7 @@
 //! end: until then there is "none now".
 
 use seamline_core::limits::SEATS_MAX;
-use seamline_core::rights::{Claim, Item, Lent, Refusal, TopUp, Want};
+use seamline_core::rights::{Claim, Item, Lent, Parties, Refusal, TopUp, Want};
 use seamline_core::{Units, fail_point};
 use serde::{Deserialize, Serialize};
 
@@ -53,8 +53,16 @@ pub fn check_claim(claim: &Claim) -> Result<(), Refusal> {
         Want::Seats(labels) if labels.len() > SEATS_MAX || !labels.iter().all(|label| is_label(label)) => {
             Err(Refusal::UnknownSeat)
         }
+        Want::Parties(parties) if !is_well_formed(parties) => Err(Refusal::UnknownSeat),
         _ => Ok(()),
     }
+}
+
+fn is_well_formed(Parties { sizes, own }: &Parties) -> bool {
+    sizes.len() <= Parties::SIZES_MAX
+        && !sizes.contains(&0)
+        && own.len() <= Parties::OWN_MAX
+        && own.iter().all(|label| is_label(label))
 }
 
 impl Availability {
@@ -146,6 +154,8 @@ pub(super) enum Wanted<'a> {
     Any(u64),
     These(Units),
     Together(u64, &'a Seating),
+    /// The parties' sizes, and their till's own seats.
+    Parties(Vec<u64>, Units, &'a Seating),
 }
 
 impl<'a> Wanted<'a> {
@@ -155,6 +165,12 @@ impl<'a> Wanted<'a> {
             _ if want.count() == 0 => Ok(Self::Any(0)),
             Want::Count(count) => Ok(Self::Any(*count)),
             Want::Together(count) => Ok(Self::Together(*count, seating()?)),
+            Want::Parties(parties) if !is_well_formed(parties) => Err(Refusal::UnknownSeat),
+            Want::Parties(parties) => {
+                let seating = seating()?;
+                let own = parties.own.iter().filter_map(|label| seating.unit(label)).collect();
+                Ok(Self::Parties(parties.sizes.clone(), own, seating))
+            }
             Want::Seats(labels) => match seating()?.units(labels) {
                 None => Err(Refusal::UnknownSeat),
                 // One seat, named twice.
@@ -171,7 +187,7 @@ impl<'a> Wanted<'a> {
                 pools.iter().map(|pool| pool.count).fold(0, u64::saturating_add) >= (*count).max(1)
             }
             Self::These(units) => units.iter().all(|unit| pools.iter().any(|pool| pool.seats.contains(unit))),
-            Self::Together(..) => {
+            Self::Together(..) | Self::Parties(..) => {
                 self.among(&pools.iter().fold(Units::default(), |all, pool| &all | &pool.seats)).is_some()
             }
         }
@@ -183,6 +199,7 @@ impl<'a> Wanted<'a> {
             Self::Any(count) => (units.len() >= *count).then(|| units.lowest(*count)),
             Self::These(these) => these.iter().all(|unit| units.contains(unit)).then(|| these.clone()),
             Self::Together(count, seating) => seating.together(*count, units),
+            Self::Parties(sizes, own, seating) => Some(&seating.parties(sizes, own, units)? & units),
         }
     }
 }

@@ -68,7 +68,9 @@ impl Draft<'_> {
                 // Named seats are recalled from whoever has them. For anything else, every idle loan is.
                 let recall = match wanted {
                     Wanted::These(seats) => Recall { seats, units: 0 },
-                    Wanted::Any(_) | Wanted::Together(..) => Recall { units: u64::MAX, ..Recall::default() },
+                    Wanted::Any(_) | Wanted::Together(..) | Wanted::Parties(..) => {
+                        Recall { units: u64::MAX, ..Recall::default() }
+                    }
                 };
                 self.recall(&claim.item, recall);
                 Outcome::Waiting

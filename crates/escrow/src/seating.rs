@@ -1,11 +1,12 @@
 //! Seat maps, decoded and indexed.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use seamline_core::Units;
-use seamline_core::rights::{Item, SeatMap, SeatPrint};
+use seamline_core::rights::{Item, Parties, SeatMap, SeatPrint};
 
 /// The cache is emptied when it holds this many seats.
 const CACHED_SEATS_MAX: usize = 500_000;
@@ -77,8 +78,11 @@ impl Seating {
 
     /// The units with these labels, if they all exist.
     pub fn units(&self, labels: &[String]) -> Option<Units> {
-        let by_label = self.by_label.get_or_init(|| self.labels.iter().cloned().zip(0..).collect());
-        labels.iter().map(|label| by_label.get(label).copied()).collect()
+        labels.iter().map(|label| self.unit(label)).collect()
+    }
+
+    pub(super) fn unit(&self, label: &str) -> Option<u64> {
+        self.by_label.get_or_init(|| self.labels.iter().cloned().zip(0..).collect()).get(label).copied()
     }
 
     /// The unit whose label has this print.
@@ -108,6 +112,36 @@ impl Seating {
             None
         };
         among.ranges().find_map(in_one_row)
+    }
+
+    /// Seats for some parties, of their till's `own` and of `others`. Those that fit on its own stay there, if that
+    /// leaves room for the rest: they may have been held for them.
+    pub(super) fn parties(&self, sizes: &[u64], own: &Units, others: &Units) -> Option<Units> {
+        let all = own | others;
+        let place =
+            |sizes: &[u64], among: &Units| Parties::place(sizes, &self.runs(among)).map(Units::from_iter);
+        let (mut rest, mut own_left) = (sizes.to_vec(), own.clone());
+        rest.sort_unstable_by_key(|&size| Reverse(size));
+        rest.retain(|&size| {
+            self.together(size, &own_left).map(|seats| own_left = &own_left - &seats).is_none()
+        });
+        let seated = own - &own_left;
+        match place(&rest, &(&all - &seated)) {
+            None if !seated.is_empty() => place(sizes, &all),
+            placed => Some(&seated | &placed?),
+        }
+    }
+
+    /// The runs of these units, cut at the ends of rows.
+    fn runs(&self, units: &Units) -> Vec<Range<u64>> {
+        let mut runs = Vec::new();
+        for Range { mut start, end } in units.ranges() {
+            while let Some(&row_end) = self.row_ends.get(self.row(start)).filter(|_| start < end) {
+                runs.push(start..end.min(row_end));
+                start = row_end;
+            }
+        }
+        runs
     }
 
     fn row(&self, unit: u64) -> usize {

@@ -94,7 +94,7 @@ impl CutItems {
         let Some(Head { outline: item, free_count, .. }) = &self.items[&claim.item] else { return false };
         // Which seats are free is not worth reading pages for.
         if matches!(claim.want, Want::Count(_)) || item.free.len() < *free_count {
-            return *free_count >= claim.want.count();
+            return *free_count >= claim.want.count_min();
         }
         let read_map = |key: &str| SeatMap::decode(decided_value(&cut.row(key))?);
         let seating = self.seatings.get(&claim.item, item, read_map);

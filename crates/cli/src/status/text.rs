@@ -124,6 +124,7 @@ fn need(Need { scope, item, want }: &Need) -> String {
     match want {
         Want::Count(count) => format!("{count} of {scope}:{item}"),
         Want::Together(count) => format!("{count} together of {scope}:{item}"),
+        Want::Parties(_) => format!("{} of {scope}:{item}", want.count()),
         Want::Seats(seats) => format!("{} of {scope}:{item}", list(seats, " ")),
     }
 }

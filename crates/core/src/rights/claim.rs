@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Parties;
 use crate::Scope;
 
 /// A holder's number for one claim, never reused. It makes a retry harmless.
@@ -87,21 +88,31 @@ pub enum Want {
     Seats(Vec<String>),
     /// So many seats side by side in one row.
     Together(u64),
+    /// Whatever a till lacks to seat several parties, or one with the help of its own seats. Only the library asks for this.
+    #[doc(hidden)]
+    Parties(Box<Parties>),
 }
 
 impl Want {
-    /// How many units that is.
+    /// How many units that is, at most.
     pub fn count(&self) -> u64 {
         match self {
             Self::Count(count) | Self::Together(count) => *count,
             Self::Seats(labels) => labels.len() as u64,
+            Self::Parties(parties) => parties.sizes.iter().copied().fold(0, u64::saturating_add),
         }
+    }
+
+    /// The fewest units that could meet it.
+    pub fn count_min(&self) -> u64 {
+        let own = if let Self::Parties(parties) = self { parties.own.len() } else { 0 };
+        self.count().saturating_sub(own as u64)
     }
 
     /// What is short if this is refused: each seat that it names, or else any unit. See [`Shortage::seat`].
     pub fn shortages(&self) -> Vec<Option<String>> {
         match self {
-            Self::Count(_) | Self::Together(_) => vec![None],
+            Self::Count(_) | Self::Together(_) | Self::Parties(_) => vec![None],
             Self::Seats(labels) => labels.iter().cloned().map(Some).collect(),
         }
     }

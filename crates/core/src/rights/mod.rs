@@ -38,6 +38,7 @@
 mod claim;
 mod ledger;
 mod pages;
+mod parties;
 mod right;
 mod scatter;
 mod slice;
@@ -50,6 +51,7 @@ pub use ledger::{
     TWICE_PREFIX, Terms,
 };
 pub use pages::{Head, PAGE_PREFIX, Page, Set};
+pub use parties::Parties;
 pub use right::{
     CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns,
     REFUND_PREFIX, RELAYED_REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, SeatPrint, Spend,

@@ -25,6 +25,8 @@ const TIMINGS_NS: usize = 40_000;
 const SEAT_NS: usize = 400;
 /// To search a seat map for seats side by side.
 const TOGETHER_NS: usize = 50_000;
+/// To try one party after one subset of the others, in each of the searches that a claim may take.
+const SEARCH_STEP_NS: usize = 100;
 /// To decide a top-up or a pending sale's claim, and merge the grant. The seam's leader limits what one device can
 /// make it do, so this counts against the server's credit, and not the device's budget.
 const RESTOCKING: Duration = Duration::from_micros(100);
@@ -115,6 +117,11 @@ impl Cost {
             Want::Count(_) => LOOKUP_NS,
             Want::Seats(labels) => LOOKUP_NS + labels.len() * SEAT_NS,
             Want::Together(_) => TOGETHER_NS,
+            Want::Parties(parties) => {
+                parties.sizes.len() * TOGETHER_NS
+                    + parties.own.len() * SEAT_NS
+                    + parties.search_steps() * SEARCH_STEP_NS
+            }
         };
         Self::of_time(nanoseconds) + Self::of_bytes(codec::encoded_len(claim))
     }

@@ -276,8 +276,11 @@ fn memory_bytes(message: &ToServer, cost: Cost) -> usize {
 
 /// What a message's lists take in memory, which can be many times what they took on the wire.
 fn lists_bytes(message: &ToServer) -> usize {
-    let labels_bytes =
-        |want: &Want| if let Want::Seats(labels) = want { size_of_val(&labels[..]) } else { 0 };
+    let labels_bytes = |want: &Want| match want {
+        Want::Seats(labels) => size_of_val(&labels[..]),
+        Want::Parties(parties) => size_of_val(&parties.sizes[..]) + size_of_val(&parties.own[..]),
+        Want::Count(_) | Want::Together(_) => 0,
+    };
     let change_bytes = |(_, change): &(String, StockChange)| match change {
         StockChange::Create(Supply::Seats(map)) | StockChange::Add(Supply::Seats(map)) => {
             (map.0.len() + change.seats()) * size_of::<String>()

@@ -81,6 +81,7 @@ fn is_met(want: &Want, units: &Units) -> bool {
     match want {
         Want::Count(count) => units.len() >= *count,
         Want::Seats(labels) => labels.iter().all(|label| units.iter().any(|unit| seat_label(unit) == *label)),
+        Want::Parties(_) => unreachable!("no app asks for that"),
         Want::Together(count) => units.iter().any(|first| {
             first % SEATS_PER_ROW + count <= SEATS_PER_ROW
                 && Units::from(first..first + count).is_subset(units)

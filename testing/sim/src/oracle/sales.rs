@@ -169,7 +169,7 @@ impl Sales {
         let unsold_min = stock.least + gained - sold.len() as i64;
         let has_withdrawals = stock.least + gained < stock.created as i64;
         let may_be_gone = match &need.want {
-            Want::Count(_) | Want::Together(_) => unsold_min < 1,
+            Want::Count(_) | Want::Together(_) | Want::Parties(_) => unsold_min < 1,
             Want::Seats(labels) => {
                 has_withdrawals || sold.iter().any(|unit| labels.contains(&seat_label(unit)))
             }
@@ -316,6 +316,7 @@ fn check_met(need: &Need, spends: &[Spend]) -> Verdict {
     let units: Units = spends.iter().flat_map(|spend| spend.units.ranges()).collect();
     let is_as_wanted = match &need.want {
         Want::Count(_) => true,
+        Want::Parties(_) => false,
         Want::Seats(labels) => units.iter().all(|unit| labels.contains(&seat_label(unit))),
         Want::Together(count) => units.ranges().any(|run| {
             run.end - run.start == *count && run.start / SEATS_PER_ROW == (run.end - 1) / SEATS_PER_ROW

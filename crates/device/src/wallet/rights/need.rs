@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use seamline_core::rights::{Refusal, Spend, Want};
+use seamline_core::rights::{Parties, Refusal, Spend, Want};
 use seamline_core::{InvalidGroup, Scope, Topology, codec};
 use serde::{Deserialize, Serialize};
 
 use super::ItemId;
 use crate::Error;
 
-const NEEDS_MAX: usize = 256;
+const NEEDS_MAX: usize = Parties::SIZES_MAX;
 /// Keeps a claim, and a pending row, far below the size that a server takes.
 const NEEDS_BYTES_MAX: usize = 64 << 10;
 const ITEM_BYTES_MAX: usize = 128;
@@ -73,6 +73,9 @@ impl Need {
             check_item(*scope, item, topology)?;
             if want.count() == 0 {
                 return invalid(format!("the need for {item:?} is for no units: leave it out"));
+            }
+            if matches!(want, Want::Parties(_)) {
+                return invalid(format!("give each party of {item:?} a need of its own"));
             }
             if let Want::Seats(labels) = want
                 && let Some(label) = labels.iter().find(|label| !seats.insert((scope, item, *label)))
