@@ -9,7 +9,7 @@ use seamline_core::limits::{
 };
 use seamline_core::protocol::{Goodbye, Hello, Read, RequestId, ToDevice, ToServer, Upload};
 use seamline_core::rights::{Grant, Return, Right, Scatter};
-use seamline_core::{Edit, RunId, Usage, WriterId};
+use seamline_core::{Dot, Edit, RunId, Usage, WriterId};
 use seamline_device::{Basket, Device, Error, Need, Outcome, SeatMap, Supply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
@@ -586,6 +586,35 @@ async fn a_salvaged_copy_gets_its_marks_before_it_has_uploaded_a_skipped_group_a
             let Ok(ToDevice::Cut(cut)) = answer else { return false };
             assert!(cut.marks.iter().any(|mark| mark.sequence == 2), "the second group is counted twice");
             true
+        })
+        .await;
+    }
+}
+
+/// Damage has taken its record of which runs are late, so it has a stand-in for the group that was skipped. But the mark
+/// of its later run covers that, so it will never upload it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvaged_device_gets_a_cut_if_a_later_runs_mark_covers_its_skipped_group() {
+    let (cluster, raw) = with_a_skipped_group().await;
+    let later = RunId(RUN.0 + 1);
+    let upload = ToServer::Upload(Upload { run: later, first: 1, groups: vec![vec![add(north(), "sold")]] });
+    let is_marked = |marks: &[Dot]| marks.iter().any(|mark| mark.sequence == 1);
+    eventually("the later run's mark", async || {
+        let (mut session, _) = raw.greeted_with(&cluster, 1, &hello(vec![later])).await;
+        session.sender.send(&upload).await.ok();
+        session.answer(|it| matches!(it, ToDevice::Cut(cut) if is_marked(&cut.marks))).await.is_ok()
+    })
+    .await;
+    for (late_runs, run_ends) in [(Vec::new(), vec![3, 2]), (vec![Range { start: 1, end: 3 }], vec![2])] {
+        let salvaged = Hello { late_runs, run_ends, ..hello(vec![RUN, later]) };
+        eventually("a cut", async || {
+            let (mut session, _) = raw.greeted_with(&cluster, 1, &salvaged).await;
+            session.sender.send(&ToServer::Canvass).await.ok();
+            match session.answer(|it| matches!(it, ToDevice::Cut(_) | ToDevice::Marks(_))).await {
+                Ok(ToDevice::Cut(cut)) => is_marked(&cut.marks),
+                Ok(_) => panic!("its cut waits for a group that the marks tell it to skip"),
+                Err(_) => false,
+            }
         })
         .await;
     }

@@ -169,6 +169,21 @@ impl LateGroups {
         Ok(false)
     }
 
+    /// Waits for no run before one that has a mark. The device takes that to cover them, and would never upload them.
+    ///
+    /// They can lack a group only after a salvage, which has stood in for one that the device had given up.
+    fn pass_covered(&mut self, marks: &BTreeMap<WriterId, u64>) {
+        if self.finished == self.runs.len() && !self.is_timely_in_doubt {
+            return;
+        }
+        let Some(marked) = self.timely.iter().rposition(|run| marks.contains_key(&run.writer)) else {
+            return;
+        };
+        self.timely[..marked].iter_mut().for_each(|run| run.next = run.end);
+        self.runs.iter_mut().for_each(|(_, sequences)| sequences.start = sequences.end);
+        self.finished = self.runs.len();
+    }
+
     /// Raises `marks` over the groups that have been merged. Returns false if it must be called again to finish.
     pub fn advance(
         &mut self,
@@ -176,6 +191,7 @@ impl LateGroups {
         home: Scope,
         marks: &mut BTreeMap<WriterId, u64>,
     ) -> Result<bool> {
+        self.pass_covered(marks);
         for _ in 0..STEP_GROUPS {
             let Some((writer, sequences)) = self.runs.get_mut(self.finished) else { return Ok(true) };
             if sequences.is_empty() {
