@@ -20,10 +20,11 @@ pub fn read_spare(directory: &Path) -> Option<Vec<u8>> {
 
 /// Makes a value the spare, durably, unless it is already. The directory must be open, and have the original.
 pub fn keep_spare(directory: &Path, value: &[u8]) -> io::Result<()> {
+    // First, since one from a backup may be right, and yet open to others.
+    let file = open_private(&directory.join(FILE_NAME))?;
     if read_spare(directory).is_some_and(|kept| kept == value) {
         return Ok(());
     }
-    let file = open_private(&directory.join(FILE_NAME))?;
     let bytes = [value, &crc32c::crc32c(value).to_le_bytes()].concat();
     file.write_all_at(&bytes, 0)?;
     file.set_len(bytes.len() as u64)?;

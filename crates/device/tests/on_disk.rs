@@ -209,7 +209,7 @@ async fn no_other_user_can_read_its_files_even_in_a_directory_that_is_open_to_th
     assert_private();
     device.close().await;
 
-    open_to_all(&directory.path().join("device.db"));
+    ["device.db", "device.key"].iter().for_each(|name| open_to_all(&directory.path().join(name)));
     let _device = Device::open(Options::new(directory.path())).await.unwrap();
     assert_private();
 }
