@@ -14,7 +14,7 @@ A kill may have come between a sale and its witness. If that sale were shown, a 
 A reserve file would have been less code. But it must be as large as a flush, some 20 MiB, and whatever is filling the disk takes the room as soon as it is given up.
 
 **A new holder.** At first a restored copy did not open, and a device could neither follow a restore of the cluster nor give up a lost cut, since each must record a new holder. Now that write waits in memory with the open's own.
-The holder claims nothing until it is on the disk, so it may be forgotten: the next open finds the same files, and comes to the same conclusion. The app may thus be told of several holders, none of which had a right.
+The holder claims nothing until it is on the disk, so it may be forgotten. The old one [must not come back](disk-4-given-up-only-in-memory.md), though. The app may thus be told of several holders, none of which had a right.
 A device whose outbox is empty calls no server until it has room, so only then does it hear of a lost cut.
 
 **What is left.** A device that was killed in the middle of a sale or an open fails to open on a disk that cannot even overwrite, as one that copies on write may not. It loses nothing.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::as_saved::AsSaved;
 use crate::storage::{Storage, WriteBatch};
-use crate::{Error, GroupNumber, Output, Signal};
+use crate::{Error, GroupNumber, Output, Signal, Witness};
 
 /// How long work that nobody asked for waits after the disk has failed it.
 pub(crate) const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,6 +22,8 @@ pub(crate) struct Io<S> {
     /// Has the storage of such an open keep further writes in memory, or stop that.
     hold: fn(&mut S, bool),
     is_holding: bool,
+    /// Has that storage overwrite the witness, and says whether it could.
+    overwrite: fn(&mut S, Witness) -> bool,
     unsynced_bytes: usize,
     is_sync_wanted: bool,
     syncs_begun: u64,
@@ -39,6 +41,7 @@ impl<S: Storage> Io<S> {
             is_read_only: false,
             hold: |_, _| (),
             is_holding: false,
+            overwrite: |_, _| false,
             unsynced_bytes: 0,
             is_sync_wanted: true,
             syncs_begun: 0,
@@ -59,9 +62,10 @@ impl<S: Storage> Io<S> {
     }
 
     /// Has no sync begin until a write has succeeded. The storage has held the writes so far, as `hold` makes it do.
-    pub fn begin_read_only(&mut self, hold: fn(&mut S, bool)) {
+    pub fn begin_read_only(&mut self, hold: fn(&mut S, bool), overwrite: fn(&mut S, Witness) -> bool) {
         self.is_read_only = true;
         self.hold = hold;
+        self.overwrite = overwrite;
         self.hold_writes(false);
     }
 
@@ -69,6 +73,11 @@ impl<S: Storage> Io<S> {
     pub fn hold_writes(&mut self, is_holding: bool) {
         self.is_holding = is_holding && self.is_read_only;
         (self.hold)(self.storage.latest_mut(), self.is_holding);
+    }
+
+    /// Writes the witness at once, in a run that can write nothing else. Returns whether it has.
+    pub fn overwrite_witness(&mut self, witness: Witness) -> bool {
+        self.is_read_only && (self.overwrite)(self.storage.latest_mut(), witness)
     }
 
     pub fn is_read_only(&self) -> bool {

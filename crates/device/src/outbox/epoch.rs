@@ -19,6 +19,8 @@ use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
 /// Each run has this many bits of claim ids to itself, so that a claim needs no disk.
 const CLAIM_BITS_PER_RUN: u32 = 36;
+/// Added to a witness's count, this makes it vouch for no holder.
+const STRUCK_OUT: u64 = 1 << 63;
 
 /// The runs of a device that share one holder id: all from its enrolment, or from a restore, until the next restore.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -61,6 +63,18 @@ impl HolderEpoch {
     pub fn advanced(mut self) -> Self {
         self.witness.groups += 1;
         self
+    }
+
+    /// Has `overwrite` strike the stored holder out in the witness, before this run has written that.
+    pub fn strike_out_stored(&mut self, overwrite: impl FnOnce(Witness) -> bool) {
+        let struck = self.inherited.map(|it| Witness { groups: it.groups | STRUCK_OUT, ..it });
+        self.inherited = struck.filter(|struck| overwrite(*struck)).or(self.inherited);
+    }
+
+    /// Whether its holder differs from the stored one because the database is a copy.
+    pub fn has_found_copy(&self, stored: Self) -> bool {
+        let unstruck = self.inherited.map(|it| Witness { groups: it.groups & !STRUCK_OUT, ..it });
+        self.id != stored.id && !unstruck.is_some_and(|witness| stored.is_abreast_of(witness))
     }
 
     /// Above every id that an earlier run can have used.

@@ -5,7 +5,8 @@
 //! that succeeds takes the open's own writes to the disk, and the sync that follows begins the run as usual.
 //!
 //! A restored copy takes its new holder in memory too, and so does a run that must [start over](super::restore). That holder
-//! has claimed nothing, so it may be forgotten: the next open finds the same files, and comes to the same conclusion.
+//! has claimed nothing, so it may be forgotten. But the old one must not come back, so a run that starts over strikes that
+//! out in the witness, which takes no room.
 //!
 //! A sale may be shown or uploaded only once the witness has it, or a backup from before it could sell its units again.
 //! So the open first brings the witness up to the last run's database, and fails if it cannot.
@@ -38,7 +39,7 @@ impl Replica<Store> {
     ) -> Result<Self, Error> {
         store.hold_writes(true);
         let mut replica = Self::open(now, store, setup)?;
-        replica.io.begin_read_only(Store::hold_writes);
+        replica.io.begin_read_only(Store::hold_writes, Store::overwrite_witness);
         replica.io.note_error(reason);
         replica.outbox.note_inherited_saved();
         replica.show_through(replica.outbox.saved());

@@ -44,7 +44,8 @@ impl Restores {
         // A database with no past lacks its witness because its very first open crashed.
         let has_past = view.resume_token().is_some() || !outbox.is_empty();
         Ok(Self {
-            is_restored_copy: has_past && stored_epoch.is_some_and(|stored| stored.id != outbox.epoch().id),
+            is_restored_copy: has_past
+                && stored_epoch.is_some_and(|stored| outbox.epoch().has_found_copy(stored)),
             late_runs: storage::load(storage, &Table::LateRuns.key())?.unwrap_or_default(),
         })
     }
@@ -95,6 +96,7 @@ impl<S: Storage> Replica<S> {
         let mut epoch = self.outbox.epoch().advanced();
         epoch.id = LifeId(self.random.random());
         let holder = Holder::new(&self.identity, epoch.id);
+        epoch.strike_out_stored(|witness| self.io.overwrite_witness(witness));
 
         let mut batch = WriteBatch::default();
         // A restore is an operator's choice to go back, and it has frozen the units.
