@@ -26,7 +26,7 @@ And if the batch had edited their scope, those edits were gone, and this file sa
 - Damage to nothing but the last records before a crash cannot be told from a garbled tail, so two such seam logs still count. For the same reason a garbled tail still rules out a vouch.
 
 **Cost.** The seam log's format, with about six bytes more in a record, and one more write and sync after each lull. Two seam logs that have really lost records now need an operator.
-Every server writes each batch, compressed as it is, to its state as well as its log, and deletes it about two checkpoints later. While the floor is held back, the state grows as fast as the log, so [limits-7](limits-7-overlong-log.md) fills a disk twice as fast.
+Every server writes each batch, compressed as it is, to its state as well as its log, and deletes it about two checkpoints later. While the floor is held back, the state grows as fast as the log, so [limits-7](limits-7-overlong-log.md) fills a disk twice as fast. That room was at first [not freed](kept-1-copies-keep-their-room.md) afterwards.
 The formats of the state, the lane log and one message between servers change.
 With [escrow-4](escrow-4-seam-waits-for-a-force.md), a sale took 1,846 and 1,428 µs of the servers' CPU where it had taken 1,521 and 1,288, on two seeds of `smoke` with 700 actions a second and no faults.
 The servers were starved and their disks were in memory, so that is only a rough figure. The extra writes have not been timed on a real disk, or at `peak`. In a soak of five minutes, neither the state nor the seams' log kept growing.

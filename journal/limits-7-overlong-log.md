@@ -9,6 +9,9 @@
 To bound it, the floor would have to pass the site while keeping every batch that touches the root or that site, with its causes. Those hosts would then skip the rest without giving up their rows.
 That is a second kind of log, and we did not attempt it.
 
+Since [limits-4](limits-4-damaged-logs.md) the state keeps a copy of that log, so a disk fills twice as fast: 917 MiB of log came with 961 of state. `log_bytes_max` and the alarm count only the log.
+The copies are not capped. They are what lets a state stand in for the logs, and the absent site needs the very batches that a cap would drop. One of those that was then bad in every log would strand its hosts again.
+
 **Cost.** The status has one more field.
 
 **Test.** The scene `a_log_that_cannot_be_pruned_for_a_site_with_no_uplink_raises_an_alarm`. `logs_keep_to_their_limit_although_a_site_has_no_uplink` is expected to fail.

@@ -105,6 +105,10 @@ pub trait Store: Snapshot {
     fn write(&mut self, changes: Changes) -> Result<()>;
     /// Deletes the keys in `from..to`, all at once.
     fn clear(&mut self, from: &[u8], to: &[u8]) -> Result<()>;
+    /// The same for keys that are of no more use, and are never written again. They may stay until the next sync has ended.
+    fn discard(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
+        self.clear(from, to)
+    }
     /// The map as it is now, unaffected by later changes.
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync>;
     /// A hint that some keys are about to be read. `keys` puts the next one in the buffer, while there are any.

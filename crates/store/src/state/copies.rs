@@ -10,22 +10,18 @@ use std::ops::ControlFlow;
 use seamline_core::{Bytes, Position, codec};
 use serde::de::DeserializeOwned;
 
-use super::State;
 use super::layout::{self, Changes};
+use super::{Stamp, State};
 use crate::disk::{Result, Snapshot, Volume};
 use crate::frontier::Frontier;
-
-/// How much one call deletes. Each copy is read on the way.
-const PRUNED_STEPS_MAX: usize = 1024;
-const PRUNED_BYTES_MAX: usize = 4 << 20;
 
 /// What a [`State`] remembers of its copies.
 #[derive(Default)]
 pub(super) struct Shelf {
     /// The batches of the step that is about to be applied.
     coming: Option<Bytes>,
-    /// The key and the cut of the oldest copy, as last seen. A scan from further back would step over deleted keys.
-    oldest: Option<(Vec<u8>, Position)>,
+    /// The cut up to which this run has let go of them.
+    pruned: Stamp,
 }
 
 /// Reads the copies that a state had at one moment, oldest first. That is a causal order.
@@ -64,28 +60,91 @@ impl State {
         Copies { store: self.store.snapshot(), from: layout::COPIES.into() }
     }
 
-    /// Deletes some of the copies below `bound`, which must be at or below the floor.
+    /// Lets go of the copies below `bound`, which must be at or below the floor. It reads none of them, however many they are.
     pub fn prune_copies(&mut self, bound: &Frontier) -> Result<()> {
-        let from = match &self.shelf.oldest {
-            Some((_, cut)) if !bound.includes(*cut) => return Ok(()),
-            Some((key, _)) => key.clone(),
-            None => layout::COPIES.into(),
-        };
-        let (mut changes, mut bytes, mut last) = (Changes::default(), 0, None);
-        self.store.scan(&from, &layout::copies_end(), &mut |key, value| {
-            let cut = layout::cut_of_copy(key);
-            let is_spent = cut.as_ref().is_ok_and(|&cut| bound.includes(cut));
-            last = Some(cut.map(|cut| (key.to_vec(), cut)));
-            if is_spent {
-                changes.set(key, None);
-                bytes += value.len();
+        let last = bound.positions().filter_map(|position| self.history.stamp_of(position)).max();
+        let Some(last) = last.filter(|&last| last > self.shelf.pruned) else { return Ok(()) };
+        let pruned = std::mem::replace(&mut self.shelf.pruned, last);
+        self.store.discard(&layout::copies_from(Stamp(pruned.0 + 1)), &layout::copies_from(Stamp(last.0 + 1)))
+    }
+}
+
+#[cfg(test)]
+#[cfg(feature = "rocksdb")]
+mod tests {
+    use seamline_core::{LaneId, ServerId};
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+    use crate::Step;
+    use crate::storage::Database;
+
+    fn at(nonce: u64, number: u64) -> Position {
+        Position { lane: LaneId { server: ServerId(1), nonce }, number }
+    }
+
+    fn step(state: &mut State, position: Position, batches: Bytes) -> Result<()> {
+        state.copy_with_next_step(batches);
+        state.apply(Step { position, causes: Vec::new(), groups: Vec::new() }).map(drop)
+    }
+
+    /// Each step has three batches, and its copy is their last number. The server starts twice.
+    #[test]
+    fn a_copy_stays_until_the_floor_has_passed_all_of_its_step() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        for nonce in [9, 8] {
+            let database = Database::open(directory.path())?;
+            let sync = database.syncer();
+            let mut state = State::open(Box::new(database), 0)?;
+            for number in [3, 6, 9] {
+                step(&mut state, at(nonce, number), codec::encode(&vec![number]).into())?;
             }
-            let goes_on = is_spent && changes.count() < PRUNED_STEPS_MAX && bytes < PRUNED_BYTES_MAX;
-            if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        if let Some(last) = last {
-            self.shelf.oldest = Some(last?);
+            let mut left_above = |floor: &[Position]| {
+                state.prune_copies(&floor.iter().copied().collect()).and_then(|()| sync())?;
+                let mut copies = state.copies();
+                let steps = std::iter::from_fn(|| copies.next_step::<u64>().transpose());
+                steps.collect::<Result<Vec<_>>>().map(|steps| steps.concat())
+            };
+            if nonce == 9 {
+                assert_eq!(left_above(&[at(9, 2), at(7, 100)])?, [3, 6, 9]);
+                assert_eq!(left_above(&[at(9, 5)])?, [6, 9]);
+            } else {
+                // A crash took the end of the first lane from this state.
+                assert_eq!(left_above(&[at(9, 20)])?, [3, 6, 9]);
+                assert_eq!(left_above(&[at(9, 20), at(8, 6)])?, [9]);
+            }
         }
-        if changes.count() > 0 { self.store.write(changes) } else { Ok(()) }
+        Ok(())
+    }
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "it waits for a thread of RocksDB's")]
+    fn the_room_that_copies_took_while_the_floor_was_held_back_is_freed() -> Result<()> {
+        const STEPS: u64 = 640;
+        let directory = tempfile::tempdir().unwrap();
+        let database = Database::open(directory.path())?;
+        let sync = database.syncer();
+        let mut state = State::open(Box::new(database), 0)?;
+        let mebibyte: Bytes =
+            (0..1u64 << 17).flat_map(|it| xxh3_64(&it.to_le_bytes()).to_le_bytes()).collect();
+        (1..=STEPS).try_for_each(|number| step(&mut state, at(1, number), mebibyte.clone()))?;
+        sync()?;
+        // As in life, most keys that change are not copies. And each tick prunes.
+        state
+            .store
+            .write((0..4 * STEPS).map(|row| (format!("/{row}").into(), Some(Vec::new()))).collect())?;
+        (0..STEPS).try_for_each(|_| state.prune_copies(&[at(1, STEPS)].into_iter().collect()))?;
+        sync()?;
+        let used_mebibytes = || {
+            let files = std::fs::read_dir(directory.path()).unwrap();
+            files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum::<u64>() >> 20
+        };
+        for _ in 0..1200 {
+            if used_mebibytes() < STEPS / 2 {
+                return Ok(());
+            }
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        panic!("the state still takes {} MiB", used_mebibytes());
     }
 }

@@ -48,6 +48,7 @@ struct Shared {
     filing: Mutex<Filters>,
 }
 
+#[derive(Default)]
 struct Memory {
     /// Oldest first.
     layers: Vec<Arc<Layer>>,
@@ -55,6 +56,8 @@ struct Memory {
     filing_count: usize,
     /// It has every key that has left the layers.
     filter: Option<Arc<Filter>>,
+    /// The ranges of keys that the next sync deletes.
+    discarded: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
 struct DatabaseSnapshot {
@@ -67,7 +70,7 @@ impl Database {
         create_private_directory(path).map_err(failed_at(path))?;
         let (rocks, mut filters) = (Rocks::open(path)?, Filters::new(FILTER_KEYS_MIN));
         filters.renew(&rocks, CENSUS_BYTES_AT_START)?;
-        let memory = Memory { layers: Vec::new(), filing_count: 0, filter: filters.whole.clone() };
+        let memory = Memory { filter: filters.whole.clone(), ..Memory::default() };
         let shared = Shared { rocks, memory: Mutex::new(memory), filing: Mutex::new(filters) };
         Ok(Self { shared: Arc::new(shared), filer: None, skipped_keys: Cell::default() })
     }
@@ -118,7 +121,10 @@ impl Shared {
     }
 
     fn sync(&self) -> Result<()> {
+        // Taken first, so that every write which came before them is filed.
+        let discarded = std::mem::take(&mut self.memory().discarded);
         self.file()?;
+        discarded.iter().try_for_each(|(from, to)| self.rocks.clear(from, to))?;
         self.rocks.flush()?;
         let mut filters = self.filing.lock().expect("filing does not panic");
         filters.renew(&self.rocks, CENSUS_BYTES_PER_FILING)?;
@@ -193,6 +199,12 @@ impl Store for Database {
         }
         self.shared.file()?;
         self.shared.rocks.clear(from, to)
+    }
+
+    /// RocksDB weighs a deleted range by what it covers, and so soon frees the room. Single deletions weigh next to nothing.
+    fn discard(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
+        self.shared.memory().discarded.push((from.into(), to.into()));
+        Ok(())
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync> {
