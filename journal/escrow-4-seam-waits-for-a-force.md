@@ -35,7 +35,7 @@ so there is no "rest" that could go on selling while what is in doubt is frozen.
 That argument does not cover a decision which is intact somewhere while one of its causes is not. Its grants could be read, and frozen. That would take a force without an operator, frozen units in sites' slices,
 and every seam that lost a decision doing so before any of them leads, since a unit may have passed between them. It was not built.
 
-**Cost.** The seam log's format. A server that is deciding or voting writes each batch a third time, and a decision's sync has up to 256 KiB more to write. A server whose seams are idle writes only what exceeds that between two checkpoints.
+**Cost.** The seam log's format. A server that is deciding or voting writes each batch a third time, and a decision's sync has up to 256 KiB more to write, or a tick's worth of batches if that is more. A server whose seams are idle writes its batches too, whenever 256 KiB have gathered since a checkpoint: see [kept-2](kept-2-batches-put-the-lull-off.md).
 The seams' log holds up to a checkpoint's worth of batches beyond its 8 MiB, and begins a new file more often. [limits-4](limits-4-damaged-logs.md) has a rough figure for both fixes.
 
 **Test.** `a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself` was an expected failure. It now also has another till buy all that it can, and guards the fail points `seam-log-keeps-no-batches` and `rewrite-drops-the-past`.

@@ -329,6 +329,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("order-to-found-leaves-no-trace", latecomers::voters_that_were_all_stopped_before_they_met_found_their_seams, &[Progress]),
     // Two voters whose logs have lost synced records do not answer for each other.
     Guard::scene("damaged-logs-count-as-sound", voters::two_damaged_seam_logs_stop_the_seam_until_it_is_forced, &[NoOversell]),
+    // But they have lost nothing while they were only filling with batches.
+    Guard::scene("batches-put-the-lull-off", voters::one_bad_bit_among_the_batches_of_each_quiet_seam_log_stops_nothing, &[Progress]),
     // A leader that waits in vain for an earlier decision is not repaired.
     Guard::scene("stuck-seam-is-repaired", voters::a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced, &[Alarm]),
     // The seams' log keeps the batches that its decisions come after.

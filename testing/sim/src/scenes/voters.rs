@@ -8,7 +8,7 @@ use seamline_server::{Epoch, Order, Overview, SeamCondition, SeamStatus};
 
 use super::disks::rot_log;
 use super::leads::gather;
-use super::{all_but, catch_moment, ids, machine, ms, one_site, show, stage};
+use super::{all_but, catch_moment, ids, machine, ms, one_site, put_value, show, stage};
 use crate::oracle::Stock;
 use crate::ousting::insist;
 use crate::plan::{Plan, scope};
@@ -527,6 +527,33 @@ fn one_bad_bit_in_each_quiet_seam_log_stops_nothing() -> Verdict {
             world.stop_server(voter, Duration::ZERO);
             world.hosts[&voter].volumes.seams.borrow_mut().flip_bit(&mut world.dice);
         }
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+    }
+    Ok(())
+}
+
+/// The seams decide nothing, but their logs fill with the batches of some tills' uploads.
+#[cfg_attr(test, test)]
+pub(crate) fn one_bad_bit_among_the_batches_of_each_quiet_seam_log_stops_nothing() -> Verdict {
+    const TILLS: usize = 10;
+    for seed in 0..4 {
+        let mut world = stage(one_site(3, TILLS), seed)?;
+        come_to_rest(&mut world)?;
+        for step in 0..200 {
+            let noise = Vec::from_iter((0..20_000).map(|_| world.dice.number() as u8));
+            put_value(&mut world, step % TILLS, "noise", noise)?;
+            world.run_for(ms(10))?;
+        }
+        for voter in world.servers() {
+            world.stop_server(voter, Duration::ZERO);
+            let mut log = world.hosts[&voter].volumes.seams.borrow_mut();
+            let bytes: usize = log.contents().map(<[u8]>::len).sum();
+            assert!(bytes > 1 << 20, "the log has only {bytes} bytes");
+            log.flip_bit_at(world.dice.within(0..bytes));
+        }
+        world.run_for(ms(10_000))?;
+        Rule::Progress.require(is_led(&world), || "the seam waits for an operator".into())?;
         heal(&mut world)?;
         audit(&mut world, false)?;
     }
