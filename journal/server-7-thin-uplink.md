@@ -38,6 +38,8 @@ Measured as above, but shaped before the device started, with its first connecti
 | 2 kbit/s | 20 kB | not in 400 s; with only the first two changes, not in 500 s | 217 s and 222 s |
 | 1 kbit/s | 5 kB | not tried | with the first two changes, not in 500 s |
 
+A thin downlink, whose queue was full as the device started, took 20 s to sync at 8 kbit/s, 49 s at 4, 80 s at 3 and 334 s at 2.
+
 **What is left.** At 1 kbit/s the device's calls to three hosts fill the link by themselves, as TCP's acknowledgements of heartbeats would. In the simulator, which has neither, the limit is the device's longest timeout of 32 s for its half of the handshake.
 Fewer calls and heartbeats would slow every failover, and were not tried. A connection that does break still costs the part of the group that had arrived.
 

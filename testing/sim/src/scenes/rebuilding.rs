@@ -92,6 +92,23 @@ pub(crate) fn a_copy_gets_through_however_long_a_page_takes() -> Verdict {
     Ok(())
 }
 
+/// What is left of thin-3. The copy needs 170 s, and its server hears nothing for 40 s after every 100.
+#[test]
+#[should_panic(expected = "the copy starts again for ever")]
+fn a_copy_gets_through_although_its_link_keeps_failing() {
+    let (mut world, taker) = (begin_rebuild(20, Tuning::default()).unwrap(), ServerId(3));
+    world.links.throttle_steadily(taker, 6000);
+    for _ in 0..8 {
+        world.run_for(ms(100_000)).unwrap();
+        if world.hosts[&taker].is_fit(world.now) {
+            return;
+        }
+        world.links.divide(&[ServerId(1), ServerId(2)], &[taker], true, world.now + ms(40_000));
+        world.run_for(ms(40_000)).unwrap();
+    }
+    panic!("the copy starts again for ever");
+}
+
 /// A far server has missed 2 MB, and at 32 kbit/s the least reply takes twice as long as its longest wait.
 #[cfg_attr(test, test)]
 pub(crate) fn a_catch_up_gets_through_however_long_a_reply_takes() -> Verdict {
