@@ -15,6 +15,9 @@ One claim, `Want::Parties`, carries their sizes. If the first fit fails, it sear
 
 **What is left.** Bin packing has no quick exact answer, and a leader must not be held up. So there is no search past 4,096 subsets. That takes more than twelve parties, or twenty of five sizes. Naming the seats works.
 
+**Under faults.** The simulator was given up to three more lines of one item in every basket, in a change that was not kept, and with its rule for `none_now` declines off for those, since that judges a line alone.
+Of 1,200 seeds, none broke safety. Three ran out of time while pending sales were still settling, one every ten seconds or so: one in a famine, and two under roles of 3 and 7 claims a second. Lines for any units are still claimed one by one.
+
 **Cost.** Such a basket takes up to three round trips. `Want` has a new variant on the wire. A claim for parties counts in full against the role's limit, also for those that end up on held seats.
 
 **Tests.** In `baskets::`, `no_line_takes_the_seats_that_a_choosier_one_needs`, `nor_is_a_pending_sale_declined_for_that` and `three_parties_of_one_basket_are_seated_however_they_fit`.
