@@ -203,7 +203,11 @@ async fn a_device_holds_no_more_than_its_role_allows() {
     // Each try must be refused, and for good once the first is held.
     eventually("too many", async || {
         let again = refusals(&mut raw.welcomed(&cluster, 1).await, vec![claim(3, north(), 5)]).await;
-        again == [(ClaimId(3), Refusal::HoldsTooMany)]
+        assert!(
+            matches!(again[..], [(ClaimId(3), Refusal::Unavailable | Refusal::HoldsTooMany)]),
+            "{again:?}"
+        );
+        again[0].1 == Refusal::HoldsTooMany
     })
     .await;
 }
