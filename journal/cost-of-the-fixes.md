@@ -66,6 +66,14 @@ The shared disk is the cause. With the same build and seed and all disks in memo
 | a request is refused | it has `null` for a number, a key twice, or a closure that returns a function | slips-2, slips-3, again-1 |
 | `init` and `restore` need a flag | there is one server | limits-13 |
 | `token`, `import` and `export` fail | the cluster's directory cannot be written | limits-19 |
+| a server's disk fills twice as fast | its log cannot be pruned | limits-4 |
+| a gateway's restart waits | a host of its home and any other server are both silent | keys-1 |
+| a device gets no news, rights or pages | it is uploading over 16 MiB again | copies-1 |
+| a hold is `unavailable` | another is under way, and together they pass its role's limit | copies-2 |
+| a device must be given by its id | it has a namesake, and a home is out of reach | ops-6 |
+| a device keeps a held cut for days | it goes on reading a large scope slowly | foreign-4 |
+| a device takes up to 150 s to leave a dead server | it was sending a large group | server-7 |
+| `up` and the test kit need a flag | there is one server | limits-13 |
 
 ## Speed and bytes, after `c337ec6`
 
@@ -91,3 +99,7 @@ These are from each bug's own file. None was measured under load.
 | a held cut | it is kept for two idle minutes in place of 30 s | [turns-1](turns-1-thin-downlink.md) |
 | `release-frozen` | a second stock report | [true-1](true-1-release-that-left-units-frozen.md) |
 | a gateway's 503 with a silent server | up to 30 s in place of 10 | [foreign-2](foreign-2-gateway-gives-up-a-page.md) |
+| a batch | it is written twice at each server, and three times at one that votes. Server CPU for a sale rose by 11% and 21% in two starved runs | [limits-4](limits-4-damaged-logs.md), [escrow-4](escrow-4-seam-waits-for-a-force.md) |
+| a basket with several lines of one seated item | up to three round trips | [trade-1](trade-1-lines-in-each-others-way.md) |
+| an uploaded use of a right | one more lookup | [thief-3](thief-3-use-before-its-grant.md) |
+| a device's open | one more file read, and one more sync | [copies-4](copies-4-key-in-one-record.md) |
