@@ -28,7 +28,8 @@ Each later step deletes 2,048, and a server takes empty steps until none is left
 The lists are copied and backed up with the rows. While a host has any, its digest compares with no other's.
 
 In one run of the `hostile` benchmark, without link-time optimisation and on a busy machine, that case's longest turn took 26 ms, and the longest sale 73. No case's turn took over 73 ms.
-One sale of another case, a frame of claims for seats, waited 113 ms. With no attack the longest was 17.
+One sale of another case, a frame of claims for seats, waited 113 ms. With no attack the longest was 17. Run again by itself, beside a build, that case's longest turn took 32 ms, and its longest sale 79.
+The first form of this fix did not store the digest at each deletion: see [writeoff-1](writeoff-1-stale-digest.md).
 
 **Cost.** The format changes: a spilled row's tally has two more numbers, and a digest one more sum. The row is sent to its watchers again at each of up to ten steps, and a read of it meanwhile loads its lists.
 If a removal names versions that are gone already, a row that still has over 19,456 may count too few as hidden until those steps are over. A row takes the lists of four such groups, and a fifth that comes before they are deleted is merged in one turn as before. One device's budget does not allow that.

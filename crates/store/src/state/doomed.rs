@@ -106,9 +106,6 @@ impl State {
 
     /// Deletes some of a scope's doomed versions. It must come before a merge's own edits.
     pub(super) fn delete_doomed(&mut self, scope: Scope, rows: &mut Rows) -> Result<()> {
-        if !self.scopes[&scope].digest.has_doomed_versions() {
-            return Ok(());
-        }
         let (from, mut lists, mut dots) = (Drawer::Doomed.key(scope, &[]), Vec::new(), 0);
         self.store.scan(&from, &Drawer::Doomed.end(scope), &mut |stored, list| {
             let key = stored[from.len()..].split(|&byte| byte == 0xff).next().unwrap_or_default();

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use super::*;
 use crate::disk::{Snapshot, Store, Visit};
 use crate::state::{Readiness, Recount, Step};
-use crate::storage::Database;
+use crate::storage::{Database, Syncer};
 
 /// The real store, and a count of the bytes that go in and out of it.
 struct Metered(Database, Rc<Cell<usize>>);
@@ -52,16 +52,29 @@ impl Store for Metered {
 struct Host {
     state: State,
     moved_bytes: Rc<Cell<usize>>,
-    _directory: TempDir,
+    sync: Syncer,
+    directory: TempDir,
 }
 
 impl Host {
     fn new() -> Result<Self> {
-        let (directory, moved_bytes) = (tempfile::tempdir().unwrap(), Rc::default());
-        let store = Metered(Database::open(directory.path())?, Rc::clone(&moved_bytes));
-        let mut state = State::open(Box::new(store), 2)?;
-        state.start_scope(scope(), Readiness::Hosted)?;
-        Ok(Self { state, moved_bytes, _directory: directory })
+        let mut host = Self::open(tempfile::tempdir().unwrap())?;
+        host.state.start_scope(scope(), Readiness::Hosted)?;
+        Ok(host)
+    }
+
+    fn open(directory: TempDir) -> Result<Self> {
+        let (database, moved_bytes) = (Database::open(directory.path())?, Rc::default());
+        let sync = database.syncer();
+        let store = Metered(database, Rc::clone(&moved_bytes));
+        Ok(Self { state: State::open(Box::new(store), 2)?, moved_bytes, sync, directory })
+    }
+
+    fn restart(self) -> Result<Self> {
+        let Self { state, sync, directory, .. } = self;
+        sync()?;
+        drop((state, sync));
+        Self::open(directory)
     }
 
     /// Returns what the step changed, and how many bytes it read and wrote.
@@ -271,16 +284,37 @@ fn a_crowded_row_shows_its_greatest_versions_and_then_the_next() -> Result<()> {
     Ok(())
 }
 
-/// The step may cost twice what the removal of 4,096 versions does, which took under 50 ms.
+#[test]
+fn a_scope_adds_up_to_its_digest_after_a_restart_at_any_step_of_a_deletion() -> Result<()> {
+    const CROWD: usize = 10_000;
+    let mut host = Host::new()?;
+    host.step((0..CROWD).map(|writer| blind_write(writer, "x", vec![1])).collect())?;
+    let replaces = host.state.row(scope(), "x")?.dots();
+    host.step(vec![group(dot(CROWD, 1), [("x".into(), Op::Remove { replaces })])])?;
+    while host.state.has_doomed_versions() {
+        host.step(Vec::new())?;
+        let digest = host.state.whole_digest(scope());
+        host = host.restart()?;
+        assert_eq!(host.state.whole_digest(scope()), digest);
+    }
+    host.step(Vec::new())?;
+    assert!(Recount::of(host.state.snapshot(scope()).unwrap()).step(usize::MAX)?);
+    Ok(())
+}
+
+/// Each step may cost twice what the removal of 4,096 versions does, which took under 50 ms.
 #[test]
 fn the_removal_of_a_whole_crowd_is_spread_over_steps() {
     let moved_bytes = |count| -> Result<usize> {
         let mut host = Host::new()?;
         host.step((0..count).map(|writer| blind_write(writer, "x", vec![1])).collect())?;
         let replaces = host.state.row(scope(), "x")?.dots();
-        let (_, bytes) = host.step(vec![group(dot(count, 1), [("x".into(), Op::Remove { replaces })])])?;
+        let (_, mut bytes) =
+            host.step(vec![group(dot(count, 1), [("x".into(), Op::Remove { replaces })])])?;
         assert_eq!(host.state.row(scope(), "x")?, Row::default());
-        host.settle()?;
+        while host.state.has_doomed_versions() {
+            bytes = bytes.max(host.step(Vec::new())?.1);
+        }
         assert_eq!(host.state.digest(scope()).unwrap().rows, Default::default());
         Ok(bytes)
     };
