@@ -36,7 +36,7 @@ A right that the server has is no longer held to 147,456 runs, only to the group
 
 **Cost.** A server's status has one more counter, so the format changes. A tampered device reaches the larger limit without calling its run late.
 A right that is written off says nothing more of which units were sold. It has none left, raises `DoubleSpend`, and any unit of it can be refunded. Its unsold units count as sold until `release --unordered`. That takes over thirty copies that each scatter it as far as they may.
-A tampered device's uses of a made-up right are no longer refused for good either. So a check that takes a million of them being received for a row without a bound must look at the row instead, which is then 92 bytes.
+A right that is surely made up is [refused as before](writeoff-2-made-up-right-written-off.md), and not written off.
 A copy that has seen the others' uses fails at commit for that right, as any library does at its limit.
 
 **Tests.** In `delivery`: `a_right_that_two_copies_have_scattered_between_them_blocks_no_outbox`, `a_right_that_another_copy_has_had_retired_may_have_been_in_any_number_of_runs` and `quarantine_takes_an_outbox_however_many_copies_have_scattered_its_right`.

@@ -184,6 +184,41 @@ async fn no_outbox_waits_for_an_operator_however_many_copies_have_scattered_its_
     until_spent(&office, &right, COPIES_TOO_MANY as usize * SCATTER_MAX + 1).await;
 }
 
+/// Has copies of a device scatter a right that another copy has handed back, up to the last sale that needs no write-off.
+async fn scattered_once_retired(granted: u64) -> (Cluster, RawDevice, Vec<Edit>) {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    cluster.move_to(&office, 1).await;
+    let right = right_to_all(&cluster, &office, &raw, north(), granted).await;
+    raw.upload_from_runs(&cluster, 76..77, |_| hand_back(&right)).await;
+    let has_retired = async || {
+        !office.fetch(north(), &[&Right::retired_key(raw.id)], &[]).await.unwrap().entries.is_empty()
+    };
+    eventually("the right to be retired", has_retired).await;
+    for copy in 1..=COPIES_TOO_MANY {
+        let sale = saved_by_copy(&right, &mut Usage::default(), copy << 16, SCATTER_MAX);
+        raw.upload_from_runs(&cluster, 76 + copy..77 + copy, |_| sale.clone()).await;
+    }
+    (cluster, raw, saved_by_copy(&right, &mut Usage::default(), 0, 1))
+}
+
+#[tokio::test]
+async fn a_retired_right_that_copies_have_scattered_is_written_off_and_blocks_no_outbox() {
+    let (cluster, raw, sale) = scattered_once_retired(1 << 20).await;
+    eventually("the sale to be taken", async || raw.upload(&cluster, 1, sale.clone()).await.is_ok()).await;
+    eventually("the alarm", async || cluster.alarms().await.contains("is written off")).await;
+}
+
+#[tokio::test]
+async fn a_right_with_more_runs_than_any_retired_one_had_units_is_refused_and_not_written_off() {
+    let (cluster, raw, sale) = scattered_once_retired(1).await;
+    for _ in 0..3 {
+        let reason = raw.upload(&cluster, 1, sale.clone()).await.unwrap_err();
+        assert!(reason.contains("too many runs") && !reason.contains("written off"), "{reason}");
+    }
+    eventually("the alarm", async || cluster.alarms().await.contains("Scattered Rights")).await;
+}
+
 #[tokio::test]
 async fn a_right_that_no_merge_could_rewrite_is_written_off_and_its_sales_are_taken_and_can_be_refunded() {
     let cluster = Cluster::start(3).await;

@@ -425,7 +425,7 @@ fn a_write_off_leaves_the_same_few_runs_wherever_it_comes_among_a_rights_uses() 
     for end in 1..=life.len() {
         let digests = Vec::from_iter((0..=end).map(|place| {
             let mut host = Host::new(Incarnation::FIRST);
-            let write_off = vec![write_off(north(), &lost_right())];
+            let write_off = vec![write_off(north(), &lost_right(), Incarnation::FIRST)];
             host.merge(&[life[..place].concat(), write_off, life[place..end].concat()].concat());
             let mut usages = host.state.noted_uses(north(), &lost_right()).unwrap();
             usages.push(*host.row(&lost_right()).usage.unwrap());
@@ -434,6 +434,16 @@ fn a_write_off_leaves_the_same_few_runs_wherever_it_comes_among_a_rights_uses() 
         }));
         assert!(digests.iter().all(|digest| *digest == digests[0]), "after {end} edits");
     }
+}
+
+#[test]
+fn a_right_that_is_gone_can_be_written_off_again_after_a_restore() {
+    let (mut host, restored) = (Host::new(Incarnation::FIRST), Incarnation(9));
+    host.merge(&[write_off(north(), &lost_right(), Incarnation::FIRST)]);
+    host.state.expect_orphans(restored);
+    host.merge(&[use_of_lost_right(1, Op::Spend((0..20).step_by(2).collect(), Vec::new()))]);
+    host.merge(&[write_off(north(), &lost_right(), restored)]);
+    assert_eq!(host.row(&lost_right()).usage.unwrap().runs(), 3, "it stays scattered");
 }
 
 /// Numbers that are the same in every run.

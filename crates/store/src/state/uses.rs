@@ -59,13 +59,15 @@ pub(super) fn take_over(row: &mut Row, noted: Option<Box<Usage>>) {
 ///
 /// That leaves each of its rows one run, which no other use changes, in whatever order they come. It has no units left, and
 /// raises the alarm. Its loan stays as it is, so nothing goes on sale, and its sales can still be refunded.
-pub fn write_off(home: Scope, right_key: &str) -> Group {
+///
+/// A restore lets the row of a right that is gone [grow again](may_be_lost), so each incarnation has a write-off of its own.
+pub fn write_off(home: Scope, right_key: &str, incarnation: Incarnation) -> Group {
     let keys = [late_uses_key(right_key), Right::trusted_key(right_key), right_key.to_owned()];
     let edits = keys.into_iter().flat_map(|key| {
         let ops = [Op::Spend(Usage::all_units(), Vec::new()), Op::HandBack(Usage::all_units())];
         ops.map(|op| Edit { scope: home, key: key.clone(), op })
     });
-    let writer = WriterId::of_seam(home).derive("written off", right_key.as_bytes());
+    let writer = WriterId::of_seam(home).derive("written off", &codec::encode(&(right_key, incarnation)));
     Group { dot: Dot { writer, sequence: 1 }, home, edits: edits.collect() }
 }
 

@@ -10,7 +10,7 @@ use seamline_store::disk::Result;
 use seamline_store::{State, write_off};
 
 /// A right that is not here may be made up, so its row gets no more room than one copy of a library can use.
-const ABSENT_RUNS_MAX: usize = GRANT_RUNS_MAX + SCATTER_MAX;
+pub(crate) const ABSENT_RUNS_MAX: usize = GRANT_RUNS_MAX + SCATTER_MAX;
 
 /// Counts the runs of used units in the rights of one group.
 #[derive(Default)]
@@ -57,9 +57,9 @@ impl Rewrite {
         self.named_runs += units.ranges().len();
         let mut sets = usages().flat_map(|usage| [&usage.spent, &usage.handed_back, &usage.twice]);
         Ok(if is_absent && sets.any(|set| set.ranges().len() > ABSENT_RUNS_MAX) {
-            Err(TooDear::new(InvalidGroup::UsesTooScattered(key.clone()), *scope, key))
+            Err(TooDear::new(InvalidGroup::UsesTooScattered(key.clone()), (*scope, key), state))
         } else if self.runs + self.named_runs > MERGE_USED_RUNS_MAX {
-            Err(TooDear::new(InvalidGroup::GroupTooScattered, *scope, &self.largest.1))
+            Err(TooDear::new(InvalidGroup::GroupTooScattered, (*scope, &self.largest.1), state))
         } else {
             Ok(())
         })
@@ -67,8 +67,8 @@ impl Rewrite {
 }
 
 impl TooDear {
-    fn new(reason: InvalidGroup, home: Scope, key: &str) -> Self {
+    fn new(reason: InvalidGroup, (home, key): (Scope, &str), state: &State) -> Self {
         tracing::error!(%home, key, "alarm: this right's uses are too scattered to be kept, so it is written off");
-        Self { reason, write_off: write_off(home, key) }
+        Self { reason, write_off: write_off(home, key, state.incarnation()) }
     }
 }

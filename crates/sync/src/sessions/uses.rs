@@ -23,7 +23,7 @@ use seamline_store::disk::{Result as DiskResult, Volume};
 use seamline_store::may_be_lost;
 
 use super::Trouble;
-use crate::access::{Rewrite, was_released};
+use crate::access::{ABSENT_RUNS_MAX, Rewrite, was_released};
 use crate::outbox::Outbox;
 
 /// A run of units in a right costs as much to merge as reading this many bytes.
@@ -210,6 +210,7 @@ impl Uses {
         current.state.meter.count(0, granted_runs * RUN_BYTES);
         let allowed_runs = (!is_in_doubt).then_some(allowed_runs);
         // A right that another copy has had retired may have been granted in any number of runs.
+        let is_absent = right.is_none();
         let named = check.named.add(key, right.and(allowed_runs), &Usage::default(), units);
         named.map_err(|error| error.to_string())?;
         let (row, unused) = (self.with_coming(key, row), Usage::default());
@@ -219,6 +220,9 @@ impl Uses {
             check.read += usage.runs();
         } else {
             self.is_overscattered |= check.known.add(key, allowed_runs, usage, units).is_err();
+            if is_absent && !is_in_doubt && is_surely_made_up(usage, identity, current)? {
+                return Err(InvalidGroup::UsesTooScattered(key.clone()).to_string().into());
+            }
             self.note_coming(using, row, &mut check.rewritten, current)?;
         }
         Ok(granted_runs)
@@ -250,6 +254,15 @@ fn may_be_gone(
     }
     Ok(!fail_point!("use-of-retired-right-rejected")
         && current.state.row(identity.home, &Right::retired_key(identity.device))?.count > 0)
+}
+
+/// Whether a row that is due to be written off has more runs than any of its device's retired rights had units. A write-off is
+/// for what honest copies can do, and no number of them can do that.
+fn is_surely_made_up(usage: &Usage, identity: &Identity, current: &Current) -> DiskResult<bool> {
+    let runs = [&usage.spent, &usage.handed_back, &usage.twice].map(|units| units.ranges().len());
+    let runs = runs.into_iter().max().unwrap_or(0);
+    Ok(runs > ABSENT_RUNS_MAX
+        && current.state.row(identity.home, &Right::retired_key(identity.device))?.count < runs as i64)
 }
 
 /// Every return is work for a seam, so it must come with a use.
