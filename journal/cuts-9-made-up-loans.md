@@ -26,7 +26,11 @@ Loans that it writes meanwhile go straight in, so none has to stand still. Count
 **A site's notice.** It cannot be postponed, so a unit that was out twice and came back from a slice had all the loans read in one turn. If they are more than one decision reads, the seam now leaves that unit on no sale, and writes a row that asks for the audit.
 That row is postponed as a return is, and a new leader finds it. After a restore it freezes the unit.
 
-**What is left.** A seam that was ever forced still reads them in one turn, which with thousands of loans takes over 100 ms. Its loans can have a second writer, whose late sale of a unit that is out changes no other row that a census would notice. A stale census would then free a sold unit, which is worse.
+**A forced seam.** Its loans can have a second writer, whose late sale of a unit that is out changes no other row, so it took no census, and a till could have all its loans read again and again. But that sale does raise its writer's mark.
+So an audit that has read every version notes the sum of the other writers' marks, in a row under `$reconciled/`. While the sum is the same, this leader and any later one take a census as usual. That costs one small row for each item that a forced seam has audited.
+
+**What is left.** The audit of the force itself reads them in one turn, and so does the first after more overruled decisions have come. With thousands of loans that takes over 100 ms, but no till can have it repeated.
+It rewrites loans and the item's totals together, and the item cannot be sold from until it has, so spreading it would stop that item's sales meanwhile. That was not built.
 
 The list has no bound, and is written whole. At 200,000 runs, a turn that audits it took 50 to 140 ms on a busy machine, in a build that was not fully optimised. To bound it, sales beyond it would have to wait unnoted, and their units could be
 freed and sold a third time.
@@ -38,5 +42,6 @@ A decision can hold two long lists, where it held one. A release whose seam has 
 `a_long_list_of_units_that_are_out_twice_does_not_fill_a_decision_for_each_return`, `a_list_of_units_out_twice_that_is_larger_than_a_decision_leaves_room_for_many_sales_and_their_returns`,
 `the_audit_that_a_return_brings_about_is_spread_over_decisions`, `the_audit_that_a_sites_notice_brings_about_is_spread_over_decisions` and `a_unit_is_free_just_when_no_loan_has_it_however_loans_change_while_they_are_read`.
 On real processes, `a_till_that_makes_up_many_lost_grants_is_slowed` and `a_till_that_has_split_the_list_of_units_out_twice_can_be_released`.
-`the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decisions` is expected to fail.
+At a forced seam, `the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decisions` and `no_census_misses_a_sale_that_overruled_voters_have_booked_meanwhile`.
+`the_audit_of_a_force_itself_is_spread_over_decisions` is expected to fail.
 So is `one_more_unit_that_is_out_twice_is_noted_in_a_small_decision`.

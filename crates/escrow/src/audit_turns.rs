@@ -146,6 +146,8 @@ impl Draft<'_> {
         let later = book.items_awaiting_audits().find(|name| **name > book.audit_turns.last_item);
         let name = later.or(book.items_awaiting_audits().next())?.clone();
         book.audit_turns.last_item.clone_from(&name);
-        self.charged(|draft| draft.advance_census(&name)).then_some(Obstacle::Audit(name))
+        // With no census to show for it, any charge now would cost the returns the turn that they are resumed for.
+        let is_due = !self.is_reconciled(&name) || self.charged(|draft| draft.advance_census(&name));
+        is_due.then_some(Obstacle::Audit(name))
     }
 }

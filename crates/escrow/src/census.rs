@@ -4,12 +4,13 @@
 //! gathers what is out on each in memory, as a *census*. Decisions go on meanwhile. Each loan that one writes is put into
 //! the census at once, and nothing that is read later replaces it. Any other loan is as the cut has it, whenever it is read.
 //!
-//! That rests on this leader being the loans' only writer. So a seam that was forced takes no census.
+//! That rests on this leader being the loans' only writer. So a seam that was forced takes one only if no overruled decision has
+//! come since it last put the item's loans straight. A row says when that was, so that a later leader knows too.
 
 use std::collections::BTreeMap;
 
 use seamline_core::rights::{Loan, Slice};
-use seamline_core::{Bytes, Units};
+use seamline_core::{Bytes, Units, codec};
 
 use super::book::decided_value;
 use super::{Booked, Draft, Rows};
@@ -20,6 +21,9 @@ const BYTES_MAX: usize = 256 << 10;
 const SCAN_ROWS: usize = 16;
 /// While so many are under way, other items wait.
 const CENSUSES_MAX: usize = 64;
+
+/// With an item's name after it, the row that says up to which of the other writers' decisions its loans are reconciled.
+const RECONCILED_PREFIX: &str = "$reconciled/";
 
 /// By item. Each is used for one audit.
 pub(super) type Censuses = BTreeMap<String, Census>;
@@ -61,12 +65,35 @@ fn places_out(cut: &dyn Rows, key: &str, value: Option<&Bytes>) -> Units {
 
 impl Draft<'_> {
     pub(super) fn has_census(&self, name: &str) -> bool {
-        self.book.censuses.get(name).is_some_and(Census::is_complete)
+        self.book.censuses.get(name).is_some_and(Census::is_complete) && self.is_reconciled(name)
+    }
+
+    /// What an item's row under [`RECONCILED_PREFIX`] would say if its loans were reconciled now.
+    fn reconciled_now(&self) -> Option<Bytes> {
+        let others = self.cut.decided_by_others(self.writer()).filter(|_| !self.book.is_restoring)?;
+        Some(codec::encode(&(self.writer(), others)).into())
+    }
+
+    /// Whether each of an item's loans has just one version, which only this leader has changed since it was checked.
+    pub(super) fn is_reconciled(&self, name: &str) -> bool {
+        let is_noted = |now| self.value(&[RECONCILED_PREFIX, name].concat()) == Some(now);
+        !self.was_forced() || self.reconciled_now().is_some_and(is_noted)
+    }
+
+    /// Must follow the reading of all of an item's loans, in every version.
+    pub(super) fn note_reconciled(&mut self, name: &str) {
+        if !self.is_reconciled(name)
+            && let Some(now) = self.reconciled_now()
+        {
+            // It may have been begun before the other writers' last decisions.
+            self.book.censuses.remove(name);
+            self.put(self.scope(), [RECONCILED_PREFIX, name].concat(), Some(now));
+        }
     }
 
     /// Reads some more of an item's loans. Returns whether its audit can now be made.
     pub(super) fn advance_census(&mut self, name: &str) -> bool {
-        if self.was_forced() || self.has_census(name) {
+        if !self.is_reconciled(name) || self.has_census(name) {
             return true;
         } else if self.has_read_enough_loans || !self.begin_census(name) {
             return false;

@@ -8,6 +8,7 @@ use seamline_core::protocol::RequestId;
 use seamline_core::rights::*;
 use seamline_core::*;
 
+use super::tests::{DECISIONS_KEY, decided_by_others, note_decision};
 use super::*;
 
 mod lost_seats;
@@ -41,6 +42,10 @@ impl Rows for Cut<'_> {
 
     fn row_in(&self, scope: Scope, key: &str) -> Row {
         self.0.row_in(scope, key)
+    }
+
+    fn decided_by_others(&self, writer: WriterId) -> Option<u128> {
+        Some(decided_by_others(Some(&self.row(DECISIONS_KEY)), writer))
     }
 
     fn sites(&self) -> Vec<Scope> {
@@ -127,6 +132,11 @@ impl Side {
     }
 
     fn merge(&mut self, group: Group) {
+        let is_in_books =
+            |edit: &Edit| [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX].iter().any(|it| edit.key.starts_with(it));
+        if group.edits.iter().any(is_in_books) {
+            note_decision(self.rows.get_mut(&group.home).unwrap(), group.dot);
+        }
         for Edit { scope, key, op } in &group.edits {
             self.rows.get_mut(scope).unwrap().entry(key.clone()).or_default().merge(group.dot, op);
         }

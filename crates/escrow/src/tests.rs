@@ -709,6 +709,23 @@ impl Rows for Counted<'_> {
     fn read_bytes(&self) -> usize {
         self.1.get()
     }
+
+    fn decided_by_others(&self, writer: WriterId) -> Option<u128> {
+        Some(decided_by_others(self.0.get(DECISIONS_KEY), writer))
+    }
+}
+
+/// Rows in memory have no marks. So this one has a version for each writer's last decision that a test has noted.
+pub(super) const DECISIONS_KEY: &str = "decisions";
+
+pub(super) fn note_decision(rows: &mut BTreeMap<String, Row>, dot: Dot) {
+    let op = Op::Write { replaces: Vec::new(), value: Bytes::new() };
+    rows.entry(DECISIONS_KEY.into()).or_default().merge(dot, &op);
+}
+
+pub(super) fn decided_by_others(decisions: Option<&Row>, writer: WriterId) -> u128 {
+    let dots = decisions.map(Row::dots).unwrap_or_default();
+    dots.iter().filter(|dot| dot.writer != writer).map(|dot| u128::from(dot.sequence)).sum()
 }
 
 const MADE_UP: u64 = 1000;
@@ -859,17 +876,69 @@ fn a_census_that_no_audit_has_used_does_not_grow_with_trade() {
     assert!(loans < MADE_UP + 10, "it keeps {loans} loans");
 }
 
+impl Seam {
+    /// Has another leader of the forced seam take over.
+    fn lead_forced(&mut self) {
+        self.catch_up(usize::MAX);
+        self.book = Book::new(scope(), self.book.sequence()).kept_by(WriterId([1; 10]));
+    }
+
+    /// Forces the seam, and returns how many rows the audit of that has read.
+    fn force(&mut self) -> u64 {
+        self.lead_forced();
+        let cut = Counted(&self.cut, Default::default());
+        let mut draft = self.book.draft(&cut);
+        draft.item(ITEM);
+        self.in_flight.extend(draft.finish());
+        (cut.read_bytes() / Counted::ROW_BYTES) as u64
+    }
+}
+
+#[test]
+fn the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decisions() {
+    let (mut seam, grants, _) = Seam::with_made_up_loans();
+    seam.force();
+    for grant in &grants[..2] {
+        let rows = seam.take_patiently([return_of_first(grant)].into_iter(), Moment::default());
+        assert!(rows.iter().all(|&rows| rows < MADE_UP), "one decision reads every loan");
+        seam.lead_forced();
+    }
+}
+
+/// The old voters' sale of a unit that is out changes no row but its loan, which the census has passed already.
+#[test]
+fn no_census_misses_a_sale_that_overruled_voters_have_booked_meanwhile() {
+    let (mut seam, grants, _) = Seam::with_made_up_loans();
+    let mut late = seam.values::<Loan>(CLOSED_PREFIX).remove(0);
+    seam.force();
+    let real = seam.right(1).grant;
+    seam.take_patiently(grants.iter().map(return_of_first), Moment::default());
+    assert!(!seam.item().free.contains(0));
+    seam.decide(|draft| draft.note_twice(ITEM, &(0..1).into()));
+    seam.catch_up(usize::MAX);
+    let cut = Counted(&seam.cut, Default::default());
+    let mut draft = seam.book.draft(&cut);
+    while !draft.advance_census(ITEM) {
+        draft.has_read_enough_loans = false;
+    }
+    assert!(draft.has_census(ITEM));
+    seam.in_flight.extend(draft.finish());
+
+    late.grant.number += 1 << 30;
+    let dot = Dot { writer: WriterId::of_seam(scope()), sequence: 1 << 20 };
+    let op = Op::Write { replaces: Vec::new(), value: codec::encode(&late).into() };
+    seam.cut.entry(Loan::closed_key(&late.grant)).or_default().merge(dot, &op);
+    note_decision(&mut seam.cut, dot);
+    seam.take_patiently([return_of_first(&real)].into_iter(), Moment::default());
+    assert!(!seam.item().free.contains(0), "a sold unit is on sale");
+}
+
 /// A known bug, what is left of cuts-9.
 #[test]
 #[should_panic(expected = "one decision reads every loan")]
-fn the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decisions() {
-    let (mut seam, grants, _) = Seam::with_made_up_loans();
-    seam.catch_up(usize::MAX);
-    seam.book = Book::new(scope(), seam.book.sequence()).kept_by(WriterId([1; 10]));
-    // The audit of the force itself is over.
-    seam.decide(|draft| draft.item(ITEM).is_some());
-    let rows = seam.take_patiently(grants[..1].iter().map(return_of_first), Moment::default());
-    assert!(rows.iter().all(|&rows| rows < MADE_UP), "one decision reads every loan");
+fn the_audit_of_a_force_itself_is_spread_over_decisions() {
+    let (mut seam, ..) = Seam::with_made_up_loans();
+    assert!(seam.force() < MADE_UP, "one decision reads every loan");
 }
 
 #[test]
