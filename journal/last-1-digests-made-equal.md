@@ -15,8 +15,9 @@ The sum is still of the fingerprints as they are stored, so a copy or a backup a
 
 **What is left.** The key cannot change, since old fingerprints are kept. Whoever has had a server's identity file knows it for good, and with a tampered device can do the search as before.
 
-Two sums that need no secret were weighed, and neither was built or measured. A lattice sum is about 2 KiB, in the record that each step writes for each scope. A hash of it would not do in gossip while a scope is in doubt,
-since hosts then add to each other's sums. A sum of points on a curve is 32 bytes, but costs some tens of microseconds for each group on the store's thread, in every merge and replay.
+Two sums that need no secret were weighed, and neither was built. A lattice sum is about 2 KiB, in the record that each step writes for each scope. A hash of it would not do in gossip while a scope is in doubt,
+since hosts then add to each other's sums. A sum of points on a curve is 32 bytes, and would close this. Measured by itself, with Ristretto, it costs 9.5 µs for each fingerprint, at best.
+That would be paid on the store's thread, for each group in each of its scopes, in every merge, replay, copy, scrub and sweep. It also changes the format and adds a dependency.
 
 **Cost.** The format changes, and so does `server-N.pem`: an older one is refused. Each fingerprint hashes 16 more bytes.
 

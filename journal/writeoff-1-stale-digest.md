@@ -5,7 +5,7 @@ Unchanged, it takes a removal of over 4,096 versions, and a checkpoint before an
 
 **Cause.** A step stored a scope's digest only with a mark. One that only deleted doomed versions had none, so the rows on the disk moved on and the digest there did not.
 
-**Fix.** Such a step stores it too. With the same change to the simulator, those 150 seeds then passed.
+**Fix.** Such a step stores it too. With the same change to the simulator, those 150 seeds then passed, and so did 600 others.
 
 **Cost.** One small write in each such step.
 
