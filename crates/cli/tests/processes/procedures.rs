@@ -225,6 +225,25 @@ async fn no_command_succeeds_by_leaving_out_a_devices_home() {
 }
 
 #[tokio::test]
+async fn a_name_is_refused_while_a_home_is_out_of_reach_whatever_directory_has_made_the_tokens() {
+    let mut cluster = Cluster::start(6).await;
+    fs::create_dir(cluster.path("copy")).unwrap();
+    for name in ["cluster.toml", "authority.pem"] {
+        fs::copy(cluster.path(name), cluster.path("copy").join(name)).unwrap();
+    }
+    let _stolen = cluster.device("till", south()).await;
+    let namesake = cluster.bare_device("namesake", cluster.token("till", north()).await).await;
+    let is_listed = async || cluster.order("devices").await.matches("till").count() == 2;
+    eventually("both to be listed", is_listed).await;
+    for server in [4, 5, 6] {
+        cluster.kill(server).await;
+    }
+    let advice = format!("give its id, {}", namesake.identity().device);
+    assert_fails(&mut cluster.command("cluster", "revoke till --cluster copy"), &advice).await;
+    assert!(!cluster.order("devices").await.contains("revoked"));
+}
+
+#[tokio::test]
 async fn a_replacement_ends_when_its_drain_is_called_off() {
     let mut cluster = Cluster::start(6).await;
     // With no quorum, the south's seam cannot be handed over.
