@@ -1,10 +1,11 @@
 //! Units come back from a till that is out of reach: by an operator's word, or by a refund that outruns its sale.
 
-use seamline_device::Error;
+use seamline_device::{Device, Error};
 use serde_json::json;
 
 use crate::harness::*;
 use crate::placement::{FORCE, change};
+use crate::stolen_servers::until_known;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lost_devices_units_are_released_after_a_warning_and_a_sale_that_turns_up_raises_the_alarm() {
@@ -77,6 +78,69 @@ async fn a_release_that_two_hosts_carry_out_raises_no_alarm() {
     for host in [1, 2] {
         assert_eq!(cluster.report(host).await.unwrap().status.counters.double_spends, 0);
     }
+}
+
+/// The till's last group is accepted on one side of a partition, and it is then released on both.
+async fn alarms_of_a_release_at_hosts_that_differ(last: impl AsyncFnOnce(&Device)) -> String {
+    let cluster = Cluster::start(5).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    stock_up(&cluster.operator("stocker", north()).await, north()).await;
+    let lost = cluster.device_at("lost", north(), 2).await;
+    let id = lost.identity().device.to_string();
+    hold_shirts(&lost, north(), 5).await;
+    hold_shirts(&lost, tour(), 10).await;
+    cluster.let_reach(&lost, &[]);
+    last(&lost).await;
+    cluster.order("revoke lost").await;
+    let listing = format!("release {id} --cluster . --proxy {}", cluster.proxy_for("operator"));
+    for host in [1, 2] {
+        cluster.let_name_reach("operator", &[host, host + 3]);
+        eventually("a host to list the units", async || {
+            let listed = cluster.command("cluster", &listing).output().await.unwrap();
+            String::from_utf8_lossy(&listed.stdout).contains("10 tour:shirt")
+        })
+        .await;
+    }
+    until_known(&cluster, &[1, 2, 3]).await;
+    cluster.set_linked(&[1, 4], &[2, 3, 5], false);
+    cluster.let_reach(&lost, &[2]);
+    let listing = format!("quarantine {id} --json");
+    eventually("its group", async || !change(&cluster, &listing).await.trim().is_empty()).await;
+    lost.close().await;
+    change(&cluster, &format!("accept {id}")).await;
+    for host in [2, 1] {
+        cluster.let_name_reach("operator", &[host, host + 3]);
+        change(&cluster, &format!("release {id} {FORCE}")).await;
+    }
+    cluster.set_linked(&[1, 4], &[2, 3, 5], true);
+    let mut witnesses = Vec::new();
+    for host in 1..=3 {
+        witnesses.push(cluster.device_at(&format!("witness-{host}"), north(), host).await);
+        bump(witnesses.last().unwrap(), north(), "healed").await;
+    }
+    for witness in &witnesses {
+        until_count(witness, north(), "healed", 3).await;
+    }
+    office.until_stock("tour", "shirt", json!({ "free": 10, "held": 0 })).await;
+    cluster.alarms().await
+}
+
+/// One host has released the unit that was sold, so that much is a true alarm.
+#[tokio::test]
+async fn a_release_at_hosts_that_differ_raises_the_alarm_for_no_unit_that_was_only_released() {
+    let sell = async |lost: &Device| drop(sell_held_shirt(lost, tour()).await);
+    let alarms = alarms_of_a_release_at_hosts_that_differ(sell).await;
+    assert_eq!(alarms.matches("Double Spend: lost").count(), 1, "{alarms}");
+    assert!(alarms.contains(" 1 unit ") && !alarms.contains("north:shirt"), "{alarms}");
+}
+
+/// The known bug orders-1.
+#[tokio::test]
+#[should_panic(expected = "it has sold nothing")]
+async fn a_release_of_units_that_their_till_has_handed_back_raises_no_alarm() {
+    let hand_back = async |lost: &Device| drop(lost.hand_back(tour(), "shirt").await.unwrap());
+    let alarms = alarms_of_a_release_at_hosts_that_differ(hand_back).await;
+    assert!(!alarms.contains("Double Spend"), "it has sold nothing: {alarms}");
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@
 //! | `$unmatched/<grant>` | the item | the seam | the units of refunds that found no loan, in case the grant was lost with a cut, or its item is lost |
 //! | `$right/<grant>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$trusted/$right/<grant>` | the holder | a server | the [`crate::Usage`] that it took on trust, of a right that may be lost with a cut |
+//! | `$released/$right/<grant>` | the holder | a server | the [`crate::Usage`] that it has made for a lost device, on an operator's word |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
 //! | `$notice/<item> <scope>/<sequence>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
@@ -54,8 +55,8 @@ pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use parties::Parties;
 pub use right::{
     CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns,
-    REFUND_PREFIX, RELAYED_REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, SeatPrint, Spend,
-    TRUSTED_PREFIX,
+    REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASED_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right,
+    SeatPrint, Spend, TRUSTED_PREFIX,
 };
 pub use scatter::Scatter;
 pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};

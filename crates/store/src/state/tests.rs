@@ -409,6 +409,26 @@ fn no_use_on_trust_hides_another_of_the_same_unit() {
 }
 
 #[test]
+fn releases_that_overlap_raise_the_alarm_only_for_a_unit_that_was_sold_in_any_order() {
+    let release =
+        |host, units: Units| group(dot(host, 1), [(Right::released_key(&lost_right()), Op::HandBack(units))]);
+    let seam = |sequence, op| group(dot(9, sequence), [(lost_right(), op)]);
+    let grant = seam(1, Op::Write { replaces: Vec::new(), value: "granted".into() });
+    let sale = use_of_lost_right(1, Op::Spend((0..1).into(), Vec::new()));
+    let groups = [sale, release(7, (1..4).into()), release(8, (0..4).into()), seam(2, Op::Retire)];
+    // The retirement rests on the release that has not seen the sale.
+    let orders = [[0, 1, 2, 3], [0, 2, 1, 3], [0, 2, 3, 1], [2, 0, 1, 3], [2, 0, 3, 1], [2, 3, 0, 1]];
+    let digests = orders.map(|order| {
+        let mut host = Host::new(Incarnation::FIRST);
+        host.merge(std::slice::from_ref(&grant));
+        let counted: u64 = order.iter().map(|&it| host.merge(&groups[it..=it]).double_spends).sum();
+        assert_eq!((counted, host.row(&lost_right()).usage.unwrap().twice), (1, (0..1).into()), "{order:?}");
+        host.digest()
+    });
+    assert!(digests.iter().all(|digest| *digest == digests[0]));
+}
+
+#[test]
 fn a_write_off_leaves_the_same_few_runs_wherever_it_comes_among_a_rights_uses() {
     let seam = |sequence, op| vec![group(dot(9, sequence), [(lost_right(), op)])];
     let taker = Host::new(Incarnation::FIRST);

@@ -1,18 +1,18 @@
 //! Putting the units of a lost device back on sale, on an operator's word that it did not sell them.
 //!
-//! A host of the device's home makes the hand-backs that the device would have made, under a dot that no device has. So nothing
+//! A host of the device's home makes the hand-backs that the device would have made, under a dot of its own. So nothing
 //! else needs a rule for this. If a sale of a released unit turns up after all, it is the second use of that unit: both
 //! are kept, and the right raises the alarm.
 //!
-//! A command that loses its host asks another, and the first may still deliver. So the dot comes of what the group says, and
-//! the two are merged once.
+//! A command that loses its host asks another, and the first may still deliver. The two need not have seen the same rights
+//! and sales. So a hand-back goes by way of a [row of its own](Right::released_key), which passes each unit on only once.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use seamline_cluster::{Current, Progress, Ruling};
 use seamline_core::rights::{Grant, Return, Right};
-use seamline_core::{DeviceId, Dot, Edit, Identity, Op, Scope, Units, WriterId, codec};
+use seamline_core::{DeviceId, Edit, Identity, Op, Scope, Units, codec};
 use seamline_store::disk::Result;
 use seamline_store::{State, may_be_lost};
 use serde::{Deserialize, Serialize};
@@ -80,7 +80,11 @@ pub(super) fn release(
     let (mut edits, mut bytes) = (Vec::new(), 0);
     let Page { rights, next } = unsold_rights(home, device, after.as_deref(), current)?;
     for (grant, units) in rights {
-        let using = Edit { scope: home, key: grant.right_key(), op: Op::HandBack(units.clone()) };
+        let using = Edit {
+            scope: home,
+            key: Right::released_key(&grant.right_key()),
+            op: Op::HandBack(units.clone()),
+        };
         let pair = [Return::new(grant, units, true).edit(), using];
         bytes += codec::encoded_len(&pair);
         edits.extend(pair);
@@ -93,10 +97,7 @@ pub(super) fn release(
         return Ok(DeviceAnswer::Release(progress, next));
     }
     edits.push(Edit { scope: home, key: released_key(device), op: Op::Add(1) });
-    // With the count, no such dot can have been merged already.
-    let said = codec::encode(&(current.state.row(home, &released_key(device))?.count, &edits));
-    let dot = Dot { writer: WriterId::of_seam(home).derive("release", &said), sequence: 1 };
-    clerk.release = Some((home, edits, Some(dot)));
+    clerk.release = Some((home, edits));
     Ok(DeviceAnswer::Release(Progress::Submitted, after))
 }
 
@@ -140,7 +141,7 @@ pub(super) fn refund(
             edits.push(edit);
         }
     }
-    clerk.release = (!edits.is_empty()).then_some((home, edits, None));
+    clerk.release = (!edits.is_empty()).then_some((home, edits));
     Ok(DeviceAnswer::Refund(Progress::Agreed))
 }
 
@@ -161,7 +162,11 @@ fn unsold_rights(home: Scope, device: DeviceId, after: Option<&str>, current: &C
             && !left.is_empty()
             && !may_be_lost(stored.key, current.topology.incarnation)
         {
-            page.rights.push((right.grant, left));
+            // A right that a lost cut brings after its release shows none of that, and would be released for ever.
+            let released =
+                current.state.row(home, &Right::released_key(stored.key))?.usage.unwrap_or_default();
+            let left = &left - &released.handed_back;
+            page.rights.extend((!left.is_empty()).then_some((right.grant, left)));
         }
         page.next = (read_bytes() >= PAGE_BYTES).then(|| stored.key.to_owned());
         Ok(if page.next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
