@@ -8,6 +8,6 @@ The next command from the first directory, even `show` or `backup`, overwrote `c
 **Fix.** It also goes by what the file says. A cluster never forgets a ruling, an edition or a shut-out, so one that it lacks was lost. No command overwrites such a file until its orders are noted for repeating, and `show` says that they wait.
 That also covers a force of the root from another copy of the directory.
 
-**Cost.** If the cluster's version is no lower than the file's, a device that it has as reinstated stays so, even if the lost revocation came after that reinstatement. The file does not say which came first. Nor is a lost edition repeated over one with a later name.
+**Cost.** A lost edition is not repeated over one with a later name. A reinstatement from before the lost revocation hid it, which was [orders-2](orders-2-revoked-again.md).
 
 **Test.** `lost_rulings::orders_that_a_rollback_loses_are_repeated_although_the_cluster_has_changed_more_since`.

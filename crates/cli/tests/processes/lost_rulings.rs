@@ -151,6 +151,20 @@ async fn orders_that_a_rollback_loses_are_repeated_although_the_cluster_has_chan
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_revocation_is_repeated_although_its_device_had_been_reinstated_before() {
+    let mut cluster = Cluster::start_with(3, WIDE).await;
+    let devices = enrol_two(&cluster).await;
+    change(&cluster, "revoke lost").await;
+    change(&cluster, "reinstate lost").await;
+    let due = lose_orders_and_outrun_them(&mut cluster, &devices).await;
+    change(&cluster, "devices").await;
+    assert_eq!(access(&cluster, &devices).await, due);
+
+    output_of(&mut cluster.command("cluster", "reinstate lost --cluster copy")).await;
+    assert!(change(&cluster, "devices").await.contains("reinstated"), "a later reinstatement is no loss");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_keeps_orders_that_a_rollback_had_lost_before_the_backup() {
     let mut cluster = Cluster::start_with(3, WIDE).await;
     let devices = enrol_two(&cluster).await;
