@@ -3,6 +3,8 @@
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+use seamline_core::rights::{SeatMap, Supply};
+use seamline_device::{Basket, Need, Outcome};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -106,6 +108,28 @@ async fn a_party_that_fits_on_held_seats_sits_there() {
     hold(&mut till, "H").await;
     let answer = sell_once(&mut till, &[2, 3].map(together)).await;
     assert_has(&answer, json!({ "lines": [{ "seats": ["G", "H"] }, { "seats": ["A", "B", "C"] }] }));
+}
+
+/// Each party needs one free seat, and there are two. The claims must overlap, so there are many rounds.
+#[tokio::test]
+async fn nobody_is_refused_for_the_held_seats_of_a_party_ahead() {
+    let cluster = Cluster::start(3).await;
+    let till = cluster.operator("till", north()).await;
+    for item in (0..30).map(|round| format!("hall-{round}")) {
+        let seats = Supply::Seats(SeatMap(vec![labels(&[10, 11, 12, 13]), labels(&[20, 21, 22, 23])]));
+        eventually("a hall", async || till.create_item(north(), &item, seats.clone()).await.is_ok()).await;
+        let held = Need::seats(north(), &item, labels(&[10, 11, 12, 20, 21, 22]));
+        eventually("a hold", async || till.hold(held.clone(), PATIENCE).await.unwrap().is_ok()).await;
+        let sell = async |size| {
+            let basket = Basket::new([Need::together(north(), &item, size)]).wait(PATIENCE);
+            till.spend(basket, |transaction, _| transaction.add(north(), "sold", 1)).await.unwrap()
+        };
+        // This has its router cache the item.
+        assert!(matches!(sell(5).await, Outcome::Refused(_)));
+        for outcome in <[_; 2]>::from(tokio::join!(sell(4), sell(4))) {
+            assert!(matches!(outcome, Outcome::Confirmed(_)), "{item} has room for both: {outcome:?}");
+        }
+    }
 }
 
 /// A seat is ten times its row, plus its place in that.

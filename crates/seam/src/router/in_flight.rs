@@ -65,12 +65,14 @@ impl InFlight {
 
     pub fn add_units(&mut self, number: RequestNumber, claimant: Claimant, claim: &Claim) {
         if !claim.for_later {
+            // Parties may sit mostly on their till's own seats, and nobody is to be refused for those.
+            let units = claim.want.count_min();
             let tallies = self.tallies.entry(claim.item.clone()).or_default();
             let own = tallies.entry(Whose::Device(claimant.device)).or_default();
-            own.add(number, claim.want.count());
+            own.add(number, units);
             if own.units_after(None) <= PARTY_UNITS_MAX {
                 let whose = if claim.is_pending { Whose::PendingSales } else { Whose::Customers };
-                tallies.entry(whose).or_default().add(number, claim.want.count());
+                tallies.entry(whose).or_default().add(number, units);
             }
         }
     }
