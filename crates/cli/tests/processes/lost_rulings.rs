@@ -1,5 +1,6 @@
 //! A force or a restore loses the cluster's last orders. The operator's directory remembers those about devices.
 
+use std::cell::Cell;
 use std::fs;
 
 use seamline_core::{DeviceId, Permissions, Role};
@@ -112,6 +113,29 @@ async fn the_orders_that_a_force_loses_are_repeated_although_its_command_was_kil
 
     change(&cluster, &format!("reinstate {}", devices[0])).await;
     assert!(change(&cluster, "devices").await.contains("reinstated"), "it is repeated only once");
+}
+
+/// An order must be recorded while a `show` is under way, so there are many rounds.
+#[tokio::test]
+async fn show_does_not_take_another_commands_new_order_for_a_lost_one() {
+    let cluster = Cluster::start(3).await;
+    let has_ended = Cell::new(false);
+    let ordering = async {
+        for round in 0..40 {
+            let role = format!("[role.role-{}]\nread = [\"@home:{round}/\"]\n", round % 8);
+            fs::write(cluster.path("roles.toml"), role).unwrap();
+            cluster.order("set-roles roles.toml").await;
+        }
+        has_ended.set(true);
+    };
+    let showing = async || {
+        while !has_ended.get() {
+            let output = cluster.command("cluster", "--cluster . show").output().await.unwrap();
+            let warnings = String::from_utf8_lossy(&output.stderr);
+            assert!(!warnings.contains("lost orders"), "{warnings}");
+        }
+    };
+    tokio::join!(ordering, showing(), showing(), showing());
 }
 
 fn copy_the_directory(cluster: &Cluster) {
