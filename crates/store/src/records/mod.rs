@@ -28,6 +28,11 @@ pub struct Place {
 }
 
 impl Place {
+    /// Where the record begins.
+    pub fn spot(self) -> Spot {
+        (self.file, self.offset.into())
+    }
+
     /// Whether the record is the first of its file.
     pub fn opens_file(self) -> bool {
         self.offset as usize == HEADER_BYTES
@@ -128,7 +133,7 @@ impl Records {
     }
 
     pub fn read(&self, place: Place) -> Result<Vec<u8>> {
-        let spot = (place.file, place.offset.into());
+        let spot = place.spot();
         let mut bytes = self.files.read(spot.0, spot.1, FRAME_BYTES + place.length as usize)?;
         if !matches!(frame::read_record(spot, &bytes), Found::Intact(body) if body.len() == place.length as usize)
         {

@@ -331,6 +331,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("damaged-logs-count-as-sound", voters::two_damaged_seam_logs_stop_the_seam_until_it_is_forced, &[NoOversell]),
     // But they have lost nothing while they were only filling with batches.
     Guard::scene("batches-put-the-lull-off", voters::one_bad_bit_among_the_batches_of_each_quiet_seam_log_stops_nothing, &[Progress]),
+    // Nor has a log whose tail is garbled, because an earlier tail was, which has since been synced.
+    Guard::scene("old-gap-counts-against-a-garbled-tail", voters::tails_garbled_one_after_another_are_not_a_second_lost_disk, &[Progress]),
     // A leader that waits in vain for an earlier decision is not repaired.
     Guard::scene("stuck-seam-is-repaired", voters::a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced, &[Alarm]),
     // The seams' log keeps the batches that its decisions come after.

@@ -61,6 +61,20 @@ impl Folder {
         }
     }
 
+    /// How many bytes at the end of the last file are not durable.
+    pub fn unsynced_bytes(&self) -> usize {
+        self.files.values().last().map_or(0, |file| file.bytes.len() - file.synced)
+    }
+
+    /// A power cut that garbles one of those bytes, and keeps all else.
+    pub fn garble_unsynced(&mut self, offset: usize) {
+        if let Some(file) = self.files.values_mut().last() {
+            file.bytes[file.synced + offset] ^= 0xff;
+        }
+        self.begin_sync();
+        self.end_sync();
+    }
+
     /// Flips one bit anywhere.
     pub fn flip_bit(&mut self, dice: &mut Dice) {
         let mut files: Vec<_> = self.files.values_mut().filter(|file| !file.bytes.is_empty()).collect();

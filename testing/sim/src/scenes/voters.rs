@@ -516,6 +516,43 @@ pub(crate) fn two_damaged_seam_logs_stop_the_seam_until_it_is_forced() -> Verdic
     audit(&mut world, false)
 }
 
+/// The power fails as a voter starts, and garbles its seam log so far into what the start had written and not synced.
+fn garble_a_start(world: &mut World, voter: ServerId, percent: usize) -> Verdict {
+    world.stop_server(voter, Duration::ZERO);
+    world.hosts[&voter].volumes.seams.borrow_mut().lose_unsynced();
+    machine(world, voter).seam_sync_delay = ms(1000);
+    world.run_for(ms(2))?;
+    world.stop_server(voter, Duration::ZERO);
+    machine(world, voter).seam_sync_delay = Duration::ZERO;
+    let mut log = world.hosts[&voter].volumes.seams.borrow_mut();
+    let offset = log.unsynced_bytes() * percent / 100;
+    log.garble_unsynced(offset);
+    Ok(())
+}
+
+/// The first tails are still in the log when the last is garbled, and have by then been synced. Only one disk has lost anything.
+#[cfg_attr(test, test)]
+pub(crate) fn tails_garbled_one_after_another_are_not_a_second_lost_disk() -> Verdict {
+    for percent in (5..100).step_by(10) {
+        let mut world = site_with_stock(0)?;
+        world.with_app(0, |app| app.insist(0, 1))?;
+        come_to_rest(&mut world)?;
+        world.replace_disk(THIRD, Default::default(), ms(2000));
+        // Each start begins a file, and old files go one at a tick.
+        for _ in 0..20 {
+            garble_a_start(&mut world, FIRST, percent)?;
+        }
+        // Long enough for a lull's record to say that all those are synced.
+        world.run_for(ms(400))?;
+        garble_a_start(&mut world, FIRST, percent)?;
+        world.run_for(ms(10_000))?;
+        Rule::Progress.require(is_led(&world), || "the seam waits for an operator".into())?;
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+    }
+    Ok(())
+}
+
 /// Whichever record is bad, another has the same.
 #[test]
 fn one_bad_bit_in_each_quiet_seam_log_stops_nothing() -> Verdict {
