@@ -875,7 +875,8 @@ fn a_till_that_makes_up_sales_of_lost_seats_fills_only_its_own_row() {
         side.upload(made_up_word(&Grant { number, ..grant.clone() }, (0..10_000).into(), &labels));
     }
     let rows = side.rows[&root()].scan(LOST_SEATS_PREFIX);
-    assert!(codec::encoded_len(&rows) < 5 << 18);
+    // Two sales, and their count.
+    assert!(rows.len() == 3 && codec::encoded_len(&rows) < 5 << 18);
     side.upload(word);
     assert!(side.change(StockChange::Add(row("C B"))));
     assert_eq!(["B", "C"].map(|seat| sells(&mut side, seat)), [false, true]);

@@ -99,6 +99,50 @@ fn one_device_can_have_sold_all_of_a_lost_map_whatever_its_item_is_called() {
     assert_eq!(free, Some(0), "sold seats are on sale again");
 }
 
+/// A known bug, waiting-2.
+#[test]
+#[should_panic(expected = "a sold seat is on sale again")]
+fn and_it_can_have_sold_and_refunded_the_map_twice_before() {
+    let (mut side, seats) = (Side::empty(None), SEATS_MAX as u64);
+    side.restore();
+    let labels = Vec::from_iter((0..seats).map(|it| it.to_string())).join(" ");
+    for grant in [1, 2].map(|number| lost_grant(ITEM, number)) {
+        side.send(made_up_word(&grant, (0..seats).into(), &labels));
+        side.send(vec![Return::new(grant, (0..seats).into(), false).refund_edit()]);
+    }
+    side.send(sale_of_numbered_seat(&lost_grant(ITEM, 3), 0));
+    side.create(ITEM, numbered_seats(seats));
+    side.send(Vec::new());
+    assert!(side.change(StockChange::ReleaseAll));
+    assert!(sells(&mut side, "1"));
+    assert!(!sells(&mut side, "0"), "a sold seat is on sale again");
+}
+
+/// A known bug, waiting-3.
+#[test]
+#[should_panic(expected = "sold seats stay on sale for")]
+fn late_sales_are_not_held_up_although_their_seats_were_added_again_in_another_order() {
+    const SEATS: u64 = 3000;
+    let mut side = Side::with(row("A"));
+    side.restore();
+    assert!(side.change(StockChange::Add(numbered_seats(SEATS))));
+    side.send((0..SEATS).flat_map(|seat| sale_of_numbered_seat(&lost_grant(ITEM, 1), seat)).collect());
+    let seconds = side.read_bytes >> 21;
+    assert!(seconds < 3, "sold seats stay on sale for {seconds} s");
+}
+
+/// A known bug, waiting-4. The limit is that of `a_till_that_makes_up_sales_of_lost_seats_fills_only_its_own_row`.
+#[test]
+#[should_panic(expected = "one till's sales take")]
+fn a_till_that_makes_up_sales_of_single_seats_gets_no_more_room() {
+    let (mut side, seats) = (Side::empty(None), SEATS_MAX as u64);
+    side.restore();
+    let sale = |number| sale_of_numbered_seat(&lost_grant(ITEM, number), number % seats);
+    side.send((1..=2 * seats).flat_map(sale).collect());
+    let bytes = codec::encoded_len(&side.rows[&root()].scan(LOST_SEATS_PREFIX));
+    assert!(bytes < 5 << 18, "one till's sales take {bytes} bytes");
+}
+
 #[test]
 fn a_sale_that_one_epoch_has_booked_and_refunded_is_not_booked_again_for_the_other() {
     for is_booked_by_old in [true, false] {
