@@ -20,7 +20,7 @@ We also weighed a fingerprint of the whole map in each grant. That tells that th
 - The encodings of a spend and of a return change: one more byte each, and six for each seat. So one group can sell about 87,000 seats at most, which is eight of the largest maps. A larger sale fails at commit.
 - Each creation or restock looks for waiting sales. A request for several items is refused as too large if over 2 MiB waits for them.
 - A device can have only so many sales waiting for one item, and they keep no other device's out. That bound, and the rows of sales and refunds, have changed since: see [labels-1](labels-1-late-sales-held-up.md), [labels-2](labels-2-honest-sales-dropped.md) and [labels-3](labels-3-refunds-of-an-item-to-come.md).
-- The alarm for a seat with two buyers is now the seam's. It names the item, and the stock report names the seat. It no longer names the two orders.
+- The alarm for a seat with two buyers is now the seam's. It names the item, and [since then](waiting-5-alarm-names-no-seat.md) the seat. It no longer names the two orders.
 
 Seats whose sale is lost too, and counted stock that is added again, rest on the operator's word. A seat that was withdrawn before its sale arrived stays withdrawn, and its ticket has an alarm that says so.
 

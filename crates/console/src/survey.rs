@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::{KeyedRow, Read};
-use seamline_core::rights::{RIGHT_PREFIX, Right, Slice, TWICE_PREFIX};
+use seamline_core::rights::{RIGHT_PREFIX, Right, SeatMap, Slice, TWICE_PREFIX};
 use seamline_core::{DeviceId, Scope, Shape, Units, codec};
 use seamline_device::{Entry, Need, PendingRow, PendingState};
 use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve};
@@ -38,6 +38,8 @@ const ATTENTION_SPAN: Duration = Duration::from_secs(5);
 const AUDIT_LIFE: Duration = Duration::from_secs(30);
 /// How many of each kind are kept for a scope. The rest are only counted.
 const EXAMPLES_MAX: usize = 50;
+/// How many of an item's seats that are out twice are named.
+const SEATS_NAMED_MAX: usize = 10;
 /// How many tickets one step reads in full.
 const STEP_TICKETS: usize = 200;
 /// How many ended lines of one sale are remembered. Only a forger gives a sale more, and the audit names that one.
@@ -83,6 +85,8 @@ pub(crate) struct OutTwice {
     pub scope: Scope,
     pub item: String,
     pub units: u64,
+    /// The labels of the first few, if they are seats. Two orders for one seat may have other numbers for it.
+    pub seats: Vec<String>,
 }
 
 pub(crate) struct DoubleSpend {
@@ -383,7 +387,7 @@ impl Surveyor<'_> {
     }
 
     async fn out_twice(&mut self) -> Result<Examples<OutTwice>, Error> {
-        let (read_scope, mut found) = (self.scope, Examples::default());
+        let (read_scope, mut found, mut can_name) = (self.scope, Examples::default(), true);
         let read =
             Read { scope: read_scope, keys: Vec::new(), prefixes: vec![TWICE_PREFIX.into()], after: None };
         for entry in self.console.read_all(read).await? {
@@ -391,10 +395,36 @@ impl Surveyor<'_> {
                 && let Some(Ok(units)) = entry.value().map(codec::decode::<Units>)
             {
                 let (scope, item) = Slice::parse_name(name).unwrap_or((read_scope, name));
-                found.add(OutTwice { scope, item: item.to_owned(), units: units.len() });
+                let mut seats = Vec::new();
+                if can_name && found.count < EXAMPLES_MAX {
+                    // The alarm stands although the map is out of reach, and the others do not each wait for theirs.
+                    let named = self.labels(name, &units).await;
+                    (can_name, seats) = (named.is_ok(), named.unwrap_or_default());
+                }
+                found.add(OutTwice { scope, item: item.to_owned(), units: units.len(), seats });
             }
         }
         Ok(found)
+    }
+
+    /// The labels of the first of some units, if this scope keeps their item and that has seats.
+    async fn labels(&self, name: &str, units: &Units) -> Result<Vec<String>, Error> {
+        let mut places = vec![(self.scope, name)];
+        if self.console.lines.topology().stock_scopes.contains(&self.scope) {
+            // It has a map of its own only once seats have been added.
+            places.extend(Slice::parse_name(name));
+        }
+        for (scope, name) in places {
+            let read = Read { scope, keys: vec![SeatMap::key(name)], prefixes: Vec::new(), after: None };
+            let entries = self.console.read_all(read).await?;
+            if let Some(SeatMap(rows)) =
+                entries.iter().find_map(|it| codec::decode(&it.row.decided()?.value).ok())
+            {
+                let seats = rows.into_iter().flatten().zip(0..).filter(|(_, unit)| units.contains(*unit));
+                return Ok(seats.map(|(label, _)| label).take(SEATS_NAMED_MAX).collect());
+            }
+        }
+        Ok(Vec::new())
     }
 
     async fn walk_to(&mut self, landmark: Landmark, visit: impl FnMut(KeyedRow)) -> Result<(), Error> {

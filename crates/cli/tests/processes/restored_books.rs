@@ -273,12 +273,15 @@ async fn deliver_late_sales(cluster: &Cluster, till: &mut Staff) {
     }
 }
 
-/// Waits until the only alarms are for one seat of each of these items, which has two buyers.
+/// Waits until the only alarms are for seat 3A of each of these items, which has two buyers.
 async fn until_sold_twice(cluster: &Cluster, items: &[&str]) {
     eventually("the alarms", async || {
         let shown = cluster.alarms().await;
         println!("{shown}");
-        let is_named = |item| shown.contains(&format!("Double Spend: {item}. 1 unit may have two buyers"));
+        let is_named = |item| {
+            let start = format!("Double Spend: {item}. 1 unit may have two buyers");
+            shown.lines().any(|it| it.contains(&start) && it.contains("Look for 3A in"))
+        };
         shown.starts_with(&format!("Alarms: {}\n", items.len())) && items.iter().all(is_named)
     })
     .await;
@@ -292,6 +295,15 @@ async fn a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sa
     office.sell("again", &both_seats_3a()).await;
     deliver_late_sales(&cluster, &mut till).await;
     until_sold_twice(&cluster, &["north:arena", "tour:final"]).await;
+
+    // The two orders have other numbers for the seat, so only its label finds both.
+    let orders = output_of(&mut cluster.command("export", "north --cluster . --orders - --format csv")).await;
+    for item in ["north,arena", "tour,final"] {
+        let found =
+            Vec::from_iter(orders.lines().filter(|it| it.contains(&format!(r#"{item},1,"[""3A""]""#))));
+        let [again, late] = found[..] else { panic!("{orders}") };
+        assert!(again.starts_with(&sale("again")) && late.starts_with(&sale("late")), "{orders}");
+    }
 
     till.until(json!({ "op": "refund", "sale": sale("late") }), json!({})).await;
     eventually("the alarms to end", async || cluster.alarms().await.starts_with("Alarms: 0\n")).await;
@@ -485,4 +497,36 @@ async fn a_made_up_sale_of_a_seat_that_there_never_was_takes_no_new_seat_off_sal
     office.until(json!({ "op": "add_stock", "key": "row 9", "items": items }), json!({})).await;
     office.until_stock("north", "arena", json!({ "free": 3, "sold": 1 })).await;
     eventually("the alarm", async || cluster.alarms().await.contains("Stock Without Order: raw.")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_audit_is_not_held_up_by_a_whole_map_of_tickets_from_before_a_restore() {
+    let mut cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    let mut labels = Vec::from_iter((0..10_000).map(|it| format!("s{it}")));
+    let create = |labels: &[String]| {
+        let items = json!([{ "item": "big", "seats": Vec::from_iter(labels.chunks(100)) }]);
+        json!({ "op": "create_items", "scope": "north", "items": items })
+    };
+    till.until(create(&labels), json!({})).await;
+    till.until(json!({ "op": "hold", "item": "big", "count": 10_000 }), json!({ "outcome": "held" })).await;
+    till.go_offline(&cluster).await;
+    for label in &labels {
+        till.sell(label, &[json!({ "item": "big", "seats": [label], "price": 1 })]).await;
+    }
+    restore_all(&mut cluster, 3, "old").await;
+    till.go_online(&cluster, &[1]).await;
+    till.sync().await;
+    till.until(json!({ "op": "fetch", "prefixes": ["$return/"] }), json!({ "rows": [] })).await;
+    labels.reverse();
+    till.until(create(&labels), json!({})).await;
+    till.until_stock("north", "big", json!({ "sold": 10_000 })).await;
+
+    // The limit is on processor time, which a busy machine does not use up.
+    let mut status = tokio::process::Command::new("sh");
+    status.args(["-c", r#"ulimit -t 20 && exec "$0" status alarms --cluster "$1""#, SEAMLINE]);
+    let shown = output_of(status.arg(cluster.path(".")).kill_on_drop(true)).await;
+    assert!(shown.starts_with("Alarms: 0\n") && !shown.contains("Not searched"), "{shown}");
 }

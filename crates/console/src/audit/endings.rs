@@ -57,8 +57,11 @@ impl Auditor<'_> {
         let places = ended.iter().flat_map(|(_, spend)| self.loan_places(&spend.grant)).collect();
         let rows = self.read_rows_from(sources, places).await?;
         for (_, Spend { grant, units, .. }) in &mut ended {
-            let out =
-                self.loans(grant, &rows).into_iter().map(|loan| loan.out).reduce(|one, other| &one & &other);
+            let out = self
+                .loans(grant, &rows)
+                .into_iter()
+                .map(|loan| loan.out.clone())
+                .reduce(|one, other| &one & &other);
             *units = &*units & &out.unwrap_or_default();
         }
         ended.retain(|(_, spend)| !spend.units.is_empty());

@@ -4,18 +4,45 @@
 //! and their loan. Counted units may have been added after the backup, so `unbooked` checks their sum.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use seamline_core::rights::{Grant, Head, Item, Loan, Right, SeatMap, Slice, Spend, Terms};
 use seamline_core::{Row, Scope, Units, codec};
 use seamline_tickets::Sold;
 use serde::de::DeserializeOwned;
 
-use super::{Auditor, Charge, Flaw, Folio, Sources};
+use super::{Auditor, Charge, DECODED_BYTES_MAX, Flaw, Folio, Sources};
 use crate::Error;
 use crate::devices::Fleet;
+use crate::lines::lock;
 
 type RowKey = (Scope, String);
 type Evidence = BTreeMap<RowKey, Row>;
+
+/// Where each seat is that some lines from before a restore name, by its map's row. Thousands of lines may share one map.
+type Places<'a> = BTreeMap<RowKey, BTreeMap<&'a String, u64>>;
+
+/// The loans that were last decoded, by their encodings. One may list thousands of seats, and have as many lines.
+#[derive(Default)]
+pub(super) struct DecodedLoans {
+    loans: BTreeMap<Vec<u8>, Arc<Loan>>,
+    bytes: usize,
+}
+
+impl DecodedLoans {
+    fn get(&mut self, encoded: &[u8]) -> Option<Arc<Loan>> {
+        if let Some(loan) = self.loans.get(encoded) {
+            return Some(loan.clone());
+        }
+        let loan = Arc::new(codec::decode::<Loan>(encoded).ok()?);
+        if self.bytes > DECODED_BYTES_MAX {
+            *self = Self::default();
+        }
+        self.bytes += encoded.len();
+        self.loans.insert(encoded.to_vec(), loan.clone());
+        Some(loan)
+    }
+}
 
 /// The device that wrote a line, as far as its tag tells.
 pub(super) struct Seller {
@@ -89,8 +116,9 @@ impl Auditor<'_> {
         rows.extend(self.read_rights(sources, rights).await?);
 
         let mut charges = Vec::from_iter(folios.iter().map(Folio::lost_sale));
+        let places = self.places_of_old_seats(&cases, &rows);
         for case in &cases {
-            let flaw = self.flaw(sources, case, &rows);
+            let flaw = self.flaw(sources, case, &rows, &places);
             charges[case.folio].extend(flaw.map(|it| (case.sold.seller().to_owned(), it)));
         }
         for case in self.unreturned(sources, &cases).await? {
@@ -128,7 +156,24 @@ impl Auditor<'_> {
         places
     }
 
-    fn flaw(&self, sources: &Sources<'_>, case: &Case, rows: &Evidence) -> Option<Flaw> {
+    fn places_of_old_seats<'a>(&self, cases: &'a [Case], rows: &Evidence) -> Places<'a> {
+        let mut named = BTreeMap::<_, BTreeSet<_>>::new();
+        for spend in cases.iter().flat_map(|case| &case.valid) {
+            if self.is_from_before_a_restore(&spend.grant) {
+                for map in self.kept_places(&spend.grant, SeatMap::key) {
+                    named.entry(map).or_default().extend(&spend.seats);
+                }
+            }
+        }
+        let look_up = |(key, named): (RowKey, BTreeSet<&'a String>)| {
+            let SeatMap(map) = values(rows.get(&key)).next()?;
+            let seats = map.iter().flatten().zip(0..);
+            Some((key, seats.filter_map(|(label, place)| Some((*named.get(label)?, place))).collect()))
+        };
+        named.into_iter().filter_map(look_up).collect()
+    }
+
+    fn flaw(&self, sources: &Sources<'_>, case: &Case, rows: &Evidence, places: &Places) -> Option<Flaw> {
         let Case { sold, seller, valid, .. } = case;
         let rights = valid.iter().map(|spend| self.right_place(case, &spend.grant, rows));
         let scopes = self.seam_places(case).into_iter().chain(rights).map(|(scope, _)| scope);
@@ -144,15 +189,15 @@ impl Auditor<'_> {
             // The flaws that may be honest come last.
             valid
                 .iter()
-                .filter_map(|spend| self.flaw_of_spend(case, spend, rows))
+                .filter_map(|spend| self.flaw_of_spend(case, spend, rows, places))
                 .min_by_key(|it| matches!(it, Flaw::SeatUnbooked | Flaw::Seatless))
         }
     }
 
-    fn flaw_of_spend(&self, case: &Case, spend: &Spend, rows: &Evidence) -> Option<Flaw> {
+    fn flaw_of_spend(&self, case: &Case, spend: &Spend, rows: &Evidence, places: &Places) -> Option<Flaw> {
         let loans = self.loans(&spend.grant, rows);
         if self.is_from_before_a_restore(&spend.grant) {
-            return self.flaw_of_old_seats(spend, &loans, rows);
+            return self.flaw_of_old_seats(spend, &loans, rows, places);
         }
         let out: Units = loans.iter().flat_map(|loan| loan.out.ranges()).collect();
         let right = self.right_place(case, &spend.grant, rows);
@@ -171,15 +216,19 @@ impl Auditor<'_> {
     }
 
     /// Each seat must be out on the spend's loan, at the place that its label has now. One that the map lacks may be lost.
-    fn flaw_of_old_seats(&self, spend: &Spend, loans: &[Loan], rows: &Evidence) -> Option<Flaw> {
+    fn flaw_of_old_seats(
+        &self,
+        spend: &Spend,
+        loans: &[Arc<Loan>],
+        rows: &Evidence,
+        places: &Places,
+    ) -> Option<Flaw> {
         let maps = self.kept_places(&spend.grant, SeatMap::key);
-        let SeatMap(map) = maps.iter().find_map(|place| values(rows.get(place)).next())?;
-        let named = BTreeSet::from_iter(&spend.seats);
-        let places =
-            BTreeMap::from_iter(map.iter().flatten().zip(0..).filter(|(label, _)| named.contains(label)));
-        if named.is_empty() {
+        let places = maps.iter().find_map(|map| places.get(map))?;
+        let is_any_in_map = spend.seats.iter().any(|label| places.contains_key(label));
+        if spend.seats.is_empty() {
             return Some(Flaw::Seatless);
-        } else if spend.seats.len() as u64 != spend.units.len() && !places.is_empty() {
+        } else if spend.seats.len() as u64 != spend.units.len() && is_any_in_map {
             return Some(Flaw::NotSpent);
         }
         let items = self.kept_places(&spend.grant, Item::key);
@@ -251,9 +300,10 @@ impl Auditor<'_> {
         self.topology.stock_scopes.iter().copied().filter(move |_| is_of_root)
     }
 
-    pub(super) fn loans(&self, grant: &Grant, rows: &Evidence) -> Vec<Loan> {
+    pub(super) fn loans(&self, grant: &Grant, rows: &Evidence) -> Vec<Arc<Loan>> {
         let places = self.all_loan_places(grant);
-        let loans = places.iter().flat_map(|place| values::<Loan>(rows.get(place)));
+        let versions = places.iter().filter_map(|place| rows.get(place)).flat_map(|row| &row.versions);
+        let loans = versions.filter_map(|version| lock(&self.decoded_loans).get(&version.value));
         loans.filter(|loan| loan.grant == *grant).collect()
     }
 
