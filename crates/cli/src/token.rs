@@ -41,7 +41,9 @@ pub fn run(&Arguments { ref cluster, home, ref name, count, role, days }: &Argum
     let expires = SystemTime::now() + DAY * days.into();
     let mut output = io::stdout().lock();
     let numbered = |number| if count == 1 { name.clone() } else { format!("{name}-{number}") };
-    for (name, device) in (1..=count).map(numbered).zip(cluster.new_devices(count as usize)?) {
+    let (names, devices) = (Vec::from_iter((1..=count).map(numbered)), cluster.new_devices(count as usize)?);
+    cluster.note_names(home, &names)?;
+    for (name, device) in names.into_iter().zip(devices) {
         writeln!(
             output,
             "{}",

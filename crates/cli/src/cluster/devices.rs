@@ -9,9 +9,8 @@ use seamline_core::{DeviceId, Identity, Permissions, Role};
 use seamline_link::unix_seconds;
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
 use serde_json::json;
-use tokio::time::sleep;
 
-use super::operator::{Homes, Operator, REFUSAL_PATIENCE};
+use super::operator::{Homes, Operator};
 use super::{quarantine, release};
 use crate::config::parse_roles;
 
@@ -117,28 +116,20 @@ pub async fn roster(operator: &mut Operator<'_>) -> Result<(Vec<Identity>, Homes
 
 /// An id needs no enrolment, so that a token can be revoked before it is used, or a device while its home is down.
 ///
-/// A name needs every home, since one that is out of reach may have enrolled a namesake of which nothing else knows.
-///
 /// Also returns where its home may be. A restore can lose an enrolment, and the home is then found by what it has of the device.
 async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Homes)> {
-    let id = name.parse::<DeviceId>().ok().filter(|device| device.to_string() == name);
-    let (mut found, mut homes) = roster(operator).await?;
-    if id.is_none() && !homes.unserved.is_empty() {
-        sleep(REFUSAL_PATIENCE).await;
-        operator.refresh().await?;
-        (found, homes) = roster(operator).await?;
-    }
+    let (mut found, homes) = roster(operator).await?;
     found.retain(|identity| identity.name == name || identity.device.to_string() == name);
-    match (&found[..], id) {
+    match (&found[..], name.parse::<DeviceId>()) {
         ([Identity { device, home, .. }], _) => {
-            if let Some(other) = homes.unserved.first().filter(|_| id != Some(*device)) {
+            if let Some(other) = operator.directory().home_with_name(name, &homes.unserved)? {
                 bail!(
-                    "nothing was done: {other} may have a device named {name:?} too. If you mean the one of {home}, give its id, {device}"
+                    "{other} may have a device named {name:?} too. If you mean the one of {home}, give its id, {device}"
                 );
             }
             Ok((*device, Homes { served: vec![*home], unserved: Vec::new() }))
         }
-        ([], Some(device)) => {
+        ([], Ok(device)) if device.to_string() == name => {
             if homes.unserved.is_empty() {
                 eprintln!(
                     "No device is known to have enrolled as {device}. Check the id, unless it is a token's."

@@ -36,11 +36,8 @@ async fn narrow_the_role(cluster: &Cluster) {
 }
 
 async fn clamp_down(cluster: &Cluster) {
-    for (verb, name) in [("revoke", "lost"), ("revoke", "stolen"), ("discard", "stolen")] {
-        // A name would be refused in a partition.
-        let devices = change(cluster, "devices").await;
-        let line = devices.lines().find(|line| line.split_whitespace().nth(1) == Some(name)).unwrap();
-        change(cluster, &format!("{verb} {}", line.split(' ').next().unwrap())).await;
+    for order in ["revoke lost", "revoke stolen", "discard stolen"] {
+        change(cluster, order).await;
     }
     narrow_the_role(cluster).await;
 }
