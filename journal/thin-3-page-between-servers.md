@@ -20,7 +20,7 @@ The copy tells its source to keep the snapshot. A link for bulk that has missed 
 A copy cannot go on from another source's snapshot. To keep it for longer would also wait for dead sources, and was not tried.
 
 **Cost.** One new message, `Ask::Keep`, so the format changes. A source that goes silent amid a frame is given up later, by a second or as long as that frame had taken, up to 30 s.
-An ask that was lost is repeated only once other bulk has stopped arriving.
+An ask that was lost is repeated only once other bulk has stopped arriving, or [after five minutes](struck-1-copy-amid-other-bulk.md).
 
 **Tests.** `disks::a_copy_waits_for_a_page_that_is_arriving`, on processes. The simulator has a second kind of thin link, whose receiver sees a frame come, and its older scenes keep the first.
 The scenes are `a_copy_gets_through_however_long_a_page_takes` (`copy-gives-up-an-arriving-page`, `source-forgets-a-slow-copy`) and `a_catch_up_gets_through_however_long_a_reply_takes` (`arriving-supply-is-pulled-again`).

@@ -92,6 +92,46 @@ pub(crate) fn a_copy_gets_through_however_long_a_page_takes() -> Verdict {
     Ok(())
 }
 
+/// Server 3 stops hearing its source, which goes on taking 100 kB a second. Those come from the third server, as bulk.
+#[test]
+fn a_copy_leaves_a_silent_source_although_other_bulk_keeps_arriving() -> Verdict {
+    let (mut world, taker) = (begin_rebuild(60, Tuning::default())?, ServerId(3));
+    world.links.throttle_steadily(taker, 500_000);
+    catch_moment(&mut world, "the device has a server", |world| super::server_of(world, 0).is_some())?;
+    let source = super::server_of(&world, 0).expect("it has");
+    let north = |world: &World| status(world, 3).scopes.into_iter().find(|it| it.scope == scope("north"));
+    world.links.cut(taker, ServerId(3 - source.0), world.now + FOR_GOOD);
+    catch_moment(&mut world, "the copy is under way", |world| north(world).is_some_and(|it| it.bytes > 0))?;
+    world.links.rejoin();
+    world.links.cut(source, taker, world.now + FOR_GOOD);
+    let mut dice = Dice::new(1);
+    for _ in 0..120 {
+        put_value(&mut world, 0, "news", (0..2 * ROW_BYTES).map(|_| dice.within(0..=255) as u8).collect())?;
+        world.run_for(ms(1000))?;
+        if north(&world).is_some_and(|it| it.hosted) {
+            return heal(&mut world);
+        }
+    }
+    Err(Rule::Progress
+        .broken(format!("the copy waits for a source that it cannot hear: {:?}", north(&world))))
+}
+
+/// Its asks are lost for 3 s, and from then on some frame of bulk is always on its way.
+#[test]
+fn a_copy_repeats_a_lost_ask_although_other_bulk_keeps_arriving() -> Verdict {
+    let tuning = Tuning { page_bytes: 4096, copy_bytes_per_s: 200_000, ..Tuning::default() };
+    let (mut world, taker) = (begin_rebuild(20, tuning)?, ServerId(3));
+    let copied = |world: &World| status(world, 3).scopes.iter().map(|it| it.bytes).sum::<u64>();
+    catch_moment(&mut world, "the copy is under way", |world| copied(world) > ROW_BYTES as u64)?;
+    for peer in [ServerId(1), ServerId(2)] {
+        world.links.cut(taker, peer, world.now + ms(3000));
+        world.report_arriving(peer, taker, world.now + FOR_GOOD);
+    }
+    wait(&mut world, ms(400_000), |world| {
+        (copied(world) < 20 * ROW_BYTES as u64).then(|| "the copy never asks again".into())
+    })
+}
+
 /// What is left of thin-3. The copy needs 170 s, and its server hears nothing for 40 s after every 100.
 #[test]
 #[should_panic(expected = "the copy starts again for ever")]

@@ -176,7 +176,7 @@ impl World {
     }
 
     /// Says, as the shell does in every tick, that a frame is on its way.
-    pub(super) fn report_arriving(&mut self, from: ServerId, to: ServerId, until: Duration) {
+    pub fn report_arriving(&mut self, from: ServerId, to: ServerId, until: Duration) {
         if self.links.links[&(from, to)].cut_until <= self.now {
             self.tell_server(to, Event::Arriving(from, Part::Log));
             self.tell_server(to, Event::Arriving(from, Part::Store));
