@@ -32,19 +32,16 @@ A scan recovers one more key and checks one more signature. After a restore and 
 - To a device that has not heard, the key can pose as its server, and give it false receipts, rights and rows. Take one cluster in which that server is still a member and is cut off with the device, and one in which
   it was removed and a thief has its key and its disk. In the first the device must be served.
 
-**Servers take an endorsement too.** At first they did not, so such a till was `unproven`, and its outbox waited in quarantine for an operator. A device now shows its token's signature after its certificates, in every handshake.
-A host of its home that has no enrolment takes that in place of one, by the gates' rule, if the badge has the certificate's terms. It needs no whole list of bindings, since it has its home's enrolments. The certificate counts from the restore at the latest.
-It is not a message of the session, because a session's standing is fixed before its first message.
+**Tried, and undone: servers taking an endorsement.** A device showed its token's signature after its certificates, and a host with no enrolment of it took that in place of one, by the gates' rule. The till then needed no operator.
+But no server can tell it from a thief who has the shut-out key and a whole token from before the restore, even a used or an expired one, since that key makes up the date and the edition.
+On processes, a thief with the token that the till had used read the site's orders and was enrolled, with no alarm, and the till was then refused. A sale that waits in quarantine is the lesser harm.
 
-That adds about 140 bytes to a device's handshake, and two checks of a signature while its certificate is from before a restore. And whoever has the old key *and* the whole of such a token can now call as that device, under any edition that its role has had,
-if they call before it does. Until the token expired, they could already enrol with it alone. The true till is then refused, until a revocation lets it deliver into quarantine.
-With that key and the till itself, they can move its certificate's date up to that restore, since no true date is left.
+**What is left.** Two things.
 
-**What is left.** Where gates go by the roll alone, they refuse that till's true codes. One silent home does that to every home's tills, until `shut-out` is run again. So does a full list of bindings, and a full roll does it to any device that it has no room for.
-A device that the roll lacks is also `unproven` if a *later* restore loses its enrolment. A larger bound would only move the limit, and every device is sent these lists with each change.
+- Servers do not take an endorsement, as gates do. So a till whose enrolment is lost is `unproven`, and its outbox waits in quarantine until an operator reinstates it.
+- Where gates go by the roll alone, they refuse that till's true codes. One silent home does that to every home's tills, until `shut-out` is run again. So does a full list of bindings, and a full roll does it to any device that it has no room for.
 
-`the_codes_of_a_till_whose_enrolment_is_lost_admit_however_many_devices_have_enrolled` is expected to fail.
+`a_till_whose_enrolment_is_lost_before_the_shut_out_needs_no_operator` and `the_codes_of_a_till_whose_enrolment_is_lost_admit_however_many_devices_have_enrolled` are expected to fail.
 
 **Tests.** In `stolen_servers::`, `a_gate_that_has_not_heard_admits_no_forged_code`, `the_codes_of_a_till_whose_enrolment_is_lost_admit_although_its_issuer_is_shut_out` and `after_a_restore_a_used_token_vouches_only_for_the_key_that_used_it`.
-For servers, `a_till_whose_enrolment_is_lost_before_the_shut_out_needs_no_operator` and `a_server_takes_an_endorsement_only_of_its_own_key_and_only_if_a_restore_can_have_lost_the_enrolment`.
 In `link`, `a_badge_counts_only_if_its_own_token_has_endorsed_it` and `no_server_is_shown_a_tokens_secret`. In `core`, `an_enrolment_passes_for_lost_only_if_a_restore_came_first_and_no_other_key_can_have_used_its_token`.

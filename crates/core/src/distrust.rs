@@ -134,14 +134,6 @@ impl Distrust {
                 || self.has_room_for_bindings() && self.bindings.range(binding.of_any_key()).next().is_none())
     }
 
-    /// The same for a host of the device's home that has no enrolment of it, and so needs no whole list of bindings. It returns
-    /// the latest restore that can have lost the enrolment.
-    pub fn may_have_lost_at_home(&self, issuer: Issuer, binding: Binding) -> Option<Incarnation> {
-        let has_rival =
-            !self.bindings.contains(&binding) && self.bindings.range(binding.of_any_key()).next().is_some();
-        self.first_shut_out_in(issuer).filter(|shut_out_in| issuer.incarnation < *shut_out_in && !has_rival)
-    }
-
     /// Whether it is sure that no binding was left out.
     pub fn has_room_for_bindings(&self) -> bool {
         self.bindings.len() < ROLL_MAX

@@ -60,8 +60,6 @@ pub struct DeviceCertificate {
     pub issuance: Issuance,
     /// Who signed it.
     pub issuer: Issuer,
-    /// Whether its device's token has endorsed its key and its terms. That is checked only if it is from before a restore.
-    pub is_endorsed: bool,
     pub(crate) public_key: Vec<u8>,
     pub(crate) warrant: Warrant,
     pub(crate) badge: Option<Badge>,
@@ -106,7 +104,6 @@ impl Caller {
             identity,
             issuance,
             issuer,
-            is_endorsed: false,
             public_key,
             warrant,
             badge,

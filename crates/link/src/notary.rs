@@ -22,7 +22,7 @@ use seamline_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::signature::{Pair, PublicKey, Recoverable, SecretKey};
-use crate::{DeviceCertificate, Enrolled, InvalidCredentials};
+use crate::{Enrolled, InvalidCredentials};
 
 const ISSUER_PREFIX: &str = "seamline issuer 1";
 const BADGE_PREFIX: &str = "seamline badge 2";
@@ -101,13 +101,6 @@ pub(crate) struct Mandate {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endorsement {
     badge: Badge,
-    mandate: Mandate,
-    signature: Recoverable,
-}
-
-/// What an [`Endorsement`] adds to the badge in a certificate. A device shows it to servers, after its chain.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct TokensWord {
     mandate: Mandate,
     signature: Recoverable,
 }
@@ -198,24 +191,6 @@ impl Mandate {
 impl Endorsement {
     pub(crate) fn new(badge: Badge, key: PublicKey, (mandate, token): (Mandate, &SecretKey)) -> Self {
         Self { badge, mandate, signature: token.sign_recoverably(&(ENDORSEMENT_PREFIX, badge, key)) }
-    }
-
-    pub(crate) fn tokens_word(self) -> TokensWord {
-        TokensWord { mandate: self.mandate, signature: self.signature }
-    }
-}
-
-impl TokensWord {
-    /// Whether it is true of a certificate's device, key and terms. No issuer has enrolled a token that was made after its own time.
-    pub(crate) fn endorses(self, certificate: &DeviceCertificate, key: PublicKey, root: PublicKey) -> bool {
-        let DeviceCertificate { identity, issuance, issuer, badge: Some(badge), .. } = certificate else {
-            return false;
-        };
-        let &Identity { device, home, role, .. } = identity;
-        let tokens_key = self.signature.signer(&(ENDORSEMENT_PREFIX, badge, key));
-        badge.holder == (device, home, role, (issuance.edition, issuance.next_edition))
-            && self.mandate.incarnation <= issuer.incarnation
-            && tokens_key.is_some_and(|its| self.mandate.is_for((device, home, role), its, root))
     }
 }
 

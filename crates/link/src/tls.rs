@@ -15,17 +15,16 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use seamline_core::codec::{self, FORMAT};
+use seamline_core::codec::FORMAT;
 use seamline_core::limits::{DEVICE_RECORD_BYTES_MAX, FRAME_BYTES_MAX};
 use seamline_core::{Incarnation, ServerId};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::activity::Socket;
-use crate::notary::TokensWord;
 use crate::signature::PublicKey;
 use crate::{
-    Activity, Caller, Credentials, Endorsement, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender,
+    Activity, Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender,
     ServerIdentity,
 };
 use crate::{Token, certificate, proxy};
@@ -56,35 +55,23 @@ impl TimeProvider for FixedDate {
 pub struct Dialer {
     connector: TlsConnector,
     credentials: Option<Arc<Credentials>>,
-    word: Option<TokensWord>,
     proxy: Option<Proxy>,
 }
 
 impl Dialer {
     /// A dialer that proves itself with `credentials`.
     pub fn new(credentials: &Credentials, proxy: Option<Proxy>) -> Result<Self, InvalidCredentials> {
-        Self::trusting(&credentials.root, Some(credentials), None, proxy)
-    }
-
-    /// The same for a device, which also shows its endorsement. A server needs that if a restore has lost the enrolment,
-    /// and the issuer is shut out.
-    pub fn endorsed(
-        credentials: &Credentials,
-        endorsement: Endorsement,
-        proxy: Option<Proxy>,
-    ) -> Result<Self, InvalidCredentials> {
-        Self::trusting(&credentials.root, Some(credentials), Some(endorsement.tokens_word()), proxy)
+        Self::trusting(&credentials.root, Some(credentials), proxy)
     }
 
     /// A dialer with no certificate yet, which trusts the cluster that made `token`.
     pub fn for_enrolment(token: &Token, proxy: Option<Proxy>) -> Result<Self, InvalidCredentials> {
-        Self::trusting(token.root(), None, None, proxy)
+        Self::trusting(token.root(), None, proxy)
     }
 
     fn trusting(
         root: &[u8],
         credentials: Option<&Credentials>,
-        word: Option<TokensWord>,
         proxy: Option<Proxy>,
     ) -> Result<Self, InvalidCredentials> {
         let builder = ClientConfig::builder_with_details(provider(), Arc::new(FixedDate))
@@ -92,13 +79,9 @@ impl Dialer {
             .map_err(InvalidCredentials::because)?
             .with_root_certificates(root_store(root)?);
         let mut config = match credentials {
-            Some(credentials) => {
-                let mut chain = credentials.tls_chain();
-                chain.extend(word.map(|word| codec::encode(&word).into()));
-                builder
-                    .with_client_auth_cert(chain, credentials.tls_key())
-                    .map_err(InvalidCredentials::because)?
-            }
+            Some(credentials) => builder
+                .with_client_auth_cert(credentials.tls_chain(), credentials.tls_key())
+                .map_err(InvalidCredentials::because)?,
             None => builder.with_no_client_auth(),
         };
         config.alpn_protocols = vec![protocol().into()];
@@ -108,15 +91,13 @@ impl Dialer {
         Ok(Self {
             connector: Arc::new(config).into(),
             credentials: credentials.cloned().map(Arc::new),
-            word,
             proxy,
         })
     }
 
     /// The same dialer with a renewed certificate; none if that is not for this device and key.
     pub fn renewed(&self, certificate: &[u8]) -> Option<Self> {
-        let renewed = self.credentials.as_ref()?.renewed(certificate)?;
-        Self::trusting(&renewed.root, Some(&renewed), self.word, self.proxy.clone()).ok()
+        Self::new(&self.credentials.as_ref()?.renewed(certificate)?, self.proxy.clone()).ok()
     }
 
     /// Connects to `address`, and checks that `server` is who answers.
@@ -188,16 +169,7 @@ impl Acceptor {
             return Ok((Caller::Stranger, link));
         };
         let untrusted = |reason: &str| LinkError::Untrusted(reason.to_owned());
-        // What decodes as a token's word is too short for a signed certificate, so TLS has not built on it.
-        let word = if let [_, _, last] = chain { codec::decode::<TokensWord>(last).ok() } else { None };
-        let chain = if word.is_some() { &chain[..2] } else { chain };
-        let mut caller = Caller::named_by(chain).ok_or_else(|| untrusted("its certificate names nobody"))?;
-        if let (Caller::Device(device), Some(word)) = (&mut caller, word)
-            && device.issuer.incarnation < self.incarnation
-        {
-            let key = PublicKey::of_certificate(certificate);
-            device.is_endorsed = key.is_some_and(|key| word.endorses(device, key, self.root));
-        }
+        let caller = Caller::named_by(chain).ok_or_else(|| untrusted("its certificate names nobody"))?;
         // A server sends only on links that it dialled, so this keeps two incarnations apart both ways.
         if matches!(caller, Caller::Server(_))
             && certificate::incarnation(certificate) != Some(self.incarnation)

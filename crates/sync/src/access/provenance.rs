@@ -6,15 +6,13 @@
 //!
 //! A restore loses the enrolments since its backup. Such a device is enrolled again when it calls, so that it is listed,
 //! audited, and known if its issuer is shut out later. For the same reason, the date of each renewal is recorded.
-//!
-//! If its issuer has been shut out since that restore, its token's endorsement stands in for the enrolment, as it does at a gate.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_cluster::{Current, Ruling};
 use seamline_core::rights::Enrolment;
-use seamline_core::{Binding, DeviceId, Identity, Incarnation, Issuance, Issuer, Moment};
+use seamline_core::{DeviceId, Identity, Issuance, Issuer, Moment};
 use seamline_store::disk::Result;
 
 /// How long a seam is given before an enrolment is submitted again.
@@ -33,8 +31,6 @@ pub struct Provenance {
     pub issuer: Issuer,
     /// Who signed its badge.
     pub first_issuer: Issuer,
-    /// Whether its device's token has endorsed its key and its terms.
-    pub is_endorsed: bool,
 }
 
 /// What a certificate is worth.
@@ -74,7 +70,6 @@ impl Provenance {
             Some(_) if is_believed => Proof::Namesake,
             Some(_) => Proof::Forged,
             None if is_believed || matches!(ruling, Some(Ruling::Reinstated(_))) => Proof::Unlisted,
-            None if self.lost_by(identity, current).is_some() => Proof::Unlisted,
             None => Proof::Unproven,
         })
     }
@@ -88,16 +83,7 @@ impl Provenance {
         let enrolled = enrolment_of(identity, current)?.filter(|it| it.key_hash == self.key_hash);
         let on_roll = self.enrolment(identity, issuance).prints().find_map(|it| distrust.roll.get(&it));
         let known = enrolled.map(|it| it.certified_unix_s).max(on_roll.map(|day| day.unix_s()));
-        // An incarnation's number is the date of its restore.
-        let restored_unix_s = || self.lost_by(identity, current).map(|it| u64::from(it.0));
-        Ok(known.or_else(restored_unix_s).unwrap_or(0).min(issuance.issued_unix_s))
-    }
-
-    /// The restore that may have lost its enrolment, if its token vouches for it.
-    fn lost_by(self, identity: &Identity, current: &Current) -> Option<Incarnation> {
-        let binding = Binding::new(identity.device, &self.key_hash);
-        let restore = current.topology.distrust.may_have_lost_at_home(self.issuer, binding);
-        restore.filter(|_| self.is_endorsed && current.state.hosts(identity.home))
+        Ok(known.unwrap_or(0).min(issuance.issued_unix_s))
     }
 
     /// What a certificate proves that its device's home does not know, as of the server's date.
