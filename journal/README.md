@@ -128,12 +128,14 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - again: [1](again-1-lazy-edits.md), [2](again-2-loan-later-than-head.md), [3](again-3-force-keeps-a-peer.md), [4](again-4-second-salvage-count.md), [5](again-5-reads-over-their-share.md)
 - answers: [1](answers-1-long-reads.md), [2](answers-2-patient-customer.md), [3](answers-3-closures-that-have-not-run.md), [4](answers-4-refund-on-many-days.md), [5](answers-5-rush-at-a-stock-scope.md), [6](answers-6-basket-in-several-turns.md)
 - audit: [1](audit-1-first-read.md), [2](audit-2-killed-in-a-sync.md), [3](audit-3-unsaved-in-a-copy.md)
+- basket: [1](basket-1-lapsed-demand-keeps-its-share.md)
 - blind: [1](blind-1-basket-above-the-rate.md), [2](blind-2-pending-sales-at-the-limit.md), [3](blind-3-shift-forgets-other-sites.md), [4](blind-4-put-off-claim-blocks-its-retries.md)
 - bounds: [1](bounds-1-fingerprints.md), [2](bounds-2-notes.md), [3](bounds-3-absent-member.md), [4](bounds-4-repeated-refunds.md), [5](bounds-5-wide-salt.md), [6](bounds-6-pending-row.md)
 - copies: [1](copies-1-requeued-in-memory.md), [2](copies-2-false-too-many.md), [3](copies-3-hold-gives-back-its-own-grant.md), [4](copies-4-key-in-one-record.md)
 - cuts: [1](cuts-1-endless-pass.md), [2](cuts-2-chasing-pieces.md), [3](cuts-3-unread-rows.md), [4](cuts-4-hidden-versions.md), [5](cuts-5-capped-lane.md), [6](cuts-6-piece-over-a-frame.md), [7](cuts-7-held-cuts-evicted.md), [8](cuts-8-large-reads-unpaid.md), [9](cuts-9-made-up-loans.md), [10](cuts-10-layers-pile-up.md), [11](cuts-11-dearest-removal.md)
 - deletions: [1](deletions-1-edited-file.md), [2](deletions-2-overlapping-backups.md), [3](deletions-3-restored-directory.md), [4](deletions-4-last-host.md)
 - device: [1](device-1-seventeenth-creation.md), [2](device-2-scattered-seat-maps.md), [3](device-3-lost-page.md), [4](device-4-silent-loss.md), [5](device-5-stale-store.md), [6](device-6-empty-database.md), [7](device-7-torn-witness.md), [8](device-8-shared-witness.md), [9](device-9-counted-twice.md), [10](device-10-half-a-group.md), [11](device-11-early-version.md), [12](device-12-slow-link.md), [13](device-13-notes-times-namesakes.md), [14](device-14-salvaged-shift.md), [15](device-15-salvaged-forger.md), [16](device-16-move-on-a-full-disk.md), [17](device-17-pending-after-narrowing.md)
+- disk: [1](disk-1-neither-opens-nor-is-salvaged.md), [2](disk-2-cut-waits-for-a-covered-group.md), [3](disk-3-spare-key-open-to-others.md), [4](disk-4-given-up-only-in-memory.md)
 - escrow: [1](escrow-1-scattered-frozen-units.md), [2](escrow-2-honest-till-accused.md), [3](escrow-3-lost-grant-that-is-then-made.md), [4](escrow-4-seam-waits-for-a-force.md)
 - famine: [1](famine-1-doomed-sales-queue.md)
 - forcing: [1](forcing-1-hasty-pruning-alarm.md), [2](forcing-2-replaced-proposal.md), [3](forcing-3-takeover-alarm.md), [4](forcing-4-emptied-disk-vouched-for.md)
@@ -142,7 +144,10 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - guards: [1](guards-1-last-units-of-a-slice.md), [2](guards-2-a-loosened-scene.md), [3](guards-3-far-supplier.md), [4](guards-4-false-sold-out.md), [5](guards-5-seeds-that-turn-work-away.md), [6](guards-6-missed-flip.md)
 - hostile: [1](hostile-1-lone-hand-back.md), [2](hostile-2-shut-out-too-soon.md), [3](hostile-3-off-sale-unnoticed.md), [4](hostile-4-greetings-without-end.md), [5](hostile-5-sold-to-nobody.md)
 - keeping: [1](keeping-1-mutual-drop.md), [2](keeping-2-old-rows-seam.md), [3](keeping-3-init-over-identities.md), [4](keeping-4-old-lender.md), [5](keeping-5-founders-never-met.md), [6](keeping-6-lone-file.md)
+- kept: [1](kept-1-copies-keep-their-room.md), [2](kept-2-batches-put-the-lull-off.md)
 - keyed: [1](keyed-1-unbounded-check.md), [2](keyed-2-dear-acceptance.md), [3](keyed-3-claim-reads-made-up-rights.md)
+- keys: [1](keys-1-gateway-rolled-back-in-place.md), [2](keys-2-answer-on-no-server-in-reach.md), [3](keys-3-one-stolen-key-poses-as-a-server.md), [4](keys-4-lost-orders-outrun.md), [5](keys-5-restore-ignores-lost-orders.md), [6](keys-6-discard-repeated-unseen.md)
+- labels: [1](labels-1-late-sales-held-up.md), [2](labels-2-honest-sales-dropped.md), [3](labels-3-refunds-of-an-item-to-come.md), [4](labels-4-lost-seats-and-a-force.md), [5](labels-5-refunds-kept-by-the-other-epoch.md), [6](labels-6-made-up-sale-and-refund.md), [7](labels-7-counted-item-with-seats.md)
 - last: [1](last-1-digests-made-equal.md), [2](last-2-scattered-by-twins.md)
 - limits: [1](limits-1-refund-without-its-sale.md), [2](limits-2-pending-declined-unread.md), [3](limits-3-gateway-sells-again.md), [4](limits-4-damaged-logs.md), [5](limits-5-own-row-replaced.md), [6](limits-6-scattered-refunds.md), [7](limits-7-overlong-log.md), [8](limits-8-late-addition-twice.md), [9](limits-9-lone-founder.md), [10](limits-10-declined-on-one-hosts-word.md), [13](limits-13-lone-server.md), [14](limits-14-sizes.md), [15](limits-15-no-upgrade.md), [16](limits-16-one-device-delays-others.md), [17](limits-17-marks-and-lanes.md), [18](limits-18-honest-till-used-twice.md), [19](limits-19-shared-tag.md)
 - lostcut: [1](lostcut-1-unchecked-versions.md), [2](lostcut-2-lost-grant.md), [3](lostcut-3-lost-topology.md), [4](lostcut-4-sold-in-a-lost-cut.md), [5](lostcut-5-removal-before-its-version.md), [6](lostcut-6-frozen-units-freed.md), [7](lostcut-7-early-refund-on-a-lost-grant.md)
@@ -150,12 +155,14 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - numbers: [1](numbers-1-withdrawn-place.md), [2](numbers-2-whole-item-frozen.md)
 - opened: [1](opened-1-cut-shown-while-the-witness-fails.md), [2](opened-2-noted-before-witnessed.md)
 - ops: [1](ops-1-rollback-locks-operator-out.md), [2](ops-2-ready-without-its-sites.md), [3](ops-3-backup-forgets-removed-servers.md), [4](ops-4-second-restore-loses-rulings.md), [5](ops-5-restore-keeps-discard-without-accept.md), [6](ops-6-home-left-out.md), [7](ops-7-cancelled-drain.md), [8](ops-8-interrupted-force.md), [9](ops-9-release-at-two-hosts.md)
+- orders: [1](orders-1-release-and-hand-back.md), [2](orders-2-revoked-again.md)
+- patient: [1](patient-1-move-amid-news.md)
 - promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md), [8](promises-8-force-beside-a-takeover.md), [9](promises-9-shown-before-saved.md)
 - recovery: [1](recovery-1-death-in-a-handover.md), [2](recovery-2-scope-added-after-a-restore.md), [3](recovery-3-forced-keeper-sells-twice.md), [4](recovery-4-forced-keeper-leaks.md), [5](recovery-5-incarnation-guessed.md), [6](recovery-6-late-sale-not-counted.md), [7](recovery-7-lost-revocations.md), [8](recovery-8-lost-cut.md), [9](recovery-9-parted-root.md), [10](recovery-10-full-log.md), [11](recovery-11-force-locked-out.md), [12](recovery-12-false-success.md), [13](recovery-13-false-alarm-in-a-restore.md), [14](recovery-14-removed-server.md)
 - restoring: [1](restoring-1-recall-hides-retirement.md), [2](restoring-2-late-sales-in-two-epochs.md), [3](restoring-3-late-sale-on-a-hidden-loan.md), [4](restoring-4-refund-before-its-late-sale.md), [5](restoring-5-seats-moved-after-two-forces.md), [6](restoring-6-twice-out-unit-leaks.md)
 - rests: [1](rests-1-seats-added-again-after-a-lost-cut.md), [2](rests-2-salvage-drops-later-runs.md), [3](rests-3-refused-copies.md), [4](rests-4-accepted-sale-not-counted.md), [5](rests-5-salvaged-sale-in-quarantine.md)
 - seats: [1](seats-1-new-seats-frozen-unnoticed.md), [2](seats-2-stand-ins-for-made-up-rights.md)
-- second: [1](second-1-forgery-under-load.md), [2](second-2-raw-json-and-dates.md)
+- second: [1](second-1-forgery-under-load.md), [2](second-2-raw-json-and-dates.md), [3](second-3-held-seats-counted-ahead.md), [4](second-4-show-sees-lost-orders.md)
 - security: [1](security-1-quarantine-freeze.md), [2](security-2-orders-exhaust-memory.md), [3](security-3-spent-on-nothing.md), [4](security-4-forgotten-forgery.md), [5](security-5-equal-digests.md), [6](security-6-pinned-watches.md), [7](security-7-outrun-audit.md), [8](security-8-empty-groups.md), [9](security-9-last-word-scan.md), [10](security-10-ways-round-limits.md), [11](security-11-removed-server.md)
 - seeds: [1](seeds-1-endless-elections.md), [2](seeds-2-far-read.md), [3](seeds-3-slow-grants.md), [4](seeds-4-accept-again.md), [5](seeds-5-empty-backup.md), [6](seeds-6-many-runs.md), [7](seeds-7-voters-wait.md)
 - server: [1](server-1-blocked-log.md), [2](server-2-unwritable-log.md), [3](server-3-slow-rebuild.md), [4](server-4-thin-link.md), [5](server-5-pruning-freeze.md), [6](server-6-pinned-floor.md), [7](server-7-thin-uplink.md), [8](server-8-deaf-below-the-floor.md)
@@ -164,6 +171,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - starts: [1](starts-1-second-shut-out.md), [2](starts-2-unused-census.md), [3](starts-3-order-out-of-reach.md)
 - stock: [1](stock-1-pending-in-its-own-way.md), [2](stock-2-too-many-claims.md), [3](stock-3-scattered-refunds.md), [4](stock-4-withdrawal-falsely-refused.md), [5](stock-5-stale-sold-out.md), [6](stock-6-report-hides-sales.md), [7](stock-7-refund-overwrites-refund.md), [8](stock-8-recall-ends-top-ups.md), [9](stock-9-restock-reaches-no-till.md), [10](stock-10-recall-outlives-leader.md), [11](stock-11-salvaged-shift.md), [12](stock-12-pending-keeps-seats.md), [13](stock-13-refused-hold-kept.md), [14](stock-14-hold-refused-for-ever.md), [15](stock-15-given-back-for-good.md), [16](stock-16-scattered-right.md), [17](stock-17-sold-out-with-units-left.md), [18](stock-18-refund-of-unknown-scope.md), [19](stock-19-declined-for-a-silent-site.md), [20](stock-20-replaced-leader-says-sold-out.md), [21](stock-21-pending-sale-against-top-ups.md), [22](stock-22-refused-for-its-own-claim.md), [23](stock-23-frozen-although-sold.md)
 - stranded: [1](stranded-1-honest-till-spent-twice.md), [2](stranded-2-salvage-forgets-a-shown-cut.md)
+- struck: [1](struck-1-copy-amid-other-bulk.md)
 - thief: [1](thief-1-unbounded-notes.md), [2](thief-2-ticket-on-a-hand-back.md), [3](thief-3-use-before-its-grant.md)
 - thin: [1](thin-1-backup-and-status.md), [2](thin-2-repeats-fill-the-link.md), [3](thin-3-page-between-servers.md)
 - third: [1](third-1-told-before-its-sync.md), [2](third-2-stuck-at-a-slow-slice.md), [3](third-3-refund-lost-to-a-hand-back.md)
@@ -175,6 +183,9 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - turns: [1](turns-1-thin-downlink.md), [2](turns-2-layers-during-a-filing.md), [3](turns-3-force-loses-a-drain.md), [4](turns-4-another-clusters-data.md), [5](turns-5-tasks-that-die-unseen.md), [6](turns-6-boxed-nan-from-to-json.md)
 - twice: [1](twice-1-seat-added-again.md), [2](twice-2-copy-from-the-middle-of-a-sale.md), [3](twice-3-insisting-turn-too-short.md)
 - uncovered: [1](uncovered-1-newer-file.md), [2](uncovered-2-uplink-returns.md), [3](uncovered-3-stand-in-hides-quarantine.md), [4](uncovered-4-quarantine-across-restore.md), [5](uncovered-5-salvage-in-partition.md), [6](uncovered-6-edition-after-restore.md), [7](uncovered-7-asking-the-way.md), [8](uncovered-8-barred-many-runs.md), [9](uncovered-9-slow-clock.md)
+- unfounded: [1](unfounded-1-garbled-tails-add-up.md)
 - uploads: [1](uploads-1-lost-edition.md), [2](uploads-2-mixed-editions.md), [3](uploads-3-dear-groups.md), [4](uploads-4-salvage-and-lost-cut.md), [5](uploads-5-quarantine-unseen.md), [6](uploads-6-late-stand-in.md), [7](uploads-7-only-in-the-log.md), [8](uploads-8-half-copied-log.md), [9](uploads-9-damaged-format.md), [10](uploads-10-scratch-fills-the-disk.md), [11](uploads-11-shift-of-seat-maps.md), [12](uploads-12-edition-lost-twice.md)
 - versions: [1](versions-1-alarm-lost-in-a-restart.md), [2](versions-2-metadata-command.md)
 - voters: [1](voters-1-slow-last-units.md), [2](voters-2-withdrawn-and-sold.md)
+- waiting: [1](waiting-1-audit-of-a-whole-map.md), [2](waiting-2-sales-past-the-bound.md), [3](waiting-3-moved-seats-booked-slowly.md), [4](waiting-4-made-up-single-sales.md), [5](waiting-5-alarm-names-no-seat.md)
+- writeoff: [1](writeoff-1-stale-digest.md), [2](writeoff-2-made-up-right-written-off.md), [3](writeoff-3-written-off-once.md), [4](writeoff-4-restore-sells-every-unit.md)

@@ -67,7 +67,7 @@ The shared disk is the cause. With the same build and seed and all disks in memo
 | `init` and `restore` need a flag | there is one server | limits-13 |
 | `token`, `import` and `export` fail | the cluster's directory cannot be written | limits-19 |
 | a server's disk fills twice as fast | its log cannot be pruned | limits-4 |
-| a gateway's restart waits | a host of its home and any other server are both silent | keys-1 |
+| a gateway's restart waits | a host of its home and any other server are both silent, so any two if its home is the root | keys-1 |
 | a device gets no news, rights or pages | it is uploading over 16 MiB again | copies-1 |
 | a hold is `unavailable` | another is under way, and together they pass its role's limit | copies-2 |
 | a device must be given by its id | it has a namesake, and a home is out of reach | ops-6 |

@@ -1,4 +1,4 @@
-# second-2: `show` said that orders were lost while another command was giving one
+# second-4: `show` said that orders were lost while another command was giving one
 
 **How it showed.** With no fault, `cluster show` ran beside `cluster set-roles` in one directory. Now and then it said "Some lost orders are yet to be repeated". Nothing was lost, and nothing was repeated.
 

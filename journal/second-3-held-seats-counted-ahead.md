@@ -1,4 +1,4 @@
-# second-1: a customer was refused for the held seats of the party ahead
+# second-3: a customer was refused for the held seats of the party ahead
 
 **How it showed.** With no fault, two rows of four each had three held seats and a free one. Two parties of four asked at once, at one till or at two on one server.
 One of them heard `none_now` in 31 rounds of 40, although both fitted.
