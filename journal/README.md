@@ -156,6 +156,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - opened: [1](opened-1-cut-shown-while-the-witness-fails.md), [2](opened-2-noted-before-witnessed.md)
 - ops: [1](ops-1-rollback-locks-operator-out.md), [2](ops-2-ready-without-its-sites.md), [3](ops-3-backup-forgets-removed-servers.md), [4](ops-4-second-restore-loses-rulings.md), [5](ops-5-restore-keeps-discard-without-accept.md), [6](ops-6-home-left-out.md), [7](ops-7-cancelled-drain.md), [8](ops-8-interrupted-force.md), [9](ops-9-release-at-two-hosts.md)
 - orders: [1](orders-1-release-and-hand-back.md), [2](orders-2-revoked-again.md)
+- pages: [1](pages-1-keys-sent-with-every-page.md)
 - patient: [1](patient-1-move-amid-news.md)
 - promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md), [8](promises-8-force-beside-a-takeover.md), [9](promises-9-shown-before-saved.md)
 - recovery: [1](recovery-1-death-in-a-handover.md), [2](recovery-2-scope-added-after-a-restore.md), [3](recovery-3-forced-keeper-sells-twice.md), [4](recovery-4-forced-keeper-leaks.md), [5](recovery-5-incarnation-guessed.md), [6](recovery-6-late-sale-not-counted.md), [7](recovery-7-lost-revocations.md), [8](recovery-8-lost-cut.md), [9](recovery-9-parted-root.md), [10](recovery-10-full-log.md), [11](recovery-11-force-locked-out.md), [12](recovery-12-false-success.md), [13](recovery-13-false-alarm-in-a-restore.md), [14](recovery-14-removed-server.md)

@@ -1,0 +1,12 @@
+# pages-1: a stock report sends all its keys again with every page
+
+**How it showed.** An outside run, seed 3185858 at `a9af0a1`, did not end in its 560 s. It had drawn `page_bytes = 2000` and `device_bytes_per_s = 300000`. At rest each report on 74 items took 21 s, and its device uploaded 81 MB in all.
+Unsold rights went on moving between tills until 431 s, so the two like reports that the check waits for came only at 486 s, and it never made its final reads. Seed 3185859 failed in the same way.
+Exports from their disks had every edit that was saved, shown or received.
+
+**Cause.** `RowSource::read_each` sends its whole `Read`, with up to 1,024 keys, for each page, and the device's budget is charged for them. That is not new: `5dd6ef9` takes 23 s a report on the first seed, though its one run of it ended in time. The default pages are 131 times as large.
+Why the rights moved for so long was not shown, nor whether that is new. Demand fades over minutes, and since [basket-1](basket-1-lapsed-demand-keeps-its-share.md) a demand that lapses also gives up its share.
+
+**Still open.** Nothing has been tried yet. Once a read has needed a second page, it could send only the next keys, about as many as a page has held.
+
+**Test.** `a_read_of_many_keys_in_small_pages_sends_each_only_a_few_times` is expected to fail.
