@@ -7,6 +7,12 @@ Exports from their disks had every edit that was saved, shown or received.
 **Cause.** `RowSource::read_each` sends its whole `Read`, with up to 1,024 keys, for each page, and the device's budget is charged for them. That is not new: `5dd6ef9` takes 23 s a report on the first seed, though its one run of it ended in time. The default pages are 131 times as large.
 Why the rights moved for so long was not shown, nor whether that is new. Demand fades over minutes, and since [basket-1](basket-1-lapsed-demand-keeps-its-share.md) a demand that lapses also gives up its share.
 
-**Still open.** Nothing has been tried yet. Once a read has needed a second page, it could send only the next keys, about as many as a page has held.
+**Fix.** A read's first page still asks for all its keys, so a read that fits one page is as it was. Each later page asks only for keys that have not been passed, and for twice as many as the last page got through.
+The console's and the audit's reads by keys go the same way.
 
-**Test.** `a_read_of_many_keys_in_small_pages_sends_each_only_a_few_times` is expected to fail.
+**What stays.** A read from one held cut, such as `fetch`, drops the keys that it has passed but sends all the others. Its host lets the cut go at the first page that is not full, so it cannot ask for fewer.
+Prefixes are sent with every page, and so are the keys ahead in a read that has both. The gateway's listing is one page a request.
+
+**Cost.** A few more round trips where a stretch of keys has no rows.
+
+**Tests.** `a_read_of_many_keys_in_small_pages_sends_each_only_a_few_times`, and `a_read_of_many_keys_finds_each_row_once_and_in_order`.

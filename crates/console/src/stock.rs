@@ -134,8 +134,8 @@ impl Console {
                 && let cut = page.standing.map(|standing| standing.at)
                 && *first_cut.get_or_insert(cut) == cut
             {
-                let rows;
-                (rows, read.after) = entries_of(read.scope, page);
+                let (rows, stopped_at) = entries_of(read.scope, page);
+                read.go_on(stopped_at);
                 entries.extend(rows);
                 if read.after.is_none() {
                     return Ok(entries);

@@ -18,18 +18,30 @@ pub trait RowSource: Sync {
     fn fetch_from_one_cut(&self, read: Read) -> impl Future<Output = Result<Vec<Entry>, Self::Error>> + Send;
 
     /// Reads every page. Each is from one cut.
+    ///
+    /// The first asks for all the keys. A later one asks for twice as many as the last got through, unless there are
+    /// prefixes too, whose rows may lie among the keys.
     fn read_each(
         &self,
         mut read: Read,
         mut take: impl FnMut(Entry) + Send,
     ) -> impl Future<Output = Result<(), Self::Error>> + Send {
         async move {
+            read.keys.sort_unstable();
+            read.keys.dedup();
+            let mut put_off = Vec::new();
             loop {
-                let entries;
-                (entries, read.after) = self.fetch_page(&read).await?;
+                let (entries, stopped_at) = self.fetch_page(&read).await?;
                 entries.into_iter().for_each(&mut take);
-                if read.after.is_none() {
+                if stopped_at.is_none() && put_off.is_empty() {
                     return Ok(());
+                }
+                let asked = read.keys.len();
+                read.go_on(stopped_at.or_else(|| read.keys.last().cloned()));
+                if read.prefixes.is_empty() {
+                    let window = 2 * (asked - read.keys.len()).max(1);
+                    read.keys.append(&mut put_off);
+                    put_off = read.keys.split_off(window.min(read.keys.len()));
                 }
             }
         }
