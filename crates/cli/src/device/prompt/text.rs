@@ -144,8 +144,9 @@ fn reason(answer: &Value) -> String {
         .map_or_else(|_| String::new(), |reason: Refusal| reason.to_string())
 }
 
+/// A line with no stock limit has a count, and no units.
 fn count(thing: &Value) -> u64 {
-    size(&thing["units"])
+    thing["count"].as_u64().unwrap_or_else(|| size(&thing["units"]))
 }
 
 /// How many numbers some `[first, count]` ranges have.
@@ -197,6 +198,13 @@ mod tests {
             "· the sale itself was lost: s",
         ];
         assert_eq!(Vec::from_iter(str::from_utf8(&bytes).unwrap().lines()), expected);
+    }
+
+    #[test]
+    fn a_line_with_no_stock_limit_is_shown_with_its_count() {
+        let line =
+            json!({ "line": "1", "scope": "north", "item": "beer", "count": 3, "units": [], "price": 5 });
+        assert_eq!(super::line(&line), "  line 1: 3 × north:beer at 5");
     }
 
     #[test]
