@@ -1,15 +1,33 @@
-# keys-2: a gateway misses a key that no server in reach has (open)
+# keys-2: a gateway misses a key that no server in reach has (partly fixed)
 
-This is left of [keys-1](keys-1-gateway-rolled-back-in-place.md) and [limits-3](limits-3-gateway-sells-again.md).
+This was left of [keys-1](keys-1-gateway-rolled-back-in-place.md) and [limits-3](limits-3-gateway-sells-again.md).
 
-**How it shows.** The gateway's disk is lost or rolled back. One of the two servers with an answer is silent. The other is silent too and has been replaced as a host, as happens by itself after ten minutes, or has come back with an old or empty disk.
-The gateway starts, and a retry sells again. Once the silent server is back, the books have both sales, and there is no alarm.
+**How it showed.** The gateway's disk is lost or rolled back. One of the two servers with an answer is silent. The other is silent too and has been replaced as a host, as happens by itself after ten minutes, or has come back with an old or empty disk.
+The gateway starts, and a retry sells again. Once the silent server is back, the books have both sales, and there was no alarm.
 
-**Cause.** The gateway hears from enough of today's hosts or members, and takes each for having all that it ever had.
+**Cause.** The gateway heard from enough of today's hosts or members, and took each for having all that it ever had.
 
-**Why it is open.** It could wait for every server, or for each silent one that some other has not heard from since it started, as a seam does. But a server cannot tell its disk from an old copy.
-So after a power cut at a site with no uplink, or with one dead server, no gateway would start, though nothing was lost. We judged that worse.
-For the replaced host, the placement would have to remember a scope's former hosts until they are heard from or shut out. That was not tried.
+**Fix.** In three parts.
 
-**Tests.** In `gateway_keys::`, `a_rolled_back_gateway_keeps_a_key_although_the_servers_with_its_answer_are_replaced_while_silent` and
-`a_rolled_back_gateway_keeps_a_key_although_one_server_with_its_answer_is_silent_and_the_other_forgot` are expected to fail.
+- Each start adds one to the counter `gateway/NAME/§start`, and to a memo in the same save. A start reaches every host, or every server but one, before it serves. So a disk that has missed one finds the counter greater than its memo.
+  That shows a new disk under a used name, and any snapshot of a stopped gateway that has served since. Such a disk hears from *every* member, and so does one that its witness shows to be restored. An ordinary restart has missed nothing.
+- Another memo has the hosts at the last start. Those that are still members count as hosts at the next.
+- The audit walks `gateway/`, and raises `SecondCreation` for a key with two different answers. That also covers an answer that was only 202, and turns up after its retry.
+
+**Cost.** A gateway whose disk was lost or rolled back, or that has started over after lost history, does not serve while any member is silent. Its log names them, and `cluster replace` ends the wait.
+The first restart after a move also waits for a former host, if some other server is silent too. With one server dead, an ordinary restart waits for nothing, as before.
+Each start makes one more group. The audit reads one more row for each key. The two memos are new, and nothing that was stored or sent has changed.
+
+**What is left.** A rollback that nothing shows: a snapshot of the *running* gateway, with its witness, from its last run. It misses a key if one server with the answer is silent, and the other has lost its disk,
+has been removed, or was a host only in between that run's start and now. Any gateway misses one if both have lost it or been removed. The alarm follows once the answer is back.
+
+For a server that is rolled back too, no rule ends that and also starts with one server dead. Take two histories that are alike up to a moment at which the gateway and servers 1 and 4 are cut off from the rest.
+In the first, those three lose power, and server 4 never returns. In the second, the gateway and server 1 are snapshotted, a sale gets its 200 from servers 1 and 4, server 4 falls silent, and the snapshots are put back.
+Every disk that can be reached is then the same in both. The first is an ordinary restart with one dead server, and in the second the gateway must not start.
+
+The other cases could be told apart, if servers said that they had been rebuilt, and which hosts a scope has had. That changes the protocol, and was not built.
+
+**Tests.** In `gateway_keys::`, `a_rolled_back_gateway_keeps_a_key_although_the_servers_with_its_answer_are_replaced_while_silent`, `a_rolled_back_gateway_keeps_a_key_although_one_server_with_its_answer_is_silent_and_the_other_forgot`,
+`so_does_a_gateway_that_has_lost_its_disk`, `a_gateway_that_has_missed_no_start_waits_for_its_former_hosts` and `a_key_with_two_answers_raises_an_alarm`. `so_does_a_gateway_that_is_rolled_back_to_the_middle_of_its_last_run` is expected to fail.
+
+The first of those now also removes the dead server when it mends the cluster, since the gateway waits for it. The test of keys-1 now takes its snapshot of a running gateway, so that it still tries the rule of every server but one.

@@ -181,7 +181,7 @@ class Gateway(Client):
         self.link = None
 
     def while_servers_are_in_touch(self, lose_disk):
-        """A gateway with a new disk opens only once it has heard from every host of its home."""
+        """A gateway with a new disk opens only once it has heard from every server."""
         self.is_hurried = False
         with self.cluster.calm:
             self.cluster.wait_until_repaired()

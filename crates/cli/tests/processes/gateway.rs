@@ -88,7 +88,8 @@ async fn a_key_has_one_answer_whatever_happens_to_the_gateway() {
     for server in 1..=3 {
         staff.go_offline(&cluster).await;
         staff.go_online(&cluster, &[server]).await;
-        staff.until(json!({ "op": "fetch", "prefixes": ["gateway/"] }), json!({ "rows": [{}, {}] })).await;
+        let keys = ["gateway/web/seat", "gateway/web/shirt"];
+        staff.until(json!({ "op": "fetch", "keys": keys }), json!({ "rows": [{}, {}] })).await;
     }
     for (signal, loses_its_disk) in
         [(Signal::SIGTERM, false), (Signal::SIGKILL, false), (Signal::SIGKILL, true)]

@@ -54,17 +54,30 @@ async fn a_restored_gateway_answers_nobody_until_every_host_has_told_it_of_its_k
 /// The gateway's files and its witness, as a snapshot of its whole machine has them.
 struct Snapshot(Vec<(PathBuf, Vec<u8>)>);
 
+enum Taken {
+    /// The gateway is stopped for it, and started again.
+    AtRest,
+    Running,
+    /// It has no files.
+    Never,
+}
+
 impl Snapshot {
-    /// Stops the gateway for it, and starts it again.
-    async fn take(gateway: Gateway, cluster: &Cluster) -> (Gateway, Self) {
-        let mut files = Vec::new();
-        let copy = async {
+    async fn take(mut gateway: Gateway, cluster: &Cluster, taken: Taken) -> (Gateway, Self) {
+        let copy = || {
             let paths = fs::read_dir(cluster.path("web")).unwrap().map(|file| file.unwrap().path());
-            for path in paths.chain([cluster.path("web.witness")]) {
-                files.push((path.clone(), fs::read(path).unwrap()));
-            }
+            let paths = paths.chain([cluster.path("web.witness")]);
+            paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
         };
-        (gateway.restart(cluster, Signal::SIGTERM, copy).await, Self(files))
+        let mut files = Vec::new();
+        match taken {
+            Taken::AtRest => {
+                gateway = gateway.restart(cluster, Signal::SIGTERM, async { files = copy() }).await
+            }
+            Taken::Running => files = gateway.while_frozen(copy),
+            Taken::Never => {}
+        }
+        (gateway, Self(files))
     }
 
     /// Overwrites the files in place, so that nothing tells the device of it.
@@ -92,7 +105,7 @@ async fn assert_one_answer(
     (gateway, shop): (Gateway, &Shop),
     (cluster, snapshot): (&Cluster, &Snapshot),
     sold: &Answer,
-    mend: impl FnOnce(),
+    mend: impl AsyncFnOnce(),
 ) {
     let mut retrying = pin!(async {
         let gateway = gateway.restart(cluster, Signal::SIGKILL, async { snapshot.roll_back(cluster) }).await;
@@ -101,7 +114,7 @@ async fn assert_one_answer(
     let (_gateway, again) = match timeout(Duration::from_secs(10), &mut retrying).await {
         Ok(answered) => answered,
         Err(_) => {
-            mend();
+            mend().await;
             retrying.await
         }
     };
@@ -109,10 +122,10 @@ async fn assert_one_answer(
 }
 
 /// Leaves a sale on server 1 and on server 4, which is no host. Both stay cut off from the rest, and server 1 is dead.
-async fn sell_behind_a_partition(cluster: &mut Cluster) -> (Gateway, Shop, Snapshot, Answer) {
+async fn sell_behind_a_partition(cluster: &mut Cluster, taken: Taken) -> (Gateway, Shop, Snapshot, Answer) {
     cluster.let_name_reach("web", &[1]);
     let (gateway, shop) = Gateway::start(cluster).await;
-    let (gateway, snapshot) = Snapshot::take(gateway, cluster).await;
+    let (gateway, snapshot) = Snapshot::take(gateway, cluster, taken).await;
     // Its bookmark must be of a cut that the others have.
     let helper = cluster.device_at("helper", north(), 1).await;
     helper.sync_with_every_host().await.unwrap();
@@ -123,12 +136,18 @@ async fn sell_behind_a_partition(cluster: &mut Cluster) -> (Gateway, Shop, Snaps
     (gateway, shop, snapshot, sold)
 }
 
+/// A gateway that knows of its rollback waits for every member, so the dead one must go.
+async fn give_up_1_and_bring_back_4(cluster: &Cluster) {
+    cluster.set_linked(&[4], &[2, 3, 5], true);
+    cluster.order("replace 1").await;
+}
+
 #[tokio::test]
 async fn a_gateway_that_is_rolled_back_with_its_witness_waits_for_one_of_the_servers_with_its_answer() {
     let mut cluster = Cluster::start(5).await;
-    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster).await;
+    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, Taken::Running).await;
     cluster.let_name_reach("web", &[2, 3]);
-    let mend = || cluster.set_linked(&[4], &[2, 3, 5], true);
+    let mend = async || cluster.set_linked(&[4], &[2, 3, 5], true);
     assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
 }
 
@@ -148,25 +167,29 @@ async fn a_gateway_starts_again_while_any_one_server_is_dead_or_its_site_has_no_
     assert_eq!(shop.post("/v1/sales", "key", &beer()).await.body, sold.body);
 }
 
-/// keys-2.
 #[tokio::test]
-#[should_panic(expected = "it sold again")]
 async fn a_rolled_back_gateway_keeps_a_key_although_the_servers_with_its_answer_are_replaced_while_silent() {
     let mut cluster = Cluster::start(5).await;
-    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster).await;
+    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, Taken::AtRest).await;
     cluster.order("move north --to 2,3,5").await;
     cluster.let_name_reach("web", &[2, 3]);
-    let mend = || cluster.set_linked(&[4], &[2, 3, 5], true);
+    let mend = async || give_up_1_and_bring_back_4(&cluster).await;
     assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
 }
 
-/// keys-2.
 #[tokio::test]
-#[should_panic(expected = "it sold again")]
-async fn a_rolled_back_gateway_keeps_a_key_although_one_server_with_its_answer_is_silent_and_the_other_forgot()
- {
+async fn a_gateway_that_has_missed_no_start_waits_for_its_former_hosts() {
     let mut cluster = Cluster::start(5).await;
-    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster).await;
+    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, Taken::Running).await;
+    cluster.order("move north --to 2,3,5").await;
+    cluster.let_name_reach("web", &[2, 3]);
+    let mend = async || cluster.set_linked(&[4], &[2, 3, 5], true);
+    assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
+}
+
+async fn retry_after_server_1_has_lost_its_disk(taken: Taken) {
+    let mut cluster = Cluster::start(5).await;
+    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, taken).await;
     fs::remove_dir_all(cluster.path("data-1")).unwrap();
     cluster.set_linked(&[1], &[4], false);
     cluster.set_linked(&[1], &[2, 3, 5], true);
@@ -174,9 +197,50 @@ async fn a_rolled_back_gateway_keeps_a_key_although_one_server_with_its_answer_i
     cluster.restart(1);
     let is_ready = async || cluster.get(1, "/readyz").send().await.is_ok_and(|it| it.status().is_success());
     eventually("server 1 to have its scopes", is_ready).await;
-    let mend = || cluster.set_linked(&[4], &[1, 2, 3, 5], true);
+    let mend = async || cluster.set_linked(&[4], &[1, 2, 3, 5], true);
     cluster.let_name_reach("web", &[2, 3]);
     assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
+}
+
+#[tokio::test]
+async fn a_rolled_back_gateway_keeps_a_key_although_one_server_with_its_answer_is_silent_and_the_other_forgot()
+ {
+    retry_after_server_1_has_lost_its_disk(Taken::AtRest).await;
+}
+
+#[tokio::test]
+async fn so_does_a_gateway_that_has_lost_its_disk() {
+    retry_after_server_1_has_lost_its_disk(Taken::Never).await;
+}
+
+/// What is left of keys-2.
+#[tokio::test]
+#[should_panic(expected = "it sold again")]
+async fn so_does_a_gateway_that_is_rolled_back_to_the_middle_of_its_last_run() {
+    retry_after_server_1_has_lost_its_disk(Taken::Running).await;
+}
+
+/// The first answer is only a 202, on a disk that turns up later.
+#[tokio::test]
+async fn a_key_with_two_answers_raises_an_alarm() {
+    let cluster = Cluster::start(3).await;
+    let (gateway, shop) = Gateway::start(&cluster).await;
+    shop.post("/v1/sales", "other", &beer()).await;
+    cluster.let_name_reach("web", &[]);
+    assert_eq!(shop.post_once("/v1/sales", "key", &beer()).await.status, 202);
+    let mislay = async {
+        fs::rename(cluster.path("web"), cluster.path("mislaid")).unwrap();
+        cluster.let_name_reach("web", &[1, 2, 3]);
+    };
+    let gateway = gateway.restart(&cluster, Signal::SIGKILL, mislay).await;
+    shop.post("/v1/sales", "key", &beer()).await;
+    let find = async {
+        fs::remove_dir_all(cluster.path("web")).unwrap();
+        fs::rename(cluster.path("mislaid"), cluster.path("web")).unwrap();
+    };
+    let _gateway = gateway.restart(&cluster, Signal::SIGKILL, find).await;
+    let alarm = "two answers under 1 idempotency key, such as gateway/web/key,";
+    eventually("the alarm", async || cluster.alarms().await.contains(alarm)).await;
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use reqwest::{Client, Method, RequestBuilder, Response};
 use serde_json::Value;
@@ -67,6 +68,16 @@ impl Gateway {
         assert_eq!(status.success(), signal != Signal::SIGKILL);
         meanwhile.await;
         Self::start_at(cluster, self.address).await
+    }
+
+    /// Does something while none of its threads runs.
+    pub fn while_frozen<T>(&self, work: impl FnOnce() -> T) -> T {
+        let process = Pid::from_raw(self.process.id().unwrap().cast_signed());
+        kill(process, Signal::SIGSTOP).unwrap();
+        waitpid(process, Some(WaitPidFlag::WUNTRACED)).unwrap();
+        let outcome = work();
+        kill(process, Signal::SIGCONT).unwrap();
+        outcome
     }
 
     async fn start_at(cluster: &Cluster, address: SocketAddr) -> Self {
