@@ -220,12 +220,29 @@ async fn so_does_a_gateway_that_is_rolled_back_to_the_middle_of_its_last_run() {
     retry_after_server_1_has_lost_its_disk(Taken::Running).await;
 }
 
+#[tokio::test]
+async fn a_gateway_that_has_recovered_from_a_rollback_or_a_lost_disk_starts_again_with_a_server_dead() {
+    let mut cluster = Cluster::start(4).await;
+    let (mut gateway, _) = Gateway::start(&cluster).await;
+    for (taken, dead) in [(Taken::AtRest, 1), (Taken::Never, 4)] {
+        let snapshot;
+        (gateway, snapshot) = Snapshot::take(gateway, &cluster, taken).await;
+        gateway = gateway.restart(&cluster, Signal::SIGKILL, async { snapshot.roll_back(&cluster) }).await;
+        cluster.kill(dead).await;
+        gateway = gateway.restart(&cluster, Signal::SIGKILL, async {}).await;
+        cluster.restart(dead);
+        cluster.until_all_serve().await;
+    }
+}
+
 /// The first answer is only a 202, on a disk that turns up later.
 #[tokio::test]
 async fn a_key_with_two_answers_raises_an_alarm() {
     let cluster = Cluster::start(3).await;
     let (gateway, shop) = Gateway::start(&cluster).await;
-    shop.post("/v1/sales", "other", &beer()).await;
+    let mut other = beer();
+    other["sale"] = json!(sale("other"));
+    assert_eq!(shop.post("/v1/sales", "other", &other).await.status, 200);
     cluster.let_name_reach("web", &[]);
     assert_eq!(shop.post_once("/v1/sales", "key", &beer()).await.status, 202);
     let mislay = async {

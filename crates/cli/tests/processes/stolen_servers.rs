@@ -4,9 +4,10 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use data_encoding::BASE32_NOPAD;
-use seamline_core::protocol::{Bar, Goodbye, Read, RequestId, ToDevice, ToServer};
+use seamline_core::protocol::{Bar, Cut, Goodbye, Read, RequestId, ToDevice, ToServer};
 use seamline_core::rights::Enrolment;
 use seamline_core::{DeviceId, Dot, Role, ServerId, Topology, WriterId, codec};
+use seamline_device::Device;
 use seamline_link::{
     Acceptor, Application, Caller, Credentials, DeviceKey, Dialer, EnrolRefusal, Enrolled, Notary,
     ServerIdentity, Token, unix_seconds,
@@ -754,10 +755,10 @@ async fn a_second_shut_out_after_a_restore_gives_the_key_no_credit_back() {
     assert_has(&scan(&mut gate, &forge(&code, &victim, &victim)).await, json!({ "verdict": "admitted" }));
 }
 
-/// keys-3.
-#[tokio::test]
-#[should_panic(expected = "one stolen key has given a receipt")]
-async fn the_key_of_one_removed_server_gives_no_receipt_to_a_device_that_has_not_heard() {
+/// Has a thief answer at the address of server 3, until a till that has not heard has a receipt or 45 s have passed.
+/// The thief keeps nothing. It answers each upload with a receipt, or with a cut that is said to have it. Returns whether the
+/// till believed that.
+async fn sell_to_a_thief(sends_cuts: bool) -> (Cluster, Device, bool) {
     let mut cluster = Cluster::start(4).await;
     let till = cluster.device_at("till", north(), 3).await;
     till.sync().await.unwrap();
@@ -771,14 +772,18 @@ async fn the_key_of_one_removed_server_gives_no_receipt_to_a_device_that_has_not
         let Ok((Caller::Device(_), link)) = Acceptor::new(&stolen).unwrap().accept(stream).await else {
             return None;
         };
-        let (mut sender, mut receiver) = link.split::<ToDevice, ToServer>(1 << 20);
+        let ((mut sender, mut receiver), mut shown) = (link.split::<ToDevice, ToServer>(1 << 20), None);
         loop {
             let answers = match receiver.receive().await.ok()? {
-                ToServer::Hello(_) => vec![ToDevice::Welcome, ToDevice::Credit(100)],
+                ToServer::Hello(hello) => {
+                    shown = hello.shown;
+                    vec![ToDevice::Welcome, ToDevice::Credit(100)]
+                }
                 ToServer::Upload(upload) => {
                     let writer = WriterId::of_run(till.identity().device, upload.run);
-                    let sequence = upload.first + upload.groups.len() as u64 - 1;
-                    vec![ToDevice::Receipt(Dot { writer, sequence })]
+                    let last = Dot { writer, sequence: upload.first + upload.groups.len() as u64 - 1 };
+                    let cut = Cut { bookmark: shown.clone()?, marks: vec![last], shapes: Vec::new() };
+                    vec![if sends_cuts { ToDevice::Cut(cut) } else { ToDevice::Receipt(last) }]
                 }
                 _ => vec![ToDevice::Heartbeat],
             };
@@ -792,10 +797,30 @@ async fn the_key_of_one_removed_server_gives_no_receipt_to_a_device_that_has_not
             let _: Option<()> = serve(listener.accept().await.unwrap().0).await;
         }
     };
-    tokio::select! {
-        () = posing => {}
-        received = timeout(Duration::from_secs(45), sale.received()) => {
-            assert!(!matches!(received, Ok(Ok(()))), "one stolen key has given a receipt");
-        }
-    }
+    let is_believed = tokio::select! {
+        never = posing => never,
+        received = timeout(Duration::from_secs(45), sale.received()) => matches!(received, Ok(Ok(()))),
+    };
+    (cluster, till, is_believed)
+}
+
+/// keys-3.
+#[tokio::test]
+#[should_panic(expected = "one stolen key has given a receipt")]
+async fn the_key_of_one_removed_server_gives_no_receipt_to_a_device_that_has_not_heard() {
+    let (.., is_believed) = sell_to_a_thief(false).await;
+    assert!(!is_believed, "one stolen key has given a receipt");
+}
+
+/// keys-3.
+#[tokio::test]
+#[should_panic(expected = "the sale is lost")]
+async fn a_sale_that_a_thief_has_taken_is_delivered_once_its_till_reaches_a_member() {
+    let (cluster, till, _) = sell_to_a_thief(true).await;
+    cluster.let_name_reach("till", &[1, 2, 4]);
+    in_time("a member", till.sync_with_every_host()).await.unwrap();
+    let reader = cluster.device("reader", north()).await;
+    reader.watch(north(), "sold").unwrap();
+    reader.sync_with_every_host().await.unwrap();
+    assert_eq!(reader.read(|view| view.count(north(), "sold")).unwrap(), 1, "the sale is lost");
 }
