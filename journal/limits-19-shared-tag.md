@@ -12,6 +12,10 @@ Tags, keys and codes are as they were.
 A longer tag would end that, but is in every key of every sale, in each ticket's code, and in every tool that reads them. To refuse the second enrolment would take a list in the root,
 so a site with no uplink could enrol nobody, and a restore would lose part of that list too. Neither was built.
 
+No other way of drawing ids helps. Two copies that are alike and out of touch draw their next tags with the same chances. So each pair is equal with a chance of at least one in 62⁶, which is what uniform draws give.
+Consecutive tags from a random start, for each command, would make *any* collision rarer, but then whole runs collide. The expected number of pairs is the same, and so is the chance that a given tampered device has a twin: one in three million,
+in a fleet of 18,000. That would only have made the test pass, and was not built.
+
 **Cost.** `token`, `import`, and an `export` that is given no token must be able to write in the directory, and sync one file. It grows by 7 bytes for each token.
 
 **Tests.** `no_two_devices_share_a_tag`, in `crates/cli/src/tags.rs`, draws 1,200,000 ids from four threads. It replaces a test of that name which asserted that two chosen ids have different tags, which no tag of six characters can promise.
