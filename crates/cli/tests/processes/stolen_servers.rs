@@ -760,11 +760,10 @@ async fn a_second_shut_out_after_a_restore_gives_the_key_no_credit_back() {
 /// till believed that.
 async fn sell_to_a_thief(sends_cuts: bool) -> (Cluster, Device, bool) {
     let mut cluster = Cluster::start(4).await;
-    let till = cluster.device("till", north()).await;
+    let till = cluster.device_at("till", north(), 3).await;
     till.sync().await.unwrap();
     till.set_offline(true).unwrap();
     let stolen = shut_out(&mut cluster).await;
-    cluster.let_name_reach("till", if sends_cuts { &[3] } else { &[3, 4] });
     let listener = TcpListener::bind(cluster.address(3)).await.unwrap();
     let sale = bump(&till, north(), "sold").await;
     till.set_offline(false).unwrap();

@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use std::future::pending;
 use std::pin::pin;
 
-use futures::future::select_ok;
-use seamline_core::protocol::{Hello, ToDevice, ToServer};
-use seamline_core::{LifeId, ServerId, Topology};
+use seamline_core::ServerId;
+use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
@@ -48,20 +47,11 @@ impl Connections {
     }
 
     /// The attempt has no limit on time here. The replica closes it.
-    pub fn dial(
-        &mut self,
-        id: ConnectionId,
-        dialer: Dialer,
-        (server, address): (ServerId, String),
-        known: Topology,
-    ) {
+    pub fn dial(&mut self, id: ConnectionId, dialer: Dialer, server: ServerId, address: String) {
         let progress = self.progress.0.clone();
         let handshake = self.handshakes.spawn(async move {
             let activity = Activity::default();
-            let mut handshake = pin!(async {
-                let halves = dialer.connect_noting(server, &address, &activity).await?;
-                confirm_member(&dialer, server, &known).await.map(|()| halves)
-            });
+            let mut handshake = pin!(dialer.connect_noting(server, &address, &activity));
             loop {
                 match activity.or_progress(&mut handshake).await {
                     Some(outcome) => return (id, outcome),
@@ -113,33 +103,6 @@ impl Connections {
             }
         }
     }
-}
-
-/// Has a second server say that this one is still a member, so that one stolen key cannot pose as the cluster.
-async fn confirm_member(dialer: &Dialer, server: ServerId, known: &Topology) -> Result<(), LinkError> {
-    let hello = ToServer::Hello(Hello {
-        shown: None,
-        shapes: Vec::new(),
-        runs: Vec::new(),
-        late_runs: Vec::new(),
-        run_ends: Vec::new(),
-        life: LifeId(0),
-        incarnation: known.incarnation,
-        topology_version: 0,
-    });
-    let ask = async |other, address: &str| {
-        let (mut sender, mut receiver): Halves = dialer.connect(other, address).await?;
-        sender.send(&hello).await?;
-        loop {
-            if let ToDevice::Topology(topology) = receiver.receive().await? {
-                return Ok::<_, LinkError>(topology.servers.contains_key(&server));
-            }
-        }
-    };
-    let others = known.servers.iter().filter(|(other, _)| **other != server);
-    let questions = Vec::from_iter(others.map(|(&other, info)| Box::pin(ask(other, &info.address))));
-    let is_member = questions.is_empty() || select_ok(questions).await?.0;
-    if is_member { Ok(()) } else { Err(LinkError::Untrusted("it has been removed".into())) }
 }
 
 async fn talk((sender, receiver): &mut Halves, rest_until: Option<Instant>) -> Result<News, LinkError> {
