@@ -11,6 +11,17 @@ A member ends the posing, but mends nothing: if the thief has said that a sale i
 **Why the old argument fails.** It said that the thief looks like a member that is cut off with the device. But such a member, alone, gives no receipt and no new right, since both need a second server.
 If two servers signed each receipt, cut and badge, one stolen key would forge nothing.
 
-**Why it is open.** That is another model of trust, with a signature from a second server on every batch and a check on every device. It changes every message to a device, and was not tried. Destroy a removed server's key.
+**Tried, and undone: a second server's word, over a second connection** (`2076e1ab`). Before a device said anything to a server, it asked all the others for their topology, and went on only if the first to answer still listed that server.
+It needed no new message. The thief then got nothing, whether the till could also reach a member or not, and the sale arrived later.
+
+But a device that reaches only one server then never syncs, although that server is well and in touch with the rest. Two of the four other tests that were run gave up waiting for that:
+`a_key_has_one_answer_whatever_happens_to_the_gateway` and `a_restored_gateway_answers_nobody_until_every_host_has_told_it_of_its_keys`. Saved sales that are stuck after an ordinary fault are worse than what a stolen key can do.
+To go on when no second server answers would protect nobody, since whoever can answer at a server's address can usually silence the others too.
+
+**What a fix must be.** Take a till that reaches only server 3. In one history that is a member, in touch with the rest, and the till must get its receipt. In the other, a thief has its key and its disk.
+The thief can send whatever server 3 can work out alone. So only something that another server has signed since the till called, and that server 3 passes on, can tell them apart. No message has that.
+
+**Why it is open.** One such signature for each session, of a number that the device draws, would do for a server that is removed before the session begins. It takes new messages between servers and to devices, and a rule for a member that is cut off,
+which may serve a device today. That was too risky for the time left, and was not built. Destroy a removed server's key.
 
 **Tests.** `stolen_servers::the_key_of_one_removed_server_gives_no_receipt_to_a_device_that_has_not_heard` and `a_sale_that_a_thief_has_taken_is_delivered_once_its_till_reaches_a_member` are expected to fail. False rights and badges have no test.
