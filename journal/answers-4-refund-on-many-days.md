@@ -15,13 +15,17 @@ That row still named each line on each list, so 256 lines on 450 days came to 64
 **What is left.** Tills that do not see each other can between them upgrade one order past that bound, and refunds of scattered places can take one a little past it. It must then be refunded by lines or places. The error says to split it.
 
 No fix is possible while [a group has a bound](limits-14-sizes.md). An upgrade to an unlimited line needs no server, so any number of tills can each add 32 days unseen. Each day's gates watch a prefix of their own, so a whole refund must write into each.
-The error is the least harm. We only reasoned about the other choices:
+The error is the least harm. We only reasoned about the first two of the other choices:
 
 | option | why not |
 | --- | --- |
 | Refuse the upgrade | It takes a server to know of the others, and such an edit is never refused. A lower bound for each till only takes more tills. |
 | End the days' lists in later groups | A gate would then admit a ticket that the order shows as refunded, and for good if the till died in between. |
 | Split the refund by lines, unasked | A till that dies between two parts has told nobody of the first. The retry answers with only the rest, so the customer is paid less than the ledger says. An app that splits it has an answer for each part. |
+
+**The split was built, and taken out.** `Till::refund_with` halved the lines until each part fitted a group, and answered with one receipt for all. The expected failure then passed, with the right total.
+But a till that was killed 24 ms into that refund came back with 19 of its 39 lines refunded, and had told nobody. That is half a refund, which is worse than an error that changes nothing.
+It is in the history as "answers-4: Try refunding in halves an order that is too large for one group", with that test.
 
 **Cost.** The list of a day that only one upgrade is for no longer shows other upgrades' lines, which did not admit there. An order of over 64 lines, days and runs of units takes about twice as long to sell or upgrade.
 A sale within 8 edits or 32 KiB of the largest refund is now refused. No encoding changes.
