@@ -1,4 +1,4 @@
-# trade-2: a till would not sell together the neighbours that it held (partly fixed)
+# trade-2: a till would not sell together the neighbours that it held
 
 **How it showed.** A till held two seats side by side, each by a hold of its own. A sale of "two together" was refused: `offline` with no network, although `holdings` had both, and `none_now` with one.
 
@@ -11,9 +11,10 @@
 **Second fix.** The [claim for parties](trade-1-lines-in-each-others-way.md) names the seats that the till has. Routers and the leader judge by those and the free ones together, and only the free ones are granted.
 The named seats are not reserved, so other customers at that till can still buy them. The till then keeps what it was granted, and claims again. Handing the hold back first would have lost it whenever the sale failed.
 
-**What is left.** A claim names at most 1,000 seats, so that it stays small. A till that holds more of one item, none of which seat the party, can still be refused. Naming the seats works.
+**Third fix.** A claim named at most 1,000 seats, so a till that held more could still be refused. It may now name 10,000, which is the largest map that can be made, and as many as a server already takes in a claim for seats by name.
+Only a force whose two sides each add thousands of seats to one item makes a larger map. A till that held over 10,000 of those would name just that many.
 
-**Cost.** Such a claim is larger, by those seats' labels.
+**Cost.** Such a claim is larger, by those seats' labels: about 60 kB for 10,000 usual ones, and 650 kB at most. A thin link may not carry that within the sale's wait, which is then `unavailable`. It is sent only if the till's own seats cannot seat the party.
 
 **Tests.** In `baskets::`, `neighbours_that_were_held_one_by_one_are_sold_together_offline`, `a_held_seat_is_sold_together_with_a_free_neighbour` and `a_party_that_fits_on_held_seats_sits_there`.
-`and_so_it_is_however_many_the_till_holds` is expected to fail.
+For the third fix, `and_so_it_is_however_many_the_till_holds` and `even_if_that_is_all_but_one_seat_of_the_largest_map`.

@@ -3,6 +3,7 @@
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{SeatMap, Supply};
 use seamline_device::{Basket, Need, Outcome};
 use serde_json::{Value, json};
@@ -85,17 +86,26 @@ async fn a_held_seat_is_sold_together_with_a_free_neighbour() {
     assert_eq!(answer["outcome"], "confirmed", "one seat is its own, and the other is free");
 }
 
-/// A known bug, trade-2.
 #[tokio::test]
-#[should_panic(expected = "its last seat has a free neighbour")]
 async fn and_so_it_is_however_many_the_till_holds() {
+    sell_last_held_seat_with_its_neighbour(labels(&Vec::from_iter(0..=1000))).await;
+}
+
+#[tokio::test]
+async fn even_if_that_is_all_but_one_seat_of_the_largest_map() {
+    let longest_labels = (1..SEATS_MAX).map(|seat| format!("{seat:064}"));
+    sell_last_held_seat_with_its_neighbour(longest_labels.collect()).await;
+}
+
+async fn sell_last_held_seat_with_its_neighbour(held: Vec<String>) {
     let cluster = Cluster::start(3).await;
-    let held = labels(&Vec::from_iter(0..=1000));
     let mut rows = Vec::from_iter(held.iter().map(|seat| vec![seat.as_str()]));
-    rows[1000].push("free");
+    rows.last_mut().unwrap().push("free");
     let mut till = box_office(&cluster, json!(rows)).await;
-    let hold = json!({ "op": "hold", "item": "hall", "seats": held, "wait_ms": 60_000 });
-    till.until(hold, json!({ "outcome": "held" })).await;
+    for seats in held.chunks(400) {
+        let hold = json!({ "op": "hold", "item": "hall", "seats": seats, "wait_ms": 60_000 });
+        till.until(hold, json!({ "outcome": "held" })).await;
+    }
     let answer = sell_once(&mut till, &[together(2)]).await;
     assert_eq!(answer["outcome"], "confirmed", "its last seat has a free neighbour");
 }
