@@ -1,7 +1,7 @@
 //! The other ways in which a stolen device can keep stock off sale, and the honest trade that looks most like them.
 
-use seamline_core::rights::{Return, Right};
-use seamline_core::{Edit, Op};
+use seamline_core::rights::{ClaimId, Grant, Return, Right, SeatPrint};
+use seamline_core::{Edit, HolderId, Incarnation, LifeId, Op, Scope, Units};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -157,6 +157,58 @@ async fn nor_do_refunds_of_sales_from_before_a_restore() {
     let shown = all_alarms(&cluster).await;
     assert!(!shown.contains("Stock Without Order"), "{shown}");
     office.until_stock("tour", "shirt", json!({ "sold": 0, "frozen": 10 })).await;
+}
+
+/// A sale on a grant from before a restore that was never made, and its refund.
+fn made_up_sale_and_refund(
+    thief: &RawDevice,
+    (scope, item): (Scope, &str),
+    units: Units,
+    seats: &[&str],
+) -> Vec<Edit> {
+    let (holder, claim) = (HolderId::of_life(thief.id, LifeId(1)), ClaimId(1));
+    let (item, incarnation) = (item.to_owned(), Incarnation::FIRST);
+    let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
+    let op = Op::Spend(units.clone(), seats.iter().map(|seat| SeatPrint::of(seat)).collect());
+    vec![Edit { scope: north(), key: grant.right_key(), op }, Return::new(grant, units, false).refund_edit()]
+}
+
+#[tokio::test]
+async fn a_till_that_freezes_units_by_a_made_up_sale_and_its_refund_is_named_and_no_other() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut honest = Staff::join_as(&cluster, "honest", north(), "supervisor").await;
+    let thief = RawDevice::join_as(&cluster, north(), "supervisor").await;
+    let caps = json!([{ "item": "cap", "count": 100 }]);
+    office.until(json!({ "op": "create_items", "scope": "tour", "items": caps }), json!({})).await;
+    honest.sell("kept", &[line("1B", 100)]).await;
+    honest.sync().await;
+    office.sync().await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    let release_frozen = async || {
+        output_of(&mut cluster.command("release-frozen", "--cluster . --accept-selling-twice")).await
+    };
+    release_frozen().await;
+
+    honest.until(json!({ "op": "refund", "sale": sale("kept") }), json!({})).await;
+    let seat = made_up_sale_and_refund(&thief, (north(), "arena"), (0..1).into(), &["1A"]);
+    thief.upload(&cluster, 1, seat).await.unwrap();
+    office.until_stock("north", "arena", json!({ "sold": 0, "frozen": 2 })).await;
+    until_alarms(&cluster, 1, "Stock Without Order: raw. It spent 1 unit ").await;
+    release_frozen().await;
+    until_alarms(&cluster, 0, "").await;
+
+    // So many runs of frozen units are listed in pages.
+    let scattered = (0..50).map(|unit| 2 * unit).collect();
+    let caps = made_up_sale_and_refund(&thief, (tour(), "cap"), scattered, &[]);
+    thief.upload_at(&cluster, 1, 2, caps).await.unwrap();
+    office.until_stock("tour", "cap", json!({ "sold": 0, "frozen": 50 })).await;
+    until_alarms(&cluster, 1, "Stock Without Order: raw. It spent 50 units").await;
+    cluster.order("revoke raw").await;
+    cluster.order("discard raw").await;
+    until_alarms(&cluster, 0, "").await;
 }
 
 /// What cannot be promised: these are the very calls of an honest till that gives ten shirts away. The books show

@@ -288,7 +288,7 @@ impl Auditor<'_> {
 
     /// Where an item's row or its map may be. A stock scope has a map of its own once seats have been added, which then goes
     /// before the listed one.
-    fn kept_places(&self, grant: &Grant, key: fn(&str) -> String) -> Vec<RowKey> {
+    pub(super) fn kept_places(&self, grant: &Grant, key: fn(&str) -> String) -> Vec<RowKey> {
         let kept_key = key(&Slice::name(grant.scope, &grant.item));
         let kept = self.stock_scopes_of(grant).map(|keeper| (keeper, kept_key.clone()));
         kept.chain([(grant.scope, key(&grant.item))]).collect()

@@ -9,17 +9,22 @@
 //!
 //! Every row is read by itself, in every version, and counts whoever wrote it. So nothing that another device adds to
 //! a sale can hide it.
+//!
+//! A refund puts such units back on sale, which ends the matter. But it freezes those of a grant from before a restore. So
+//! they count for as long as any of their item is frozen, until their device is discarded and can do it no more.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 
 use rangemap::RangeSet;
-use seamline_core::protocol::KeyedRow;
-use seamline_core::rights::{Grant, RIGHT_PREFIX, Right, Spend};
+use seamline_core::protocol::{KeyedRow, Read};
+use seamline_core::rights::{Grant, Head, Item, Page, RIGHT_PREFIX, Right, Spend};
 use seamline_core::{Area, DeviceId, Entry, Permissions, Row, Scope, Units};
 use seamline_server::{Search, Sieve};
+use seamline_stock_report::RowSource;
 use seamline_tickets::Sold;
 
+use super::stock::values;
 use super::{Auditor, STEP_ROWS};
 use crate::devices::{DeviceRow, Fleet};
 use crate::lines::lock;
@@ -52,6 +57,8 @@ pub(crate) struct Shortfall {
     pub units: u64,
     /// One of the items.
     pub item: String,
+    /// Whether any are from before a restore, so that a refund freezes them.
+    pub may_freeze: bool,
 }
 
 impl Shortfall {
@@ -104,7 +111,10 @@ impl Console {
 impl Auditor<'_> {
     pub(super) async fn audit_spends(&self) {
         let record = |Unordered { device, grant, units, .. }| {
-            lock(self.found).shortfalls.entry(device).or_default().add(&grant, &units);
+            let mut found = lock(self.found);
+            let shortfall = found.shortfalls.entry(device).or_default();
+            shortfall.add(&grant, &units);
+            shortfall.may_freeze |= self.is_from_before_a_restore(&grant);
         };
         let abroad = Mutex::default();
         self.in_each_scope(|home| self.trace_home(home, None, &abroad, &record)).await;
@@ -148,7 +158,9 @@ impl Auditor<'_> {
             let unnamed = Mutex::new(unnamed);
             self.strike_off_orders(home, &unnamed).await?;
             let left = std::mem::take(&mut *lock(&unnamed)).into_rest();
-            let (left, fleet) = (self.still_out(left).await?, self.console.fleet().await?);
+            // One device's are looked for in order to refund them, which does nothing for frozen ones.
+            let left = if only.is_some() { self.still_out(left).await? } else { self.off_sale(left).await? };
+            let fleet = self.console.fleet().await?;
             for unordered in left {
                 // Its role may have been widened since the walk began.
                 let reach = fleet.get(unordered.device).and_then(|seller| self.reach(seller));
@@ -206,6 +218,55 @@ impl Auditor<'_> {
         }
         spent.retain(|it| !it.units.is_empty());
         Ok(spent)
+    }
+
+    /// Those of these units that are still out, or that may have been frozen by a refund.
+    async fn off_sale(&self, spent: Vec<Unordered>) -> Result<Vec<Unordered>, Error> {
+        let fleet = self.console.fleet().await?;
+        let may_freeze = |it: &&Unordered| {
+            self.is_from_before_a_restore(&it.grant) && fleet.get(it.device).is_some_and(|it| !it.discarded)
+        };
+        let old = Vec::from_iter(spent.iter().filter(may_freeze).cloned());
+        let mut off_sale = Unnamed::default();
+        for part in old.chunks(STEP_ROWS) {
+            let frozen = self.with_frozen_units(part).await?;
+            let part = || part.iter().filter(|it| frozen.contains(&it.grant));
+            let rights = self.read_rows(part().map(|it| (it.home, it.grant.right_key())).collect()).await?;
+            for unordered in part() {
+                let right = rights.get(&(unordered.home, unordered.grant.right_key()));
+                // A right that was retired before the backup may show an honest hand-back as a second use.
+                if let Some(usage) =
+                    right.and_then(|row| row.usage.as_ref()).filter(|it| !it.is_written_off())
+                {
+                    off_sale.add(Unordered { units: &unordered.units & &usage.spent, ..unordered.clone() });
+                }
+            }
+        }
+        self.still_out(spent).await?.into_iter().for_each(|it| off_sale.add(it));
+        Ok(off_sale.into_rest())
+    }
+
+    /// Those of these grants whose items have any frozen units.
+    async fn with_frozen_units<'a>(&self, spent: &'a [Unordered]) -> Result<BTreeSet<&'a Grant>, Error> {
+        let grants = || spent.iter().map(|it| &it.grant);
+        let heads = self.read_rows(grants().flat_map(|it| self.kept_places(it, Item::key)).collect()).await?;
+        let (mut frozen, mut has_frozen_pages) = (BTreeSet::new(), BTreeMap::new());
+        for grant in grants() {
+            let pages = self.kept_places(grant, Page::frozen_prefix);
+            for (place, (scope, prefix)) in self.kept_places(grant, Item::key).into_iter().zip(pages) {
+                let Some(head) = values::<Head>(heads.get(&place)).next() else { continue };
+                if head.has_pages() && !has_frozen_pages.contains_key(&place) {
+                    let read = Read { scope, keys: Vec::new(), prefixes: vec![prefix], after: None };
+                    let (entries, _) = self.console.fetch_page(&read).await?;
+                    has_frozen_pages.insert(place.clone(), !entries.is_empty());
+                    self.pause().await;
+                }
+                if !head.outline.frozen.is_empty() || has_frozen_pages.get(&place) == Some(&true) {
+                    frozen.insert(grant);
+                }
+            }
+        }
+        Ok(frozen)
     }
 
     fn reach(&self, device: &DeviceRow) -> Option<Reach> {

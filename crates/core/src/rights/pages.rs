@@ -132,6 +132,11 @@ impl Page {
         format!("{PAGE_PREFIX}{item} ")
     }
 
+    /// The prefix of those that list its frozen units.
+    pub fn frozen_prefix(item: &str) -> String {
+        Set::Frozen.prefix(item)
+    }
+
     /// The name of the item, if this is the key of a page.
     pub fn parse_key(key: &str) -> Option<&str> {
         Some(key.strip_prefix(PAGE_PREFIX)?.split_once(' ')?.0)
@@ -193,6 +198,10 @@ impl Changes<'_> {
 impl Set {
     /// The key of its page for the part of the unit numbers that begins at `start`.
     fn key(self, item: &str, start: u64) -> String {
+        format!("{}{start:x}", self.prefix(item))
+    }
+
+    fn prefix(self, item: &str) -> String {
         let (field, site) = match self {
             Self::Free => ("free", None),
             Self::Frozen => ("frozen", None),
@@ -205,7 +214,7 @@ impl Set {
             Self::GivenBack(site) => ("given-back", site),
             Self::LentToo(site) => ("lent-too", site),
         };
-        format!("{PAGE_PREFIX}{item} {field}/{}/{start:x}", site.as_ref().map_or("", Scope::as_str))
+        format!("{PAGE_PREFIX}{item} {field}/{}/", site.as_ref().map_or("", Scope::as_str))
     }
 
     fn in_item(self, item: &mut Item) -> &mut Units {
