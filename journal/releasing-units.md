@@ -10,7 +10,7 @@ meanwhile tills were told "sold out" of units that were only frozen. A hostile r
 - **A host of the home makes the device's own hand-backs for it.** Chosen (`access/release.rs`). No seam learns anything new, it reaches every lender at once, and a later sale is a second use of
   the right, for which there is already an alarm.
 
-What it costs: the alarm also sounds if the device turns up with a *hand-back* of a released unit, which is [orders-1](orders-1-release-and-hand-back.md). ([ops-9](ops-9-release-at-two-hosts.md) ended the case of a release at two hosts.) And a released unit whose first sale turns
+What it costs: the alarm also sounds if the device turns up with a *hand-back* of a released unit and its right is retired, which is [orders-1](orders-1-release-and-hand-back.md). ([ops-9](ops-9-release-at-two-hosts.md) ended the case of a release at two hosts.) And a released unit whose first sale turns
 up stays on sale until an operator, told by the alarm, withdraws it.
 
 ## A restore

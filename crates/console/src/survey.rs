@@ -96,6 +96,8 @@ pub(crate) struct DoubleSpend {
     pub units: u64,
     /// Whether any of them was handed back, as an operator's release does too.
     pub is_handed_back: bool,
+    /// Whether an operator released them all.
+    pub is_released: bool,
     pub is_written_off: bool,
 }
 
@@ -361,10 +363,12 @@ impl Surveyor<'_> {
             if rights.is_empty() {
                 continue;
             }
-            let keys = rights.iter().map(|keyed| Right::trusted_key(&keyed.0)).collect();
-            let notes =
-                self.console.read_all(Read { scope, keys, prefixes: Vec::new(), after: None }).await?;
-            let notes: BTreeMap<_, _> = notes.into_iter().map(|entry| (entry.key, entry.row)).collect();
+            let mut notes = BTreeMap::new();
+            for note_key in [Right::trusted_key, Right::released_key] {
+                let keys = rights.iter().map(|keyed| note_key(&keyed.0)).collect();
+                let read = Read { scope, keys, prefixes: Vec::new(), after: None };
+                notes.extend(self.console.read_all(read).await?.into_iter().map(|it| (it.key, it.row)));
+            }
             for (key, row) in rights.iter().map(|keyed| &**keyed) {
                 let (Some(usage), note) = (&row.usage, notes.get(&Right::trusted_key(key))) else { continue };
                 let on_trust = Right::used_on_trust(row, note);
@@ -374,12 +378,16 @@ impl Surveyor<'_> {
                     let sum: &mut u64 = sold_on_trust.entry(device.to_owned()).or_default();
                     *sum = sum.saturating_add(sold);
                 }
-                let twice = &usage.twice - &on_trust;
+                let released = notes.get(&Right::released_key(key));
+                let twice = &(&usage.twice - &on_trust) - &Right::released_unsold(row, released);
                 if !twice.is_empty() {
                     let right = Right::from_row(row).map(|(right, _)| right);
                     let is_handed_back = !(&twice & &usage.handed_back).is_empty();
                     let (units, is_written_off) = (twice.len(), usage.is_written_off());
-                    found.add(DoubleSpend { key: key.clone(), right, units, is_handed_back, is_written_off });
+                    let released = released.and_then(|row| row.usage.as_ref());
+                    let is_released = released.is_some_and(|it| twice.is_subset(&it.handed_back));
+                    let key = key.clone();
+                    found.add(DoubleSpend { key, right, units, is_handed_back, is_released, is_written_off });
                 }
             }
         }

@@ -134,7 +134,37 @@ async fn a_release_at_hosts_that_differ_raises_the_alarm_for_no_unit_that_was_on
     assert!(alarms.contains(" 1 unit ") && !alarms.contains("north:shirt"), "{alarms}");
 }
 
-/// The known bug orders-1.
+/// The shirt that it has sold keeps its right from being retired.
+#[tokio::test]
+async fn a_hand_back_of_released_units_raises_no_alarm_while_their_right_shows_them_unsold() {
+    let cluster = Cluster::start(3).await;
+    let office = cluster.operator("office", north()).await;
+    stock_up(&office, north()).await;
+    let lost = cluster.device("lost", north()).await;
+    hold_shirts(&lost, north(), 5).await;
+    sell_held_shirt(&lost, north()).await;
+    in_time("a sync", lost.sync()).await.unwrap();
+    cluster.let_reach(&lost, &[]);
+    lost.hand_back(north(), "shirt").await.unwrap();
+    cluster.order("revoke lost").await;
+    let said = change(&cluster, &format!("release lost {FORCE}")).await;
+    assert!(said.contains("Released 4 units"), "{said}");
+    cluster.order("reinstate lost").await;
+    cluster.let_reach(&lost, &[1, 2, 3]);
+    bump(&lost, north(), "back").await;
+    for host in 1..=3 {
+        until_count(&cluster.device_at(&format!("witness-{host}"), north(), host).await, north(), "back", 1)
+            .await;
+    }
+    let rights = office.fetch(north(), &[], &["$right/"]).await.unwrap().entries;
+    assert_eq!(rights[0].row.usage.as_ref().unwrap().twice.len(), 4, "the hand-back has met the release");
+
+    crate::stolen_tills::until_alarms(&cluster, 0, "").await;
+    assert_eq!(office.item_report(north(), "shirt").await.unwrap().unwrap().alarms, []);
+    assert_eq!(cluster.report(1).await.unwrap().status.counters.double_spends, 0);
+}
+
+/// What is left of the known bug orders-1: the right is retired, since nothing of it was sold.
 #[tokio::test]
 #[should_panic(expected = "it has sold nothing")]
 async fn a_release_of_units_that_their_till_has_handed_back_raises_no_alarm() {

@@ -70,12 +70,18 @@ fn trusted_place((home, key): &RowKey) -> RowKey {
     (*home, Right::trusted_key(key))
 }
 
+/// Where its released units are noted.
+fn released_place((home, key): &RowKey) -> RowKey {
+    (*home, Right::released_key(key))
+}
+
 /// The units of a right that have raised `DoubleSpend`. An honest device can do that, and one alarm is enough.
 pub(super) fn used_twice(right: &RowKey, rows: &Evidence) -> Units {
     let Some((row, usage)) = rows.get(right).and_then(|row| Some((row, row.usage.as_ref()?))) else {
         return Units::default();
     };
-    &usage.twice - &Right::used_on_trust(row, rows.get(&trusted_place(right)))
+    let twice = &usage.twice - &Right::used_on_trust(row, rows.get(&trusted_place(right)));
+    &twice - &Right::released_unsold(row, rows.get(&released_place(right)))
 }
 
 /// Those that were sold on trust, which raises `LostHistory`. A hand-back on trust raises nothing.
@@ -127,7 +133,7 @@ impl Auditor<'_> {
         Ok(charges)
     }
 
-    /// Some rights, and what was taken on trust of those that show a second use.
+    /// Some rights, and what was taken on trust or released of those that show a second use.
     pub(super) async fn read_rights(
         &self,
         sources: &Sources<'_>,
@@ -136,7 +142,7 @@ impl Auditor<'_> {
         let mut rows = self.read_rows_from(sources, rights).await?;
         let doubtful =
             rows.iter().filter(|(_, row)| row.usage.as_ref().is_some_and(|it| !it.twice.is_empty()));
-        let notes = doubtful.map(|(right, _)| trusted_place(right)).collect();
+        let notes = doubtful.flat_map(|(right, _)| [trusted_place(right), released_place(right)]).collect();
         rows.extend(self.read_rows_from(sources, notes).await?);
         Ok(rows)
     }
