@@ -5,7 +5,7 @@ Unsold rights went on moving between tills until 431 s, so the two like reports 
 Exports from their disks had every edit that was saved, shown or received.
 
 **Cause.** `RowSource::read_each` sends its whole `Read`, with up to 1,024 keys, for each page, and the device's budget is charged for them. That is not new: `5dd6ef9` takes 23 s a report on the first seed, though its one run of it ended in time. The default pages are 131 times as large.
-Why the rights moved for so long was not shown, nor whether that is new. Demand fades over minutes, and since [basket-1](basket-1-lapsed-demand-keeps-its-share.md) a demand that lapses also gives up its share.
+That the rights moved for so long is new, and is what [basket-1](basket-1-lapsed-demand-keeps-its-share.md#how-long-units-move) intends. Reports that were 28 s apart were seldom alike meanwhile.
 
 **Fix.** A read's first page still asks for all its keys, so a read that fits one page is as it was. Each later page asks only for keys that have not been passed, and for twice as many as the last page got through.
 The console's and the audit's reads by keys go the same way.
@@ -16,3 +16,6 @@ Prefixes are sent with every page, and so are the keys ahead in a read that has 
 **Cost.** A few more round trips where a stretch of keys has no rows.
 
 **Tests.** `a_read_of_many_keys_in_small_pages_sends_each_only_a_few_times`, and `a_read_of_many_keys_finds_each_row_once_and_in_order`.
+
+**Run again.** Both seeds were run once more, with 48 devices, 60 s and 200 actions a second, on a build with this fix and [churn-1](churn-1-demand-outlives-restart.md)'s. Both passed.
+3185858 ended at 208 s, and its reports on the tour took about 1 s. 3185859 ended at 312 s, and its took 5 s, where they had taken 25.

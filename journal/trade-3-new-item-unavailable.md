@@ -9,3 +9,6 @@
 **Cost.** That sale takes a second.
 
 **Test.** The scene `a_new_item_sells_although_the_tills_server_has_yet_to_hear_of_its_keeper`, with the fail point `new-item-is-unavailable`.
+
+**What stays.** A second reader tried sales, pending sales and baskets, holds and forecasts, of counted and seated items, in 120 simulated cases. No answer was false, and every pending sale was confirmed.
+But with round trips of 900 ms to the till's servers, a sale or a hold that waits four seconds for a brand-new item still fails. The sales hear `unavailable` or `offline`. One hold in six failed at 400 ms too. Asked 20 s later, all succeeded.

@@ -257,6 +257,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("lapsed-demand-is-never-told", plenty::a_till_is_stocked_once_anothers_large_orders_are_long_past, &[Stocked]),
     // Its share then goes to those that are short.
     Guard::scene("lapsed-demand-moves-nothing", plenty::a_till_is_stocked_once_anothers_forecast_is_withdrawn, &[Stocked]),
+    // A till that has restarted says what its demand now is.
+    Guard::scene("demand-outlives-restart", plenty::a_till_is_stocked_although_the_one_whose_demand_has_lapsed_was_restarted, &[Stocked]),
     // A top-up that its site has nothing for goes on to the item's own seam.
     Guard::scene("top-up-ends-at-the-site", plenty::a_till_is_stocked_with_units_that_its_site_has_given_back, &[Stocked]),
     // A router asks afresh for what it has cached, once it may have missed an update.

@@ -113,15 +113,66 @@ pub(crate) fn a_till_is_stocked_once_anothers_forecast_is_withdrawn() -> Verdict
 /// The till that had them is left with all that it wants, so it has no need to ask again.
 #[cfg_attr(test, test)]
 pub(crate) fn a_till_is_stocked_once_anothers_large_orders_are_long_past() -> Verdict {
-    let sell = |world: &mut World| {
-        (0..2).try_for_each(|_| {
-            world.with_app(NORTH, |app| app.insist(0, 200))?;
-            world.run_for(ms(1500))
-        })
+    RIVALS.into_iter().try_for_each(|(owner, other)| {
+        stock_up_after(owner, other, sell_large_orders, |world| world.run_for(ms(300_000)))
+    })
+}
+
+fn sell_large_orders(world: &mut World) -> Verdict {
+    (0..2).try_for_each(|_| {
+        world.with_app(NORTH, |app| app.insist(0, 200))?;
+        world.run_for(ms(1500))
+    })
+}
+
+/// It has then forgotten what it last told the seam, of its customers or of a forecast that it goes on to withdraw.
+#[cfg_attr(test, test)]
+pub(crate) fn a_till_is_stocked_although_the_one_whose_demand_has_lapsed_was_restarted() -> Verdict {
+    let restart = |world: &mut World| {
+        world.stop_device(NORTH, ms(1));
+        world.run_for(ms(5000))?;
+        prepare(world, NORTH, 0)?;
+        world.run_for(ms(300_000))
     };
     RIVALS
         .into_iter()
-        .try_for_each(|(owner, other)| stock_up_after(owner, other, sell, |world| world.run_for(ms(300_000))))
+        .try_for_each(|(owner, other)| stock_up_after(owner, other, sell_large_orders, restart))?;
+    stock_up_after("north", NEIGHBOUR, |world| prepare(world, NORTH, 700), restart)
+}
+
+/// Six tills have had more and more customers, and two others have forecasts. Each demand that lapses moves some units.
+#[test]
+fn units_come_to_rest_once_every_demand_has_lapsed() -> Verdict {
+    for owner in ["north", "root"] {
+        let mut plan = Plan::calm(8);
+        plan.stock = vec![Stock::new(0, scope(owner), false, 250)];
+        if owner == "north" {
+            plan.homes = vec![scope(owner); 8];
+        }
+        let mut world = stage(plan, 0)?;
+        (6..8).try_for_each(|till| prepare(&mut world, till, 60))?;
+        for round in 0..12 {
+            for till in (0..6).filter(|till| round < 2 + 2 * till) {
+                world.with_app(till, |app| app.insist(0, 3))?;
+            }
+            world.run_for(ms(1000))?;
+        }
+        let shares = |world: &World| Vec::from_iter((0..8).map(|till| held(world, till)));
+        let (mut last, mut moved_s) = (shares(&world), 0);
+        for passed_s in 1..=1800 {
+            world.run_for(ms(1000))?;
+            if std::mem::replace(&mut last, shares(&world)) != last {
+                moved_s = passed_s;
+            }
+        }
+        // Twelve customers fade in 624 s, and a till looks again within 300.
+        Rule::Quiet.require(moved_s < 1050, || format!("units move {moved_s} s after the last sale"))?;
+        Rule::Stocked
+            .require(last[6..].iter().all(|&held| held >= 30), || format!("the tills end with {last:?}"))?;
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+    }
+    Ok(())
 }
 
 /// The sale needs part of the south's slice, and the south is cut off for longer than a gathering lasts.
