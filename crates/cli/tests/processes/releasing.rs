@@ -141,14 +141,14 @@ async fn a_hand_back_of_released_units_raises_no_alarm_while_their_right_shows_t
     let office = cluster.operator("office", north()).await;
     stock_up(&office, north()).await;
     let lost = cluster.device("lost", north()).await;
-    hold_shirts(&lost, north(), 5).await;
+    hold_shirts(&lost, north(), 10).await;
     sell_held_shirt(&lost, north()).await;
     in_time("a sync", lost.sync()).await.unwrap();
     cluster.let_reach(&lost, &[]);
     lost.hand_back(north(), "shirt").await.unwrap();
     cluster.order("revoke lost").await;
     let said = change(&cluster, &format!("release lost {FORCE}")).await;
-    assert!(said.contains("Released 4 units"), "{said}");
+    assert!(said.contains("Released 9 units"), "{said}");
     cluster.order("reinstate lost").await;
     cluster.let_reach(&lost, &[1, 2, 3]);
     bump(&lost, north(), "back").await;
@@ -157,7 +157,8 @@ async fn a_hand_back_of_released_units_raises_no_alarm_while_their_right_shows_t
             .await;
     }
     let rights = office.fetch(north(), &[], &["$right/"]).await.unwrap().entries;
-    assert_eq!(rights[0].row.usage.as_ref().unwrap().twice.len(), 4, "the hand-back has met the release");
+    let twice: u64 = rights.iter().filter_map(|it| Some(it.row.usage.as_ref()?.twice.len())).sum();
+    assert_eq!(twice, 9, "the hand-back has met the release");
 
     crate::stolen_tills::until_alarms(&cluster, 0, "").await;
     assert_eq!(office.item_report(north(), "shirt").await.unwrap().unwrap().alarms, []);
