@@ -6,6 +6,6 @@
 
 **Fix.** [The audit](../crates/console/src/audit/stock.rs) reads a map once for each batch of tickets, and remembers the loans that it has just decoded. It takes about 3 s.
 
-**Cost.** It keeps the loans of 128 KiB of rows, and one more.
+**Cost.** It keeps the loans of 1 MiB of rows, and one more. [At first](probe-1-loans-that-take-turns.md) that was 128 KiB.
 
 **Test.** `the_audit_is_not_held_up_by_a_whole_map_of_tickets_from_before_a_restore`, in `restored_books::`, allows the command 20 s of processor time.

@@ -11,10 +11,13 @@ use seamline_core::{Row, Scope, Units, codec};
 use seamline_tickets::Sold;
 use serde::de::DeserializeOwned;
 
-use super::{Auditor, Charge, DECODED_BYTES_MAX, Flaw, Folio, Sources};
+use super::{Auditor, Charge, Flaw, Folio, Sources};
 use crate::Error;
 use crate::devices::Fleet;
 use crate::lines::lock;
+
+/// How much of the loans' rows is kept decoded. A whole map whose seats have all moved takes 40 KB.
+const LOANS_BYTES_MAX: usize = 1 << 20;
 
 type RowKey = (Scope, String);
 type Evidence = BTreeMap<RowKey, Row>;
@@ -35,7 +38,7 @@ impl DecodedLoans {
             return Some(loan.clone());
         }
         let loan = Arc::new(codec::decode::<Loan>(encoded).ok()?);
-        if self.bytes > DECODED_BYTES_MAX {
+        if self.bytes > LOANS_BYTES_MAX {
             *self = Self::default();
         }
         self.bytes += encoded.len();
@@ -333,4 +336,37 @@ fn has_its_seats<'a>(spend: &Spend, seats: impl IntoIterator<Item = (u64, &'a St
 /// A seam's row has several values only if the seam was forced, and then what either epoch granted stands.
 pub(super) fn values<T: DeserializeOwned>(row: Option<&Row>) -> impl Iterator<Item = T> {
     row.into_iter().flat_map(|row| &row.versions).filter_map(|version| codec::decode(&version.value).ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::limits::SEATS_MAX;
+    use seamline_core::rights::ClaimId;
+    use seamline_core::{DeviceId, HolderId};
+
+    use super::*;
+
+    #[test]
+    fn the_loans_of_twenty_maps_whose_seats_have_all_moved_are_decoded_once_although_their_lines_take_turns()
+    {
+        let (home, units) = ("north".parse().unwrap(), 0..SEATS_MAX as u64);
+        let encoded = Vec::from_iter((0..20).map(|claim| {
+            codec::encode(&Loan {
+                grant: Grant::of_cancellation(home, HolderId([7; 10]), ClaimId(claim)),
+                device: DeviceId(0),
+                home,
+                granted: units.clone().into(),
+                out: units.clone().into(),
+                terms: Terms::ForNow,
+                moved: units.clone().zip(units.clone().rev()).collect(),
+            })
+        }));
+        let mut loans = DecodedLoans::default();
+        let [first, second] =
+            [(); 2].map(|()| Vec::from_iter(encoded.iter().map(|it| loans.get(it).unwrap())));
+        assert!(
+            first.iter().zip(&second).all(|(one, other)| Arc::ptr_eq(one, other)),
+            "a loan is decoded again"
+        );
+    }
 }
