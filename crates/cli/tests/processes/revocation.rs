@@ -1,5 +1,6 @@
 //! Revoking a device, its quarantine, and certificates that expire.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use seamline_core::protocol::{Bar, Goodbye, Read, RequestId, ToServer};
@@ -225,4 +226,30 @@ async fn a_certificate_renews_itself_and_an_expired_one_still_delivers_the_outbo
     cluster.order("reinstate away").await;
     until_barred(&away, None).await;
     until_count(&away, north(), "sold", 2).await;
+}
+
+/// A host must stop serving just as a command turns to it, so there are many rounds.
+#[tokio::test]
+async fn a_command_about_devices_goes_on_at_another_host_if_its_own_stops_serving() {
+    let cluster = Cluster::start(3).await;
+    cluster.device("till", north()).await.close().await;
+    let has_ended = Cell::new(false);
+    let cutting = async {
+        for [server, others @ ..] in [[1, 2, 3], [2, 3, 1], [3, 1, 2]].repeat(3) {
+            cluster.set_linked(&[server], &others, false);
+            let has_stopped = async || cluster.report(server).await.is_some_and(|it| !it.serving);
+            eventually("a host to stop serving", has_stopped).await;
+            cluster.set_linked(&[server], &others, true);
+            cluster.until_all_serve().await;
+        }
+        has_ended.set(true);
+    };
+    let asking = async || {
+        while !has_ended.get() {
+            let output = cluster.command("cluster", "--cluster . devices").output().await.unwrap();
+            let errors = String::from_utf8_lossy(&output.stderr);
+            assert!(!errors.contains("does not serve"), "{errors}");
+        }
+    };
+    tokio::join!(cutting, asking(), asking(), asking());
 }
