@@ -503,6 +503,19 @@ fn counted_units_that_are_added_after_a_restore_are_not_taken_by_a_late_sale_of_
     assert_eq!(side.item(root()).free, new);
 }
 
+/// The known bug probe-3.
+#[test]
+#[should_panic(expected = "A has only one buyer")]
+fn a_late_sale_of_a_counted_item_that_is_created_again_with_seats_puts_no_seat_out_twice() {
+    let (mut lost, mut side) = (Side::with(Supply::Count(2)), Side::empty(None));
+    let sold = lost.claim(root(), Want::Count(1)).unwrap();
+    side.restore();
+    side.counter = lost.counter;
+    assert!(side.change(StockChange::Create(row("A B"))) && sells(&mut side, "A"));
+    side.upload(word_of(&sold));
+    assert_eq!(out_twice(&side), [], "A has only one buyer");
+}
+
 /// A cluster that is restored from before the seats B and C were added, and the word of the sale of B.
 fn lose_added_seats() -> (Side, Vec<Edit>) {
     let (mut lost, mut side) = (Side::with(row("A")), Side::with(row("A")));
