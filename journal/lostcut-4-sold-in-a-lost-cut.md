@@ -1,4 +1,4 @@
-# lostcut-4: a unit that was sold in a lost cut was sold again, and nothing named it (partly fixed)
+# lostcut-4: a unit that was sold in a lost cut was sold again, and nothing named it
 
 **How it showed.** A till sold a seat, and saw the sale in a cut. Both disks that had the grant and the sale were lost. The seat was free again, and was sold, even after the till was back. `LostHistory` named the till, but no alarm named the seat.
 
@@ -38,12 +38,17 @@ putting 488 MiB back took 2,993 MiB of memory. The 128 MiB were [too much for a 
 Some bound there must be. A host may stay away for ever, the device must go on saving edits, and its disk is finite. The half is a choice: a salvage needs room for two copies of the files.
 The cost is up to a third of the room that the disk had, while a host is away. The file does not shrink afterwards, but its room is used again.
 
-**What is left.** A restore of the cluster drops those groups on purpose. And the device's copy is the third, so it can be lost too: by damage, or by a restore of the device.
+**Before a damaged group.** The first cut after a salvage dropped the intact groups before a damaged one, since its stand-in could not be put back. Servers may once have merged the real group, and if a removed server then brought that,
+hosts would differ on what the dot means. Now they are all kept, and a lost cut puts them back with the stand-in [left out](../crates/device/src/outbox/queue.rs). A late run may skip groups, and the greeting names it once for each stretch between
+such holes, which servers already took. No message changes. A device that has such holes stores one more number, which says where they end.
 
-The first cut after a salvage also drops the intact groups before a damaged one. To put those back, the stand-in would have to be uploaded as a late group although servers had once merged the real one. If a removed server then brought that,
-hosts would differ on what the dot means. Leaving the stand-in out takes a greeting and an outbox whose runs have holes, which was not built. `a_group_from_before_a_damaged_one_is_uploaded_again_after_a_later_lost_cut` is expected to fail.
+A stand-in that ends its run, as after two salvages, is uploaded all the same, after a canvass, since only a mark takes a run out of the outbox. So are the holes if the device is salvaged yet again. It then waits for every host of its home, as any salvage with a stand-in to send does.
+
+**What cannot be kept.** A restore of the cluster drops those groups on purpose. And the device's copy is the third, so it can be lost too: by damage, or by a restore of the device.
 
 **Tests.** The scene `a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again`, with the fail point `lost-cut-loses-its-sales`; the trace `lost-sales`; `lost_cuts::` in the device's scripted tests; `lost_disks::` on real processes; and the simulator's `script::lost_disks`, which plays random trade and loses two disks once or twice, with salvages and without.
 For a salvage, the scene `nor_is_it_if_its_till_has_been_salvaged`, with `salvage-drops-covered-groups` and `salvaged-sale-stays-on-sale`.
 The traces `lost-cut-is-given-up` and `lost-cut-comes-after-all` required that the covered group was lost. They now require that it is back, once.
 For the bound, `a_group_is_uploaded_again_however_much_has_followed_it`, which was the expected failure, and `a_host_that_stays_away_does_not_fill_the_disk`.
+For the holes, `a_group_from_before_a_damaged_one_is_uploaded_again_after_a_later_lost_cut`, which was the expected failure, and the three tests after it. With the servers' own code, `and_if_a_salvage_has_found_damage_between_the_groups_that_the_disks_then_lose` in `script::lost_disks`.
+`a_till_with_a_million_earlier_groups_is_salvaged_in_a_few_records` required that just the last group was kept. It now requires just the two intact ones and the stand-in between them.

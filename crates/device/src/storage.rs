@@ -27,6 +27,8 @@ pub(crate) enum Table {
     Memos = b'm',
     /// For each register and member that the device has written, the group that last did.
     OwnWrites = b'n',
+    /// The last group that a lost cut has put back, if any stand-in was among those.
+    LeftOut = b'o',
     /// The cuts that are written, and not yet in the rows.
     Arrived = b'q',
     /// Which groups have left the outbox, and are kept.

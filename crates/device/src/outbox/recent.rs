@@ -13,6 +13,7 @@
 
 use std::ops::Range;
 
+use seamline_core::codec;
 use serde::{Deserialize, Serialize};
 
 use super::{GroupNumber, Queued};
@@ -37,7 +38,7 @@ const RECORD_BYTES: u64 = 32;
 pub(crate) struct Recent {
     /// The groups from this one to the first that is kept are given up, and have yet to be deleted.
     undeleted: u64,
-    /// None of these is a stand-in.
+    /// The first of these has a record. A stand-in's answers for the numbers up to the next.
     pub numbers: Range<u64>,
     bytes: u64,
 }
@@ -135,11 +136,19 @@ impl Recent {
         batch: &mut WriteBatch,
     ) -> Result<usize, StorageError> {
         let key = Queued::key(GroupNumber(self.numbers.start));
-        let length = storage.get(&key)?.map_or(0, |value| value.len());
-        self.bytes = self.bytes.saturating_sub(Self::bytes_of(length));
-        self.numbers.start += 1;
-        self.undeleted = self.numbers.start;
+        let value = storage.get(&key)?.unwrap_or_default();
+        let mut next = self.numbers.start + 1;
+        if codec::decode(&value).is_ok_and(|group: Queued| group.is_stand_in()) {
+            let [from, end] = [next, self.numbers.end].map(|it| Queued::key(GroupNumber(it)));
+            next = match storage.scan(&from..&end, 1)?.pop() {
+                Some((key, _)) => Table::split(&key)?.0,
+                None => self.numbers.end,
+            };
+        }
+        self.bytes = self.bytes.saturating_sub(Self::bytes_of(value.len()));
+        self.numbers.start = next;
+        self.undeleted = next;
         batch.delete(key);
-        Ok(length)
+        Ok(value.len())
     }
 }

@@ -1,11 +1,12 @@
 //! What a device uploads again once a cut that covered it is lost.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use seamline_core::protocol::{Page, ReadError, RequestId, ToDevice, ToServer};
-use seamline_core::{Dot, Incarnation, Row, ServerId, Shape};
+use seamline_core::{DeviceId, Dot, Incarnation, Row, ServerId, Shape, WriterId};
 
 use crate::bench::*;
 
@@ -225,9 +226,8 @@ fn a_cut_that_lacks_too_much_to_lay_on_top_is_shown_only_after_the_upload() {
     }
 }
 
-/// What is left of lostcut-4 in the README. Damage takes the second group, and a cut that has all three is lost later.
+/// Damage takes the second group, and a cut that has all three is lost later.
 #[test]
-#[should_panic(expected = "the intact first group is lost")]
 fn a_group_from_before_a_damaged_one_is_uploaded_again_after_a_later_lost_cut() {
     let mut bench = Bench::online();
     let dots = ["a", "b", "c"].map(|key| covered(&mut bench, key, Vec::new()));
@@ -237,6 +237,120 @@ fn a_group_from_before_a_damaged_one_is_uploaded_again_after_a_later_lost_cut() 
     deliver_salvaged(&mut bench, &dots[2..]);
     lose_cut(&mut bench);
     assert!(deliver_salvaged(&mut bench, &[]).contains(&(dots[0], true)), "the intact first group is lost");
+}
+
+/// Plays a server that has `merged` some groups, and takes the late ones until a cut ends the outbox or the dice end the call.
+/// Like a real one, it gives marks only as far as it has all that the greeting names.
+fn serve_late(bench: &mut Bench, merged: &mut BTreeMap<Dot, bool>, steps: usize) {
+    let hello = bench.accept();
+    let writers = hello.runs.iter().map(|run| WriterId::of_run(DeviceId(7), *run));
+    let stretches = writers.zip(hello.late_runs.clone());
+    let named =
+        Vec::from_iter(stretches.flat_map(|(writer, it)| it.map(move |sequence| Dot { writer, sequence })));
+    [ToDevice::Welcome, ToDevice::Credit(100), ToDevice::AllHeard]
+        .into_iter()
+        .for_each(|it| bench.receive(it));
+    let mut uploads = VecDeque::new();
+    for _ in 0..steps {
+        let marked = named.iter().take_while(|dot| merged.contains_key(dot));
+        let marks = BTreeMap::from_iter(marked.map(|dot| (dot.writer, *dot)));
+        let shapes = hello.shapes.iter().map(|watched| (watched.id, Vec::new())).collect();
+        bench.cut(&Vec::from_iter(marks.into_values()), shapes);
+        uploads.extend(bench.uploads());
+        let Some((dot, edits)) = uploads.pop_front() else { return };
+        assert!(named.contains(&dot), "{dot} is not in the greeting");
+        merged.entry(dot).or_insert(!edits.is_empty());
+        bench.receive(ToDevice::Receipt(dot));
+    }
+}
+
+/// A removed server may yet bring the groups that were damaged, so their dots must stay open.
+#[test]
+fn lost_cuts_bring_back_every_intact_group_and_no_stand_in_whatever_the_damage_was() {
+    for seed in 0..400 {
+        let (mut bench, mut random) = (Bench::online(), ChaCha8Rng::seed_from_u64(seed));
+        let mut dots = Vec::new();
+        for _ in 0..12 {
+            dots.push(covered(&mut bench, "key", Vec::new()));
+            if random.random_ratio(1, 5) {
+                bench.restart();
+                bench.connect();
+            }
+        }
+        let (mut records, mut intact) = (bench.backup(), BTreeMap::new());
+        for (number, dot) in (1..).zip(&dots) {
+            if random.random_ratio(2, 5) {
+                records.remove(&group_key(number));
+            } else {
+                intact.insert(*dot, true);
+            }
+        }
+        crate::salvage::salvage(&mut bench, records);
+        // Cuts may end amid stand-ins.
+        deliver_salvaged(&mut bench, &[]);
+        dots.iter().filter(|_| random.random()).for_each(|dot| bench.cut(&[*dot], Vec::new()));
+        dots.iter().for_each(|dot| bench.cut(&[*dot], Vec::new()));
+
+        let mut merged = BTreeMap::new();
+        for _ in 0..3 {
+            lose_cut(&mut bench);
+            let kept = random.random_range(0..=dots.len());
+            merged = BTreeMap::from_iter(dots[..kept].iter().map(|dot| (*dot, true)));
+            for _ in 0..random.random_range(0..3) {
+                serve_late(&mut bench, &mut merged, random.random_range(0..5));
+                bench.restart();
+            }
+        }
+        serve_late(&mut bench, &mut merged, 100);
+        assert!(intact.keys().all(|dot| merged.contains_key(dot)), "seed {seed}: an intact group is lost");
+        assert!(merged.values().all(|has_edits| *has_edits), "seed {seed}: a stand-in has taken a dot");
+        assert!(bench.replica.status(bench.now).is_synced(), "seed {seed}");
+    }
+}
+
+/// Its one record answers for many numbers.
+#[test]
+fn a_stand_in_is_dropped_in_its_turn() {
+    for large_groups in 38..44 {
+        let mut bench = Bench::online();
+        let small = [0, 0, 0, 0, 1, 0, 0, 0, 1].map(|it| covered(&mut bench, "key", vec![7; 100_000 * it]));
+        let mut records = bench.backup();
+        [2, 3, 4, 6, 7, 8].iter().for_each(|number| drop(records.remove(&group_key(*number))));
+        crate::salvage::salvage(&mut bench, records);
+        deliver_salvaged(&mut bench, &small[8..]);
+        let mut dots = vec![small[0], small[4], small[8]];
+        for _ in 0..large_groups {
+            dots.push(covered(&mut bench, "large", vec![7; 100_000]));
+            let consultations = consultations(&mut bench);
+            answer(&mut bench, consultations, None);
+        }
+        lose_cut(&mut bench);
+        let mut merged = BTreeMap::new();
+        serve_late(&mut bench, &mut merged, 100);
+        let dropped = if large_groups < 40 { 0 } else { dots.len() - 41 };
+        assert_eq!(merged, BTreeMap::from_iter(dots[dropped..].iter().map(|dot| (*dot, true))));
+    }
+}
+
+/// A second salvage finds the run's last real group damaged too. Only a mark can take that run out of the outbox.
+#[test]
+fn a_stand_in_that_ends_its_run_is_uploaded_again_after_a_canvass() {
+    let mut bench = Bench::online();
+    let dots = ["a", "b", "c"].map(|key| covered(&mut bench, key, Vec::new()));
+    let mut records = bench.backup();
+    records.remove(&group_key(2)).unwrap();
+    crate::salvage::salvage(&mut bench, records);
+    let mut records = bench.backup();
+    let last = records.keys().rfind(|key| key[0] == b'j').unwrap().clone();
+    records.remove(&last);
+    crate::salvage::salvage(&mut bench, records);
+    deliver_salvaged(&mut bench, &dots[2..]);
+    lose_cut(&mut bench);
+    assert_eq!(deliver(&mut bench), []);
+    bench.receive(ToDevice::AllHeard);
+    assert_eq!(receive_all(&mut bench), dots[..2]);
+    bench.cut(&dots[1..2], Vec::new());
+    assert!(bench.replica.status(bench.now).is_synced());
 }
 
 fn group_key(number: u64) -> Vec<u8> {

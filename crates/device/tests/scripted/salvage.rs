@@ -55,9 +55,9 @@ fn a_till_with_a_million_earlier_groups_is_salvaged_in_a_few_records() {
     bench.cut(&[mark(EARLIER_GROUPS + 3)], Vec::new());
     let status = bench.replica.status(bench.now);
     assert_eq!((status.outbox_groups, status.outbox_bytes), (0, 0));
-    // Just the group after the last stand-in is kept, in case that cut is lost.
+    // Just the two intact groups and the stand-in between them are kept, in case that cut is lost.
     bench.wait_ms(100);
-    assert_eq!(bench.backup().keys().filter(|key| key[0] == b'j').count(), 1);
+    assert_eq!(bench.backup().keys().filter(|key| key[0] == b'j').count(), 3);
 }
 
 /// The second of four groups is lost. A cut covers three, and is then lost too.

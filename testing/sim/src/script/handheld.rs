@@ -90,6 +90,15 @@ impl Handheld {
         Ok(())
     }
 
+    /// The keys of the records of its own groups that mention a word.
+    #[cfg(test)]
+    pub fn groups_with(&self, word: &[u8]) -> Vec<Vec<u8>> {
+        let disk = self.disk.borrow();
+        let groups = disk.records().iter().filter(|(key, _)| key.starts_with(b"j"));
+        let has_word = |value: &[u8]| value.windows(word.len()).any(|part| part == word);
+        groups.filter(|(_, value)| has_word(value)).map(|(key, _)| key.to_vec()).collect()
+    }
+
     /// Salvages its disk, of which just the records under these keys are lost.
     pub fn salvage(&mut self, lost: &[&[u8]]) -> Result {
         self.require_stopped()?;

@@ -20,6 +20,7 @@ const TILLS: [&str; 3] = ["a", "b", "c"];
 const SEATS: [&str; 8] = ["A", "B", "C", "D", "E", "F", "G", "H"];
 const COUNTED: [&str; 2] = ["beer", "cap@tour"];
 const STOCK: u64 = 40;
+const FILLER: &str = "filler";
 
 struct Play {
     cluster: Cluster,
@@ -36,6 +37,9 @@ struct Play {
     /// The tills that have yet to upload what was lost.
     owing: BTreeSet<&'static str>,
     has_salvages: bool,
+    /// Whether tills also write fillers, which nobody misses, and lose those to damage before the disks go back.
+    has_damage: bool,
+    has_lost_disks: bool,
 }
 
 impl Play {
@@ -68,6 +72,8 @@ impl Play {
             unrefunded,
             owing,
             has_salvages: false,
+            has_damage: false,
+            has_lost_disks: false,
         })
     }
 
@@ -156,6 +162,9 @@ impl Play {
             _ if self.owing.contains(till) => {}
             _ => self.connect(till, !self.online.contains(till))?,
         }
+        while self.has_damage && self.dice.percent(40) {
+            self.cluster.with_app(till, |app| app.put(&[FILLER.into()]))?;
+        }
         self.wait(&format!("{till} saved"))?;
         let count = self.counts.get(till).copied().unwrap_or(0);
         self.cluster.forbid(Condition::parse(&format!("not {till} counts count/{till} {count}")))?;
@@ -199,6 +208,19 @@ impl Play {
         self.wait(&format!("{till} synced"))
     }
 
+    /// The groups that are lost have been in a cut.
+    fn damage_and_sync(&mut self, till: &'static str) -> Result {
+        self.connect(till, true)?;
+        self.wait(&format!("{till} synced"))?;
+        self.cluster.forbidden.retain(|it| !it.to_string().starts_with(&format!("not {till} ")));
+        self.cluster.crash(&Node::Device(till.into()))?;
+        let handheld = self.cluster.handheld(till)?;
+        let lost = handheld.groups_with(FILLER.as_bytes());
+        handheld.salvage(&Vec::from_iter(lost.iter().map(Vec::as_slice)))?;
+        self.cluster.start(&Node::Device(till.into()))?;
+        self.wait(&format!("{till} synced"))
+    }
+
     /// Some tills may still owe what the last loss took.
     fn lose_two_disks(&mut self) -> Result {
         let all = self.dice.shuffled(self.servers.clone());
@@ -207,6 +229,12 @@ impl Play {
             let till = self.dice.one_of(TILLS);
             self.salvage_and_sync(till)?;
         }
+        // A salvage stands in again for what a lost cut has left out, and so waits for every host.
+        let is_damaged_early = self.has_damage && self.has_lost_disks;
+        if is_damaged_early {
+            TILLS.into_iter().try_for_each(|till| self.damage_and_sync(till))?;
+        }
+        self.has_lost_disks = true;
         self.restart(pair, false)?;
         self.cluster.run_for(Duration::from_secs(2))?;
         self.cluster.add_rule(Rule::Partition(vec![*third]))?;
@@ -214,6 +242,10 @@ impl Play {
         self.cluster.run_for(Duration::from_secs(3))?;
         self.online.clone().into_iter().try_for_each(|till| self.connect(till, true))?;
         self.trade(40)?;
+        if self.has_damage && !is_damaged_early {
+            TILLS.into_iter().try_for_each(|till| self.damage_and_sync(till))?;
+            self.trade(10)?;
+        }
         TILLS.into_iter().try_for_each(|till| self.connect(till, false))?;
         (self.owing, self.servers) = (TILLS.into(), all.clone());
         self.restart(pair, true)?;
@@ -301,8 +333,8 @@ impl Play {
     }
 }
 
-fn play(seed: u64, has_salvages: bool) -> Result {
-    let mut play = Play { has_salvages, ..Play::new(seed)? };
+fn play(seed: u64, has_salvages: bool, has_damage: bool) -> Result {
+    let mut play = Play { has_salvages, has_damage, ..Play::new(seed)? };
     for _ in 0..=seed % 2 {
         play.trade(20)?;
         play.lose_two_disks()?;
@@ -312,12 +344,17 @@ fn play(seed: u64, has_salvages: bool) -> Result {
 
 #[test]
 fn all_that_tills_have_saved_counts_once_after_two_disks_have_gone_back() {
-    play_all(false);
+    play_all(false, false);
 }
 
 #[test]
 fn so_it_does_if_they_are_salvaged_before_and_after() {
-    play_all(true);
+    play_all(true, false);
+}
+
+#[test]
+fn and_if_a_salvage_has_found_damage_between_the_groups_that_the_disks_then_lose() {
+    play_all(false, true);
 }
 
 #[test]
@@ -334,8 +371,9 @@ fn seams_go_on_and_sell_nothing_twice_after_every_lane_log_has_rotted() {
     assert_eq!(Vec::from_iter(failures), [""; 0]);
 }
 
-fn play_all(has_salvages: bool) {
-    let failure = |seed| play(seed, has_salvages).err().map(|error| format!("seed {seed}: {error}"));
+fn play_all(has_salvages: bool, has_damage: bool) {
+    let failure =
+        |seed| play(seed, has_salvages, has_damage).err().map(|error| format!("seed {seed}: {error}"));
     let failures = Vec::from_iter((0..48).filter_map(failure));
     assert!(failures.is_empty(), "{failures:#?}");
 }
