@@ -9,7 +9,15 @@ An operator who sees that may well release what is frozen. The till is then give
 
 **Cost.** One sync, while the device waits. No encoding changes: the top bit of the witness's count says so.
 
-**What is left.** A disk that cannot even overwrite keeps no trace, so its next open is that of a till which never heard. The till could refuse to upload meanwhile, as it once did, but then its sales would be on no server and it would still sell its rights.
-Its `sync` does not succeed until it has room, and [the runbook](../docs/runbook.md#restoring) goes by that.
+**Where nothing can be overwritten.** A full disk that copies on write may refuse even that sector. The till then empties the witness file, which frees room and takes none. A database with no witness is a copy, so the next open takes a new holder too.
+The cost is that this open says `restored`, since nothing is left to tell it from a copy's. All that the till had saved stays. Renaming or removing the file would say no more, and each has to write its directory.
+We tested this with a limit on file sizes, and on no such file system.
 
-**Tests.** In `full_disks::`, `rights_that_were_given_up_on_a_full_disk_stay_so_after_a_restart`. `rights_stay_given_up_where_nothing_can_be_overwritten` is the same test with the fix unable to write, and is expected to fail.
+**What is left.** A disk may take no change of any kind, as when it has been remounted read-only. No fix is possible there. Take two histories: in one the till hears of the restore, and in the other it stays offline.
+Its disk has the same bytes after both, and an offline open has nothing else to go by, so it does the same after both. In the second it must keep its rights, since a restart is not a restore. So it keeps them in the first.
+
+All that can be chosen is what it does before that. It could refuse to upload, as it once did, but then its sales would be only on a failing disk, and it would still sell its rights.
+Its `sync` does not succeed until it can write, and [the runbook](../docs/runbook.md#restoring) goes by that.
+
+**Tests.** In `full_disks::`, `rights_that_were_given_up_on_a_full_disk_stay_so_after_a_restart`, and `rights_stay_given_up_where_nothing_can_be_overwritten`, which was the expected failure.
+`rights_stay_given_up_on_a_disk_that_takes_no_change_at_all` puts the witness back as it was, and is expected to fail.

@@ -171,19 +171,27 @@ async fn a_till_on_a_full_disk_uploads_to_a_restored_cluster() {
 }
 
 /// A till on a full disk gives up its rights and uploads to a restored cluster. It is then opened offline, with room.
-async fn assert_rights_stay_given_up(limit_bytes: u64) {
+/// If its disk `is_frozen`, it has kept no change of any kind.
+async fn assert_rights_stay_given_up(limit_bytes: u64, is_frozen: bool) {
     let mut cluster = Cluster::start(3).await;
     sell_offline(&cluster).await.stop().await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
     found(&mut cluster, &[1, 2, 3]).await;
     cluster.let_name_reach("till", &[1, 2, 3]);
+    let witness = cluster.path("till.witness");
+    let before = fs::read(&witness).unwrap();
     let mut till = Staff::reopen_on_full_disk(&cluster, "till", limit_bytes).await;
     till.until(json!({ "op": "status" }), json!({ "unreceived_groups": 0 })).await;
     till.go_offline(&cluster).await;
-    let mut till = till.restart(&cluster, || {}).await;
+    let undo = || {
+        if is_frozen {
+            fs::write(&witness, &before).unwrap();
+        }
+    };
+    let mut till = till.restart(&cluster, undo).await;
     assert_eq!(till.ask(sell("1B")).await["outcome"], "refused", "its rights are back");
-    till.event(json!({ "event": "ready", "restored": false })).await;
+    till.event(json!({ "event": "ready", "restored": limit_bytes < SECTOR_BYTES })).await;
     till.go_online(&cluster, &[1, 2, 3]).await;
     till.sync().await;
     assert_has(&till.ask(order("1A")).await["order"], json!({ "state": "confirmed" }));
@@ -191,12 +199,17 @@ async fn assert_rights_stay_given_up(limit_bytes: u64) {
 
 #[tokio::test]
 async fn rights_that_were_given_up_on_a_full_disk_stay_so_after_a_restart() {
-    assert_rights_stay_given_up(SECTOR_BYTES).await;
+    assert_rights_stay_given_up(SECTOR_BYTES, false).await;
+}
+
+#[tokio::test]
+async fn rights_stay_given_up_where_nothing_can_be_overwritten() {
+    assert_rights_stay_given_up(0, false).await;
 }
 
 /// A known bug, what is left of disk-4.
 #[tokio::test]
 #[should_panic(expected = "its rights are back")]
-async fn rights_stay_given_up_where_nothing_can_be_overwritten() {
-    assert_rights_stay_given_up(0).await;
+async fn rights_stay_given_up_on_a_disk_that_takes_no_change_at_all() {
+    assert_rights_stay_given_up(0, true).await;
 }

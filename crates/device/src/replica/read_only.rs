@@ -6,7 +6,7 @@
 //!
 //! A restored copy takes its new holder in memory too, and so does a run that must [start over](super::restore). That holder
 //! has claimed nothing, so it may be forgotten. But the old one must not come back, so a run that starts over strikes that
-//! out in the witness, which takes no room.
+//! out in the witness, which takes no room. A disk that cannot even overwrite has the witness emptied.
 //!
 //! A sale may be shown or uploaded only once the witness has it, or a backup from before it could sell its units again.
 //! So the open first brings the witness up to the last run's database, and fails if it cannot.
