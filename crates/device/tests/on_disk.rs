@@ -214,6 +214,24 @@ async fn no_other_user_can_read_its_files_even_in_a_directory_that_is_open_to_th
     assert_private();
 }
 
+/// It has SQLite's log, and the key is in that.
+#[tokio::test]
+async fn nor_can_they_once_a_backup_of_an_open_device_has_come_back_open_to_them() {
+    let directory = tempdir().unwrap();
+    enrolled(directory.path()).await.close().await;
+    let device = Device::open(Options::new(directory.path())).await.unwrap();
+    device.transact(|tx| tx.put(device.home(), "customer", "Ada")).await.unwrap();
+    let copy = copy_of(directory.path());
+    let files = || fs::read_dir(copy.path()).unwrap().map(|file| file.unwrap().path());
+    assert!(copy.path().join("device.db-wal").metadata().unwrap().len() > 0);
+    files().for_each(|path| fs::set_permissions(path, fs::Permissions::from_mode(0o644)).unwrap());
+    let _restored = Device::open(Options::new(copy.path())).await.unwrap();
+    for path in files() {
+        let metadata = path.metadata().unwrap();
+        assert!(metadata.len() == 0 || metadata.permissions().mode() & 0o077 == 0, "{path:?}");
+    }
+}
+
 #[tokio::test]
 async fn with_the_default_witness_a_copied_directory_is_a_copy_and_a_renamed_one_is_not() {
     let scratch = tempdir().unwrap();
