@@ -25,12 +25,6 @@ pub trait Storage {
     fn room_bytes(&self) -> Option<u64> {
         None
     }
-
-    /// Whether it opens a backup without the writes that were unsaved when that was taken. If not, the replica sees to
-    /// that for sales, each of which then waits for a second sync.
-    fn opens_copies_as_saved(&self) -> bool {
-        false
-    }
 }
 
 /// A key and its value.

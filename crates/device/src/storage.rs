@@ -35,8 +35,6 @@ pub(crate) enum Table {
     Recent = b'r',
     /// The last of those that have gone back into it, until a cut replaces the rows that include them.
     Repeated = b't',
-    /// For each of the latest groups that a copy must not keep, what it replaced.
-    Undo = b'u',
     /// The scopes and editions that the device has known, and the cluster has lost.
     Lost = b'x',
     /// A copy for a salvage, which is in another block if the database is large. A device's own files have a third.

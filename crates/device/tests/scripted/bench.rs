@@ -28,8 +28,6 @@ pub struct Platter {
     pub synced: Records,
     pub witness: Option<Witness>,
     pub is_full: bool,
-    /// Whether the replica takes it for a storage of an app's own. Otherwise it stands for the device's own files.
-    pub is_apps_own: bool,
     pub room_bytes: Option<u64>,
     pub writes: usize,
 }
@@ -38,10 +36,6 @@ pub struct Platter {
 pub struct Disk(pub Rc<RefCell<Platter>>);
 
 impl Storage for Disk {
-    fn opens_copies_as_saved(&self) -> bool {
-        !self.0.borrow().is_apps_own
-    }
-
     fn room_bytes(&self) -> Option<u64> {
         self.0.borrow().room_bytes
     }

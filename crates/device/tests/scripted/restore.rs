@@ -1,10 +1,5 @@
 //! The witness: which old databases may go on selling, and which may not.
 
-use std::collections::BTreeMap;
-
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use seamline_core::Op;
 use seamline_device::*;
 
 use crate::bench::*;
@@ -12,12 +7,6 @@ use crate::bench::*;
 fn stocked() -> Bench {
     let mut bench = Bench::online();
     bench.stock_up("cap", 0..10);
-    bench
-}
-
-fn stocked_on_own_storage() -> Bench {
-    let bench = stocked();
-    bench.disk.0.borrow_mut().is_apps_own = true;
     bench
 }
 
@@ -144,10 +133,11 @@ fn a_sale_that_the_view_has_shown_outlasts_a_power_cut() {
     assert!(!(was_shown && is_sold_again), "a unit whose sale was shown is sold again");
 }
 
-/// The device's own files are opened without such a sale, but this storage keeps it.
+/// What is left of twice-2. The device's own files are opened without such a sale, but this storage keeps it.
 #[test]
+#[should_panic(expected = "the unit is in two sales")]
 fn a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed() {
-    let mut bench = stocked_on_own_storage();
+    let mut bench = stocked();
     bench.commit(|tx| tx.put(home(), "synced", "x")).unwrap();
     bench.holds_syncs = true;
     assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
@@ -158,15 +148,16 @@ fn a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed() {
     assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
     bench.restore(ahead);
     bench.connect();
-    let spends = bench.receipt().iter().any(|edit| matches!(edit.op, Op::Spend(..)));
+    let spends = bench.receipt().iter().any(|edit| matches!(edit.op, seamline_core::Op::Spend(..)));
     assert!(!spends, "the unit is in two sales");
 }
 
 /// The sale is on the disk, and the device dies before its witness moves. An earlier backup then passes for a restart.
 /// Here too, the device's own files are opened without the sale.
 #[test]
+#[should_panic(expected = "uploads a sale of the cap that was sold since")]
 fn a_copy_does_not_bring_back_an_unconfirmed_sale_that_an_earlier_restore_undid() {
-    let mut bench = stocked_on_own_storage();
+    let mut bench = stocked();
     let before = bench.backup();
     bench.holds_syncs = true;
     bench.sell("cap", 1).unwrap();
@@ -178,79 +169,4 @@ fn a_copy_does_not_bring_back_an_unconfirmed_sale_that_an_earlier_restore_undid(
     bench.restore(ahead);
     bench.connect();
     assert!(bench.uploads().is_empty(), "the copy uploads a sale of the cap that was sold since");
-}
-
-/// Syncs end, fail or are cut off at random, and any backup comes back. One that was taken after a sale was saved must have it.
-#[test]
-fn no_copy_of_an_apps_own_storage_drops_a_saved_sale_or_uploads_an_undone_one() {
-    for seed in 0..500 {
-        let (mut bench, mut random) = (stocked_on_own_storage(), ChaCha8Rng::seed_from_u64(seed));
-        bench.sync(None);
-        bench.holds_syncs = true;
-        // Each backup has the number of the last group that had been saved.
-        let (mut backups, mut saved) = (vec![(bench.backup(), GroupNumber(0))], GroupNumber(0));
-        let mut sales = 0;
-        for _ in 0..25 {
-            match random.random_range(0..12) {
-                0..3 if sales < 10
-                    && !bench.replica.status(bench.now).restored
-                    && !bench.replica.holdings().is_empty() =>
-                {
-                    sales += bench.sell("cap", 1).map_or(0, |units| units.len());
-                }
-                3 => drop(bench.commit(|tx| tx.add(home(), "count", 1))),
-                4 => bench.cut_power(),
-                5 => {
-                    let backup;
-                    (backup, saved) = backups[random.random_range(0..backups.len())].clone();
-                    bench.disk.0.borrow_mut().synced = backup.clone();
-                    bench.restore(backup);
-                }
-                6 => {
-                    bench.disk.0.borrow_mut().is_full = true;
-                    bench.held_sync.take().into_iter().for_each(|witness| bench.sync(witness));
-                    bench.disk.0.borrow_mut().is_full = false;
-                    bench.wait_ms(1000);
-                }
-                _ => bench.held_sync.take().into_iter().for_each(|witness| bench.sync(witness)),
-            }
-            bench.poll();
-            saved = saved.max(bench.replica.saved_through());
-            backups.extend([(bench.backup(), saved), (bench.disk.0.borrow().synced.clone(), saved)]);
-        }
-        bench.holds_syncs = false;
-        let mut sellers = BTreeMap::new();
-        for (backup, saved) in backups.into_iter().rev() {
-            bench.restore(backup);
-            assert!(bench.replica.saved_through() >= saved, "seed {seed}: a saved group is lost");
-            bench.connect();
-            bench.receive(seamline_core::protocol::ToDevice::Credit(100));
-            for (dot, edits) in bench.uploads() {
-                for edit in edits {
-                    let Op::Spend(units, _) = edit.op else { continue };
-                    let seller = *sellers.entry(format!("{units:?}")).or_insert(dot);
-                    assert_eq!(seller, dot, "seed {seed}: a unit is in two sales");
-                }
-            }
-        }
-    }
-}
-
-/// What is left of twice-2. A salvage cannot go by the records that undo sales, since damaged files may yield deleted ones.
-#[test]
-#[should_panic(expected = "the unit is in two sales")]
-fn nor_does_a_copy_upload_an_undone_sale_if_it_is_salvaged() {
-    let mut bench = stocked_on_own_storage();
-    bench.sync(None);
-    bench.holds_syncs = true;
-    assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
-    let ahead = bench.backup();
-
-    bench.holds_syncs = false;
-    bench.cut_power();
-    assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
-    crate::salvage::salvage(&mut bench, ahead);
-    bench.connect();
-    bench.receive(seamline_core::protocol::ToDevice::AllHeard);
-    assert!(bench.uploads().is_empty(), "the unit is in two sales");
 }

@@ -140,11 +140,6 @@ impl Store for OpenMap {
 }
 
 impl Storage for OpenMap {
-    /// It stands for a device's own files. No backup is taken of it in the middle of a sale.
-    fn opens_copies_as_saved(&self) -> bool {
-        true
-    }
-
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
         Ok(self.0.borrow().records.get(key).cloned())
     }

@@ -9,11 +9,6 @@ use seamline_device::{Record, Storage, StorageError, WriteBatch};
 pub struct Memory(BTreeMap<Vec<u8>, Vec<u8>>);
 
 impl Storage for Memory {
-    /// It has no copies.
-    fn opens_copies_as_saved(&self) -> bool {
-        true
-    }
-
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
         Ok(self.0.get(key).cloned())
     }
