@@ -27,11 +27,17 @@ Now no sale is filed until the witness covers it.
 
 That costs one more sync at an open after a kill in a sale. And while no sync succeeds the journal has no bound, though the unsaved groups are in memory anyway.
 
-**What is left.** A `Storage` of your own has no such check at all. Two ways were weighed, and neither was built:
+**What is left.** A `Storage` of your own has no such check at all. Two ways were weighed:
 
 - The witness lists how far each run came, and each unwitnessed group has a record that undoes it, memos and all. But a sector holds only some 25 runs. And if the witness was rolled back with a snapshot,
   a later backup would drop a *confirmed* sale in silence, where it now uploads it.
 - Each such record is deleted once its group is witnessed, and a copy undoes those that are left. Unless every sale waited for one more sync, a power cut could bring a record back, and a copy would then drop a confirmed sale.
+
+The second was built, with that further sync, in the commit "Try having a copy of an app's own storage undo the sales that were not confirmed". A new method of `Storage` turned it off for the device's own files. **It worked.**
+Both expected failures passed, and so did 500 random runs of power cuts, full disks and restores, which fail without it. With it turned on for the simulator's devices, 200 seeds passed. With it on for every scripted test, five failed, which all expect a sale to be saved by one sync.
+
+It was taken out as too risky for the time left. It adds a stored record for each sale, a public method, and a second way to save a sale that nothing we ship uses, and a mistake there would drop a confirmed sale.
+Nor did it close the bug. A copy that is *salvaged* still uploaded the undone sale: a salvage cannot go by those records, since damaged files may yield deleted ones.
 
 **Tests.** In `crates/device/tests/on_disk.rs`, `a_copy_from_the_middle_of_a_sale_that_a_power_cut_undid_does_not_bring_it_back` and `a_copy_has_no_sale_that_only_an_earlier_groups_sync_took_to_the_disk`.
 In the device's store, `a_copy_has_no_sale_that_was_synced_and_never_witnessed` and `a_salvage_leaves_out_an_unsaved_sale_only_if_its_files_are_a_copy`. No test shows the sync before a flush.
