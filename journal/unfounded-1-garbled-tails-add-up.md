@@ -16,3 +16,6 @@ If that earlier gap had cost a memory anything, the start that found it said so 
 
 **Test.** `tails_garbled_one_after_another_are_not_a_second_lost_disk`, which guards the fail point `old-gap-counts-against-a-garbled-tail`. The seed fails with the old rule and passes with the new, on the same code otherwise.
 `two_damaged_seam_logs_stop_the_seam_until_it_is_forced` still shows that two real losses stop the seam.
+
+**Attacked since.** The seam's `tests::damage` starts 5,000 logs ten times each, with power cuts at random, and as many with rot too. No power cut counts as a loss, and every memory that lacks a synced entry says so.
+Its entries are only ever appended, and its rot spares the last records. It found no fault in this rule, but the log's list of starts had [the same bug](unread-3-garbled-tail-erases-the-starts.md).

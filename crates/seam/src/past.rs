@@ -5,6 +5,9 @@
 //! The seam could neither go on nor safely be forced. So each record of the seams' log carries the steps that were merged
 //! since the record before, and a start hands their batches to the lanes' log. Whoever remembers a decision that it has made,
 //! or has forgotten one because its cut had it, can then bring that cut back.
+//!
+//! The lanes' log cannot take a step whose cause is lost, and a member that is away may yet bring that cause. Such a step is
+//! carried along by every rewrite, or it would keep its file, and all later ones, for as long as the member stays away.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -26,6 +29,8 @@ pub(super) struct Past {
     unwritten_bytes: usize,
     /// The files with steps that no checkpoint is known to have, and the last cut of each lane in them.
     files: BTreeMap<u64, Frontier>,
+    /// The steps of earlier starts that the lanes' log is not known to hold, each with a file that has it.
+    unheld: Vec<(u64, Step)>,
     /// What the start has found beyond the state.
     pub found: Vec<Arc<Batch>>,
 }
@@ -35,7 +40,7 @@ impl Past {
     pub fn replay(&mut self, file: u64, steps: Vec<Step>, applied: &Frontier) -> Result<()> {
         for (cut, batches) in steps.into_iter().filter(|(cut, _)| !applied.includes(*cut)) {
             self.found.extend(codec::decode::<Vec<_>>(&batches).map_err(Volume::Seams.damaged())?);
-            self.files.entry(file).or_default().advance(cut);
+            self.unheld.push((file, (cut, batches)));
         }
         Ok(())
     }
@@ -58,8 +63,21 @@ impl Past {
         std::mem::take(&mut self.unwritten)
     }
 
-    /// Forgets the steps whose cuts need no keeping any more.
-    pub fn forget(&mut self, is_spent: impl Fn(Position) -> bool) {
+    pub fn unheld(&self) -> impl Iterator<Item = &Step> {
+        self.unheld.iter().map(|(_, step)| step)
+    }
+
+    /// Says that the unheld steps are durable in this file.
+    pub fn on_carried(&mut self, file: u64) {
+        self.unheld.iter_mut().for_each(|(kept_in, _)| *kept_in = file);
+    }
+
+    /// Forgets the steps whose cuts need no keeping any more. The lanes' log has `held`.
+    pub fn forget(&mut self, held: &Frontier, is_spent: impl Fn(Position) -> bool) {
+        let is_settled = |cut| held.includes(cut) || is_spent(cut);
+        for (file, (cut, _)) in self.unheld.extract_if(.., |(_, (cut, _))| is_settled(*cut)) {
+            self.files.entry(file).or_default().advance(cut);
+        }
         while self.unwritten.front().is_some_and(|(cut, _)| is_spent(*cut))
             && let Some((_, batches)) = self.unwritten.pop_front()
         {
@@ -70,6 +88,6 @@ impl Past {
 
     /// The oldest file that must be kept.
     pub fn oldest_file(&self) -> Option<u64> {
-        self.files.keys().next().copied()
+        self.files.keys().chain(self.unheld.iter().map(|(file, _)| file)).min().copied()
     }
 }

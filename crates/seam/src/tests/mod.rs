@@ -1,6 +1,7 @@
 //! Six routers and a leader, in simulated time. Raft and the lanes are only a delay here; `testing/sim` runs them too.
 
 mod availability;
+mod damage;
 mod final_answers;
 mod leading;
 mod lost_items;

@@ -323,6 +323,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("latecomer-counts-as-a-lost-disk", latecomers::a_voter_that_missed_a_handover_and_one_lost_disk_stop_nothing, &[Progress]),
     // It is enough that its disk has seen the start which the charter names.
     Guard::scene("named-start-is-forgotten", latecomers::a_latecomer_need_not_have_heard_from_every_member, &[Progress]),
+    // A garbled tail in a redundant file does not change that.
+    Guard::scene("old-gap-erases-the-starts", latecomers::a_latecomer_whose_tails_were_garbled_is_not_a_lost_disk, &[Progress]),
     // But a voter that another has met is no latecomer.
     Guard::scene("old-disk-taken-for-a-latecomer", latecomers::an_old_disk_beside_an_empty_one_is_no_latecomer, &[NoOversell]),
     // Nor is one whose disk may have been emptied.
@@ -341,6 +343,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("seam-log-keeps-no-batches", voters::a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself, &[Progress]),
     // And not only until it is next rewritten.
     Guard::scene("rewrite-drops-the-past", voters::a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself, &[Progress]),
+    // Those that wait for an absent member hold up no pruning.
+    Guard::scene("unheld-steps-pin-the-seam-log", voters::seam_logs_are_pruned_while_some_of_their_batches_wait_for_an_absent_member, &[Progress]),
+    // And yet they are kept.
+    Guard::scene("unheld-steps-go-with-their-files", voters::seam_logs_are_pruned_while_some_of_their_batches_wait_for_an_absent_member, &[Durability]),
     // A server that can neither replay nor copy what it lacks raises an alarm.
     Guard::scene("dead-end-is-silent", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
     // A state keeps its copy of a batch until the floor has passed that.

@@ -6,7 +6,7 @@ use seamline_core::ServerId;
 use seamline_server::{Order, SeamCondition};
 
 use super::leads::gather;
-use super::voters::seam;
+use super::voters::{garble_a_start, seam};
 use super::{all_but, catch_moment, ids, ms, one_site, show, stage};
 use crate::dice::Dice;
 use crate::oracle::Stock;
@@ -85,6 +85,30 @@ pub(crate) fn a_latecomer_need_not_have_heard_from_every_member() -> Verdict {
     miss_handover(&mut world)?;
     world.replace_disk(SECOND, Default::default(), Duration::ZERO);
     world.stop_server(LATECOMER, Duration::ZERO);
+    require_led(&mut world)
+}
+
+/// Nor is that name forgotten for tails that power cuts have garbled, and that a later start has synced.
+#[cfg_attr(test, test)]
+pub(crate) fn a_latecomer_whose_tails_were_garbled_is_not_a_lost_disk() -> Verdict {
+    // It votes in the root too, or its log would have nothing to write in a lull.
+    let mut plan = plan(5);
+    plan.topology.scopes.insert(scope("root"), ids(&[1, 3, 4]));
+    let mut world = stage(plan, 0)?;
+    world.stop_server(ServerId(5), FOR_GOOD);
+    world.replace_disk(LATECOMER, Default::default(), Duration::ZERO);
+    world.run_for(ms(10_000))?;
+    miss_handover(&mut world)?;
+    world.links.divide(&all_but(&world, LATECOMER), &[LATECOMER], false, FOR_GOOD);
+    // Each start begins a file, and old files go one at a tick.
+    for _ in 0..10 {
+        garble_a_start(&mut world, LATECOMER, 50)?;
+    }
+    // Long enough for a lull's record to say that all those are synced.
+    world.run_for(ms(400))?;
+    world.stop_server(LATECOMER, Duration::ZERO);
+    world.replace_disk(SECOND, Default::default(), Duration::ZERO);
+    world.links.rejoin();
     require_led(&mut world)
 }
 

@@ -517,7 +517,7 @@ pub(crate) fn two_damaged_seam_logs_stop_the_seam_until_it_is_forced() -> Verdic
 }
 
 /// The power fails as a voter starts, and garbles its seam log so far into what the start had written and not synced.
-fn garble_a_start(world: &mut World, voter: ServerId, percent: usize) -> Verdict {
+pub(super) fn garble_a_start(world: &mut World, voter: ServerId, percent: usize) -> Verdict {
     world.stop_server(voter, Duration::ZERO);
     world.hosts[&voter].volumes.seams.borrow_mut().lose_unsynced();
     machine(world, voter).seam_sync_delay = ms(1000);
@@ -628,6 +628,68 @@ fn with_last_decision_in_no_log(mut world: World, is_bad_in_seam_logs: bool) -> 
     }
     world.run_for(ms(40_000))?;
     Ok(world)
+}
+
+fn noise(world: &mut World, bytes: usize) -> Vec<u8> {
+    (0..bytes).map(|_| world.dice.number() as u8).collect()
+}
+
+/// Writes so much that the logs of idle seams keep it.
+fn fill_a_record(world: &mut World, key: &str) -> Verdict {
+    for _ in 0..3 {
+        let value = noise(world, 100_000);
+        put_value(world, 0, key, value)?;
+        world.run_for(ms(1000))?;
+    }
+    Ok(())
+}
+
+/// After a crash, one batch is only at a member that is away, and the batches after it are only in the seams' logs.
+#[cfg_attr(test, test)]
+pub(crate) fn seam_logs_are_pruned_while_some_of_their_batches_wait_for_an_absent_member() -> Verdict {
+    let (mut plan, site, away) = (one_site(4, 2), scope("north"), ServerId(4));
+    plan.tuning.segment_bytes = 64 << 10;
+    let interval = plan.tuning.checkpoint_interval;
+    let mut world = stage(plan, 0)?;
+    world.take_offline(1, FOR_GOOD);
+    world.run_for(2 * interval)?;
+    let states = [FIRST, SECOND, THIRD].map(|server| (server, world.snapshot(server).state));
+    states.iter().for_each(|(server, _)| machine(&mut world, *server).state_sync_delay = FOR_GOOD);
+    let marker = noise(&mut world, 1000);
+    put_value(&mut world, 0, "marker", marker.clone())?;
+    fill_a_record(&mut world, "earlier")?;
+    world.stop_server(away, FOR_GOOD);
+    fill_a_record(&mut world, "later")?;
+    world.take_offline(0, FOR_GOOD);
+    for (server, state) in states {
+        rot_log(&mut world, server);
+        machine(&mut world, server).state_sync_delay = Duration::ZERO;
+        world.hosts.get_mut(&server).expect("the server exists").volumes.state = state;
+        let mut log = world.hosts[&server].volumes.seams.borrow_mut();
+        let bytes = log.contents().collect::<Vec<_>>().concat();
+        let offset = bytes.windows(16).position(|window| *window == marker[500..516]);
+        log.flip_bit_at(offset.expect("every voter has kept the batch"));
+    }
+    world.run_for(ms(10_000))?;
+    assert!(!world.inspect(FIRST, site)?.contains_key("later"), "nothing waits");
+    world.take_offline(1, Duration::ZERO);
+    for _ in 0..100 {
+        let value = noise(&mut world, 20_000);
+        put_value(&mut world, 1, "noise", value)?;
+        world.run_for(ms(500))?;
+    }
+    world.run_for(2 * interval)?;
+    assert!(world.inspect(FIRST, site)?.contains_key("noise"), "nothing was written");
+    for server in [FIRST, SECOND, THIRD] {
+        let bytes: usize = world.hosts[&server].volumes.seams.borrow().contents().map(<[u8]>::len).sum();
+        Rule::Progress.require(bytes < 1 << 20, || format!("a seam log keeps {bytes} bytes"))?;
+        world.stop_server(server, Duration::ZERO);
+    }
+    world.run_for(ms(10_000))?;
+    world.stop_server(away, Duration::ZERO);
+    world.run_for(ms(20_000))?;
+    let is_back = world.inspect(FIRST, site)?.contains_key("later");
+    Rule::Durability.require(is_back, || "the batches that waited went with their files".into())
 }
 
 fn is_led(world: &World) -> bool {
