@@ -6,6 +6,7 @@ It pulls those batches from the third server. After two minutes its copy had not
 **Cause.** Any peer's bulk counted as word from the source. It also put off the repeat of a lost ask, without limit.
 
 **Fix.** Another's bulk excuses only a source that is present. An ask is put off for five minutes at most.
+That still left a source that is heard and [does not answer](unread-4-copy-from-a-deaf-source.md).
 
 **Cost.** Where a page takes over five minutes, its source sends it again.
 A lost ask can still cost those five minutes, on a link that other bulk keeps busy, since a receiver cannot tell what a frame is until it has all of it.

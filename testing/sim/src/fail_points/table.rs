@@ -461,6 +461,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("source-forgets-a-slow-copy", rebuilding::a_copy_gets_through_however_long_a_page_takes, &[Progress]),
     // A pull is not repeated while its answer is arriving.
     Guard::scene("arriving-supply-is-pulled-again", rebuilding::a_catch_up_gets_through_however_long_a_reply_takes, &[Progress]),
+    // But other bulk does not put it off for ever.
+    Guard::scene("lost-pull-waits-for-all-bulk", rebuilding::a_lost_pull_is_repeated_although_a_copy_keeps_arriving, &[Progress]),
+    // Nor does it keep a copy at a source that sends nothing.
+    Guard::scene("deaf-source-is-excused-for-ever", rebuilding::a_copy_leaves_a_deaf_source_although_other_bulk_keeps_arriving, &[Progress]),
 
     // == Stock scopes ==
     // The root lends nothing of an item that a stock scope keeps.

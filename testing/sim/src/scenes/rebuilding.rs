@@ -132,6 +132,50 @@ fn a_copy_repeats_a_lost_ask_although_other_bulk_keeps_arriving() -> Verdict {
     })
 }
 
+/// Its source is heard, but hears no ask. Some frame of the third server's bulk is always on its way.
+#[cfg_attr(test, test)]
+pub(crate) fn a_copy_leaves_a_deaf_source_although_other_bulk_keeps_arriving() -> Verdict {
+    let tuning = Tuning { page_bytes: 4096, copy_bytes_per_s: 200_000, ..Tuning::default() };
+    let (mut world, taker) = (begin_rebuild(20, tuning)?, ServerId(3));
+    let (source, other) = (ServerId(1), ServerId(2));
+    let copied = |world: &World| status(world, 3).scopes.iter().map(|it| it.bytes).sum::<u64>();
+    world.links.cut(taker, other, world.now + FOR_GOOD);
+    catch_moment(&mut world, "the copy is under way", |world| copied(world) > ROW_BYTES as u64)?;
+    world.links.rejoin();
+    world.links.cut(taker, source, world.now + FOR_GOOD);
+    world.report_arriving(other, taker, world.now + FOR_GOOD);
+    wait(&mut world, ms(1_800_000), |world| {
+        (copied(world) < 20 * ROW_BYTES as u64).then(|| "the copy waits for a deaf source".into())
+    })
+}
+
+/// Server 3 takes a copy that needs 1,000 s. It misses a batch, and its pulls are lost. Returns once it has caught up.
+fn lose_pulls_amid_a_copy(limit: Duration) -> Verdict {
+    let (mut world, taker) = (begin_rebuild(120, Tuning::default())?, ServerId(3));
+    let peers = [ServerId(1), ServerId(2)];
+    world.links.throttle_steadily(taker, 6000);
+    world.run_for(ms(100_000))?;
+    world.links.divide(&peers, &[taker], false, world.now + ms(300));
+    put_value(&mut world, 0, "news", vec![7])?;
+    world.links.divide(&[taker], &peers, true, world.now + ms(900));
+    world.run_for(ms(1000))?;
+    let is_behind = |world: &World| status(world, 3).peers.iter().any(|peer| peer.batches_missing > 0);
+    assert!(is_behind(&world), "no pull was lost");
+    wait(&mut world, limit, |world| is_behind(world).then(|| "a lost pull is not repeated".into()))
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_lost_pull_is_repeated_although_a_copy_keeps_arriving() -> Verdict {
+    lose_pulls_amid_a_copy(ms(400_000))
+}
+
+/// What is left of unread-2.
+#[test]
+#[should_panic(expected = "a lost pull is not repeated")]
+fn a_lost_pull_is_soon_repeated_although_a_copy_keeps_arriving() {
+    lose_pulls_amid_a_copy(ms(30_000)).unwrap();
+}
+
 /// What is left of thin-3. The copy needs 170 s, and its server hears nothing for 40 s after every 100.
 #[test]
 #[should_panic(expected = "the copy starts again for ever")]
@@ -158,6 +202,21 @@ pub(crate) fn a_catch_up_gets_through_however_long_a_reply_takes() -> Verdict {
     world.links.throttle_steadily(far, 4000);
     world.stop_server(far, Duration::ZERO);
     require_fit_within(&mut world, far, 2 * Duration::from_secs(40 * ROW_BYTES as u64 / 4000))
+}
+
+/// A far server has missed 6 MB, and a reply takes longer than its pull can be put off.
+#[test]
+fn a_catch_up_gets_through_although_a_pull_is_repeated_while_its_reply_arrives() -> Verdict {
+    for bytes_per_s in [4000, 2000] {
+        let (mut world, far) = (stage(one_site(4, 1), 0)?, ServerId(4));
+        world.stop_server(far, FOR_GOOD);
+        write_noise(&mut world, 120)?;
+        world.links.throttle_steadily(far, bytes_per_s);
+        world.stop_server(far, Duration::ZERO);
+        let needed = Duration::from_secs(120 * ROW_BYTES as u64 / u64::from(bytes_per_s));
+        require_fit_within(&mut world, far, needed * 3 / 2)?;
+    }
+    Ok(())
 }
 
 /// A far server has missed 10 MB. At the lower rate, a reply of the usual size takes longer than a link allows.
