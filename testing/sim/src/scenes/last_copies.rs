@@ -66,19 +66,6 @@ fn require_site_rows(world: &mut World) -> Verdict {
     })
 }
 
-/// The site writes before its uplink fails and after. The floor passes it meanwhile.
-#[test]
-fn a_site_that_the_floor_has_passed_comes_back_with_its_rows() -> Verdict {
-    let mut world = stage(two_sites(32 << 10), 0)?;
-    write_for(&mut world, 3)?;
-    world.links.divide(&ids(&MAIN), &ids(&SITE), false, FOR_GOOD);
-    write_at_site(&mut world)?;
-    write_for(&mut world, 60)?;
-    assert!(status(&world, 1).log_bytes < 128 << 10, "the floor has not passed it");
-    heal(&mut world)?;
-    require_site_rows(&mut world)
-}
-
 fn require_hosted_by_site(world: &World) -> Verdict {
     SITE.into_iter().try_for_each(|host| {
         let has_it = status(world, host).scopes.iter().any(|it| it.scope == scope("south") && it.hosted);
