@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use seamline_core::DeviceId;
+use seamline_device::Basket;
 use tokio::sync::watch;
 
 use crate::{Name, SaleName};
@@ -19,26 +21,36 @@ type Tap = (DeviceId, SaleName, Option<Name>);
 static UNDER_WAY: Mutex<BTreeMap<Tap, watch::Sender<()>>> = Mutex::new(BTreeMap::new());
 
 /// Keeps repeats of a tap waiting until it is dropped.
-pub(crate) struct Turn(Tap);
+pub(crate) struct Turn {
+    tap: Tap,
+    waited: Duration,
+}
 
 impl Turn {
     pub async fn take(tap: Tap) -> Self {
+        let (began, mut waited) = (Instant::now(), Duration::ZERO);
         loop {
             let mut earlier = match under_way().entry(tap.clone()) {
                 Entry::Occupied(earlier) => earlier.get().subscribe(),
                 Entry::Vacant(place) => {
                     place.insert(watch::Sender::new(()));
-                    return Self(tap);
+                    return Self { tap, waited };
                 }
             };
             earlier.changed().await.ok();
+            waited = began.elapsed();
         }
+    }
+
+    /// The basket with what is left of its wait, which began with the tap and not with its turn.
+    pub fn hurry(&self, basket: Basket) -> Basket {
+        Basket { wait: basket.wait.saturating_sub(self.waited), ..basket }
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        under_way().remove(&self.0);
+        under_way().remove(&self.tap);
     }
 }
 

@@ -3,8 +3,9 @@
 //! These tests have one thread. So between two polls with no wait, the device neither saves nor hears anything.
 
 use std::pin::pin;
+use std::time::{Duration, Instant};
 
-use futures::future::poll_immediate;
+use futures::future::{join_all, poll_immediate};
 use seamline_device::Need;
 use seamline_tickets::{Answer, Drawer, Error, Money, Offer, Refund, Sale, Till, Upgrade};
 use serde_json::json;
@@ -74,6 +75,39 @@ async fn a_second_tap_on_an_upgrade_waits_for_the_first() {
     let (first, second) =
         tokio::join!(biased; till.upgrade(&order, upgrade()), till.upgrade(&order, upgrade()));
     assert_eq!(is_confirmed(&first), matches!(second, Err(Error::LineInUse(_))), "{first:?} {second:?}");
+}
+
+#[tokio::test]
+async fn repeated_taps_do_not_wait_for_a_seam_one_after_the_other() {
+    const TAPS: u32 = 20;
+    const WAIT: Duration = Duration::from_secs(1);
+    let mut cluster = Cluster::start(5).await;
+    let _office = Staff::open_shop(&cluster, "office", north()).await;
+    let till = Till::new(cluster.device_at("till", south(), 4).await);
+    let named = |id, offer| Sale::new(sale(id).replace("north", "south").parse().unwrap(), [offer]);
+    let beer = Offer::new(Need::count(south(), "beer", 1), Money(5)).unlimited();
+    assert!(is_confirmed(&till.sell(named("beer", beer)).await));
+    let order = till.open(&sale("beer").replace("north", "south").parse().unwrap()).await.unwrap();
+    // The root's seam has no majority now, and the till stays online.
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+
+    let shirt = || Offer::new(Need::count(tour(), "shirt", 1), Money(20));
+    let sell = || till.sell(Sale { wait: Some(WAIT), ..named("shirt", shirt()) });
+    let upgrade = || {
+        let (new_line, drawer) = (Some("u".parse().unwrap()), Drawer::default());
+        till.upgrade(
+            &order,
+            Upgrade { line: None, to: shirt(), new_line, wait: Some(WAIT), drawer, day: None },
+        )
+    };
+    let began = Instant::now();
+    let (sales, upgrades) =
+        tokio::join!(join_all((0..TAPS).map(|_| sell())), join_all((0..TAPS).map(|_| upgrade())));
+    assert!(began.elapsed() < WAIT * TAPS / 2, "the last tap was answered after {:?}", began.elapsed());
+    for answer in sales.iter().chain(&upgrades) {
+        assert!(matches!(answer, Ok(Answer::Refused(refused)) if !refused.is_definite()), "{answer:?}");
+    }
 }
 
 #[tokio::test]
