@@ -16,10 +16,13 @@ use super::book::decided_value;
 use super::{Booked, Draft};
 
 impl Draft<'_> {
-    /// The outline of an item in the scope that apps know it by, as the cut has it. If it has a keeper, that is all of it.
+    /// The outline of an item in the scope that apps know it by. If it has a keeper, that is all of it.
+    ///
+    /// The root goes by its own decisions, even before its cut has them, or it would keep a sale that is the keeper's.
     pub(super) fn listing(&self, scope: Scope, item: &str) -> Option<Item> {
-        let outline = self.read_in::<Head>(scope, &Item::key(item))?.outline;
-        self.if_sound(item, outline)
+        let key = Item::key(item);
+        let head: Head = if scope == self.scope() { self.read(&key) } else { self.read_in(scope, &key) }?;
+        self.if_sound(item, head.outline)
     }
 
     /// The seam that has an item's own books.

@@ -118,6 +118,33 @@ fn and_it_can_have_sold_and_refunded_the_map_twice_before() {
     assert!(!sells(&mut side, "0"), "a sold seat is on sale again");
 }
 
+#[test]
+fn a_sale_reaches_its_keeper_although_the_roots_cut_lacks_the_items_creation() {
+    for is_restored in [false, true] {
+        let depot = scopes()[2];
+        let mut side = Side::empty(Some(depot));
+        if is_restored {
+            side.restore();
+        }
+        let edits = made_up_word(&lost_grant(ITEM, 1), (0..1).into(), "B");
+        let key = edits[0].key.clone();
+        side.merge(Group { dot: Dot { writer: WriterId([1; 10]), sequence: 1 }, home: side.home, edits });
+        let (scopes, changes) = (scopes(), vec![(ITEM.into(), StockChange::Create(row("A B")))]);
+        let request = StockRequest { id: RequestId(1), scope: root(), changes, dry_run: false, key: None };
+        let cut =
+            MemoryCut { scopes: &side.rows, scope: root(), root_and_sites: &scopes, may_be_forged: false };
+        let (cut, book) = (Cut(cut, side.incarnation, Some(depot)), side.books.get_mut(&root()).unwrap());
+        let mut draft = book.draft(&cut);
+        draft.change_stock(DeviceId(0), &request).unwrap();
+        let creation = draft.finish().unwrap();
+        let mut draft = book.draft(&cut);
+        draft.take_returns(&key);
+        [creation, draft.finish().unwrap()].into_iter().for_each(|group| side.merge(group));
+        side.send(Vec::new());
+        assert_eq!(side.item(depot).free, (0..1).into(), "a sold seat is on sale again: {is_restored}");
+    }
+}
+
 /// A known bug, waiting-3.
 #[test]
 #[should_panic(expected = "sold seats stay on sale for")]
