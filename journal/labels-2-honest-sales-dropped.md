@@ -6,6 +6,6 @@
 
 **Fix.** The bound is now on seats: 20,000 for each device and item, which is the largest map twice over. A row counts them.
 
-**Cost.** Past that a sale is still dropped, with a line in the log. If it has a ticket, the audit raises an alarm for that once its seat is added.
+**Cost.** Past that a sale was still dropped, with a line in the log, until [waiting-2](waiting-2-sales-past-the-bound.md) was fixed.
 
 **Tests.** `one_device_can_have_sold_all_of_a_lost_map_whatever_its_item_is_called`, in `escrow`. `a_till_that_makes_up_sales_of_lost_seats_fills_only_its_own_row` keeps its limit of bytes, which is now on all the rows together.

@@ -122,8 +122,8 @@ impl Draft<'_> {
         };
         // A till can make up the grant that its next claim would get, and the two would then share one row.
         self.cancel_lost_claim(grant);
-        let word = word.part(&(&word.sold - &loan.granted));
-        let (sold, lacking) = &self.place_seats(name, &word, &mut loan);
+        let unbooked = word.part(&(&word.sold - &loan.granted));
+        let (sold, lacking) = &self.place_seats(name, &unbooked, &mut loan);
         let (taken, twice) = match unlent.map(|unlent| loan.units_at(&unlent)) {
             Some(unlent) if sold.is_subset(&unlent) => (sold.clone(), Units::default()),
             Some(unlent) => (sold & &unlent, &(sold - &unlent) & &loan.units_at(&self.units_out(name))),
@@ -145,14 +145,14 @@ impl Draft<'_> {
         if !twice.is_empty() {
             self.note_lent_again(name, &loan.places(&twice));
         }
-        let rest = word.part(&(&word.sold - &booked));
+        let rest = unbooked.part(&(&unbooked.sold - &booked));
         // The lender sends the root the word of an item that is lost, which may since have been created again.
         match self.other_keeper_of(grant).filter(|_| [grant.lender, grant.scope].contains(&self.scope())) {
             _ if rest.sold.is_empty() => {}
             Some(keeper) => self.put(keeper, rest.key(), Some(codec::encode(&rest).into())),
             None => {
                 let is_lost_whole = self.item(name).is_none();
-                self.await_seats(name, if is_lost_whole { rest.clone() } else { lacking.clone() });
+                self.await_seats(name, if is_lost_whole { &rest } else { lacking }, word);
                 let (scope, item, units) = (grant.scope, &grant.item, rest.sold);
                 tracing::error!(%scope, item, ?units, "alarm: a sale on a lost grant is of units that are gone");
             }

@@ -8,6 +8,8 @@
 //! the sale to the item's keeper again. The root does the same for an item that is lost whole.
 //!
 //! Any till can make sales up. So one more row counts the seats that each device has waiting, and it can use up only its own share.
+//! A sale beyond that is not dropped, since it may be honest. It stays a return, and is [postponed](super::scatter). The
+//! decision that adds its seat freezes that too, and has the leader take the return up again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,9 +18,10 @@ use seamline_core::rights::{Grant, LOST_SEATS_PREFIX, Loan, Return, SeatPrint};
 use seamline_core::{HolderId, Op, Scope, Units, codec};
 
 use super::Draft;
+use super::scatter::Obstacle;
 use super::seating::Seating;
 
-/// A device may have sold all of the largest map twice over. Once it has so many seats of one item waiting, no more are kept.
+/// A device may have sold all of the largest map twice over. Once it has so many seats of one item waiting, its further sales are postponed.
 const WAITING_SEATS_MAX: u64 = 2 * SEATS_MAX as u64;
 /// Looking a seat up is about as much work as reading so many bytes.
 const SEAT_BYTES: usize = 16;
@@ -61,22 +64,25 @@ impl Draft<'_> {
         (placed.into_iter().collect(), sale.part(&lacking.into_iter().collect()))
     }
 
-    /// Keeps a sale until its seats are added, if it names any.
-    pub(super) fn await_seats(&mut self, name: &str, sale: Return) {
-        if sale.seats.is_empty() {
+    /// Keeps a sale until its seats are added, if it names any. It is all or part of `word`.
+    pub(super) fn await_seats(&mut self, name: &str, sale: &Return, word: &Return) {
+        let (count_key, key) = (count_key(name, sale.grant.holder), sale_key(name, sale));
+        if sale.seats.is_empty() || self.value(&key).is_some() {
             return;
         }
-        let (count_key, key) = (count_key(name, sale.grant.holder), sale_key(name, &sale));
         let count = self.read::<u64>(&count_key).unwrap_or(0);
-        if count >= WAITING_SEATS_MAX {
-            tracing::error!(scope = %self.scope(), key, "alarm: too much waits for lost seats, so some is made up");
-        } else if self.value(&key).is_none() {
+        if count < WAITING_SEATS_MAX {
             if self.item(name).is_some() {
                 // Another epoch that has added them then finds the item contested, and looks at this row.
                 self.item_mut(name);
             }
             self.write(count_key, &(count + sale.sold.len()));
-            self.write(key, &sale);
+            self.write(key, sale);
+        } else if self.has_return_in_hand && sale == word {
+            self.obstacle = Some(Obstacle::Seats(name.to_owned()));
+        } else {
+            // The word must go, or what has been booked of it would be booked again after its refund.
+            self.post(self.scope(), sale);
         }
     }
 
@@ -89,7 +95,8 @@ impl Draft<'_> {
     /// Must follow the creation of an item, any change to its map, and whatever overruled voters have written of an item or
     /// of the sales that wait for it. Hands its keeper what need wait here no longer.
     pub fn resume_lost_sales(&mut self, name: &str) {
-        if self.keys(&prefix(name)).is_empty() {
+        let obstacle = Obstacle::Seats(name.to_owned());
+        if self.keys(&prefix(name)).is_empty() && !self.book.postponed.contains_key(&obstacle) {
             return;
         }
         let Some(mut item) = self.item_or_listing(name).cloned() else { return };
@@ -106,12 +113,35 @@ impl Draft<'_> {
                 self.post(keeper, &sale.of_seats(&Vec::from_iter(seats.into_values())));
             }
         }
+        let postponed = self.resume_postponed_sales(obstacle, is_due);
+        places.extend(postponed.into_iter().filter_map(|print| seating.place(print)));
         let sold = &item.free & &places.into_iter().collect();
         // A listing stays as it was created, since its keeper may have opened its books from that.
         if !sold.is_empty() && (item.keeper.is_none() || self.changes_item(name)) {
             (item.free, item.frozen) = (&item.free - &sold, &item.frozen | &sold);
             self.put_item(name, item);
         }
+    }
+
+    /// Has the leader take up the postponed sales that name some seats. Returns those of the seats that they name.
+    fn resume_postponed_sales(
+        &mut self,
+        obstacle: Obstacle,
+        is_due: impl Fn(SeatPrint) -> bool,
+    ) -> BTreeSet<SeatPrint> {
+        let mut named = BTreeSet::new();
+        for key in self.book.postponed.remove(&obstacle).unwrap_or_default() {
+            let versions = self.cut.row(&key).versions.into_iter();
+            let words = versions.filter_map(|version| codec::decode::<Return>(&version.value).ok());
+            let due = Vec::from_iter(words.flat_map(|word| word.seats).filter(|&print| is_due(print)));
+            if due.is_empty() {
+                self.book.postponed.entry(obstacle.clone()).or_default().insert(key);
+            } else {
+                self.book.resumed.push(key);
+            }
+            named.extend(due);
+        }
+        named
     }
 
     /// Takes some seats out of the sales that wait for an item, and counts the others again.

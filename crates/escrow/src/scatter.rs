@@ -48,6 +48,8 @@ pub(super) enum Obstacle {
     Frozen(String),
     /// The loan of a grant, or the refunds that wait for its sales.
     Grant(Grant),
+    /// The item with this name lacks the sale's seats, and has no more room for [sales that wait](super::lost_seats).
+    Seats(String),
     /// The item with this name must [wait its turn](super::audit_turns) to be audited.
     Audit(String),
 }
@@ -113,7 +115,7 @@ impl Draft<'_> {
         let is_of_item = |obstacle: &Obstacle| match obstacle {
             Obstacle::Item(item) | Obstacle::Frozen(item) => item == name,
             Obstacle::Grant(grant) => self.name_of(grant) == name,
-            Obstacle::Audit(_) => false,
+            Obstacle::Audit(_) | Obstacle::Seats(_) => false,
         };
         let keys = self.book.postponed.iter().filter(|(it, _)| is_of_item(it)).flat_map(|(_, keys)| keys);
         let versions = keys.flat_map(|key| self.cut.row(key).versions);
@@ -175,13 +177,15 @@ impl Draft<'_> {
             let has_room = match &obstacle {
                 Obstacle::Item(name) => self.changes_item(name) && self.free_runs(name) <= FREE_RUNS_MAX / 2,
                 Obstacle::Frozen(name) => self.changes_item(name) && self.has_thawed(name),
-                Obstacle::Grant(_) | Obstacle::Audit(_) => false,
+                Obstacle::Grant(_) | Obstacle::Audit(_) | Obstacle::Seats(_) => false,
             };
             if has_room {
                 eased.push(obstacle);
             }
         }
-        eased.iter().filter_map(|obstacle| self.book.postponed.remove(obstacle)).flatten().collect()
+        let mut keys = std::mem::take(&mut self.book.resumed);
+        keys.extend(eased.iter().filter_map(|obstacle| self.book.postponed.remove(obstacle)).flatten());
+        keys
     }
 
     /// Whether this decision, which changes an item, releases frozen units or leaves them in fewer runs.

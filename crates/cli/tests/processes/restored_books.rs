@@ -500,6 +500,36 @@ async fn a_made_up_sale_of_a_seat_that_there_never_was_takes_no_new_seat_off_sal
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_sale_is_booked_although_its_device_has_too_many_others_waiting() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    back_up(&cluster).await;
+    restore_all(&mut cluster, 3, "old").await;
+
+    let (holder, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), Incarnation::FIRST);
+    let others = Vec::from_iter((0..10_000).map(|it| SeatPrint::of(&format!("s{it}"))));
+    for (number, seats) in [(1, others.clone()), (2, others), (3, vec![SeatPrint::of("9Z")])] {
+        let (item, claim) = ("arena".into(), ClaimId(number));
+        let grant = Grant { scope: north(), item, lender: north(), number, holder, claim, incarnation };
+        let op = Op::Spend((0..seats.len() as u64).into(), seats);
+        raw.upload_at(&cluster, 1, number, vec![Edit { scope: north(), key: grant.right_key(), op }])
+            .await
+            .unwrap();
+        office.until(json!({ "op": "fetch", "keys": [grant.right_key()] }), json!({ "rows": [{}] })).await;
+        if number < 3 {
+            office.until(json!({ "op": "fetch", "prefixes": ["$return/"] }), json!({ "rows": [] })).await;
+        }
+    }
+    // A leader takes returns before it takes a request, so the last sale has had its turn after this one.
+    for (key, seats) in [("row 8", ["8Y", "8Z"]), ("row 9", ["9Y", "9Z"])] {
+        let items = json!([{ "item": "arena", "seats": [seats] }]);
+        office.until(json!({ "op": "add_stock", "key": key, "items": items }), json!({})).await;
+    }
+    office.until_stock("north", "arena", json!({ "free": 3, "sold": 1 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_audit_is_not_held_up_by_a_whole_map_of_tickets_from_before_a_restore() {
     let mut cluster = Cluster::start(3).await;
     let mut till = Staff::open_shop(&cluster, "till", north()).await;

@@ -99,9 +99,7 @@ fn one_device_can_have_sold_all_of_a_lost_map_whatever_its_item_is_called() {
     assert_eq!(free, Some(0), "sold seats are on sale again");
 }
 
-/// A known bug, waiting-2.
 #[test]
-#[should_panic(expected = "a sold seat is on sale again")]
 fn and_it_can_have_sold_and_refunded_the_map_twice_before() {
     let (mut side, seats) = (Side::empty(None), SEATS_MAX as u64);
     side.restore();
@@ -116,6 +114,51 @@ fn and_it_can_have_sold_and_refunded_the_map_twice_before() {
     assert!(side.change(StockChange::ReleaseAll));
     assert!(sells(&mut side, "1"));
     assert!(!sells(&mut side, "0"), "a sold seat is on sale again");
+}
+
+/// Uses up all the room that device 0 has for waiting sales, with seats that are never added.
+fn fill_share(side: &mut Side) {
+    let seats = 2 * SEATS_MAX as u64;
+    let labels = Vec::from_iter((0..seats).map(|it| format!("never{it}"))).join(" ");
+    side.send(made_up_word(&Grant { number: 99, ..lost_grant(ITEM, 1) }, (0..seats).into(), &labels));
+}
+
+#[test]
+fn a_seat_is_never_on_sale_although_its_sale_has_found_no_room_to_wait() {
+    for (is_restored, depot) in [false, true].into_iter().flat_map(|it| [(it, None), (it, Some(scopes()[2]))])
+    {
+        let (mut side, keeper) = (Side::empty(depot), depot.unwrap_or(root()));
+        if is_restored {
+            side.restore();
+        }
+        fill_share(&mut side);
+        side.send(made_up_word(&lost_grant(ITEM, 1), (0..1).into(), "B"));
+        side.create(ITEM, row("A B"));
+        assert_eq!(side.item(keeper).free, (0..1).into(), "a sold seat is on sale: {is_restored}, {depot:?}");
+        side.send(Vec::new());
+        let Item { free, frozen, .. } = side.item(keeper);
+        assert_eq!(&free | &frozen, (0..1).into(), "B is not sold: {is_restored}, {depot:?}");
+    }
+}
+
+#[test]
+fn the_booked_part_of_such_a_sale_is_not_booked_again_after_its_refund() {
+    for is_restored in [false, true] {
+        let (mut side, grant) = (Side::with(row("A")), lost_grant(ITEM, 1));
+        if is_restored {
+            side.restore();
+        }
+        fill_share(&mut side);
+        side.send(made_up_word(&grant, (0..3).into(), "A B C"));
+        side.refund(&grant, (0..1).into());
+        assert!(side.change(StockChange::Add(row("B"))));
+        side.refund(&grant, (1..2).into());
+        assert!(side.change(StockChange::Add(row("D C"))));
+        side.settle();
+        assert!(side.change(StockChange::ReleaseAll));
+        let on_sale = ["A", "B", "C", "D"].map(|seat| sells(&mut side, seat));
+        assert_eq!(on_sale, [true, true, false, true], "{is_restored}");
+    }
 }
 
 #[test]
@@ -167,6 +210,20 @@ fn a_till_that_makes_up_sales_of_single_seats_gets_no_more_room() {
     let sale = |number| sale_of_numbered_seat(&lost_grant(ITEM, number), number % seats);
     side.send((1..=2 * seats).flat_map(sale).collect());
     let bytes = codec::encoded_len(&side.rows[&root()].scan(LOST_SEATS_PREFIX));
+    assert!(bytes < 5 << 18, "one till's sales take {bytes} bytes");
+}
+
+/// The same bug. That test counts only the sales that have found room to wait.
+#[test]
+#[should_panic(expected = "one till's sales take")]
+fn nor_does_one_whose_sales_are_postponed() {
+    let (mut side, seats) = (Side::empty(None), SEATS_MAX as u64);
+    side.restore();
+    let labels = Vec::from_iter((0..seats).map(|it| it.to_string())).join(" ");
+    side.send(
+        (1..30).flat_map(|it| made_up_word(&lost_grant(ITEM, it), (0..seats).into(), &labels)).collect(),
+    );
+    let bytes = codec::encoded_len(&side.rows[&root()]);
     assert!(bytes < 5 << 18, "one till's sales take {bytes} bytes");
 }
 
@@ -252,38 +309,45 @@ proptest! {
         (sales, refunds, sides) in any::<([bool; 4], [bool; 4], [bool; 12])>(),
         moment in 0..12usize,
     ) {
-        let (mut side, mut forced) = (Side::with(row("A")), None);
-        if is_restored {
-            side.restore();
-        }
-        for (index, step) in steps.into_iter().enumerate() {
-            if index == moment && is_forced {
-                forced = Some(side.divide());
-            } else if index == moment {
-                side.settle();
+        for is_full in [false, true] {
+            let (mut side, mut forced) = (Side::with(row("A")), None);
+            if is_restored {
                 side.restore();
             }
-            let at = step % 4;
-            let (grant, unit) = (lost_grant(ITEM, 1 + at as u64 / 2), Units::from(at as u64 + 1..at as u64 + 2));
-            let here = forced.as_mut().filter(|_| sides[step]).unwrap_or(&mut side);
-            match step / 4 {
-                0 => prop_assert!(here.change(StockChange::Add(row(&first_order[(at + moment) % 4])))),
-                1 if sales[at] => here.upload(made_up_word(&grant, unit, &first_order[at])),
-                2 if sales[at] && refunds[at] => here.refund(&grant, unit),
-                _ => {}
+            if is_full {
+                fill_share(&mut side);
             }
+            for (index, step) in steps.iter().copied().enumerate() {
+                if index == moment && is_forced {
+                    forced = Some(side.divide());
+                } else if index == moment {
+                    side.settle();
+                    side.restore();
+                }
+                let at = step % 4;
+                let (grant, unit) = (lost_grant(ITEM, 1 + at as u64 / 2), Units::from(at as u64 + 1..at as u64 + 2));
+                let here = forced.as_mut().filter(|_| sides[step]).unwrap_or(&mut side);
+                match step / 4 {
+                    0 => prop_assert!(here.change(StockChange::Add(row(&first_order[(at + moment) % 4])))),
+                    1 if sales[at] => here.upload(made_up_word(&grant, unit, &first_order[at])),
+                    2 if sales[at] && refunds[at] => here.refund(&grant, unit),
+                    _ => {}
+                }
+            }
+            if let Some(mut forced) = forced {
+                forced.heal(side);
+                side = forced;
+            }
+            side.settle();
+            prop_assert!(side.change(StockChange::ReleaseAll));
+            for (at, label) in first_order.iter().enumerate() {
+                let is_on_sale = sells(&mut side, label);
+                prop_assert!(!is_on_sale || !sales[at] || refunds[at], "{label} is sold twice");
+                prop_assert!(is_on_sale || sales[at] && !refunds[at], "{label} is off sale");
+            }
+            // What has filled the share is one sale, and its count.
+            let waiting = side.rows[&root()].scan(LOST_SEATS_PREFIX).len();
+            prop_assert_eq!((out_twice(&side), waiting), (vec![], 2 * usize::from(is_full)));
         }
-        if let Some(mut forced) = forced {
-            forced.heal(side);
-            side = forced;
-        }
-        side.settle();
-        prop_assert!(side.change(StockChange::ReleaseAll));
-        for (at, label) in first_order.iter().enumerate() {
-            let is_on_sale = sells(&mut side, label);
-            prop_assert!(!is_on_sale || !sales[at] || refunds[at], "{label} is sold twice");
-            prop_assert!(is_on_sale || sales[at] && !refunds[at], "{label} is off sale");
-        }
-        prop_assert_eq!((out_twice(&side), side.rows[&root()].scan(LOST_SEATS_PREFIX)), (vec![], vec![]));
     }
 }

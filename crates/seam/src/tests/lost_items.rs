@@ -1,4 +1,4 @@
-//! An item that was lost whole, and that one side of a force creates again while the other is told of its sales.
+//! An item that was lost whole, and that is created again after word of its sales has come, perhaps across a force.
 
 use seamline_core::rights::{Grant, Head, Item, Return, SeatPrint};
 use seamline_core::{Dot, Incarnation, WriterId};
@@ -65,5 +65,67 @@ fn a_sold_seat_is_not_on_sale_although_only_the_other_epoch_heard_of_its_sale() 
             seamline_core::codec::decode(&rows.row(&Item::key(ITEM)).decided().unwrap().value).unwrap();
         let Item { free, frozen, .. } = head.outline;
         assert_eq!(&free | &frozen, (0..1).into(), "B is not sold: {is_created_by_old}, {is_leader_new}");
+    }
+}
+
+/// Lets a leader decide until it has nothing left to do. Returns the item as each decision has left it.
+fn run(leader: &mut Leader, rows: &mut BTreeMap<String, Row>, now: &mut Moment) -> Vec<Item> {
+    let (mut items, end) = (Vec::new(), *now + Duration::from_secs(5));
+    while let Some(at) = leader.due_at().filter(|&at| at < end) {
+        *now = at.max(*now);
+        if let Some(group) = leader.decide(*now, &*rows) {
+            let mark = group.dot.sequence;
+            merge(rows, group, Some(leader));
+            leader.settle(*now, mark);
+            let head = rows.row(&Item::key(ITEM));
+            items.extend(head.value().map(|it| seamline_core::codec::decode::<Head>(it).unwrap().outline));
+        }
+    }
+    items
+}
+
+#[test]
+fn a_sold_seat_is_never_on_sale_although_its_device_has_too_many_sales_waiting() {
+    for is_leader_new in [false, true] {
+        let (mut rows, mut now) = (BTreeMap::new(), Moment::default());
+        let mut leading = leader(1, 0, &rows);
+        let never_added = Vec::from_iter((0..20_000).map(|it: u64| SeatPrint::of(&it.to_string())));
+        for (number, seats) in [(1, never_added), (2, vec![SeatPrint::of("B")])] {
+            let (holder, claim, incarnation) = (claimant(0).holder, ClaimId(number), Incarnation::FIRST);
+            let grant = Grant {
+                scope: scope(),
+                item: ITEM.into(),
+                lender: scope(),
+                number,
+                holder,
+                claim,
+                incarnation,
+            };
+            let edits =
+                vec![Return::late_sale(grant, (0..seats.len() as u64).into()).of_seats(&seats).edit()];
+            let dot = Dot { writer: WriterId([1; 10]), sequence: number };
+            merge(&mut rows, Group { dot, home: scope(), edits }, Some(&mut leading));
+            run(&mut leading, &mut rows, &mut now);
+        }
+        if is_leader_new {
+            leading = leader(2, leading.settled(), &rows);
+        }
+        let seats = |label: &str| Supply::Seats(SeatMap(vec![vec![label.into()]]));
+        let mut items = Vec::new();
+        for (change, id) in
+            [StockChange::Create(seats("A")), StockChange::Add(seats("B"))].into_iter().zip(1..)
+        {
+            let changes = vec![(ITEM.into(), change)];
+            let request =
+                StockRequest { id: RequestId(id), scope: scope(), changes, dry_run: false, key: None };
+            leading.take_request(now, (ServerId(0), RequestNumber(id)), Request::Stock(DeviceId(0), request));
+            items.extend(run(&mut leading, &mut rows, &mut now));
+        }
+        assert!(
+            items.iter().all(|item| item.free == (0..1).into()),
+            "a sold seat is on sale: {is_leader_new}"
+        );
+        let last = items.last().unwrap();
+        assert!(last.stock == 2 && last.frozen.is_empty(), "its sale is not booked: {is_leader_new}");
     }
 }
