@@ -8,7 +8,8 @@
 //! the sale to the item's keeper again. The root does the same for an item that is lost whole.
 //!
 //! Any till can make sales up. So one more row counts the seats that each device has waiting, and it can use up only its own share.
-//! A sale beyond that is not dropped, since it may be honest. It stays a return, and is [postponed](super::scatter). The
+//! And one decision takes all that waits for an item, so that is bounded in bytes too.
+//! A sale beyond either bound is not dropped, since it may be honest. It stays a return, and is [postponed](super::scatter). The
 //! decision that adds its seat freezes that too, and has the leader take the return up again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,10 @@ use super::seating::Seating;
 
 /// A device may have sold all of the largest map twice over. Once it has so many seats of one item waiting, its further sales are postponed.
 const WAITING_SEATS_MAX: u64 = 2 * SEATS_MAX as u64;
+/// Enough for the largest map, sold seat by seat under the longest name. A decision that takes it all is far less than a frame.
+const WAITING_BYTES_MAX: usize = 4 << 20;
+/// A leader remembers how much waits for so many items. Then it forgets them all, and reads their rows again.
+const SIZED_ITEMS_MAX: usize = 1 << 15;
 /// Looking a seat up is about as much work as reading so many bytes.
 const SEAT_BYTES: usize = 16;
 /// No map has numbered a seat so high.
@@ -71,7 +76,7 @@ impl Draft<'_> {
             return;
         }
         let count = self.read::<u64>(&count_key).unwrap_or(0);
-        if count < WAITING_SEATS_MAX {
+        if count < WAITING_SEATS_MAX && self.take_waiting_room(name, key.len() + codec::encoded_len(sale)) {
             if self.item(name).is_some() {
                 // Another epoch that has added them then finds the item contested, and looks at this row.
                 self.item_mut(name);
@@ -86,6 +91,17 @@ impl Draft<'_> {
         }
     }
 
+    /// Whether there is room for so many more bytes to wait for an item. If so, they are counted.
+    fn take_waiting_room(&mut self, name: &str, bytes: usize) -> bool {
+        let taken = self.book.waiting_sizes.get(name).copied().unwrap_or_else(|| self.waiting_bytes(name));
+        let fits = taken + bytes <= WAITING_BYTES_MAX;
+        if self.book.waiting_sizes.len() >= SIZED_ITEMS_MAX {
+            self.book.waiting_sizes.clear();
+        }
+        self.book.waiting_sizes.insert(name.to_owned(), if fits { taken + bytes } else { taken });
+        fits
+    }
+
     /// The size of all that waits for an item or its seats.
     pub(super) fn waiting_bytes(&self, name: &str) -> usize {
         let size = |key: &String| Some(key.len() + self.value(key)?.len());
@@ -95,6 +111,7 @@ impl Draft<'_> {
     /// Must follow the creation of an item, any change to its map, and whatever overruled voters have written of an item or
     /// of the sales that wait for it. Hands its keeper what need wait here no longer.
     pub fn resume_lost_sales(&mut self, name: &str) {
+        self.book.waiting_sizes.remove(name);
         let obstacle = Obstacle::Seats(name.to_owned());
         if self.keys(&prefix(name)).is_empty() && !self.book.postponed.contains_key(&obstacle) {
             return;

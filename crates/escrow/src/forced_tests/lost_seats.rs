@@ -188,6 +188,24 @@ fn a_sale_reaches_its_keeper_although_the_roots_cut_lacks_the_items_creation() {
     }
 }
 
+#[test]
+fn the_creation_of_an_item_fits_a_frame_however_many_tills_have_made_up_its_sales() {
+    let (mut side, item, seats) = (Side::empty(None), "x".repeat(128), SEATS_MAX as u64);
+    side.restore();
+    for device in 1..=5 {
+        let holder = HolderId::of_life(DeviceId(device), LifeId(0));
+        let sale =
+            |number| sale_of_numbered_seat(&Grant { holder, ..lost_grant(&item, number) }, number % 100);
+        side.send((1..=2 * seats).flat_map(sale).collect());
+    }
+    side.send(sale_of_numbered_seat(&lost_grant(&item, 1), 100));
+    let bytes = side.create(&item, numbered_seats(102));
+    assert!(bytes < 8 << 20, "the creation takes {bytes} bytes");
+    let head = side.rows[&root()].row(&Item::key(&item));
+    let head: Head = codec::decode(head.value().unwrap()).unwrap();
+    assert_eq!(head.outline.free, (101..102).into(), "they have crowded out an honest sale");
+}
+
 /// A known bug, waiting-3.
 #[test]
 #[should_panic(expected = "sold seats stay on sale for")]
