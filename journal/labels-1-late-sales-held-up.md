@@ -7,6 +7,6 @@ If the restore had lost the item, and that was created again two seconds after t
 
 **Fix.** A sale looks only at its own seats, and at those of its loan that have moved. One that must wait has [a row of its own](../crates/escrow/src/lost_seats.rs). When its seats are added, all of one grant's go to the keeper as one sale.
 
-**Cost.** More rows, in another layout. A loan still lists each seat that has moved. So if thousands are added again in another order *before* their sales arrive one by one, those are still heavy: by the budget, 8 s for 3,000 and 95 s for 10,000. A seat that is sold meanwhile raises `DoubleSpend`, as it would have before the till was back.
+**Cost.** More rows, in another layout. A loan still lists each seat that has moved. So if thousands are added again in another order *before* their sales arrive one by one, those are still heavy: by the budget, 8 s for 3,000 and 95 s for 10,000. A seat that is sold meanwhile raises `DoubleSpend`, as it would have before the till was back. That has since been fixed, as [waiting-3](waiting-3-moved-seats-booked-slowly.md).
 
 **Test.** `the_late_sales_of_a_block_of_seats_that_was_sold_one_by_one_are_not_held_up`, in `escrow`.

@@ -188,7 +188,7 @@ impl Draft<'_> {
 
     /// This very decision may have taken that word, and this edit then takes the place of its removal. A sale that was
     /// left there twice would be booked again after its refund.
-    fn post(&mut self, keeper: Scope, sale: &Return) {
+    pub(super) fn post(&mut self, keeper: Scope, sale: &Return) {
         let key = sale.key();
         let replaces = if keeper == self.scope() { self.cut.row(&key).dots() } else { Vec::new() };
         self.edit(keeper, key, Op::Write { replaces, value: codec::encode(sale).into() });

@@ -9,11 +9,14 @@
 //! asking the home would lengthen every recall. So it frees the units, and *confirms* that to the right, which raises
 //! the alarm unless it shows them handed back. The forger gains no more than by using the right twice.
 
+use std::collections::BTreeMap;
+
+use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{
     CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan,
     NOTICE_PREFIX, Notice, REFUND_PREFIX, RELAYED_REFUND_PREFIX, Return, Terms,
 };
-use seamline_core::{Op, Scope, Units, codec, fail_point};
+use seamline_core::{Op, Row, Scope, Units, codec, fail_point};
 
 use super::claims::{count_in, count_out};
 use super::dealing::{Outlook, withhold};
@@ -22,6 +25,10 @@ use super::{Booked, Draft};
 
 /// How many versions of one row a decision acts on. Only a dishonest device makes many.
 const VERSIONS_MAX: usize = 64;
+/// A late sale of seats that has read so much of its loan takes its grant's next sales along.
+const LARGE_LOAN_BYTES: usize = 2 << 10;
+/// It looks at so many rows for those.
+const SALES_TOGETHER_MAX: usize = 128;
 
 impl Draft<'_> {
     /// Acts on versions of a return's or a notice's row that are in the cut, and removes just those. If any are left,
@@ -45,6 +52,10 @@ impl Draft<'_> {
 
     fn take_versions(&mut self, key: &str) {
         let row = self.cut.row(key);
+        if self.is_removed(key, &row) && lone_sale_of_seats(key, &row).is_some() {
+            // It was taken along with another.
+            return;
+        }
         let mut replaces = Vec::new();
         for version in row.versions.iter().take(VERSIONS_MAX) {
             if self.is_full() && !replaces.is_empty() {
@@ -81,6 +92,48 @@ impl Draft<'_> {
         }
         if !replaces.is_empty() {
             self.edit(self.scope(), key.to_owned(), Op::Remove { replaces });
+            if self.grant_bytes >= LARGE_LOAN_BYTES
+                && let Some(sale) = lone_sale_of_seats(key, &row)
+            {
+                self.take_sales_after(key, sale.grant);
+            }
+        }
+    }
+
+    /// Whether a decision that the cut lacks has removed all that is in a row.
+    fn is_removed(&self, key: &str, row: &Row) -> bool {
+        matches!(self.pending(key), Some(Op::Remove { replaces }) if *replaces == row.dots())
+    }
+
+    /// Books as one the next few sales of a grant whose seats are all in the map. A loan lists each seat that has moved,
+    /// so reading it for each sale would take time in the square of their number. All other rows keep their own turns.
+    fn take_sales_after(&mut self, key: &str, grant: Grant) {
+        let Some(seating) = self.seating(&self.name_of(&grant)) else { return };
+        let prefix = key.rfind('/').map_or(key, |slash| &key[..=slash]);
+        let (mut seats, mut taken) = (BTreeMap::new(), Vec::new());
+        for (key, row) in self.cut.scan_after(prefix, Some(key), SALES_TOGETHER_MAX) {
+            self.note_grant_read(codec::encoded_len(&row));
+            let Some(sale) = lone_sale_of_seats(&key, &row).filter(|sale| sale.grant == grant) else {
+                continue;
+            };
+            let is_plain = |(unit, print)| !seats.contains_key(&unit) && seating.place(print).is_some();
+            if seats.len() < SEATS_MAX && !self.is_removed(&key, &row) && sale.sold_seats().all(is_plain) {
+                seats.extend(sale.sold_seats());
+                taken.push((key, row.dots()));
+            }
+        }
+        if taken.is_empty() {
+            return;
+        }
+        let sale = Return::late_sale(grant, seats.keys().copied().collect());
+        let sale = sale.of_seats(&Vec::from_iter(seats.into_values()));
+        for (key, replaces) in taken {
+            self.edit(self.scope(), key, Op::Remove { replaces });
+        }
+        self.take_return(&sale);
+        if self.obstacle.take().is_some() {
+            // It is then postponed in its own turn.
+            self.post(self.scope(), &sale);
         }
     }
 
@@ -199,4 +252,12 @@ impl Draft<'_> {
         }
         (!freed.is_empty() && !may_lack_right).then_some((loan.home, freed))
     }
+}
+
+/// The late sale of seats that is all there is in a row.
+fn lone_sale_of_seats(key: &str, row: &Row) -> Option<Return> {
+    let [version] = &row.versions[..] else { return None };
+    let sale: Return = codec::decode(&version.value).ok()?;
+    (!sale.seats.is_empty() && sale.seats.len() as u64 == sale.sold.len() && sale.key() == key)
+        .then_some(sale)
 }

@@ -206,17 +206,41 @@ fn the_creation_of_an_item_fits_a_frame_however_many_tills_have_made_up_its_sale
     assert_eq!(head.outline.free, (101..102).into(), "they have crowded out an honest sale");
 }
 
-/// A known bug, waiting-3.
 #[test]
-#[should_panic(expected = "sold seats stay on sale for")]
+fn sales_that_are_taken_together_are_each_booked_once_and_on_their_own_grant() {
+    const SEATS: u64 = 1000;
+    for is_restored in [false, true] {
+        let (mut side, grant) = (Side::with(row("A")), lost_grant(ITEM, 1));
+        if is_restored {
+            side.restore();
+        }
+        assert!(side.change(StockChange::Add(numbered_seats(SEATS))));
+        let namesake = Grant { holder: HolderId([6; 10]), ..grant.clone() };
+        let sale = |seat| sale_of_numbered_seat(if seat % 10 == 0 { &namesake } else { &grant }, seat);
+        // The last hundred are yet to be added, and the first is refunded before it is sold.
+        side.refund(&grant, (1..2).into());
+        side.send((0..SEATS + 100).flat_map(sale).collect());
+        side.refund(&namesake, (0..SEATS).into());
+        let more = Vec::from_iter((SEATS..SEATS + 100).map(|it| it.to_string()));
+        assert!(side.change(StockChange::Add(row(&more.join(" ")))));
+        side.settle();
+        let Item { free, frozen, .. } = side.item(root());
+        let unsold = (0..SEATS).step_by(10).chain([1]).map(|seat| seat + 1).chain([0]).collect();
+        assert_eq!((&free | &frozen, out_twice(&side)), (unsold, vec![]), "{is_restored}");
+        assert_eq!(side.rows[&root()].scan(&format!("{RETURN_PREFIX}+")), []);
+    }
+}
+
+#[test]
 fn late_sales_are_not_held_up_although_their_seats_were_added_again_in_another_order() {
-    const SEATS: u64 = 3000;
-    let mut side = Side::with(row("A"));
-    side.restore();
-    assert!(side.change(StockChange::Add(numbered_seats(SEATS))));
-    side.send((0..SEATS).flat_map(|seat| sale_of_numbered_seat(&lost_grant(ITEM, 1), seat)).collect());
-    let seconds = side.read_bytes >> 21;
-    assert!(seconds < 3, "sold seats stay on sale for {seconds} s");
+    for seats in [3000, SEATS_MAX as u64 - 1] {
+        let mut side = Side::with(row("A"));
+        side.restore();
+        assert!(side.change(StockChange::Add(numbered_seats(seats))));
+        side.send((0..seats).flat_map(|seat| sale_of_numbered_seat(&lost_grant(ITEM, 1), seat)).collect());
+        let seconds = side.read_bytes >> 21;
+        assert!(seconds < 3, "sold seats stay on sale for {seconds} s");
+    }
 }
 
 /// A known bug, waiting-4. The limit is that of `a_till_that_makes_up_sales_of_lost_seats_fills_only_its_own_row`.
