@@ -131,6 +131,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - basket: [1](basket-1-lapsed-demand-keeps-its-share.md)
 - blind: [1](blind-1-basket-above-the-rate.md), [2](blind-2-pending-sales-at-the-limit.md), [3](blind-3-shift-forgets-other-sites.md), [4](blind-4-put-off-claim-blocks-its-retries.md)
 - bounds: [1](bounds-1-fingerprints.md), [2](bounds-2-notes.md), [3](bounds-3-absent-member.md), [4](bounds-4-repeated-refunds.md), [5](bounds-5-wide-salt.md), [6](bounds-6-pending-row.md)
+- churn: [1](churn-1-demand-outlives-restart.md), [2](churn-2-unlimited-line-shown-as-none.md)
 - copies: [1](copies-1-requeued-in-memory.md), [2](copies-2-false-too-many.md), [3](copies-3-hold-gives-back-its-own-grant.md), [4](copies-4-key-in-one-record.md)
 - cuts: [1](cuts-1-endless-pass.md), [2](cuts-2-chasing-pieces.md), [3](cuts-3-unread-rows.md), [4](cuts-4-hidden-versions.md), [5](cuts-5-capped-lane.md), [6](cuts-6-piece-over-a-frame.md), [7](cuts-7-held-cuts-evicted.md), [8](cuts-8-large-reads-unpaid.md), [9](cuts-9-made-up-loans.md), [10](cuts-10-layers-pile-up.md), [11](cuts-11-dearest-removal.md)
 - deletions: [1](deletions-1-edited-file.md), [2](deletions-2-overlapping-backups.md), [3](deletions-3-restored-directory.md), [4](deletions-4-last-host.md)
@@ -158,10 +159,12 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - orders: [1](orders-1-release-and-hand-back.md), [2](orders-2-revoked-again.md)
 - pages: [1](pages-1-keys-sent-with-every-page.md)
 - patient: [1](patient-1-move-amid-news.md)
+- probe: [1](probe-1-loans-that-take-turns.md), [2](probe-2-host-stops-serving.md), [3](probe-3-counted-sale-takes-a-seat.md)
 - promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md), [8](promises-8-force-beside-a-takeover.md), [9](promises-9-shown-before-saved.md)
 - recovery: [1](recovery-1-death-in-a-handover.md), [2](recovery-2-scope-added-after-a-restore.md), [3](recovery-3-forced-keeper-sells-twice.md), [4](recovery-4-forced-keeper-leaks.md), [5](recovery-5-incarnation-guessed.md), [6](recovery-6-late-sale-not-counted.md), [7](recovery-7-lost-revocations.md), [8](recovery-8-lost-cut.md), [9](recovery-9-parted-root.md), [10](recovery-10-full-log.md), [11](recovery-11-force-locked-out.md), [12](recovery-12-false-success.md), [13](recovery-13-false-alarm-in-a-restore.md), [14](recovery-14-removed-server.md)
 - restoring: [1](restoring-1-recall-hides-retirement.md), [2](restoring-2-late-sales-in-two-epochs.md), [3](restoring-3-late-sale-on-a-hidden-loan.md), [4](restoring-4-refund-before-its-late-sale.md), [5](restoring-5-seats-moved-after-two-forces.md), [6](restoring-6-twice-out-unit-leaks.md)
 - rests: [1](rests-1-seats-added-again-after-a-lost-cut.md), [2](rests-2-salvage-drops-later-runs.md), [3](rests-3-refused-copies.md), [4](rests-4-accepted-sale-not-counted.md), [5](rests-5-salvaged-sale-in-quarantine.md)
+- room: [1](room-1-sale-just-after-a-creation.md)
 - seats: [1](seats-1-new-seats-frozen-unnoticed.md), [2](seats-2-stand-ins-for-made-up-rights.md)
 - second: [1](second-1-forgery-under-load.md), [2](second-2-raw-json-and-dates.md), [3](second-3-held-seats-counted-ahead.md), [4](second-4-show-sees-lost-orders.md)
 - security: [1](security-1-quarantine-freeze.md), [2](security-2-orders-exhaust-memory.md), [3](security-3-spent-on-nothing.md), [4](security-4-forgotten-forgery.md), [5](security-5-equal-digests.md), [6](security-6-pinned-watches.md), [7](security-7-outrun-audit.md), [8](security-8-empty-groups.md), [9](security-9-last-word-scan.md), [10](security-10-ways-round-limits.md), [11](security-11-removed-server.md)
@@ -173,10 +176,12 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - stock: [1](stock-1-pending-in-its-own-way.md), [2](stock-2-too-many-claims.md), [3](stock-3-scattered-refunds.md), [4](stock-4-withdrawal-falsely-refused.md), [5](stock-5-stale-sold-out.md), [6](stock-6-report-hides-sales.md), [7](stock-7-refund-overwrites-refund.md), [8](stock-8-recall-ends-top-ups.md), [9](stock-9-restock-reaches-no-till.md), [10](stock-10-recall-outlives-leader.md), [11](stock-11-salvaged-shift.md), [12](stock-12-pending-keeps-seats.md), [13](stock-13-refused-hold-kept.md), [14](stock-14-hold-refused-for-ever.md), [15](stock-15-given-back-for-good.md), [16](stock-16-scattered-right.md), [17](stock-17-sold-out-with-units-left.md), [18](stock-18-refund-of-unknown-scope.md), [19](stock-19-declined-for-a-silent-site.md), [20](stock-20-replaced-leader-says-sold-out.md), [21](stock-21-pending-sale-against-top-ups.md), [22](stock-22-refused-for-its-own-claim.md), [23](stock-23-frozen-although-sold.md)
 - stranded: [1](stranded-1-honest-till-spent-twice.md), [2](stranded-2-salvage-forgets-a-shown-cut.md)
 - struck: [1](struck-1-copy-amid-other-bulk.md)
+- taps: [1](taps-1-each-repeat-waits-again.md)
 - thief: [1](thief-1-unbounded-notes.md), [2](thief-2-ticket-on-a-hand-back.md), [3](thief-3-use-before-its-grant.md)
 - thin: [1](thin-1-backup-and-status.md), [2](thin-2-repeats-fill-the-link.md), [3](thin-3-page-between-servers.md)
 - third: [1](third-1-told-before-its-sync.md), [2](third-2-stuck-at-a-slow-slice.md), [3](third-3-refund-lost-to-a-hand-back.md)
 - tickets: [1](tickets-1-gate-after-a-restore.md), [2](tickets-2-numbers-changed.md), [3](tickets-3-async-closure.md), [4](tickets-4-events-dropped.md), [5](tickets-5-stale-takings.md), [6](tickets-6-partition-blames-a-till.md), [7](tickets-7-python-aborts-at-exit.md), [8](tickets-8-upgrade-charged-twice.md), [9](tickets-9-empty-list-refunds-all.md), [10](tickets-10-receipt-before-answer.md), [11](tickets-11-stream-reports-a-loss.md), [12](tickets-12-gateways-share-keys.md), [13](tickets-13-stock-routes-and-keys.md), [14](tickets-14-large-refund.md), [15](tickets-15-nan-sells-one.md), [16](tickets-16-note-taken-for-a-sale.md), [17](tickets-17-restored-till-says-declined.md), [18](tickets-18-booked-to-another-till.md), [19](tickets-19-leak-in-flight.md)
+- till: [1](till-1-log-open-to-others.md)
 - together: [1](together-1-planted-notes.md)
 - trade: [1](trade-1-lines-in-each-others-way.md), [2](trade-2-held-neighbours.md), [3](trade-3-new-item-unavailable.md), [4](trade-4-prompt-hides-refunds.md)
 - true: [1](true-1-release-that-left-units-frozen.md), [2](true-2-prompt-escapes-its-own-line.md)
@@ -185,6 +190,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - twice: [1](twice-1-seat-added-again.md), [2](twice-2-copy-from-the-middle-of-a-sale.md), [3](twice-3-insisting-turn-too-short.md)
 - uncovered: [1](uncovered-1-newer-file.md), [2](uncovered-2-uplink-returns.md), [3](uncovered-3-stand-in-hides-quarantine.md), [4](uncovered-4-quarantine-across-restore.md), [5](uncovered-5-salvage-in-partition.md), [6](uncovered-6-edition-after-restore.md), [7](uncovered-7-asking-the-way.md), [8](uncovered-8-barred-many-runs.md), [9](uncovered-9-slow-clock.md)
 - unfounded: [1](unfounded-1-garbled-tails-add-up.md)
+- unread: [1](unread-1-seam-log-pinned.md), [2](unread-2-lost-pull-amid-a-copy.md), [3](unread-3-garbled-tail-erases-the-starts.md), [4](unread-4-copy-from-a-deaf-source.md)
 - uploads: [1](uploads-1-lost-edition.md), [2](uploads-2-mixed-editions.md), [3](uploads-3-dear-groups.md), [4](uploads-4-salvage-and-lost-cut.md), [5](uploads-5-quarantine-unseen.md), [6](uploads-6-late-stand-in.md), [7](uploads-7-only-in-the-log.md), [8](uploads-8-half-copied-log.md), [9](uploads-9-damaged-format.md), [10](uploads-10-scratch-fills-the-disk.md), [11](uploads-11-shift-of-seat-maps.md), [12](uploads-12-edition-lost-twice.md)
 - versions: [1](versions-1-alarm-lost-in-a-restart.md), [2](versions-2-metadata-command.md)
 - voters: [1](voters-1-slow-last-units.md), [2](voters-2-withdrawn-and-sold.md)
