@@ -34,7 +34,7 @@ The shared disk is the cause. With the same build and seed and all disks in memo
 | pruning and changes of members wait for a vouch | a bare majority is left, and one of it has restarted | recovery-9 |
 | a seam needs a force where it went on, or took a vouch | two seam logs are damaged; a disk is emptied while a member is dead | limits-4, forcing-4 |
 | a salvaged device's outbox waits | a host of its home is down | uncovered-5 |
-| a gateway with a new disk does not start | a host of its home is down | limits-3 |
+| a gateway's first start waits | a host of its home is down | limits-3 |
 | a withdrawal or a pending sale waits | it needs the units of a site that is down | stock-4, stock-19 |
 | a site's takings need a server | always | tickets-5 |
 | `fetch_for_update` fails | its rows take several pages, and keep changing | device-10 |
@@ -74,6 +74,16 @@ The shared disk is the cause. With the same build and seed and all disks in memo
 | a device keeps a held cut for days | it goes on reading a large scope slowly | foreign-4 |
 | a device takes up to 150 s to leave a dead server | it was sending a large group | server-7 |
 | `up` and the test kit need a flag | there is one server | limits-13 |
+| a gateway whose disk was lost or rolled back, or that has started over after lost history, does not serve | any member is silent | keys-2 |
+| a gateway's first restart after a move waits | a former host and any other server are both silent | keys-2 |
+| a till's next open says `restored` | it gave up its rights on a full disk that could not overwrite its witness | disk-4 |
+| a device's uploads wait for every host of its home | a lost cut has put back a stand-in that ends its run, or it is salvaged yet again | lostcut-4 |
+| a repeated tap gets almost no try of its own | the tap before it has run out of time | taps-1 |
+| a party's sale is `unavailable` | its claim names thousands of held seats, and the link is thin | trade-2 |
+| a command about devices waits up to 30 s before it fails | its host has just stopped serving, and no other serves | probe-2 |
+| a scope's copy starts again | its source gets no byte through for ten minutes, behind others' bulk | unread-4 |
+| a server's disk fills, and a leader's turn grows long | a tampered till makes up sales of seats that are yet to come, since none is dropped now | waiting-2, waiting-4 |
+| a late sale's seat is on sale until the sale is booked, and a second sale raises `DoubleSpend` | the sale found no room to wait, and the seat is added before its turn, as just after an election | waiting-2 |
 
 ## Speed and bytes, after `c337ec6`
 
@@ -101,6 +111,19 @@ These are from each bug's own file. None was measured under load.
 | a gateway's 503 with a silent server | up to 30 s in place of 10 | [foreign-2](foreign-2-gateway-gives-up-a-page.md) |
 | a batch | it is written twice at each server, and three times at one that votes. Server CPU for a sale rose by 11% and 21% in two starved runs | [limits-4](limits-4-damaged-logs.md), [escrow-4](escrow-4-seam-waits-for-a-force.md) |
 | a basket with several lines of one seated item | up to three round trips | [trade-1](trade-1-lines-in-each-others-way.md) |
-| a party at a till that holds thousands of seats, which do not seat it | its claim names up to 10,000 of them | [trade-2](trade-2-held-neighbours.md) |
+| a party at a till that holds thousands of seats, which do not seat it | its claim names up to 10,000 of them: about 60 kB, and 650 kB at most | [trade-2](trade-2-held-neighbours.md) |
 | an uploaded use of a right | one more lookup | [thief-3](thief-3-use-before-its-grant.md) |
 | a device's open | one more file read, and one more sync | [copies-4](copies-4-key-in-one-record.md) |
+| a basket whose parties have over 4,096 subsets | a search of about 0.15 ms, and 5 ms of its device's budget | [trade-1](trade-1-lines-in-each-others-way.md) |
+| a gateway's start; the audit | one more group; one more row read for each key | [keys-2](keys-2-answer-on-no-server-in-reach.md) |
+| a till's restart | one top-up for each item that it still has spare, and perhaps another | [churn-1](churn-1-demand-outlives-restart.md) |
+| a till's demand that lapses | a few more top-ups and trims, for up to half an hour after trade | [basket-1](basket-1-lapsed-demand-keeps-its-share.md#how-long-units-move) |
+| a read of many keys, in pages | a few more round trips where a stretch of keys has no rows | [pages-1](pages-1-keys-sent-with-every-page.md) |
+| a device's open | two more system calls | [till-1](till-1-log-open-to-others.md) |
+| a salvaged device with holes among its received groups | one more stored number, so the format changes | [lostcut-4](lostcut-4-sold-in-a-lost-cut.md) |
+| a right that shows a second use | one more row read | [orders-1](orders-1-release-and-hand-back.md) |
+| the audit, after a restore | it reads the item of each earlier spend that has no order, and keeps up to eight times as many loans decoded | [labels-6](labels-6-made-up-sale-and-refund.md), [probe-1](probe-1-loans-that-take-turns.md) |
+| a heavy late sale of seats | up to 128 more rows read | [waiting-3](waiting-3-moved-seats-booked-slowly.md) |
+| adding seats; a new leader | one turn reads all that item's postponed sales; all items' | [waiting-4](waiting-4-made-up-single-sales.md) |
+| a seam log's rewrite, while some of its batches wait for an absent member | they are written again: up to two checkpoints' worth | [unread-1](unread-1-seam-log-pinned.md) |
+| a server's catch-up of 6 MB at 32 or 16 kbit/s | 14% longer, in the simulator | [unread-2](unread-2-lost-pull-amid-a-copy.md) |
