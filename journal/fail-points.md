@@ -50,9 +50,9 @@ These had a guard already:
 | --- | --- | --- |
 | 28 and others | A refused change to stock was made after all. | `a_late_copy_of_a_stock_request_that_failed_fails_too`, and now `refused-change-forgotten` |
 | 10662 | A voter that had yet to begin an epoch counted as a lost disk. | `a_voter_with_no_memory_learns_from_the_others_whether_it_can_have_lost_one` |
-| 10039 | More traffic came than a batch could name. | `catches_up_with_lanes_that_bring_more_than_one_batch_may_name` |
+| 10039 | More traffic came than a batch could name. | A test that went when pulls were rewritten, in `bb9590be` |
 | 1000000996 | Two voters split every vote. | `two_voters_that_are_equally_patient_elect_a_leader` |
-| 6000001509 | A loan was closed before its hand-back was taken. | `a_unit_that_is_handed_back_just_before_its_loan_is_closed_is_not_taken_for_sold` |
+| 6000001509 | A loan was closed before its hand-back was taken. | Since `432edd4a`, `nobody_hears_sold_out_while_a_unit_that_was_handed_back_has_no_sale` |
 | 7000000071 | A device waited for every paused host in turn. | `a_host_that_has_only_refused_is_tried_before_a_paused_one_is_waited_for_again` |
 | 59046, 3000000002 and others | A forced seam's voter was removed, or it met its overruled decisions. | the Ousting theme's script, with four fail points |
 | 4000001640, 4000000003 | An outvoted host dropped its rows too soon, or copied them twice. | the Forgery theme's scripts, and `outvoted-host-drops-rows-first` |

@@ -1,4 +1,4 @@
-# fresh-4: a salvage dropped intact covered groups, if the damage had hit a cut's write (partly fixed)
+# fresh-4: a salvage dropped intact covered groups, if the damage had hit a cut's write
 
 **How it showed.** Found by attacking the salvage of [lostcut-4](lostcut-4-sold-in-a-lost-cut.md), and shown by a scripted test. The damage took the write that had moved one group out of the outbox. Every group that was covered after it was dropped,
 so those were gone for good if their cut was lost too. If the outbox had newer groups, the salvage also counted them as missing.
@@ -7,7 +7,7 @@ so those were gone for good if their cut was lost too. If the outbox had newer g
 
 **Fix.** It also puts back each that has a neighbour of its own run in the outbox, if their numbers agree.
 
-**What is left.** A later run with no group in the outbox was still dropped, until [rests-2](rests-2-salvage-drops-later-runs.md). Damaged files can yield a group that is far older than its number says, and a mark for that would take unsent sales out of the outbox, which is worse.
+**What was left.** A later run with no group in the outbox was still dropped, until [rests-2](rests-2-salvage-drops-later-runs.md). Damaged files can yield a group that is far older than its number says, and a mark for that would take unsent sales out of the outbox, which is worse.
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-# limits-14: a device did not open on a full disk
+# limits-14: a device did not open on a full disk (partly fixed)
 
 **How it showed.** A till was closed or killed with sales in its outbox, and its disk filled. It would not open, so it could neither show nor upload them.
 

@@ -1,4 +1,4 @@
-# ops-6: commands succeeded by leaving out a device's home
+# ops-6: commands succeeded by leaving out a device's home (partly fixed)
 
 **How it showed.** While no host of a site served, `accept` of one of its devices said "Merged 0 groups", `release` said "Released 0 units", and `quarantine` said that nothing was there. `revoke till-1` revoked the `till-1` of another site. Each exited with 0, after one line on standard error.
 In the first second of such an outage, `revoke` of any device waited 30 s for that site's list of devices, and failed.

@@ -1,4 +1,4 @@
-# trade-2: a till would not sell together the neighbours that it held
+# trade-2: a till would not sell together the neighbours that it held (partly fixed)
 
 **How it showed.** A till held two seats side by side, each by a hold of its own. A sale of "two together" was refused: `offline` with no network, although `holdings` had both, and `none_now` with one.
 

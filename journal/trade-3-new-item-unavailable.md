@@ -1,4 +1,4 @@
-# trade-3: a new item was "unavailable" at once, to a customer with time to spare
+# trade-3: a new item was "unavailable" at once, to a customer with time to spare (partly fixed)
 
 **How it showed.** With no fault, on a cluster with a stock scope, a till sold an item just after an operator's creation of it was answered. It heard `unavailable` within 10 ms, of the four seconds that it would have waited.
 
