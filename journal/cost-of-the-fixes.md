@@ -111,7 +111,7 @@ These are from each bug's own file. None was measured under load.
 | a gateway's 503 with a silent server | up to 30 s in place of 10 | [foreign-2](foreign-2-gateway-gives-up-a-page.md) |
 | a batch | it is written twice at each server, and three times at one that votes. Server CPU for a sale rose by 11% and 21% in two starved runs | [limits-4](limits-4-damaged-logs.md), [escrow-4](escrow-4-seam-waits-for-a-force.md) |
 | a basket with several lines of one seated item | up to three round trips | [trade-1](trade-1-lines-in-each-others-way.md) |
-| a party at a till that holds thousands of seats, which do not seat it | its claim names up to 10,000 of them: about 60 kB, and 650 kB at most | [trade-2](trade-2-held-neighbours.md) |
+| a party at a till that holds thousands of seats, which do not seat it | if it is refused, one more round trip, with a claim that names up to 10,000 of them: about 60 kB, and 650 kB at most | [trade-2](trade-2-held-neighbours.md), [party-1](party-1-claims-too-large.md) |
 | an uploaded use of a right | one more lookup | [thief-3](thief-3-use-before-its-grant.md) |
 | a device's open | one more file read, and one more sync | [copies-4](copies-4-key-in-one-record.md) |
 | a basket whose parties have over 4,096 subsets | a search of about 0.15 ms, and 5 ms of its device's budget | [trade-1](trade-1-lines-in-each-others-way.md) |

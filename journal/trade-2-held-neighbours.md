@@ -14,7 +14,8 @@ The named seats are not reserved, so other customers at that till can still buy 
 **Third fix.** A claim named at most 1,000 seats, so a till that held more could still be refused. It may now name 10,000, which is the largest map that can be made, and as many as a server already takes in a claim for seats by name.
 Only a force whose two sides each add thousands of seats to one item makes a larger map. A till that held over 10,000 of those would name just that many.
 
-**Cost.** Such a claim is larger, by those seats' labels: about 60 kB for 10,000 usual ones, and 650 kB at most. A thin link may not carry that within the sale's wait, which is then `unavailable`. It is sent only if the till's own seats cannot seat the party.
+**Cost.** Such a claim is larger, by those seats' labels: about 60 kB for 10,000 usual ones, and 650 kB at most. A thin link may not carry that within the sale's wait, which is then `unavailable`. It is sent only if the till's own seats cannot seat the party,
+and since [party-1](party-1-claims-too-large.md) only once a claim that names 1,000 has been refused.
 
 **Tests.** In `baskets::`, `neighbours_that_were_held_one_by_one_are_sold_together_offline`, `a_held_seat_is_sold_together_with_a_free_neighbour` and `a_party_that_fits_on_held_seats_sits_there`.
 For the third fix, `and_so_it_is_however_many_the_till_holds` and `even_if_that_is_all_but_one_seat_of_the_largest_map`.

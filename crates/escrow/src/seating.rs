@@ -120,12 +120,15 @@ impl Seating {
         let all = own | others;
         let place =
             |sizes: &[u64], among: &Units| Parties::place(sizes, &self.runs(among)).map(Units::from_iter);
-        let (mut rest, mut own_left) = (sizes.to_vec(), own.clone());
+        let (mut rest, mut own_left, mut seated) = (sizes.to_vec(), self.runs(own), Vec::new());
         rest.sort_unstable_by_key(|&size| Reverse(size));
         rest.retain(|&size| {
-            self.together(size, &own_left).map(|seats| own_left = &own_left - &seats).is_none()
+            let Some(run) = own_left.iter_mut().find(|run| run.end - run.start >= size) else { return true };
+            seated.push(run.start..run.start + size);
+            run.start += size;
+            false
         });
-        let seated = own - &own_left;
+        let seated = Units::from_iter(seated);
         match place(&rest, &(&all - &seated)) {
             None if !seated.is_empty() => place(sizes, &all),
             placed => Some(&seated | &placed?),
@@ -146,5 +149,35 @@ impl Seating {
 
     fn row(&self, unit: u64) -> usize {
         self.row_ends.partition_point(|&end| end <= unit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+    use std::time::Instant;
+
+    use seamline_core::limits::SEATS_MAX;
+    use seamline_core::rights::Want;
+
+    use super::*;
+    use crate::Availability;
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "it compares two running times")]
+    fn the_rows_of_a_tills_own_seats_are_not_looked_up_again_for_each_party() {
+        let own = Vec::from_iter((0..SEATS_MAX).map(|seat| seat.to_string()));
+        let seating = Seating::new(SeatMap(own.chunks(1).map(<[String]>::to_vec).collect()));
+        let least_time = |count| {
+            let want = Want::Parties(Box::new(Parties { sizes: vec![2; count], own: own.clone() }));
+            let time = |_| {
+                let began = Instant::now();
+                black_box(Availability::default().judge(&want, Some(&seating)));
+                began.elapsed()
+            };
+            (0..20).map(time).min().unwrap()
+        };
+        let [one, most] = [1, Parties::SIZES_MAX].map(least_time);
+        assert!(most < 20 * one, "{most:?} for the most parties, and {one:?} for one");
     }
 }

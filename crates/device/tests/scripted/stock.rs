@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seamline_core::protocol::ToDevice;
-use seamline_core::rights::{Claim, RELAYED_REFUND_PREFIX, Return, Right};
+use seamline_core::rights::{Claim, RELAYED_REFUND_PREFIX, Return, Right, Want};
 use seamline_core::{Edit, Op, codec};
 use seamline_device::*;
 
@@ -512,4 +512,24 @@ fn whatever_the_disk_does_a_hold_that_was_granted_is_kept_and_one_that_was_refus
             assert_eq!(is_held, is_granted, "seed {seed}: {item}");
         }
     }
+}
+
+#[test]
+fn a_party_names_thousands_of_held_seats_only_once_it_has_been_refused_with_fewer() {
+    let mut bench = Bench::online();
+    let hold = bench.replica.hold(bench.now, Need::count(home(), "arena", 3000), WAIT).unwrap();
+    let claim = bench.claim();
+    let seats = (0..3000).map(|row| (row.to_string(), row)).collect();
+    let right = Right { seats, ..bench.right(&claim, 0..3000) };
+    bench.deliver(&right);
+    bench.replica.release(hold);
+
+    let basket = bench.reserve(&[Need::together(home(), "arena", 2)]);
+    for named in [1000, 3000] {
+        let claim = bench.claim();
+        let Want::Parties(parties) = &claim.want else { panic!("it names no seat") };
+        assert_eq!(parties.own.len(), named);
+        refuse(&mut bench, &claim, Refusal::NoneNow);
+    }
+    assert_eq!(bench.replica.decision(basket).unwrap().unwrap_err().reason, Refusal::NoneNow);
 }
