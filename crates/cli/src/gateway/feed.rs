@@ -9,6 +9,8 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::str::FromStr;
 
@@ -42,6 +44,7 @@ pub struct Position {
 impl Feed {
     /// Begins a run. It has no position to give out until it has recorded something.
     pub fn open(path: &Path, scope: Scope) -> Result<Self> {
+        make_private(path);
         let database = Connection::open(path)?;
         database.execute_batch(SCHEMA)?;
         let number =
@@ -135,10 +138,20 @@ impl FromStr for Position {
     }
 }
 
+/// SQLite would let anyone read a new database, and leaves the files of a restored one as they are.
+/// It reports for itself a file that cannot be made, and some file systems have no permissions.
+fn make_private(path: &Path) {
+    const OWNER_ONLY: u32 = 0o600;
+    File::options().write(true).create_new(true).mode(OWNER_ONLY).open(path).ok();
+    for suffix in ["", "-wal", "-shm"] {
+        let mut name = path.as_os_str().to_owned();
+        name.push(suffix);
+        fs::set_permissions(name, Permissions::from_mode(OWNER_ONLY)).ok();
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use tempfile::TempDir;
 
     use super::*;
@@ -194,5 +207,25 @@ mod tests {
         record(&mut restored, true, &[("a", 1), ("c", 1)]);
         assert_eq!(after(&restored, shared), "c=1");
         assert_eq!(after(&restored, lost), "reset a=1 c=1");
+    }
+
+    /// A copy of an open feed has SQLite's other files too.
+    #[test]
+    fn no_other_user_can_read_it_even_once_a_backup_has_come_back_open_to_them() {
+        let [first, copy] = [(); 2].map(|()| TempDir::new().unwrap());
+        let files = |directory: &TempDir| fs::read_dir(directory.path()).unwrap().map(Result::unwrap);
+        let modes = |directory| {
+            Vec::from_iter(files(directory).map(|file| file.metadata().unwrap().permissions().mode() & 0o777))
+        };
+        let mut feed = open(&first.path().join("changes.db"));
+        record(&mut feed, true, &[("a", 1)]);
+        assert_eq!(modes(&first), [0o600; 3]);
+        for file in files(&first) {
+            let path = copy.path().join(file.file_name());
+            fs::copy(file.path(), &path).unwrap();
+            fs::set_permissions(path, Permissions::from_mode(0o644)).unwrap();
+        }
+        let _restored = open(&copy.path().join("changes.db"));
+        assert_eq!(modes(&copy), [0o600; 3]);
     }
 }
