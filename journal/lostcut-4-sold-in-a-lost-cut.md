@@ -43,6 +43,7 @@ hosts would differ on what the dot means. Now they are all kept, and a lost cut 
 such holes, which servers already took. No message changes. A device that has such holes stores one more number, which says where they end.
 
 A stand-in that ends its run, as after two salvages, is uploaded all the same, after a canvass, since only a mark takes a run out of the outbox. So are the holes if the device is salvaged yet again. It then waits for every host of its home, as any salvage with a stand-in to send does.
+It may get no cut meanwhile, and so has no rows. That is a cost of keeping the holes. In the simulator 12 of 400 such seeds waited, and each had synced within a second of the partition's end.
 
 **What cannot be kept.** A restore of the cluster drops those groups on purpose. And the device's copy is the third, so it can be lost too: by damage, or by a restore of the device.
 
@@ -51,4 +52,6 @@ For a salvage, the scene `nor_is_it_if_its_till_has_been_salvaged`, with `salvag
 The traces `lost-cut-is-given-up` and `lost-cut-comes-after-all` required that the covered group was lost. They now require that it is back, once.
 For the bound, `a_group_is_uploaded_again_however_much_has_followed_it`, which was the expected failure, and `a_host_that_stays_away_does_not_fill_the_disk`.
 For the holes, `a_group_from_before_a_damaged_one_is_uploaded_again_after_a_later_lost_cut`, which was the expected failure, and the three tests after it. With the servers' own code, `and_if_a_salvage_has_found_damage_between_the_groups_that_the_disks_then_lose` in `script::lost_disks`.
+Its first form required tills to sync during a second partition, and 10 of 48 seeds failed. Those tills had yet to be told of the first lost cut, which needs every server, and all synced once the partition ended.
+That test now has its second salvage before the partition. `and_if_a_second_salvage_does_so_while_the_third_server_is_cut_off` has it during the partition, and loses the disks even if the till is still waiting.
 `a_till_with_a_million_earlier_groups_is_salvaged_in_a_few_records` required that just the last group was kept. It now requires just the two intact ones and the stand-in between them.

@@ -22,6 +22,16 @@ const COUNTED: [&str; 2] = ["beer", "cap@tour"];
 const STOCK: u64 = 40;
 const FILLER: &str = "filler";
 
+/// Whether tills also write fillers, which nobody misses, and lose those to damage before the disks go back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Damage {
+    Never,
+    /// While the third server is cut off the first time, and just before that the second.
+    ThenEarly,
+    /// While it is cut off, both times.
+    WhileCutOff,
+}
+
 struct Play {
     cluster: Cluster,
     dice: Dice,
@@ -37,9 +47,8 @@ struct Play {
     /// The tills that have yet to upload what was lost.
     owing: BTreeSet<&'static str>,
     has_salvages: bool,
-    /// Whether tills also write fillers, which nobody misses, and lose those to damage before the disks go back.
-    has_damage: bool,
-    has_lost_disks: bool,
+    damage: Damage,
+    losses: usize,
 }
 
 impl Play {
@@ -72,8 +81,8 @@ impl Play {
             unrefunded,
             owing,
             has_salvages: false,
-            has_damage: false,
-            has_lost_disks: false,
+            damage: Damage::Never,
+            losses: 0,
         })
     }
 
@@ -162,7 +171,7 @@ impl Play {
             _ if self.owing.contains(till) => {}
             _ => self.connect(till, !self.online.contains(till))?,
         }
-        while self.has_damage && self.dice.percent(40) {
+        while self.damage != Damage::Never && self.dice.percent(40) {
             self.cluster.with_app(till, |app| app.put(&[FILLER.into()]))?;
         }
         self.wait(&format!("{till} saved"))?;
@@ -208,6 +217,11 @@ impl Play {
         self.wait(&format!("{till} synced"))
     }
 
+    /// A second salvage stands in again for what a lost cut has left out. While the till waits to upload that, it has no rows.
+    fn may_wait_for_every_host(&self) -> bool {
+        self.damage == Damage::WhileCutOff && self.losses > 1
+    }
+
     /// The groups that are lost have been in a cut.
     fn damage_and_sync(&mut self, till: &'static str) -> Result {
         self.connect(till, true)?;
@@ -218,6 +232,9 @@ impl Play {
         let lost = handheld.groups_with(FILLER.as_bytes());
         handheld.salvage(&Vec::from_iter(lost.iter().map(Vec::as_slice)))?;
         self.cluster.start(&Node::Device(till.into()))?;
+        if self.may_wait_for_every_host() {
+            return self.cluster.run_for(Duration::from_secs(5));
+        }
         self.wait(&format!("{till} synced"))
     }
 
@@ -229,12 +246,15 @@ impl Play {
             let till = self.dice.one_of(TILLS);
             self.salvage_and_sync(till)?;
         }
-        // A salvage stands in again for what a lost cut has left out, and so waits for every host.
-        let is_damaged_early = self.has_damage && self.has_lost_disks;
+        let is_damaged_early = self.damage == Damage::ThenEarly && self.losses > 0;
         if is_damaged_early {
             TILLS.into_iter().try_for_each(|till| self.damage_and_sync(till))?;
+        } else if self.damage != Damage::Never && self.losses > 0 {
+            // A till is told that its cut is lost only while every server serves, and cannot sync until then.
+            TILLS.into_iter().try_for_each(|till| self.connect(till, true))?;
+            self.wait("a synced and b synced and c synced")?;
         }
-        self.has_lost_disks = true;
+        self.losses += 1;
         self.restart(pair, false)?;
         self.cluster.run_for(Duration::from_secs(2))?;
         self.cluster.add_rule(Rule::Partition(vec![*third]))?;
@@ -242,15 +262,15 @@ impl Play {
         self.cluster.run_for(Duration::from_secs(3))?;
         self.online.clone().into_iter().try_for_each(|till| self.connect(till, true))?;
         self.trade(40)?;
-        if self.has_damage && !is_damaged_early {
+        if self.damage != Damage::Never && !is_damaged_early {
             TILLS.into_iter().try_for_each(|till| self.damage_and_sync(till))?;
-            self.trade(10)?;
+            self.trade(if self.may_wait_for_every_host() { 0 } else { 10 })?;
         }
         TILLS.into_iter().try_for_each(|till| self.connect(till, false))?;
         (self.owing, self.servers) = (TILLS.into(), all.clone());
         self.restart(pair, true)?;
         for till in self.dice.shuffled(TILLS) {
-            self.trade(4)?;
+            self.trade(if self.may_wait_for_every_host() { 0 } else { 4 })?;
             self.owing.remove(till);
             if self.has_salvages && self.dice.percent(70) {
                 self.salvage_and_sync(till)?;
@@ -333,8 +353,8 @@ impl Play {
     }
 }
 
-fn play(seed: u64, has_salvages: bool, has_damage: bool) -> Result {
-    let mut play = Play { has_salvages, has_damage, ..Play::new(seed)? };
+fn play(seed: u64, has_salvages: bool, damage: Damage) -> Result {
+    let mut play = Play { has_salvages, damage, ..Play::new(seed)? };
     for _ in 0..=seed % 2 {
         play.trade(20)?;
         play.lose_two_disks()?;
@@ -344,17 +364,22 @@ fn play(seed: u64, has_salvages: bool, has_damage: bool) -> Result {
 
 #[test]
 fn all_that_tills_have_saved_counts_once_after_two_disks_have_gone_back() {
-    play_all(false, false);
+    play_all(false, Damage::Never);
 }
 
 #[test]
 fn so_it_does_if_they_are_salvaged_before_and_after() {
-    play_all(true, false);
+    play_all(true, Damage::Never);
 }
 
 #[test]
 fn and_if_a_salvage_has_found_damage_between_the_groups_that_the_disks_then_lose() {
-    play_all(false, true);
+    play_all(false, Damage::ThenEarly);
+}
+
+#[test]
+fn and_if_a_second_salvage_does_so_while_the_third_server_is_cut_off() {
+    play_all(false, Damage::WhileCutOff);
 }
 
 #[test]
@@ -371,9 +396,8 @@ fn seams_go_on_and_sell_nothing_twice_after_every_lane_log_has_rotted() {
     assert_eq!(Vec::from_iter(failures), [""; 0]);
 }
 
-fn play_all(has_salvages: bool, has_damage: bool) {
-    let failure =
-        |seed| play(seed, has_salvages, has_damage).err().map(|error| format!("seed {seed}: {error}"));
+fn play_all(has_salvages: bool, damage: Damage) {
+    let failure = |seed| play(seed, has_salvages, damage).err().map(|error| format!("seed {seed}: {error}"));
     let failures = Vec::from_iter((0..48).filter_map(failure));
     assert!(failures.is_empty(), "{failures:#?}");
 }
