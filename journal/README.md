@@ -158,6 +158,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - ops: [1](ops-1-rollback-locks-operator-out.md), [2](ops-2-ready-without-its-sites.md), [3](ops-3-backup-forgets-removed-servers.md), [4](ops-4-second-restore-loses-rulings.md), [5](ops-5-restore-keeps-discard-without-accept.md), [6](ops-6-home-left-out.md), [7](ops-7-cancelled-drain.md), [8](ops-8-interrupted-force.md), [9](ops-9-release-at-two-hosts.md)
 - orders: [1](orders-1-release-and-hand-back.md), [2](orders-2-revoked-again.md)
 - pages: [1](pages-1-keys-sent-with-every-page.md)
+- party: [1](party-1-claims-too-large.md), [2](party-2-claim-holds-up-a-server.md)
 - patient: [1](patient-1-move-amid-news.md)
 - probe: [1](probe-1-loans-that-take-turns.md), [2](probe-2-host-stops-serving.md), [3](probe-3-counted-sale-takes-a-seat.md)
 - promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md), [8](promises-8-force-beside-a-takeover.md), [9](promises-9-shown-before-saved.md)

@@ -514,16 +514,20 @@ fn whatever_the_disk_does_a_hold_that_was_granted_is_kept_and_one_that_was_refus
     }
 }
 
-#[test]
-fn a_party_names_thousands_of_held_seats_only_once_it_has_been_refused_with_fewer() {
+fn till_with_3000_seats_apart() -> Bench {
     let mut bench = Bench::online();
     let hold = bench.replica.hold(bench.now, Need::count(home(), "arena", 3000), WAIT).unwrap();
     let claim = bench.claim();
-    let seats = (0..3000).map(|row| (row.to_string(), row)).collect();
+    let seats = (0..3000).map(|row| (format!("{row:024}"), row)).collect();
     let right = Right { seats, ..bench.right(&claim, 0..3000) };
     bench.deliver(&right);
     bench.replica.release(hold);
+    bench
+}
 
+#[test]
+fn a_party_names_thousands_of_held_seats_only_once_it_has_been_refused_with_fewer() {
+    let mut bench = till_with_3000_seats_apart();
     let basket = bench.reserve(&[Need::together(home(), "arena", 2)]);
     for named in [1000, 3000] {
         let claim = bench.claim();
@@ -532,4 +536,18 @@ fn a_party_names_thousands_of_held_seats_only_once_it_has_been_refused_with_fewe
         refuse(&mut bench, &claim, Refusal::NoneNow);
     }
     assert_eq!(bench.replica.decision(basket).unwrap().unwrap_err().reason, Refusal::NoneNow);
+}
+
+/// What is left of the known bug party-1.
+#[test]
+#[should_panic(expected = "more than a server lets wait")]
+fn many_refused_parties_do_not_flood_a_server() {
+    let mut bench = till_with_3000_seats_apart();
+    for _ in 0..200 {
+        bench.reserve(&[Need::together(home(), "arena", 2)]);
+    }
+    for claim in bench.claims() {
+        refuse(&mut bench, &claim, Refusal::NoneNow);
+    }
+    assert!(codec::encoded_len(&bench.claims()) < 8 << 20, "more than a server lets wait");
 }
