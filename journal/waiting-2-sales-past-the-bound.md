@@ -13,7 +13,7 @@ We weighed two other ways, and built neither. A mark that sales were dropped cou
 **Cost.**
 
 - The bound no longer limits what a tampered till leaves on disk. That is [waiting-4](waiting-4-made-up-single-sales.md). `a_till_that_makes_up_sales_of_lost_seats_fills_only_its_own_row` still passes, but it never counted returns.
-- A leader knows a postponed sale only once it has had its turn. If a seat is added before that, as just after an election, the sale is like one that arrives after its seat: the seat is on sale until it is booked, and a second sale raises `DoubleSpend`.
+- A leader knows a postponed sale only once it has had its turn. If a seat is added before that, as just after an election, the sale is like one that arrives after its seat: the seat is on sale until it is booked, and a second sale raises `DoubleSpend`. That is [late-3](late-3-postponed-sale-after-an-election.md).
 
 **Tests.** In `escrow`, `and_it_can_have_sold_and_refunded_the_map_twice_before`, which was expected to fail, `a_seat_is_never_on_sale_although_its_sale_has_found_no_room_to_wait` and `the_booked_part_of_such_a_sale_is_not_booked_again_after_its_refund`.
 `a_lost_seat_has_its_buyer_after_another_restore_or_a_force` now plays each case with a full share too. In `seam`, `a_sold_seat_is_never_on_sale_although_its_device_has_too_many_sales_waiting`.

@@ -40,6 +40,10 @@ impl Rows for Cut<'_> {
         self.0.scan(prefix)
     }
 
+    fn scan_after(&self, prefix: &str, after: Option<&str>, rows_max: usize) -> Vec<(String, Row)> {
+        self.0.scan_after(prefix, after, rows_max)
+    }
+
     fn row_in(&self, scope: Scope, key: &str) -> Row {
         self.0.row_in(scope, key)
     }

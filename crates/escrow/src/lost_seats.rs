@@ -121,17 +121,17 @@ impl Draft<'_> {
         let (keeper, mut places) = (item.keeper.unwrap_or(self.scope()), Vec::new());
         let is_due = |print| item.keeper.is_some() || seating.place(print).is_some();
         for (grant, mut seats) in self.take_waiting_sales(name, is_due) {
-            // Another epoch may have booked them, and then their refunds.
-            let booked = self.loan(&grant).map(|(loan, _)| loan.granted).unwrap_or_default();
-            seats.retain(|&unit, _| unit <= SEAT_NUMBER_MAX && !booked.contains(unit));
+            self.keep_bookable(&grant, &mut seats);
             places.extend(seats.values().filter_map(|&print| seating.place(print)));
             if !seats.is_empty() {
                 let sale = Return::late_sale(grant, seats.keys().copied().collect());
                 self.post(keeper, &sale.of_seats(&Vec::from_iter(seats.into_values())));
             }
         }
-        let postponed = self.resume_postponed_sales(obstacle, is_due);
-        places.extend(postponed.into_iter().filter_map(|print| seating.place(print)));
+        for (grant, mut seats) in self.resume_postponed_sales(obstacle, is_due, &seating) {
+            self.keep_bookable(&grant, &mut seats);
+            places.extend(seats.values().filter_map(|&print| seating.place(print)));
+        }
         let sold = &item.free & &places.into_iter().collect();
         // A listing stays as it was created, since its keeper may have opened its books from that.
         if !sold.is_empty() && (item.keeper.is_none() || self.changes_item(name)) {
@@ -140,25 +140,36 @@ impl Draft<'_> {
         }
     }
 
-    /// Has the leader take up the postponed sales that name some seats. Returns those of the seats that they name.
+    /// Leaves those seats of a grant's sales that can yet be booked. Any other would stay frozen, with no sale to show why.
+    fn keep_bookable(&mut self, grant: &Grant, seats: &mut BTreeMap<u64, SeatPrint>) {
+        // Another epoch may have booked them, and then their refunds.
+        let booked = self.loan(grant).map(|(loan, _)| loan.granted).unwrap_or_default();
+        seats.retain(|&unit, _| unit <= SEAT_NUMBER_MAX && !booked.contains(unit));
+    }
+
+    /// Has the leader take up the postponed sales that name some seats. Returns what they have sold of a map.
     fn resume_postponed_sales(
         &mut self,
         obstacle: Obstacle,
         is_due: impl Fn(SeatPrint) -> bool,
-    ) -> BTreeSet<SeatPrint> {
-        let mut named = BTreeSet::new();
+        seating: &Seating,
+    ) -> Sales {
+        let mut sold = Sales::new();
         for key in self.book.postponed.remove(&obstacle).unwrap_or_default() {
             let versions = self.cut.row(&key).versions.into_iter();
-            let words = versions.filter_map(|version| codec::decode::<Return>(&version.value).ok());
-            let due = Vec::from_iter(words.flat_map(|word| word.seats).filter(|&print| is_due(print)));
-            if due.is_empty() {
+            let words = Vec::from_iter(versions.filter_map(|it| codec::decode::<Return>(&it.value).ok()));
+            if !words.iter().flat_map(|word| &word.seats).any(|&print| is_due(print)) {
                 self.book.postponed.entry(obstacle.clone()).or_default().insert(key);
-            } else {
-                self.book.resumed.push(key);
+                continue;
             }
-            named.extend(due);
+            self.book.resumed.push(key);
+            for word in words {
+                let in_map = word.sold_seats().filter(|(_, print)| seating.place(*print).is_some());
+                sold.entry(word.grant.clone()).or_default().extend(in_map);
+            }
         }
-        named
+        sold.retain(|_, seats| !seats.is_empty());
+        sold
     }
 
     /// Takes some seats out of the sales that wait for an item, and counts the others again.

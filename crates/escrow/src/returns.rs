@@ -29,6 +29,8 @@ const VERSIONS_MAX: usize = 64;
 const LARGE_LOAN_BYTES: usize = 2 << 10;
 /// It looks at so many rows for those.
 const SALES_TOGETHER_MAX: usize = 128;
+/// And at no more once they have taken so much. Postponed sales stay, so a till could have large ones read again and again.
+const SALES_TOGETHER_BYTES_MAX: usize = 64 << 10;
 
 impl Draft<'_> {
     /// Acts on versions of a return's or a notice's row that are in the cut, and removes just those. If any are left,
@@ -111,7 +113,12 @@ impl Draft<'_> {
         let Some(seating) = self.seating(&self.name_of(&grant)) else { return };
         let prefix = key.rfind('/').map_or(key, |slash| &key[..=slash]);
         let (mut seats, mut taken) = (BTreeMap::new(), Vec::new());
-        for (key, row) in self.cut.scan_after(prefix, Some(key), SALES_TOGETHER_MAX) {
+        let (cut, bytes_max) = (self.cut, self.grant_bytes + SALES_TOGETHER_BYTES_MAX);
+        let mut last = key.to_owned();
+        for _ in 0..SALES_TOGETHER_MAX {
+            let next = (self.grant_bytes < bytes_max).then(|| cut.scan_after(prefix, Some(&last), 1).pop());
+            let Some((key, row)) = next.flatten() else { break };
+            last.clone_from(&key);
             self.note_grant_read(codec::encoded_len(&row));
             let Some(sale) = lone_sale_of_seats(&key, &row).filter(|sale| sale.grant == grant) else {
                 continue;

@@ -142,6 +142,52 @@ fn a_seat_is_never_on_sale_although_its_sale_has_found_no_room_to_wait() {
 }
 
 #[test]
+fn but_one_that_can_never_be_booked_freezes_no_seat() {
+    for (is_restored, is_full) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut side, grant) = (Side::empty(None), lost_grant(ITEM, 1));
+        if is_restored {
+            side.restore();
+        }
+        if is_full {
+            fill_share(&mut side);
+        }
+        side.send(made_up_word(&grant, (1 << 40..(1 << 40) + 1).into(), "B"));
+        side.send(made_up_word(&grant, (0..1).into(), "C"));
+        side.create(ITEM, row("A B"));
+        side.send(made_up_word(&grant, (0..1).into(), "A"));
+        assert!(side.change(StockChange::Add(row("C"))));
+        side.settle();
+        assert_eq!(
+            side.item(root()).free,
+            (1..3).into(),
+            "unsold seats are off sale: {is_restored}, {is_full}"
+        );
+    }
+}
+
+#[test]
+fn a_small_sale_does_not_read_all_the_large_ones_that_are_postponed_beside_it() {
+    let (mut side, grant) = (Side::with(numbered_seats(200)), lost_grant(ITEM, 1));
+    side.restore();
+    fill_share(&mut side);
+    let sale = |first: u64, seats: &[SeatPrint]| {
+        Return::late_sale(grant.clone(), (first..first + seats.len() as u64).into()).of_seats(seats).edit()
+    };
+    let never_added = vec![SeatPrint::of("never"); 80_000];
+    side.send((1..=16).map(|it| sale(it << 20, &never_added)).collect());
+
+    let seats = Vec::from_iter((0..200).map(|it: u64| SeatPrint::of(&it.to_string())));
+    let small = (0..100).map(|first| sale(first, &seats)).min_by_key(|edit| edit.key.clone()).unwrap();
+    let (key, dot) = (small.key.clone(), Dot { writer: WriterId([1; 10]), sequence: 1 });
+    side.merge(Group { dot, home: side.home, edits: vec![small] });
+    let scopes = scopes();
+    let cut = MemoryCut { scopes: &side.rows, scope: root(), root_and_sites: &scopes, may_be_forged: false };
+    let cut = Cut(cut, side.incarnation, None);
+    let bytes = side.books.get_mut(&root()).unwrap().draft(&cut).take_returns(&key);
+    assert!(bytes < 1 << 20, "it reads {bytes} bytes, which every heavy grant must wait for");
+}
+
+#[test]
 fn the_booked_part_of_such_a_sale_is_not_booked_again_after_its_refund() {
     for is_restored in [false, true] {
         let (mut side, grant) = (Side::with(row("A")), lost_grant(ITEM, 1));

@@ -129,3 +129,36 @@ fn a_sold_seat_is_never_on_sale_although_its_device_has_too_many_sales_waiting()
         assert!(last.stock == 2 && last.frozen.is_empty(), "its sale is not booked: {is_leader_new}");
     }
 }
+
+/// Word of the sale of some seats, on a grant of a device.
+fn word(device: usize, number: u64, seats: &[SeatPrint]) -> Group {
+    let (holder, claim, incarnation) = (claimant(device).holder, ClaimId(number), Incarnation::FIRST);
+    let grant =
+        Grant { scope: scope(), item: ITEM.into(), lender: scope(), number, holder, claim, incarnation };
+    let edits = vec![Return::late_sale(grant, (0..seats.len() as u64).into()).of_seats(seats).edit()];
+    Group { dot: Dot { writer: WriterId([1; 10]), sequence: number }, home: scope(), edits }
+}
+
+/// A known bug, late-3.
+#[test]
+#[should_panic(expected = "a sold seat is on sale")]
+fn nor_is_it_just_after_an_election_although_other_tills_have_taken_all_the_room() {
+    let (mut rows, mut now) = (BTreeMap::new(), Moment::default());
+    let mut leading = leader(1, 0, &rows);
+    // Ever smaller sales leave no room at all.
+    let sizes = [1 << 16; 16].into_iter().chain((0..16).rev().flat_map(|bits| [1 << bits; 2]));
+    let made_up =
+        sizes.zip(0x100..).map(|(size, it)| word(it, it as u64, &vec![SeatPrint::of("never"); size]));
+    for group in made_up.chain([word(0, 0x999, &[SeatPrint::of("B")])]) {
+        merge(&mut rows, group, Some(&mut leading));
+        run(&mut leading, &mut rows, &mut now);
+    }
+    leading = leader(2, leading.settled(), &rows);
+    let seats = Supply::Seats(SeatMap(vec![vec!["A".into(), "B".into()]]));
+    let changes = vec![(ITEM.into(), StockChange::Create(seats))];
+    let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false, key: None };
+    leading.take_request(now, (ServerId(0), RequestNumber(1)), Request::Stock(DeviceId(0), request));
+    let items = run(&mut leading, &mut rows, &mut now);
+    assert_eq!(items.last().unwrap().free, (0..1).into(), "its sale is not booked");
+    assert!(items.iter().all(|item| item.free == (0..1).into()), "a sold seat is on sale");
+}
