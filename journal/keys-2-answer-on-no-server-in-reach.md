@@ -11,15 +11,18 @@ The gateway starts, and a retry sells again. Once the silent server is back, the
 
 - Each start adds one to the counter `gateway/NAME/§start`, and to a memo in the same save. A start reaches every host, or every server but one, before it serves. So a disk that has missed one finds the counter greater than its memo.
   That shows a new disk under a used name, and any snapshot of a stopped gateway that has served since. Such a disk hears from *every* member, and so does one that its witness shows to be restored. An ordinary restart has missed nothing.
-- Another memo has the hosts at the last start. Those that are still members count as hosts at the next.
+- Another memo has the hosts at the last start, or [at the last new key](gate4-1-waits-for-a-host-of-long-ago.md). Those that are still members count as hosts at the next.
 - The audit walks `gateway/`, and raises `SecondCreation` for a key with two different answers. That also covers an answer that was only 202, and turns up after its retry.
 
 **Cost.** A gateway whose disk was lost or rolled back, or that has started over after lost history, does not serve while any member is silent. Its log names them, and `cluster replace` ends the wait.
-The first restart after a move also waits for a former host, if some other server is silent too. With one server dead, an ordinary restart waits for nothing, as before.
+A restart with no new key since a move also waits for a former host, if some other server is silent too. With one server dead, an ordinary restart waits for nothing, as before.
 Each start makes one more group. The audit reads one more row for each key. The two memos are new, and nothing that was stored or sent has changed.
 
 **What is left.** A rollback that nothing shows: a snapshot of the *running* gateway, with its witness, from its last run. It misses a key if one server with the answer is silent, and the other has lost its disk,
 has been removed, or was a host only in between that run's start and now. Any gateway misses one if both have lost it or been removed. The alarm follows once the answer is back.
+
+A restore of the cluster sets the counter back, so it hides a snapshot of a stopped gateway from before the restore in the same way. That was found late, and no fix was tried.
+`so_does_a_gateway_that_is_rolled_back_to_before_a_restore_of_the_cluster` is expected to fail.
 
 For a server that is rolled back too, no rule ends that and also starts with one server dead. Take two histories that are alike up to a moment at which the gateway and servers 1 and 4 are cut off from the rest.
 In the first, those three lose power, and server 4 never returns. In the second, the gateway and server 1 are snapshotted, a sale gets its 200 from servers 1 and 4, server 4 falls silent, and the snapshots are put back.

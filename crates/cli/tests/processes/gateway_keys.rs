@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::harness::*;
+use crate::restoring::{back_up, found, restore};
 use crate::selling::copy_directory;
 
 #[tokio::test]
@@ -57,6 +58,8 @@ struct Snapshot(Vec<(PathBuf, Vec<u8>)>);
 enum Taken {
     /// The gateway is stopped for it, and started again.
     AtRest,
+    /// The same, and the cluster is then restored from a backup that lacks that start.
+    AtRestBeforeRestore,
     Running,
     /// It has no files.
     Never,
@@ -71,7 +74,7 @@ impl Snapshot {
         };
         let mut files = Vec::new();
         match taken {
-            Taken::AtRest => {
+            Taken::AtRest | Taken::AtRestBeforeRestore => {
                 gateway = gateway.restart(cluster, Signal::SIGTERM, async { files = copy() }).await
             }
             Taken::Running => files = gateway.while_frozen(copy),
@@ -125,7 +128,15 @@ async fn assert_one_answer(
 async fn sell_behind_a_partition(cluster: &mut Cluster, taken: Taken) -> (Gateway, Shop, Snapshot, Answer) {
     cluster.let_name_reach("web", &[1]);
     let (gateway, shop) = Gateway::start(cluster).await;
+    let is_restored = matches!(taken, Taken::AtRestBeforeRestore);
+    if is_restored {
+        back_up(cluster).await;
+    }
     let (gateway, snapshot) = Snapshot::take(gateway, cluster, taken).await;
+    if is_restored {
+        restore(cluster, 5, "old").await;
+        found(cluster, &[1, 2, 3, 4, 5]).await;
+    }
     // Its bookmark must be of a cut that the others have.
     let helper = cluster.device_at("helper", north(), 1).await;
     helper.sync_with_every_host().await.unwrap();
@@ -187,6 +198,23 @@ async fn a_gateway_that_has_missed_no_start_waits_for_its_former_hosts() {
     assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
 }
 
+#[tokio::test]
+async fn a_gateway_that_has_sold_since_a_move_starts_again_without_its_former_host() {
+    let cluster = Cluster::start(5).await;
+    cluster.let_name_reach("web", &[2]);
+    let (gateway, shop) = Gateway::start(&cluster).await;
+    cluster.order("move north --to 2,3,5").await;
+    cluster.let_name_reach("web", &[5]);
+    // Only a gateway that has heard of the move gets a receipt there.
+    sell_beer_for_a_receipt(&shop).await;
+    let mut other = beer();
+    other["sale"] = json!(sale("other"));
+    let sold = shop.post("/v1/sales", "other", &other).await;
+    cluster.set_linked(&[1, 4], &[2, 3, 5], false);
+    let _gateway = gateway.restart(&cluster, Signal::SIGKILL, async {}).await;
+    assert_eq!(shop.post("/v1/sales", "other", &other).await.body, sold.body);
+}
+
 async fn retry_after_server_1_has_lost_its_disk(taken: Taken) {
     let mut cluster = Cluster::start(5).await;
     let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, taken).await;
@@ -218,6 +246,13 @@ async fn so_does_a_gateway_that_has_lost_its_disk() {
 #[should_panic(expected = "it sold again")]
 async fn so_does_a_gateway_that_is_rolled_back_to_the_middle_of_its_last_run() {
     retry_after_server_1_has_lost_its_disk(Taken::Running).await;
+}
+
+/// What is left of keys-2.
+#[tokio::test]
+#[should_panic(expected = "it sold again")]
+async fn so_does_a_gateway_that_is_rolled_back_to_before_a_restore_of_the_cluster() {
+    retry_after_server_1_has_lost_its_disk(Taken::AtRestBeforeRestore).await;
 }
 
 #[tokio::test]
