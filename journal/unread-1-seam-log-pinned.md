@@ -9,7 +9,7 @@ So their file stayed, and files are only removed oldest first.
 **Fix.** Each rewrite but a start's first carries along the steps that the start found, and that the lane log does not hold. Once that rewrite is durable, they no longer keep their old files.
 To drop them instead would lose them at the next restart, and the seam would then need a force although the member brought their cause.
 
-**Cost.** A start keeps the steps that it found in memory until the lane log says that it holds them, which is usually a tick. Those that wait are written again with each rewrite. They are a checkpoint's worth at most, or
-twice that if a crash left them in two files, and rewrites come less often as they grow. No encoding changes.
+**Cost.** A start keeps the steps that it found in memory until the lane log says that it holds them, which is usually a tick. Those that wait are written again with each rewrite. They are a checkpoint's worth at most
+(since [reread-1](reread-1-waiting-steps-multiply.md)), and rewrites come less often as they grow. No encoding changes.
 
 **Test.** `seam_logs_are_pruned_while_some_of_their_batches_wait_for_an_absent_member`, which guards the fail points `unheld-steps-pin-the-seam-log` and `unheld-steps-go-with-their-files`.

@@ -56,13 +56,17 @@ impl Tail {
 }
 
 impl Lanes {
-    /// Appends what the log has lost of the stored tail, as far as it holds the causes.
+    /// Appends what the log has lost of the stored tail, as far as it holds the causes. They may come in any order.
     pub(super) fn recover_tail(&mut self, context: &Context) -> Result<()> {
-        for batch in std::mem::take(&mut self.tail.recovered) {
-            if batch.follows(self.log.held()) {
-                self.append(&batch, context)?;
-            } else if !self.log.held().includes(batch.position) {
-                self.tail.recovered.push(batch);
+        let mut waiting = usize::MAX;
+        while self.tail.recovered.len() < waiting {
+            waiting = self.tail.recovered.len();
+            for batch in std::mem::take(&mut self.tail.recovered) {
+                if batch.follows(self.log.held()) {
+                    self.append(&batch, context)?;
+                } else if !self.log.held().includes(batch.position) {
+                    self.tail.recovered.push(batch);
+                }
             }
         }
         // No member has the causes of the rest.

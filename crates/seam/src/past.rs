@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use seamline_core::{Bytes, Position, codec};
+use seamline_core::{Bytes, LaneId, Position, codec};
 use seamline_log::Batch;
 use seamline_store::Frontier;
 use seamline_store::disk::{Result, Volume};
@@ -30,7 +30,8 @@ pub(super) struct Past {
     /// The files with steps that no checkpoint is known to have, and the last cut of each lane in them.
     files: BTreeMap<u64, Frontier>,
     /// The steps of earlier starts that the lanes' log is not known to hold, each with a file that has it.
-    unheld: Vec<(u64, Step)>,
+    /// A start may find one in many files, and must carry only one copy along.
+    unheld: BTreeMap<(LaneId, u64, Bytes), u64>,
     /// What the start has found beyond the state.
     pub found: Vec<Arc<Batch>>,
 }
@@ -40,7 +41,7 @@ impl Past {
     pub fn replay(&mut self, file: u64, steps: Vec<Step>, applied: &Frontier) -> Result<()> {
         for (cut, batches) in steps.into_iter().filter(|(cut, _)| !applied.includes(*cut)) {
             self.found.extend(codec::decode::<Vec<_>>(&batches).map_err(Volume::Seams.damaged())?);
-            self.unheld.push((file, (cut, batches)));
+            self.unheld.entry((cut.lane, cut.number, batches)).or_insert(file);
         }
         Ok(())
     }
@@ -63,21 +64,25 @@ impl Past {
         std::mem::take(&mut self.unwritten)
     }
 
-    pub fn unheld(&self) -> impl Iterator<Item = &Step> {
-        self.unheld.iter().map(|(_, step)| step)
+    pub fn unheld(&self) -> impl Iterator<Item = Step> {
+        self.unheld.keys().cloned().map(|(lane, number, batches)| (Position { lane, number }, batches))
     }
 
     /// Says that the unheld steps are durable in this file.
     pub fn on_carried(&mut self, file: u64) {
-        self.unheld.iter_mut().for_each(|(kept_in, _)| *kept_in = file);
+        self.unheld.values_mut().for_each(|kept_in| *kept_in = file);
     }
 
     /// Forgets the steps whose cuts need no keeping any more. The lanes' log has `held`.
     pub fn forget(&mut self, held: &Frontier, is_spent: impl Fn(Position) -> bool) {
-        let is_settled = |cut| held.includes(cut) || is_spent(cut);
-        for (file, (cut, _)) in self.unheld.extract_if(.., |(_, (cut, _))| is_settled(*cut)) {
-            self.files.entry(file).or_default().advance(cut);
-        }
+        self.unheld.retain(|&(lane, number, _), &mut file| {
+            let cut = Position { lane, number };
+            let is_settled = held.includes(cut) || is_spent(cut);
+            if is_settled {
+                self.files.entry(file).or_default().advance(cut);
+            }
+            !is_settled
+        });
         while self.unwritten.front().is_some_and(|(cut, _)| is_spent(*cut))
             && let Some((_, batches)) = self.unwritten.pop_front()
         {
@@ -88,6 +93,6 @@ impl Past {
 
     /// The oldest file that must be kept.
     pub fn oldest_file(&self) -> Option<u64> {
-        self.files.keys().chain(self.unheld.iter().map(|(file, _)| file)).min().copied()
+        self.files.keys().chain(self.unheld.values()).min().copied()
     }
 }

@@ -1,6 +1,6 @@
 //! What a start makes of a seam log, after any number of power cuts and bad bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use atomic_refcell::AtomicRefCell;
@@ -173,4 +173,49 @@ fn no_number_of_power_cuts_counts_as_a_loss() -> Result<()> {
 #[test]
 fn a_memory_that_lacks_a_synced_entry_says_so() -> Result<()> {
     (0..5000).try_for_each(|seed| play(seed, true))
+}
+
+/// Three steps wait for ever, and each start's own steps keep its files for a while. Returns the most that a start would carry.
+fn play_with_waiting_steps(seed: u64) -> Result<usize> {
+    let (disk, mut dice) = (Disk::default(), ChaCha8Rng::seed_from_u64(seed));
+    let step = |nonce, number| {
+        let cut = Position { lane: LaneId { server: ServerId(1), nonce }, number };
+        (cut, codec::encode(&Vec::<Arc<Batch>>::new()).into())
+    };
+    let group = ("root".parse().unwrap(), Epoch::default());
+    let mut most = 0;
+    for start in 0..STARTS {
+        let (mut log, memories) = SeamLog::open(Box::new(disk.clone()), 1, start, &Frontier::default())?;
+        assert!(memories.values().all(|it| !it.has_lost), "seed {seed}: power cuts count as a lost disk");
+        let waiting = Vec::from_iter(log.past.unheld().filter(|(cut, _)| cut.lane.nonce == STARTS));
+        let numbers = BTreeSet::from_iter(waiting.iter().map(|(cut, _)| cut.number));
+        assert!(start == 0 || numbers.len() == 3, "seed {seed}: only {numbers:?} are left at start {start}");
+        most = most.max(waiting.len());
+        for turn in 1..dice.random_range(4..40) {
+            let is_founding = start == 0 && turn <= 3;
+            log.past.add(step(if is_founding { STARTS } else { start }, turn));
+            log.write(group, &Change::Reset(Memory::default()))?;
+            log.tick();
+            if log.poll([(group, &Memory::default())].into_iter())?.is_some() {
+                if !is_founding && dice.random_bool(0.05) {
+                    break;
+                }
+                disk.sync();
+                log.on_synced()?;
+            }
+            if dice.random_bool(0.3) {
+                log.past.forget(&Frontier::default(), |cut| cut.lane.nonce != STARTS);
+            }
+            log.remove_redundant_file()?;
+        }
+        disk.lose_power(&mut dice);
+    }
+    Ok(most)
+}
+
+#[test]
+fn steps_that_wait_outlast_any_power_cuts_and_do_not_multiply() -> Result<()> {
+    let most = (0..1000).map(play_with_waiting_steps).collect::<Result<Vec<_>>>()?.into_iter().max();
+    assert_eq!(most, Some(3), "a rewrite carries each step many times");
+    Ok(())
 }
