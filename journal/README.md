@@ -150,6 +150,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - keys: [1](keys-1-gateway-rolled-back-in-place.md), [2](keys-2-answer-on-no-server-in-reach.md), [3](keys-3-one-stolen-key-poses-as-a-server.md), [4](keys-4-lost-orders-outrun.md), [5](keys-5-restore-ignores-lost-orders.md), [6](keys-6-discard-repeated-unseen.md)
 - labels: [1](labels-1-late-sales-held-up.md), [2](labels-2-honest-sales-dropped.md), [3](labels-3-refunds-of-an-item-to-come.md), [4](labels-4-lost-seats-and-a-force.md), [5](labels-5-refunds-kept-by-the-other-epoch.md), [6](labels-6-made-up-sale-and-refund.md), [7](labels-7-counted-item-with-seats.md)
 - last: [1](last-1-digests-made-equal.md), [2](last-2-scattered-by-twins.md)
+- late: [1](late-1-postponed-sale-freezes-a-seat.md), [2](late-2-large-sales-read-again.md), [3](late-3-postponed-sale-after-an-election.md)
 - limits: [1](limits-1-refund-without-its-sale.md), [2](limits-2-pending-declined-unread.md), [3](limits-3-gateway-sells-again.md), [4](limits-4-damaged-logs.md), [5](limits-5-own-row-replaced.md), [6](limits-6-scattered-refunds.md), [7](limits-7-overlong-log.md), [8](limits-8-late-addition-twice.md), [9](limits-9-lone-founder.md), [10](limits-10-declined-on-one-hosts-word.md), [13](limits-13-lone-server.md), [14](limits-14-sizes.md), [15](limits-15-no-upgrade.md), [16](limits-16-one-device-delays-others.md), [17](limits-17-marks-and-lanes.md), [18](limits-18-honest-till-used-twice.md), [19](limits-19-shared-tag.md)
 - lostcut: [1](lostcut-1-unchecked-versions.md), [2](lostcut-2-lost-grant.md), [3](lostcut-3-lost-topology.md), [4](lostcut-4-sold-in-a-lost-cut.md), [5](lostcut-5-removal-before-its-version.md), [6](lostcut-6-frozen-units-freed.md), [7](lostcut-7-early-refund-on-a-lost-grant.md)
 - moved: [1](moved-1-doubted-seat-back-on-sale.md), [2](moved-2-stand-ins-for-dear-groups.md)
@@ -163,6 +164,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - probe: [1](probe-1-loans-that-take-turns.md), [2](probe-2-host-stops-serving.md), [3](probe-3-counted-sale-takes-a-seat.md)
 - promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md), [8](promises-8-force-beside-a-takeover.md), [9](promises-9-shown-before-saved.md)
 - recovery: [1](recovery-1-death-in-a-handover.md), [2](recovery-2-scope-added-after-a-restore.md), [3](recovery-3-forced-keeper-sells-twice.md), [4](recovery-4-forced-keeper-leaks.md), [5](recovery-5-incarnation-guessed.md), [6](recovery-6-late-sale-not-counted.md), [7](recovery-7-lost-revocations.md), [8](recovery-8-lost-cut.md), [9](recovery-9-parted-root.md), [10](recovery-10-full-log.md), [11](recovery-11-force-locked-out.md), [12](recovery-12-false-success.md), [13](recovery-13-false-alarm-in-a-restore.md), [14](recovery-14-removed-server.md)
+- reread: [1](reread-1-waiting-steps-multiply.md)
 - restoring: [1](restoring-1-recall-hides-retirement.md), [2](restoring-2-late-sales-in-two-epochs.md), [3](restoring-3-late-sale-on-a-hidden-loan.md), [4](restoring-4-refund-before-its-late-sale.md), [5](restoring-5-seats-moved-after-two-forces.md), [6](restoring-6-twice-out-unit-leaks.md)
 - rests: [1](rests-1-seats-added-again-after-a-lost-cut.md), [2](rests-2-salvage-drops-later-runs.md), [3](rests-3-refused-copies.md), [4](rests-4-accepted-sale-not-counted.md), [5](rests-5-salvaged-sale-in-quarantine.md)
 - room: [1](room-1-sale-just-after-a-creation.md)
