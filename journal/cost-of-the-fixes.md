@@ -75,15 +75,17 @@ The shared disk is the cause. With the same build and seed and all disks in memo
 | a device takes up to 150 s to leave a dead server | it was sending a large group | server-7 |
 | `up` and the test kit need a flag | there is one server | limits-13 |
 | a gateway whose disk was lost or rolled back, or that has started over after lost history, does not serve | any member is silent | keys-2 |
-| a gateway's first restart after a move waits | a former host and any other server are both silent | keys-2 |
+| a gateway's restart waits | it has had no new key since a move, and a former host and any other server are both silent | keys-2, gate4-1 |
 | a till's next open says `restored` | it gave up its rights on a full disk that could not overwrite its witness | disk-4 |
-| a device's uploads wait for every host of its home | a lost cut has put back a stand-in that ends its run, or it is salvaged yet again | lostcut-4 |
+| a device's uploads wait for every host of its home, and it may have no rows meanwhile | a lost cut has put back a stand-in that ends its run, or it is salvaged yet again | lostcut-4 |
 | a repeated tap gets almost no try of its own | the tap before it has run out of time | taps-1 |
-| a party's sale is `unavailable` | its claim names thousands of held seats, and the link is thin | trade-2 |
+| a party's sale is `unavailable` | a claim that names 1,000 held seats was refused, the next names thousands, and the link is thin | trade-2, party-1 |
+| servers end a till's connections, and its sales settle slowly | it holds thousands of seats, and very many parties are refused at once | party-1 |
+| another user's program cannot read a gateway's `changes.db` | always | again4-1 |
 | a command about devices waits up to 30 s before it fails | its host has just stopped serving, and no other serves | probe-2 |
 | a scope's copy starts again | its source gets no byte through for ten minutes, behind others' bulk | unread-4 |
 | a server's disk fills, and a leader's turn grows long | a tampered till makes up sales of seats that are yet to come, since none is dropped now | waiting-2, waiting-4 |
-| a late sale's seat is on sale until the sale is booked, and a second sale raises `DoubleSpend` | the sale found no room to wait, and the seat is added before its turn, as just after an election | waiting-2 |
+| a late sale's seat is on sale until the sale is booked, and a second sale raises `DoubleSpend` | the sale found no room to wait, and the seat is added before its turn, as just after an election | waiting-2, late-3 |
 
 ## Speed and bytes, after `c337ec6`
 
@@ -115,7 +117,8 @@ These are from each bug's own file. None was measured under load.
 | an uploaded use of a right | one more lookup | [thief-3](thief-3-use-before-its-grant.md) |
 | a device's open | one more file read, and one more sync | [copies-4](copies-4-key-in-one-record.md) |
 | a basket whose parties have over 4,096 subsets | a search of about 0.15 ms, and 5 ms of its device's budget | [trade-1](trade-1-lines-in-each-others-way.md) |
-| a gateway's start; the audit | one more group; one more row read for each key | [keys-2](keys-2-answer-on-no-server-in-reach.md) |
+| a gateway's start | one more group, and four more system calls | [keys-2](keys-2-answer-on-no-server-in-reach.md), [again4-1](again4-1-feed-open-to-others.md) |
+| a gateway's new key | one memo is read, and the audit reads one more row. The first after a move makes one more group | keys-2, [gate4-1](gate4-1-waits-for-a-host-of-long-ago.md) |
 | a till's restart | one top-up for each item that it still has spare, and perhaps another | [churn-1](churn-1-demand-outlives-restart.md) |
 | a till's demand that lapses | a few more top-ups and trims, for up to half an hour after trade | [basket-1](basket-1-lapsed-demand-keeps-its-share.md#how-long-units-move) |
 | a read of many keys, in pages | a few more round trips where a stretch of keys has no rows | [pages-1](pages-1-keys-sent-with-every-page.md) |
@@ -123,7 +126,7 @@ These are from each bug's own file. None was measured under load.
 | a salvaged device with holes among its received groups | one more stored number, so the format changes | [lostcut-4](lostcut-4-sold-in-a-lost-cut.md) |
 | a right that shows a second use | one more row read | [orders-1](orders-1-release-and-hand-back.md) |
 | the audit, after a restore | it reads the item of each earlier spend that has no order, and keeps up to eight times as many loans decoded | [labels-6](labels-6-made-up-sale-and-refund.md), [probe-1](probe-1-loans-that-take-turns.md) |
-| a heavy late sale of seats | up to 128 more rows read | [waiting-3](waiting-3-moved-seats-booked-slowly.md) |
-| adding seats; a new leader | one turn reads all that item's postponed sales; all items' | [waiting-4](waiting-4-made-up-single-sales.md) |
-| a seam log's rewrite, while some of its batches wait for an absent member | they are written again: up to two checkpoints' worth | [unread-1](unread-1-seam-log-pinned.md) |
+| a heavy late sale of seats | up to 128 more rows read, with a seek for each, until they pass 64 KiB | [waiting-3](waiting-3-moved-seats-booked-slowly.md), [late-2](late-2-large-sales-read-again.md) |
+| adding seats | one turn reads all that item's postponed sales, and the loans of those that name the new seats. A new leader reads every item's sales | [waiting-4](waiting-4-made-up-single-sales.md), [late-1](late-1-postponed-sale-freezes-a-seat.md) |
+| a seam log's rewrite, while some of its batches wait for an absent member | they are written again: a checkpoint's worth at most. The lane log makes one more pass as it takes them back | [unread-1](unread-1-seam-log-pinned.md), [reread-1](reread-1-waiting-steps-multiply.md) |
 | a server's catch-up of 6 MB at 32 or 16 kbit/s | 14% longer, in the simulator | [unread-2](unread-2-lost-pull-amid-a-copy.md) |
