@@ -126,6 +126,7 @@ A review of `9136af7` found about a hundred, and attacks on their fixes found mo
 Those that are still open are in [the README](../README.md#known-bugs). See also [what the fixes cost](cost-of-the-fixes.md), and [what servers refuse](what-servers-refuse.md).
 
 - again: [1](again-1-lazy-edits.md), [2](again-2-loan-later-than-head.md), [3](again-3-force-keeps-a-peer.md), [4](again-4-second-salvage-count.md), [5](again-5-reads-over-their-share.md)
+- again4: [1](again4-1-feed-open-to-others.md)
 - answers: [1](answers-1-long-reads.md), [2](answers-2-patient-customer.md), [3](answers-3-closures-that-have-not-run.md), [4](answers-4-refund-on-many-days.md), [5](answers-5-rush-at-a-stock-scope.md), [6](answers-6-basket-in-several-turns.md)
 - audit: [1](audit-1-first-read.md), [2](audit-2-killed-in-a-sync.md), [3](audit-3-unsaved-in-a-copy.md)
 - basket: [1](basket-1-lapsed-demand-keeps-its-share.md)
@@ -142,6 +143,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - forcing: [1](forcing-1-hasty-pruning-alarm.md), [2](forcing-2-replaced-proposal.md), [3](forcing-3-takeover-alarm.md), [4](forcing-4-emptied-disk-vouched-for.md)
 - foreign: [1](foreign-1-request-after-a-sleep.md), [2](foreign-2-gateway-gives-up-a-page.md), [3](foreign-3-operator-on-a-thin-link.md), [4](foreign-4-read-outlasts-its-cut.md), [5](foreign-5-move-on-a-thin-link.md)
 - fresh: [1](fresh-1-restarted-host-keeps-a-forgery.md), [2](fresh-2-word-stops-at-the-root.md), [3](fresh-3-late-refusal-ends-the-count.md), [4](fresh-4-salvage-drops-later-covered-groups.md), [5](fresh-5-sale-on-trust-fires-no-alert.md)
+- gate4: [1](gate4-1-waits-for-a-host-of-long-ago.md)
 - guards: [1](guards-1-last-units-of-a-slice.md), [2](guards-2-a-loosened-scene.md), [3](guards-3-far-supplier.md), [4](guards-4-false-sold-out.md), [5](guards-5-seeds-that-turn-work-away.md), [6](guards-6-missed-flip.md)
 - hostile: [1](hostile-1-lone-hand-back.md), [2](hostile-2-shut-out-too-soon.md), [3](hostile-3-off-sale-unnoticed.md), [4](hostile-4-greetings-without-end.md), [5](hostile-5-sold-to-nobody.md)
 - keeping: [1](keeping-1-mutual-drop.md), [2](keeping-2-old-rows-seam.md), [3](keeping-3-init-over-identities.md), [4](keeping-4-old-lender.md), [5](keeping-5-founders-never-met.md), [6](keeping-6-lone-file.md)

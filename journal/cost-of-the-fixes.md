@@ -1,21 +1,21 @@
 # What the fixes cost
 
-`9136af7` against `c337ec6`, alternately, three runs each, on a machine of 32 cores that ran nothing else. Both were built without LTO, and driven by the later one's lab.
+`9136af7` against `5829f1e`, which has every fix, alternately, three runs each, on a machine of 32 cores that ran nothing else. Both were built without LTO, and driven by the later one's lab.
 The workload is `peak.toml` made smaller: 1,000 devices, 2,000 actions a second for 30 s, 40,000 items and 50,000 sales loaded first. No run broke a promise or leaked a unit.
-The lab called the servers starved in all six (7 to 11% of their time, where it allows 5%), so the times are partly the machine's. The fixes after `c337ec6` were not measured.
+The lab called the servers starved in all six (7 to 13% of their time, where it allows 5%), so the times are partly the machine's. The slowest run of the new code also waited 131 s in all for the host's cores.
 
-| median (range) | before | after | | at `415a14a`, in an earlier series |
+| median (range) | before | after | | at `c337ec6`; at `415a14a`, in earlier series |
 | --- | ---: | ---: | ---: | ---: |
-| a sale at the till, p50 | 2.7 ms (2.7 to 3.2) | **126 ms** (118 to 183) | ×46 | 4.1 ms |
-| the same, p99 | 55 ms (54 to 59) | **783 ms** (679 to 935) | ×14 | 59 ms |
-| a sale that claims at its site, p50 | 42 ms (42 to 44) | **426 ms** (410 to 576) | ×10 | |
-| tap to gate, p50 | 44 ms (44 to 46) | **392 ms** (391 to 533) | ×9 | 46 ms |
-| the same, p99 | 169 ms (167 to 176) | **1,267 ms** (1,039 to 1,389) | ×7.5 | 170 ms |
-| server CPU for a sale | 1,675 µs (1,660 to 1,923) | 1,651 µs (1,610 to 1,681) | | +10% |
-| bytes on the links, for the same sales | 3.48 MB/s (3.47 to 3.49) | 3.86 MB/s (3.85 to 3.88) | +11% | +6% |
-| causal metadata for a group | 15.7 B | 20.9 B | +33% | 15.7 B |
-| a server's disk | 60 MB (56 to 61) | 71 MB (71 to 72) | +18% | +7% |
-| written to disk, by all processes | 44 MB/s (44 to 44) | 128 MB/s (119 to 129) | ×2.9 | +65% |
+| a sale at the till, p50 | 2.7 ms (2.5 to 2.9) | **113 ms** (107 to 304) | ×41 | 126 ms; 4.1 ms |
+| the same, p99 | 57 ms (54 to 58) | **658 ms** (582 to 1,604) | ×12 | 783 ms; 59 ms |
+| a sale that claims at its site, p50 | 41 ms (40 to 42) | **400 ms** (379 to 941) | ×10 | 426 ms |
+| tap to gate, p50 | 44 ms (43 to 45) | **346 ms** (330 to 842) | ×8 | 392 ms; 46 ms |
+| the same, p99 | 170 ms (167 to 170) | **1,024 ms** (875 to 2,345) | ×6 | 1,267 ms; 170 ms |
+| server CPU for a sale | 1,659 µs (1,505 to 1,742) | 1,724 µs (1,675 to 1,740) | within the range | the same; +10% |
+| bytes on the links, for the same sales | 3.50 MB/s (3.47 to 3.53) | 3.94 MB/s (3.74 to 3.96) | +12% | +11%; +6% |
+| causal metadata for a group | 15.7 B | 20.9 B | +33% | 20.9 B; 15.7 B |
+| a server's disk | 60 MB (55 to 60) | 111 MB (111 to 113) | +86% | +18%; +7% |
+| written to disk, by all processes | 44 MB/s (44 to 44) | 138 MB/s (108 to 143) | ×3.1 | ×2.9; +65% |
 
 **The times are far worse, and tap to gate now misses its target in this run.** All 1,000 devices and the servers share one disk, and they sync far more often:
 [a device syncs every cut before it shows it](shown-4-view-goes-back.md), a sale takes [three syncs](device-7-torn-witness.md), and a seam's decision [up to three in a row](forcing-2-replaced-proposal.md).
@@ -89,7 +89,7 @@ The shared disk is the cause. With the same build and seed and all disks in memo
 
 ## Speed and bytes, after `c337ec6`
 
-These are from each bug's own file. None was measured under load.
+These are from each bug's own file. None was measured under load by itself.
 
 | what | costs | bug |
 | --- | --- | --- |
