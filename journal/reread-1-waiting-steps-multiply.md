@@ -10,4 +10,5 @@ So the lane log now goes over the batches that it takes back until no more of th
 
 **Cost.** One more pass over those batches, in a tick in which some fit. No encoding changes.
 
-**Test.** `steps_that_wait_outlast_any_power_cuts_and_do_not_multiply`. The repeated pass has no test of its own. The voters' scenes passed once with the found batches reversed by hand.
+**Test.** `steps_that_wait_outlast_any_power_cuts_and_do_not_multiply`. For the repeated pass, `batches_are_taken_back_although_each_is_found_before_its_cause`, which fails with a single one.
+The voters' scenes passed once with the found batches reversed by hand.

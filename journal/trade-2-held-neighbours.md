@@ -19,3 +19,5 @@ and since [party-1](party-1-claims-too-large.md) only once a claim that names 1,
 
 **Tests.** In `baskets::`, `neighbours_that_were_held_one_by_one_are_sold_together_offline`, `a_held_seat_is_sold_together_with_a_free_neighbour` and `a_party_that_fits_on_held_seats_sits_there`.
 For the third fix, `and_so_it_is_however_many_the_till_holds` and `even_if_that_is_all_but_one_seat_of_the_largest_map`.
+For what is left, `a_party_is_seated_although_its_till_holds_more_seats_than_a_claim_can_name` is expected to fail. It has a real till with 10,001 seats, and a scripted seam.
+In `escrow`, `a_merge_lets_one_till_have_more_seats_than_a_claim_can_name` shows that a till can be granted so many.

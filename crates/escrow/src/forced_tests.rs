@@ -520,6 +520,19 @@ fn a_late_sale_of_a_counted_item_that_is_created_again_with_seats_puts_no_seat_o
     assert_eq!(out_twice(&side), [], "A has only one buyer");
 }
 
+/// The reverse of the known bug probe-3.
+#[test]
+#[should_panic(expected = "one of the two is sold")]
+fn a_late_sale_of_a_seat_is_booked_although_its_item_is_created_again_as_counted_stock() {
+    let (mut lost, mut side) = (Side::with(row("A B")), Side::empty(None));
+    let sold = lost.claim(root(), Want::Seats(seats("A"))).unwrap();
+    side.restore();
+    side.counter = lost.counter;
+    assert!(side.change(StockChange::Create(Supply::Count(2))));
+    side.upload(word_of(&sold));
+    assert_eq!(side.item(root()).free.len(), 1, "one of the two is sold");
+}
+
 /// A cluster that is restored from before the seats B and C were added, and the word of the sale of B.
 fn lose_added_seats() -> (Side, Vec<Edit>) {
     let (mut lost, mut side) = (Side::with(row("A")), Side::with(row("A")));
@@ -929,6 +942,18 @@ fn seats_that_either_epoch_added_are_all_in_the_map() {
         assert!(!sells(&mut side, "X"));
         assert!(seats(unsold).iter().all(|seat| sells(&mut side, seat)), "the forced seam added {ours}");
         assert_eq!(side.item(root()).stock, 2 + seats(unsold).len() as u64);
+    }
+}
+
+/// So what is left of trade-2 can come about.
+#[test]
+fn a_merge_lets_one_till_have_more_seats_than_a_claim_can_name() {
+    let half = Parties::OWN_MAX as u64 / 2 + 1;
+    let labels = |side: &str| Vec::from_iter((0..half).map(|seat| format!("{side}{seat}"))).join(" ");
+    let mut side = add_seats_on_both_sides(&labels("B"), &format!("X {}", labels("Y")), None);
+    assert!(side.change(StockChange::ReleaseAll));
+    for _ in 0..2 {
+        assert_eq!(side.claim(root(), Want::Count(half)).unwrap().seats.len() as u64, half);
     }
 }
 

@@ -92,3 +92,57 @@ impl Lanes {
         is_due.then(|| self.tail.to_store()).flatten().inspect(|_| self.tail.is_unsent = false)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use seamline_cluster::{ClusterMap, Tuning};
+    use seamline_core::{LaneId, Moment, Position, ServerId, ServerInfo, Topology};
+    use seamline_store::State;
+    use seamline_store::storage::{Database, Folder};
+
+    use super::*;
+    use crate::StoreSummary;
+
+    fn lone_server(me: ServerId) -> Topology {
+        let root = "root".parse().unwrap();
+        Topology {
+            incarnation: Default::default(),
+            version: 0,
+            roles: Default::default(),
+            revoked: Default::default(),
+            distrust: Default::default(),
+            sealed_scopes: Default::default(),
+            stock_scopes: Default::default(),
+            root,
+            servers: [(me, ServerInfo { address: "server".into(), region: String::new() })].into(),
+            scopes: [(root, vec![me])].into(),
+        }
+    }
+
+    /// The server serves and has nobody left to ask, so it drops whatever it does not take back now.
+    #[test]
+    fn batches_are_taken_back_although_each_is_found_before_its_cause() -> Result<()> {
+        let (directory, me, now) = (tempfile::tempdir().unwrap(), ServerId(1), Moment::default());
+        let state = State::open(Box::new(Database::open(&directory.path().join("state"))?), 1)?;
+        let topology = &lone_server(me);
+        let cluster_map = &Arc::new(ClusterMap::seed(topology.clone()));
+        let summary =
+            StoreSummary::new(&state, cluster_map.clone(), &Default::default(), &Default::default());
+
+        let lane = |nonce| LaneId { server: me, nonce };
+        let positions = [1, 2, 3].map(|nonce| Position { lane: lane(nonce), number: 1 });
+        let found = positions.iter().enumerate().map(|(index, &position)| {
+            let after = Vec::from_iter(positions.get(index + 1).copied());
+            Arc::new(Batch { position, after, contents: Default::default() })
+        });
+        let files = Box::new(Folder::open(directory.path().join("lanes"))?);
+        let saved = (state.copies(), found.collect());
+        let mut lanes = Lanes::open(lane(4), files, &summary, saved, Tuning::default(), now)?;
+        lanes.condition = Condition::Serving;
+
+        let (actions, output) = (&mut Vec::new(), &mut Default::default());
+        lanes.recover_tail(&Context { now, me, cluster_map, topology, state: &summary, actions, output })?;
+        assert_eq!(positions.map(|it| lanes.log.held().includes(it)), [true; 3], "a batch is dropped");
+        Ok(())
+    }
+}

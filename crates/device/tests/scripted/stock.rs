@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seamline_core::protocol::ToDevice;
-use seamline_core::rights::{Claim, RELAYED_REFUND_PREFIX, Return, Right, Want};
+use seamline_core::rights::{Claim, Parties, RELAYED_REFUND_PREFIX, Return, Right, Want};
 use seamline_core::{Edit, Op, codec};
 use seamline_device::*;
 
@@ -536,6 +536,44 @@ fn a_party_names_thousands_of_held_seats_only_once_it_has_been_refused_with_fewe
         refuse(&mut bench, &claim, Refusal::NoneNow);
     }
     assert_eq!(bench.replica.decision(basket).unwrap().unwrap_err().reason, Refusal::NoneNow);
+}
+
+/// Each seat that the till holds is in a row of its own. Only the last has a free neighbour, which the seam grants
+/// if a claim names that seat.
+fn sell_last_held_seat_with_its_neighbour(held: u64) -> Option<Result<(), Refusal>> {
+    let (mut bench, last) = (Bench::online(), held - 1);
+    for units in [0..held / 2, held / 2..held] {
+        let need = Need::seats(home(), "arena", Vec::from_iter(units.clone().map(|row| row.to_string())));
+        let hold = bench.replica.hold(bench.now, need, WAIT).unwrap();
+        let claim = bench.claim();
+        let seats = units.clone().map(|row| (row.to_string(), row as _)).collect();
+        let right = Right { seats, ..bench.right(&claim, units) };
+        bench.deliver(&right);
+        assert_eq!(bench.replica.decision(hold), Some(Ok(())));
+        bench.replica.release(hold);
+    }
+    let basket = bench.reserve(&[Need::together(home(), "arena", 2)]);
+    for _ in 0..10 {
+        for claim in bench.claims() {
+            if matches!(&claim.want, Want::Parties(parties) if parties.own.contains(&last.to_string())) {
+                let seats = vec![("free".into(), last as _)];
+                let right = Right { seats, ..bench.right(&claim, held..held + 1) };
+                bench.deliver(&right);
+            } else {
+                refuse(&mut bench, &claim, Refusal::NoneNow);
+            }
+        }
+    }
+    bench.replica.decision(basket).map(|decision| decision.map_err(|refused| refused.reason))
+}
+
+/// What is left of the known bug trade-2.
+#[test]
+#[should_panic(expected = "its last seat has a free neighbour, and it hears Some(Err(NoneNow))")]
+fn a_party_is_seated_although_its_till_holds_more_seats_than_a_claim_can_name() {
+    assert_eq!(sell_last_held_seat_with_its_neighbour(Parties::OWN_MAX as u64), Some(Ok(())));
+    let answer = sell_last_held_seat_with_its_neighbour(Parties::OWN_MAX as u64 + 1);
+    assert!(answer == Some(Ok(())), "its last seat has a free neighbour, and it hears {answer:?}");
 }
 
 /// What is left of the known bug party-1.

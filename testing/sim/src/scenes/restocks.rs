@@ -103,6 +103,35 @@ pub(crate) fn a_new_item_sells_although_the_tills_server_has_yet_to_hear_of_its_
     audit(&mut world, false)
 }
 
+/// What is left of trade-3.
+#[test]
+#[should_panic(expected = "a customer with time to spare hears Err(Unavailable)")]
+fn a_new_item_sells_within_four_seconds_although_round_trips_take_900_ms() {
+    let (mut plan, keeper) = (Plan::calm(2), scope(STOCK_SCOPES[0]));
+    plan.topology.scopes.insert(scope("root"), ids(&[4, 5, 6]));
+    plan.topology.scopes.insert(keeper, ids(&[4, 5, 6]));
+    plan.topology.stock_scopes.insert(keeper);
+    plan.stock = vec![Stock::new(0, scope("root"), false, 1)];
+    let mut world = stage(plan, 0).unwrap();
+    world.run_for(ms(10_000)).unwrap();
+    for server in ids(&[1, 2, 3]) {
+        machine(&mut world, server).slow_link =
+            SlowLink { until: FOR_GOOD, round_trip: ms(900), lost_percent: 0 };
+    }
+    let mut answers = Vec::new();
+    for (item, age) in [(1, ms(0)), (2, ms(20_000))] {
+        world.oracle.sales.stock.push(Stock::new(item, scope("root"), false, 1));
+        world.with_app(1, |app| app.create_item(item)).unwrap();
+        let is_created =
+            |world: &mut World| world.handhelds[1].run.as_ref().is_some_and(|run| !run.is_waiting());
+        catch_moment(&mut world, "the item is created", is_created).unwrap();
+        world.run_for(age).unwrap();
+        answers.push(ask_for(&mut world, item).unwrap());
+    }
+    assert_eq!(answers[1], Ok(()), "the links are too slow for an older item too");
+    assert!(answers[0].is_ok(), "a customer with time to spare hears {:?}", answers[0]);
+}
+
 /// What a customer at the old voters hears. The rest of the cluster has forced the seam and restocked the item, or has died.
 #[cfg(test)]
 fn ask_old_voters(mut world: World, old: &[u16], is_forced: bool) -> Verdict<Result<(), Refusal>> {
