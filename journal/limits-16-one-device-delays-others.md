@@ -24,6 +24,8 @@ An operator can end it by revoking the device.
 
 There is no quota of rows, so such a device also [delays the alarms](security-7-outrun-audit.md) that are found by searching. And its dearest uploads have held an honest sale up for more than the 100 ms that we aim at, on a busy machine and a build with
 little optimisation: see [cuts-4](cuts-4-hidden-versions.md) and [uploads-3](uploads-3-dear-groups.md). Those are times, which only the `hostile` benchmark measures.
+After the last fix it was run once on an idle machine, without LTO, and **failed**. The most edits across the spill line took one turn of 186 ms of processor time, where [it was 50](device-budgets.md), and held a sale up for 189 ms.
+The most groups from scattered rights held one up for 116 ms, and the most dots for 102. We did not find which fix made that turn dearer, and tried nothing.
 
 **Test.** The scene `a_till_gets_rights_although_a_shape_of_its_is_flooded` is expected to fail.
 So is `many_devices_cannot_take_every_held_cut`.
