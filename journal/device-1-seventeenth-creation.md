@@ -9,4 +9,4 @@ A first attempt read 16 and took the group. That let a tampered till replace its
 
 **Cost.** One more lookup, and only for a key that exists.
 
-**Test.** `a_key_that_many_have_created_takes_one_more_and_still_lets_nobody_replace_their_own`, in [the process tests](../crates/cli/tests/processes/delivery.rs).
+**Test.** `a_key_that_many_have_created_takes_one_more_and_still_lets_nobody_replace_their_own`, in [the process tests](../testing/system/delivery.rs).

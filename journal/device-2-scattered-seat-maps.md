@@ -14,4 +14,4 @@ Never refusing, and only charging the device's budget, was the other way. One sm
 
 **Cost.** A sale from a right of many thousands of units reads that right's row on the device. A release writes one more row. The dearest group that a dishonest device can make rewrites 262,144 runs where it was 65,536, or twice that where the server is in doubt. [uploads-3](uploads-3-dear-groups.md) has the times.
 
-**Test.** `a_ticket_for_many_seat_maps_with_every_other_seat_sold_is_delivered`, `a_right_that_was_released_may_have_been_in_any_number_of_runs` and `a_right_that_a_restore_lost_may_have_been_in_any_number_of_runs`, in [the process tests](../crates/cli/tests/processes/delivery.rs). `a_sale_that_servers_would_find_too_scattered_fails_at_commit`, in [the scripted tests](../crates/device/tests/scripted/delivery.rs).
+**Test.** `a_ticket_for_many_seat_maps_with_every_other_seat_sold_is_delivered`, `a_right_that_was_released_may_have_been_in_any_number_of_runs` and `a_right_that_a_restore_lost_may_have_been_in_any_number_of_runs`, in [the process tests](../testing/system/delivery.rs). `a_sale_that_servers_would_find_too_scattered_fails_at_commit`, in [the scripted tests](../crates/device/tests/scripted/delivery.rs).

@@ -61,4 +61,4 @@ Instead, once the record is loaded, a sale that anyone asked to refund by place 
 
 That showed a fault in the events. A watch said `ended` of a line when one place of four had been refunded, so an app could not tell that from a void ticket. Such a refund now comes as `ended_places`.
 
-The lab's tills do neither, so [a process test](../crates/cli/tests/processes/judged.rs) records a short festival that does. Its record passes, and ten doctored copies each break the rule that they should.
+The lab's tills do neither, so [a process test](../testing/system/judged.rs) records a short festival that does. Its record passes, and ten doctored copies each break the rule that they should.

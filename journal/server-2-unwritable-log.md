@@ -9,4 +9,4 @@ A panic in one connection or request still ends only that. The console's backgro
 
 **Cost.** None.
 
-**Test.** `servers_whose_standard_error_is_full_serve_and_mend_their_links` in `crates/cli/tests/processes/mute_logs.rs`. The guards have no test.
+**Test.** `servers_whose_standard_error_is_full_serve_and_mend_their_links` in `testing/system/mute_logs.rs`. The guards have no test.

@@ -46,7 +46,7 @@ Fewer calls and heartbeats would slow every failover, and were not tried. A conn
 **Cost.** None in format. Large uploads take 4% more bytes. A device on a thin link still leaves a few connections before its timeout suffices, which at 2 kbit/s takes two minutes.
 Strangers can stay in a lobby that has room for longer. A server that goes silent in the middle of a large group is left later, by up to as long as that group had taken. A shell of your own should call `Replica::connecting`.
 
-**Tests.** `a_device_is_told_to_go_on_waiting_while_a_large_group_arrives` and `…once_a_little_of_a_large_group_has_arrived`, in [the process tests](../crates/cli/tests/processes/delivery.rs), for the server and the records.
+**Tests.** `a_device_is_told_to_go_on_waiting_while_a_large_group_arrives` and `…once_a_little_of_a_large_group_has_arrived`, in [the process tests](../testing/system/delivery.rs), for the server and the records.
 `the_largest_group_and_a_backlog_of_large_ones_get_through_a_thin_uplink` and `a_large_group_gets_through_the_thinnest_uplink`, in [the scripted tests](../crates/device/tests/scripted/delivery.rs), for the device at 64 and 2 kbit/s.
 Those take the size of a record from the constant that the dialer uses. `a_device_connects_over_the_thinnest_uplink` and `…_downlink`, on processes, for the handshake.
 The scene `a_large_group_gets_through_although_lost_packets_stall_it` (`stalled-upload-starts-again`, `device-drops-a-long-upload`), and the scripted `a_device_moves_to_the_lead_only_once_its_large_group_is_through`.

@@ -8,4 +8,4 @@
 
 **Cost.** Writes on either side of such a query no longer share a sync. On a disk that hangs without failing, all requests behind the query wait with it.
 
-**Test.** `takings_that_are_piped_between_a_sale_and_the_end_of_its_day_have_that_sale` in `crates/cli/tests/processes/takings.rs`.
+**Test.** `takings_that_are_piped_between_a_sale_and_the_end_of_its_day_have_that_sale` in `testing/system/takings.rs`.

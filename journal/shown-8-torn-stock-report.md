@@ -9,4 +9,4 @@ And loans that had swapped units between two pages still added up.
 
 **Cost.** One more inquiry in the protocol. If no host can hold a cut, such a report is an error.
 
-**Tests.** `units_that_two_tills_swap_between_two_pages_are_not_taken_for_sold` in `crates/stock-report`, and `an_item_whose_loans_never_hold_still_is_not_reported_as_sold` in `crates/cli/tests/processes/true_answers.rs`.
+**Tests.** `units_that_two_tills_swap_between_two_pages_are_not_taken_for_sold` in `crates/stock-report`, and `an_item_whose_loans_never_hold_still_is_not_reported_as_sold` in `testing/system/true_answers.rs`.

@@ -4,7 +4,7 @@
 each one spends a right and tells a customer "confirmed". Every replica must reach the same result, no unit may be valid for two
 tickets, money must be right, and no unit may be lost for ever.
 
-The first two options were only reasoned about. The third is built, and `crates/cli/tests/processes/races.rs` has a test for each race.
+The first two options were only reasoned about. The third is built, and `testing/system/races.rs` has a test for each race.
 
 1. **A register per line, with a winner.** Order the writes (refund above all, then by depth of upgrade), and let the greatest stand.
    It converges, and a loser stays a loser, so giving its unit back is safe. But somebody has to see the race to do that. For another

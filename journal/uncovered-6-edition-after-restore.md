@@ -9,4 +9,4 @@ that is no later than its certificate's. Gates judge a code's signer the same wa
 
 **Cost.** The formats of certificates, badges and the topology change. A ticket's code is one byte longer, or five if its till enrolled under an edition made after a restore.
 
-**Test.** `a_device_that_enrolled_under_a_lost_edition_goes_by_all_that_were_made_since_the_restore`, in [the process tests](../crates/cli/tests/processes/delivery.rs).
+**Test.** `a_device_that_enrolled_under_a_lost_edition_goes_by_all_that_were_made_since_the_restore`, in [the process tests](../testing/system/delivery.rs).

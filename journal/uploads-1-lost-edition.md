@@ -8,4 +8,4 @@
 
 **Cost.** `cluster.toml` grows by an `[[edition]]` table for each change of a role. If that file is lost or as old as the backup, the device shows the edition itself: [uploads-12](uploads-12-edition-lost-twice.md).
 
-**Test.** `a_restore_loses_no_edition_that_a_device_has_saved_under_and_lets_in_no_earlier_one` and `a_forced_root_loses_no_edition_that_a_device_has_saved_under`, in [the process tests](../crates/cli/tests/processes/delivery.rs).
+**Test.** `a_restore_loses_no_edition_that_a_device_has_saved_under_and_lets_in_no_earlier_one` and `a_forced_root_loses_no_edition_that_a_device_has_saved_under`, in [the process tests](../testing/system/delivery.rs).

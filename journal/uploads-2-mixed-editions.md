@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_key_from_when_it_could_be_rewritten_may_share_a_group_with_one_that_only_the_new_role_allows`, in [the process tests](../crates/cli/tests/processes/delivery.rs).
+**Test.** `a_key_from_when_it_could_be_rewritten_may_share_a_group_with_one_that_only_the_new_role_allows`, in [the process tests](../testing/system/delivery.rs).

@@ -12,4 +12,4 @@ One group of a few hundred bytes then took 168 ms of the thread's CPU, and 16 in
 
 **Cost.** One sale can be from about 50 of the largest seat maps with every other seat sold, where it was 100. More fails at commit. The groups that go back are priced twice.
 
-**Test.** `small_groups_that_rewrite_large_rights_are_paid_for_one_by_one`, in [the process tests](../crates/cli/tests/processes/delivery.rs).
+**Test.** `small_groups_that_rewrite_large_rights_are_paid_for_one_by_one`, in [the process tests](../testing/system/delivery.rs).

@@ -8,4 +8,4 @@
 
 **Cost.** A tampered device can make up a right that way too. It could already, by calling its run late, and it raises the alarm against itself.
 
-**Test.** `a_salvaged_outbox_may_have_sold_from_a_right_that_was_lost_with_a_cut`, in [the process tests](../crates/cli/tests/processes/delivery.rs).
+**Test.** `a_salvaged_outbox_may_have_sold_from_a_right_that_was_lost_with_a_cut`, in [the process tests](../testing/system/delivery.rs).

@@ -8,4 +8,4 @@
 
 **Cost.** One call for each page of merged runs, at each look. Only an operator can have those merged. An observer may now ask for pages.
 
-**Test.** `a_run_in_quarantine_raises_the_alarm_behind_any_number_that_have_been_merged`, in [the process tests](../crates/cli/tests/processes/delivery.rs).
+**Test.** `a_run_in_quarantine_raises_the_alarm_behind_any_number_that_have_been_merged`, in [the process tests](../testing/system/delivery.rs).

@@ -9,4 +9,4 @@ It takes a lost cut and a salvage, or a tampered device that an operator has rei
 
 **Cost.** None.
 
-**Test.** `a_late_stand_in_hides_no_earlier_group_that_is_in_quarantine`, in [the process tests](../crates/cli/tests/processes/delivery.rs).
+**Test.** `a_late_stand_in_hides_no_earlier_group_that_is_in_quarantine`, in [the process tests](../testing/system/delivery.rs).

@@ -1,6 +1,6 @@
 //! No encoding may change while the format's number stays the same. `scripts/new-format` raises it.
 //!
-//! Two golden files in `crates/cli/tests/golden` see to that, and each catches what the other cannot:
+//! Two golden files in `testing/golden` see to that, and each catches what the other cannot:
 //!
 //! | file | is | catches |
 //! | --- | --- | --- |
@@ -17,5 +17,5 @@ use std::path::{Path, PathBuf};
 const ADVICE: &str = "If an encoding has changed, run scripts/new-format.";
 
 fn golden(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden").join(name)
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/golden").join(name)
 }

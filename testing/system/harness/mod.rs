@@ -1,7 +1,7 @@
 //! What the tests share: a cluster of server processes, a network that can be cut, and patient waiting.
 
 mod cluster;
-#[path = "../../../src/demo/handheld.rs"]
+#[path = "../../../crates/cli/src/demo/handheld.rs"]
 pub mod handheld;
 mod network;
 mod raw;
@@ -24,7 +24,7 @@ pub use self::staff::{Staff, assert_has, has, line, sale};
 pub use self::tills::{Tills, hold_shirts, sell_held_shirt, sell_shirt, stock_up};
 
 pub const SEAMLINE: &str = env!("CARGO_BIN_EXE_seamline");
-pub const SHIPPED_ROLES: &str = include_str!("../../../../../docs/roles.toml");
+pub const SHIPPED_ROLES: &str = include_str!("../../../docs/roles.toml");
 /// Long enough for a machine that is busy with much else. No test measures speed.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 

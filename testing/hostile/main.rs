@@ -10,7 +10,7 @@
 
 mod attacks;
 #[allow(dead_code, unused_imports, reason = "the tests use the rest")]
-#[path = "../../tests/processes/harness/mod.rs"]
+#[path = "../system/harness/mod.rs"]
 mod harness;
 
 use std::process::ExitCode;
