@@ -1,4 +1,4 @@
-//! Whatever an honest library saves, servers take. `journal/what-servers-refuse.md` lists every refusal, and its test.
+//! Whatever an honest library saves, servers take. `journal/decisions/what-servers-refuse.md` lists every refusal, and its test.
 
 use std::fs;
 use std::ops::Range;

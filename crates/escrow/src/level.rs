@@ -5,7 +5,7 @@
 //! children's *targets* use up the rest. It tops up the children that are well under their targets. It trims those
 //! that are over only when its reserve runs short, and only down to their targets.
 //!
-//! This is arithmetic on counts, and nothing in it can oversell. `journal/levels.md` has the measurements.
+//! This is arithmetic on counts, and nothing in it can oversell. `journal/decisions/levels.md` has the measurements.
 
 use std::cmp::Reverse;
 

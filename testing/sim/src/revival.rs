@@ -1,7 +1,7 @@
 //! Several old disks come back at once, while every server that knows better is paused.
 //!
 //! That is more than the promises cover, so chance never brings it about. But no edit is destroyed in either script,
-//! and so none may be lost. Both lost one when servers took old lanes as had: see `journal/retiring-lanes.md`.
+//! and so none may be lost. Both lost one when servers took old lanes as had: see `journal/decisions/retiring-lanes.md`.
 
 use std::time::Duration;
 

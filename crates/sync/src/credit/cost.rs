@@ -1,7 +1,7 @@
 //! What a device's message is taken to cost.
 //!
 //! Costs are counted and not timed. So the simulator replays them, a busy machine blames no device, and a group can be
-//! charged for its merge before it enters a lane. `journal/device-budgets.md` says how the prices were set.
+//! charged for its merge before it enters a lane. `journal/decisions/device-budgets.md` says how the prices were set.
 
 use std::ops::Add;
 use std::time::Duration;

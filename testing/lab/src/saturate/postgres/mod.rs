@@ -1,6 +1,6 @@
 //! PostgreSQL's side: the same sales on the same cores, also kept three times.
 //!
-//! Where the two cannot be made alike, PostgreSQL gets the benefit. `journal/comparing-with-postgres.md` lists how.
+//! Where the two cannot be made alike, PostgreSQL gets the benefit. `journal/runs/comparing-with-postgres.md` lists how.
 
 mod instances;
 mod load;
