@@ -1,0 +1,385 @@
+# Bugs
+
+`scripts/journal-index` writes this list.
+
+- [again4-1: the gateway's record of changes was readable by other users](again4-1-feed-open-to-others.md)
+- [again-1: a closure that returned its edits unmade committed half a group](again-1-lazy-edits.md)
+- [again-2: a stock report could still count a unit as sold that never was](again-2-loan-later-than-head.md)
+- [again-3: a forced root could still take a server that had been shut out for a peer](again-3-force-keeps-a-peer.md)
+- [again-4: a second salvage said that nothing was missing where a group was](again-4-second-salvage-count.md)
+- [again-5: a device's fifth long read failed while its rows were written](again-5-reads-over-their-share.md)
+- [answers-1: a long read was thrown away after 30 s, however well it went](answers-1-long-reads.md)
+- [answers-2: a customer with time to spare heard "none now" after 4.5 s](answers-2-patient-customer.md)
+- [answers-3: a closure that had not run still sold its units, and NaN was stored as null](answers-3-closures-that-have-not-run.md)
+- [answers-4: a sale that upgrades had put on many days could not be refunded (partly fixed)](answers-4-refund-on-many-days.md)
+- [answers-5: the lab counted a flash sale's entries at a seam that did not sell it](answers-5-rush-at-a-stock-scope.md)
+- [answers-6: a long basket above its role's rate of claims still stayed pending for good](answers-6-basket-in-several-turns.md)
+- [audit-1: the audit could fail by chance](audit-1-first-read.md)
+- [audit-2: two more tests could fail by chance](audit-2-killed-in-a-sync.md)
+- [audit-3: the audit took a copy to have a group that was not yet saved](audit-3-unsaved-in-a-copy.md)
+- [basket-1: a prepared till got nothing, for good, beside one whose demand had passed](basket-1-lapsed-demand-keeps-its-share.md)
+- [blind-1: a basket with more lines than its role's rate of claims was never sold](blind-1-basket-above-the-rate.md)
+- [blind-2: pending sales at a role's limit could keep each other pending for ever](blind-2-pending-sales-at-the-limit.md)
+- [blind-3: the end of a shift missed what an earlier run had claimed at another site](blind-3-shift-forgets-other-sites.md)
+- [blind-4: a pending sale's own earlier claim could keep it from recalled seats for ever](blind-4-put-off-claim-blocks-its-retries.md)
+- [bounds-1: fingerprints were never forgotten (partly fixed)](bounds-1-fingerprints.md)
+- [bounds-2: every replaced version left a note for good](bounds-2-notes.md)
+- [bounds-3: fingerprints grow while a member is away (open)](bounds-3-absent-member.md)
+- [bounds-4: a repeated refund of a retired grant leaves a row for good (open)](bounds-4-repeated-refunds.md)
+- [bounds-5: a version's name lost its group's number after 16 million groups](bounds-5-wide-salt.md)
+- [bounds-6: a pending sale that was settled after a restart kept its pending version](bounds-6-pending-row.md)
+- [churn-1: a till that had restarted kept its share for good](churn-1-demand-outlives-restart.md)
+- [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
+- [copies-1: putting covered groups back took many times their size in memory](copies-1-requeued-in-memory.md)
+- [copies-2: a till that held nothing was told that it held too many](copies-2-false-too-many.md)
+- [copies-3: a hold that was still waiting handed its own grant back](copies-3-hold-gives-back-its-own-grant.md)
+- [copies-4: one flipped bit destroyed both copies of a till's key, and stranded its whole outbox](copies-4-key-in-one-record.md)
+- [cuts-1: a long catch-up started again, for ever](cuts-1-endless-pass.md)
+- [cuts-2: pieces chased the writers, and never reached a cut](cuts-2-chasing-pieces.md)
+- [cuts-3: a group that touched many spilled rows threw away every watcher's progress](cuts-3-unread-rows.md)
+- [cuts-4: past 1 MiB of concurrent values, half a group was shown](cuts-4-hidden-versions.md)
+- [cuts-5: small batches capped a lane, and seams waited behind its backlog](cuts-5-capped-lane.md)
+- [cuts-6: with a large `recent_bytes`, one piece could outgrow a frame](cuts-6-piece-over-a-frame.md)
+- [cuts-7: one device could end every slow fetch of the others](cuts-7-held-cuts-evicted.md)
+- [cuts-8: a scan paid for one page, however much it read](cuts-8-large-reads-unpaid.md)
+- [cuts-9: a stolen till could keep a seam busy for hours, also once it was revoked (partly fixed)](cuts-9-made-up-loans.md)
+- [cuts-10: held cuts piled up a layer each, and every read went through them all](cuts-10-layers-pile-up.md)
+- [cuts-11: the removal of a whole crowd took one turn of about 100 ms](cuts-11-dearest-removal.md)
+- [deletions-1: one edited file makes another site's hosts delete their scope](deletions-1-edited-file.md)
+- [deletions-2: two backups to one name destroy the last good one](deletions-2-overlapping-backups.md)
+- [deletions-3: a live cluster takes in a restored directory](deletions-3-restored-directory.md)
+- [deletions-4: the last host deletes the last copy as it starts](deletions-4-last-host.md)
+- [device-1: the 17th write of a create-only key blocked the outbox](device-1-seventeenth-creation.md)
+- [device-2: a sale over many scattered seat maps blocked the outbox](device-2-scattered-seat-maps.md)
+- [device-3: one lost page made a salvage lose everything](device-3-lost-page.md)
+- [device-4: a saved edit was dropped in silence](device-4-silent-loss.md)
+- [device-5: a device without the lock still wrote to the database](device-5-stale-store.md)
+- [device-6: an empty database passed for a new device](device-6-empty-database.md)
+- [device-7: a power cut during a sale stranded all the till's rights](device-7-torn-witness.md)
+- [device-8: a copy that shared the witness sold the same seat](device-8-shared-witness.md)
+- [device-9: a fetch counted the device's own addition twice](device-9-counted-twice.md)
+- [device-10: a large `fetch_for_update` showed half a group](device-10-half-a-group.md)
+- [device-11: naming a version that had not arrived made hosts differ](device-11-early-version.md)
+- [device-12: a backlog of large groups never moved on a slow link](device-12-slow-link.md)
+- [device-13: loose notes took sales × notes in every reader's memory](device-13-notes-times-namesakes.md)
+- [device-14: a salvaged till could keep no right](device-14-salvaged-shift.md)
+- [device-15: a salvaged, revoked device was called a forger](device-15-salvaged-forger.md)
+- [device-16: a move on a nearly full disk said "done" and destroyed the device](device-16-move-on-a-full-disk.md)
+- [device-17: a pending sale never settled after its role was narrowed](device-17-pending-after-narrowing.md)
+- [disk-1: a damaged till neither opened nor was salvaged](disk-1-neither-opens-nor-is-salvaged.md)
+- [disk-2: a salvaged till could wait for ever for its first cut](disk-2-cut-waits-for-a-covered-group.md)
+- [disk-3: a spare key that came from a backup stayed readable by other users](disk-3-spare-key-open-to-others.md)
+- [disk-4: a till on a full disk gave up its rights, and sold them after a restart (partly fixed)](disk-4-given-up-only-in-memory.md)
+- [escrow-1: made-up late sales could scatter an item's frozen units without bound](escrow-1-scattered-frozen-units.md)
+- [escrow-2: a till that delivered a sale on a lost grant was said to be tampered with](escrow-2-honest-till-accused.md)
+- [escrow-3: a stolen till could still put frozen units on sale, or make units vanish](escrow-3-lost-grant-that-is-then-made.md)
+- [escrow-4: a seam that decided at a lost cut waits for a force (partly fixed)](escrow-4-seam-waits-for-a-force.md)
+- [famine-1: under heavy slowness, doomed pending sales queued for another line's last unit](famine-1-doomed-sales-queue.md)
+- [forcing-1: "the log cannot be pruned" was raised for logs that were pruned seconds later](forcing-1-hasty-pruning-alarm.md)
+- [forcing-2: a force could give one dot to two decisions](forcing-2-replaced-proposal.md)
+- [forcing-3: a partition raised the alarm of a lost decision](forcing-3-takeover-alarm.md)
+- [forcing-4: a server took a vouch for its emptied disk](forcing-4-emptied-disk-vouched-for.md)
+- [foreign-1: a request that was made on waking could wait for as long as the device had slept](foreign-1-request-after-a-sleep.md)
+- [foreign-2: the gateway gave up on a page that was arriving](foreign-2-gateway-gives-up-a-page.md)
+- [foreign-3: an operator's command failed on a thin link](foreign-3-operator-on-a-thin-link.md)
+- [foreign-4: a very long read never ended while its rows changed](foreign-4-read-outlasts-its-cut.md)
+- [foreign-5: a move gave up on a large group that was on its way](foreign-5-move-on-a-thin-link.md)
+- [fresh-1: under steady writes, a host that had restarted kept a forged row](fresh-1-restarted-host-keeps-a-forgery.md)
+- [fresh-2: a sold seat of an item that was lost with a cut went on sale again, with no alarm](fresh-2-word-stops-at-the-root.md)
+- [fresh-3: a late refusal stopped a claim from counting against its role's limit](fresh-3-late-refusal-ends-the-count.md)
+- [fresh-4: a salvage dropped intact covered groups, if the damage had hit a cut's write](fresh-4-salvage-drops-later-covered-groups.md)
+- [fresh-5: a sale that was taken on trust could fire no alert](fresh-5-sale-on-trust-fires-no-alert.md)
+- [gate4-1: a gateway waited for a host that had left long before](gate4-1-waits-for-a-host-of-long-ago.md)
+- [guards-1: a site that was cut off refused a sale that its own slice covered](guards-1-last-units-of-a-slice.md)
+- [guards-2: a scene was loosened when it met "none now" with every unit free](guards-2-a-loosened-scene.md)
+- [guards-3: a fail point could survive any change of timing](guards-3-far-supplier.md)
+- [guards-4: the tests passed a store that said "sold out" falsely](guards-4-false-sold-out.md)
+- [guards-5: the seeds can turn sound work away](guards-5-seeds-that-turn-work-away.md)
+- [guards-6: the test of the scrub could wait for damage that it had not done](guards-6-missed-flip.md)
+- [hostile-1: a hand-back that no lender was told of](hostile-1-lone-hand-back.md)
+- [hostile-2: `remove-server` shut out the last copy of edits with receipts](hostile-2-shut-out-too-soon.md)
+- [hostile-3: three more ways to take stock off sale with no alarm](hostile-3-off-sale-unnoticed.md)
+- [hostile-4: one connection could make a server remember runs without end](hostile-4-greetings-without-end.md)
+- [hostile-5: stock that is sold to nobody, with no alarm](hostile-5-sold-to-nobody.md)
+- [keeping-1: two sets of hosts could each drop a scope because the other has it](keeping-1-mutual-drop.md)
+- [keeping-2: a seam that is restored from old rows is not heard by the other scopes](keeping-2-old-rows-seam.md)
+- [keeping-3: `init` and `up` overwrite a cluster whose authority is kept elsewhere](keeping-3-init-over-identities.md)
+- [keeping-4: a sale counts as frozen if its lender is restored from old rows](keeping-4-old-lender.md)
+- [keeping-5: a seam stayed unfounded if its voters all stopped before they met](keeping-5-founders-never-met.md)
+- [keeping-6: an emptied server keeps to a file that listed only itself](keeping-6-lone-file.md)
+- [kept-1: the state did not free the room that its copies took during an outage](kept-1-copies-keep-their-room.md)
+- [kept-2: during an upload, one bad bit in each seam log stopped seams that had decided nothing](kept-2-batches-put-the-lull-off.md)
+- [keyed-1: one small group of a revoked device has its server read gigabytes of rights](keyed-1-unbounded-check.md)
+- [keyed-2: accepting a few small groups from quarantine holds up every host](keyed-2-dear-acceptance.md)
+- [keyed-3: one claim has a server read all the rights that its device has made up (partly fixed)](keyed-3-claim-reads-made-up-rights.md)
+- [keys-1: a gateway that was rolled back in place charged twice under one key](keys-1-gateway-rolled-back-in-place.md)
+- [keys-2: a gateway misses a key that no server in reach has (partly fixed)](keys-2-answer-on-no-server-in-reach.md)
+- [keys-3: one removed server's key gives a device false receipts and rights (open)](keys-3-one-stolen-key-poses-as-a-server.md)
+- [keys-4: a lost revocation went unnoticed once the cluster had changed as often again](keys-4-lost-orders-outrun.md)
+- [keys-5: a restore dropped the orders that were waiting to be repeated](keys-5-restore-ignores-lost-orders.md)
+- [keys-6: a discard was repeated while its quarantine could not be seen](keys-6-discard-repeated-unseen.md)
+- [labels-1: the late sales of a block of seats took minutes to book, and meanwhile their seats could be sold again](labels-1-late-sales-held-up.md)
+- [labels-2: an honest device's sales of lost seats could be dropped](labels-2-honest-sales-dropped.md)
+- [labels-3: made-up refunds could swell an item's creation without bound, and crowd out honest ones](labels-3-refunds-of-an-item-to-come.md)
+- [labels-4: after a force, the sale of a lost seat could be missed, or booked again](labels-4-lost-seats-and-a-force.md)
+- [labels-5: a refund that waited for its sale could be lost in a force](labels-5-refunds-kept-by-the-other-epoch.md)
+- [labels-6: after a restore, a made-up sale and its refund freeze units with no alarm (partly fixed)](labels-6-made-up-sale-and-refund.md)
+- [labels-7: an honest till was accused if its lost item was created again with seats](labels-7-counted-item-with-seats.md)
+- [last-1: a forger can make hosts differ while their digests agree (partly fixed)](last-1-digests-made-equal.md)
+- [last-2: two copies of a device scatter a right until servers refuse an outbox](last-2-scattered-by-twins.md)
+- [late-1: a postponed sale that could never be booked froze its seat, and nothing showed why](late-1-postponed-sale-freezes-a-seat.md)
+- [late-2: each small made-up sale could have 64 MB of postponed ones read again](late-2-large-sales-read-again.md)
+- [late-3: just after an election, a seat whose sale is postponed can be put on sale (open)](late-3-postponed-sale-after-an-election.md)
+- [limits-1: a refund or an upgrade showed without its lost sale (partly fixed)](limits-1-refund-without-its-sale.md)
+- [limits-2: a restored copy declined a pending sale that was confirmed](limits-2-pending-declined-unread.md)
+- [limits-3: a gateway with a new disk sold again under a key](limits-3-gateway-sells-again.md)
+- [limits-4: damage in several logs went unsaid](limits-4-damaged-logs.md)
+- [limits-5: a tampered till replaced its own received row with no alarm](limits-5-own-row-replaced.md)
+- [limits-6: refunded units stayed sold once a loan was in 65,536 runs (partly fixed)](limits-6-scattered-refunds.md)
+- [limits-7: while a site has no uplink, no server prunes, and nothing says so (partly fixed)](limits-7-overlong-log.md)
+- [limits-8: after a restore, a fetch of another scope counted the device's own addition twice](limits-8-late-addition-twice.md)
+- [limits-9: with `--found` and a file that listed only itself, a server founded a second cluster](limits-9-lone-founder.md)
+- [limits-10: a restored copy declined a pending sale whose confirmation had a receipt](limits-10-declined-on-one-hosts-word.md)
+- [limits-13: a cluster of one server gave receipts, and nobody had accepted that](limits-13-lone-server.md)
+- [limits-14: a device did not open on a full disk (partly fixed)](limits-14-open-on-a-full-disk.md)
+- [limits-14: large edits are refused, and crowded values are hidden (open)](limits-14-sizes.md)
+- [limits-15: there is no upgrade from one format to the next (open)](limits-15-no-upgrade.md)
+- [limits-16: devices that flood a shape hold up its watchers' rights (open)](limits-16-one-device-delays-others.md)
+- [limits-17: a server's state grows with every start of a server or a device (open)](limits-17-marks-and-lanes.md)
+- [limits-18: after lost history, an alarm said that an honest till had used a right twice](limits-18-honest-till-used-twice.md)
+- [limits-19: two devices can share the tag that makes a key their own (partly fixed)](limits-19-shared-tag.md)
+- [lostcut-1: an early removal in a scope that its server did not host made hosts differ](lostcut-1-unchecked-versions.md)
+- [lostcut-2: a seat that an outbox had sold on a lost grant was sold again](lostcut-2-lost-grant.md)
+- [lostcut-3: a device that enrolled under a lost topology started over at every open](lostcut-3-lost-topology.md)
+- [lostcut-4: a unit that was sold in a lost cut was sold again, and nothing named it](lostcut-4-sold-in-a-lost-cut.md)
+- [lostcut-5: after a lost cut, a removal that came before its version was ignored](lostcut-5-removal-before-its-version.md)
+- [lostcut-6: a stolen till could put frozen units on sale](lostcut-6-frozen-units-freed.md)
+- [lostcut-7: a refund that came before its sale on a lost grant was dropped](lostcut-7-early-refund-on-a-lost-grant.md)
+- [moved-1: a new seat that came back after a lost seat's sale had arrived was sold twice](moved-1-doubted-seat-back-on-sale.md)
+- [moved-2: stand-ins brought any number of dear groups out of quarantine in one turn](moved-2-stand-ins-for-dear-groups.md)
+- [numbers-1: a lost seat stayed on sale if the seat in its old place had been withdrawn](numbers-1-withdrawn-place.md)
+- [numbers-2: one sale on a lost grant froze a whole item, if that was newer than a restore](numbers-2-whole-item-frozen.md)
+- [opened-1: a cut that was shown while the witness failed could be taken back](opened-1-cut-shown-while-the-witness-fails.md)
+- [opened-2: an open on a full disk called a sale saved before it was witnessed](opened-2-noted-before-witnessed.md)
+- [ops-1: after every disk was rolled back, the cluster took no order again](ops-1-rollback-locks-operator-out.md)
+- [ops-2: `/readyz` said 200 of servers that sent their devices away](ops-2-ready-without-its-sites.md)
+- [ops-3: a backup passed for whole while removed servers held receipts](ops-3-backup-forgets-removed-servers.md)
+- [ops-4: a second restore, of an earlier backup, let a stolen device back in](ops-4-second-restore-loses-rulings.md)
+- [ops-5: a restore kept a discard, and lost the acceptance before it](ops-5-restore-keeps-discard-without-accept.md)
+- [ops-6: commands succeeded by leaving out a device's home (partly fixed)](ops-6-home-left-out.md)
+- [ops-7: `replace` went on although its drain was called off](ops-7-cancelled-drain.md)
+- [ops-8: a force of the root that was interrupted let a stolen device back in](ops-8-interrupted-force.md)
+- [ops-9: one `release` raised a false `DoubleSpend` if its host was cut off meanwhile](ops-9-release-at-two-hosts.md)
+- [orders-1: a release of units that their till has handed back raises a false `DoubleSpend` (partly fixed)](orders-1-release-and-hand-back.md)
+- [orders-2: a lost revocation went unnoticed if its device had been reinstated before](orders-2-revoked-again.md)
+- [pages-1: a stock report sends all its keys again with every page](pages-1-keys-sent-with-every-page.md)
+- [party-1: every party's claim named all that its till held (partly fixed)](party-1-claims-too-large.md)
+- [party-2: one claim for parties could hold up a server for a third of a second](party-2-claim-holds-up-a-server.md)
+- [patient-1: a move that could not end waited for ever while others traded](patient-1-move-amid-news.md)
+- [probe-1: with tickets of five large maps from before a restore, the alarms took minutes](probe-1-loans-that-take-turns.md)
+- [probe-2: `revoke` failed if its host had just stopped serving](probe-2-host-stops-serving.md)
+- [probe-3: a lost counted item's sale can raise a false `DoubleSpend` for a seat (open)](probe-3-counted-sale-takes-a-seat.md)
+- [promises-1: a force with one voter missing sold units twice](promises-1-force-forgets-a-decision.md)
+- [promises-2: a till's own top-up made its sale "none now"](promises-2-own-top-up.md)
+- [promises-3: a retry was told that its sale was made, and it never was](promises-3-retry-told-of-no-sale.md)
+- [promises-4: a receipt came before the answer that named its group](promises-4-receipt-before-answer.md)
+- [promises-5: all servers said `repaired` while a forced seam had two voters](promises-5-repaired-without-a-vote.md)
+- [promises-6: a catalog could not be imported again after a restock](promises-6-import-after-restock.md)
+- [promises-7: a lone customer heard "none now" because the sites were slow](promises-7-gathering-ends-too-soon.md)
+- [promises-8: a seam went on deciding in an epoch that a force then overruled](promises-8-force-beside-a-takeover.md)
+- [promises-9: a till showed a sale before it was saved](promises-9-shown-before-saved.md)
+- [recovery-1: one death during a move left a seam with no leader](recovery-1-death-in-a-handover.md)
+- [recovery-2: a scope that is added after a restore did not know of it](recovery-2-scope-added-after-a-restore.md)
+- [recovery-3: a forced keeper went on selling twice after it had healed](recovery-3-forced-keeper-sells-twice.md)
+- [recovery-4: a forced keeper leaked units, and could lose its seat map](recovery-4-forced-keeper-leaks.md)
+- [recovery-5: after a restore, a force and another restore, old grants passed for new ones](recovery-5-incarnation-guessed.md)
+- [recovery-6: after a restore, a sale in the books was not counted as sold](recovery-6-late-sale-not-counted.md)
+- [recovery-7: a force or a restore let a stolen device back in](recovery-7-lost-revocations.md)
+- [recovery-8: a till that saw a lost cut was never let in again](recovery-8-lost-cut.md)
+- [recovery-9: one lost disk parted a forced root for good](recovery-9-parted-root.md)
+- [recovery-10: a full disk killed a server whose log was on that disk](recovery-10-full-log.md)
+- [recovery-11: the root could not be forced if its last order died with it](recovery-11-force-locked-out.md)
+- [recovery-12: three commands report success falsely](recovery-12-false-success.md)
+- [recovery-13: restoring a keeper that was ever forced raised false double spends](recovery-13-false-alarm-in-a-restore.md)
+- [recovery-14: a removed server forgets the cluster in a crash](recovery-14-removed-server.md)
+- [reread-1: the steps that a seam log carries along multiplied with each crash](reread-1-waiting-steps-multiply.md)
+- [restoring-1: a forced seam's recall hid that a right was retired](restoring-1-recall-hides-retirement.md)
+- [restoring-2: late sales that two epochs had booked cancelled each other](restoring-2-late-sales-in-two-epochs.md)
+- [restoring-3: a late sale could be booked where no audit looked](restoring-3-late-sale-on-a-hidden-loan.md)
+- [restoring-4: after a restore, a refund that came before its sale was dropped](restoring-4-refund-before-its-late-sale.md)
+- [restoring-5: after two forces, a sold seat could go on sale again](restoring-5-seats-moved-after-two-forces.md)
+- [restoring-6: a unit that was out twice could stay off sale after a force](restoring-6-twice-out-unit-leaks.md)
+- [rests-1: a sold seat stayed on sale if a cut had lost it and it was added again in another place](rests-1-seats-added-again-after-a-lost-cut.md)
+- [rests-2: a salvage dropped the covered groups of a later run](rests-2-salvage-drops-later-runs.md)
+- [rests-3: a refused copy of a claim was counted too little, or too much](rests-3-refused-copies.md)
+- [rests-4: a sale on trust that was accepted from quarantine moved no counter](rests-4-accepted-sale-not-counted.md)
+- [rests-5: a salvaged till's sold seat stayed on sale if its outbox went through quarantine](rests-5-salvaged-sale-in-quarantine.md)
+- [room-1: a late sale that came just after its item was created again never reached a stock scope](room-1-sale-just-after-a-creation.md)
+- [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
+- [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
+- [second-1: under steady writes, a forged row stayed at hosts and gates until a lull](second-1-forgery-under-load.md)
+- [second-2: Python refused raw JSON beside a null, and TypeScript stored null for a date that was not valid](second-2-raw-json-and-dates.md)
+- [second-3: a customer was refused for the held seats of the party ahead](second-3-held-seats-counted-ahead.md)
+- [second-4: `show` said that orders were lost while another command was giving one](second-4-show-sees-lost-orders.md)
+- [security-1: a revoked device froze its site's hosts](security-1-quarantine-freeze.md)
+- [security-2: a till's orders exhausted a server's memory](security-2-orders-exhaust-memory.md)
+- [security-3: a stolen till spent all the stock on nothing](security-3-spent-on-nothing.md)
+- [security-4: a gate kept a forged ticket that no server had](security-4-forgotten-forgery.md)
+- [security-5: a till made hosts differ for good (partly fixed)](security-5-equal-digests.md)
+- [security-6: a gate pinned 18 MiB for each shape that it watched](security-6-pinned-watches.md)
+- [security-7: a till kept the audit from ever ending](security-7-outrun-audit.md)
+- [security-8: frames of empty groups delayed honest sales](security-8-empty-groups.md)
+- [security-9: one scan with the greatest clock had the last word for good](security-9-last-word-scan.md)
+- [security-10: four limits could be got round](security-10-ways-round-limits.md)
+- [security-11: a removed server's key opened the whole cluster](security-11-removed-server.md)
+- [seeds-1: with slow links in a region, seams replaced their leaders for ever](seeds-1-endless-elections.md)
+- [seeds-2: detached reads failed although every host answered](seeds-2-far-read.md)
+- [seeds-3: under heavy slowness a pending sale was granted and handed back over and over](seeds-3-slow-grants.md)
+- [seeds-4: `accept` put the same groups into the lane again and again](seeds-4-accept-again.md)
+- [seeds-5: a server that was just wiped gives an empty backup](seeds-5-empty-backup.md)
+- [seeds-6: a device with over 1,024 runs showed an edit twice](seeds-6-many-runs.md)
+- [seeds-7: a voter that had missed a handover counted as a lost disk](seeds-7-voters-wait.md)
+- [server-1: a server whose disk blocked kept its gates, and said that it was ready](server-1-blocked-log.md)
+- [server-2: one log line that could not be written killed a thread, a link or the process](server-2-unwritable-log.md)
+- [server-3: a rebuild onto a slow disk never ends](server-3-slow-rebuild.md)
+- [server-4: on a thin link a copy or a catch-up never ends](server-4-thin-link.md)
+- [server-5: pruning a long log stops every server at once](server-5-pruning-freeze.md)
+- [server-6: one server that makes no progress keeps all from pruning](server-6-pinned-floor.md)
+- [server-7: a large group never got through a thin uplink (partly fixed)](server-7-thin-uplink.md)
+- [server-8: a server that had been deaf stayed isolated for good](server-8-deaf-below-the-floor.md)
+- [shown-1: with its note damaged too, a device dropped its last saved edit in silence](shown-1-lost-note.md)
+- [shown-2: a salvage stored a stand-in for every group that the run had ever made](shown-2-stand-ins-unbounded.md)
+- [shown-3: the scrub passed over rot under a cached block](shown-3-scrub-and-cache.md)
+- [shown-4: a power cut took a view back by a few cuts](shown-4-view-goes-back.md)
+- [shown-5: a fetch of several pages could show half a group](shown-5-torn-fetch.md)
+- [shown-6: a later request overtook a query that waited for the disk](shown-6-query-overtaken.md)
+- [shown-7: after a restore, `add-scope` was refused now and then](shown-7-scope-added-twice.md)
+- [shown-8: a stock report could count units as sold that never were](shown-8-torn-stock-report.md)
+- [slips-1: Rust's `put_json` stored NaN as null](slips-1-put-json-nan.md)
+- [slips-2: `"count":null` sold one unit](slips-2-null-count.md)
+- [slips-3: a request with a key twice was carried out as another](slips-3-key-twice.md)
+- [slips-4: the gateway threw away a report after 10 s, however well it went](slips-4-gateway-long-reports.md)
+- [slips-5: some of a closure's failures told of a group that was not saved](slips-5-failure-before-saved.md)
+- [slips-6: in Python, a closure that returned its edits as a generator expression sold without them](slips-6-generator-expression.md)
+- [starts-1: a second shut-out made gates believe a stolen key again](starts-1-second-shut-out.md)
+- [starts-2: a leader's unused census grew with every grant](starts-2-unused-census.md)
+- [starts-3: a false alarm of a double spend while a site was out of reach](starts-3-order-out-of-reach.md)
+- [stock-1: a pending sale never ended, with its seats free](stock-1-pending-in-its-own-way.md)
+- [stock-2: sales were refused as `holds_too_many` while a seam was down](stock-2-too-many-claims.md)
+- [stock-3: refunded units were free in the report, and "none now" for ever](stock-3-scattered-refunds.md)
+- [stock-4: a withdrawal was told that free units were sold, for good](stock-4-withdrawal-falsely-refused.md)
+- [stock-5: a pending sale was declined as "sold out" after a restock](stock-5-stale-sold-out.md)
+- [stock-6: a stock report hid sales if stock was added meanwhile](stock-6-report-hides-sales.md)
+- [stock-7: one refund overwrote another](stock-7-refund-overwrites-refund.md)
+- [stock-8: a till was never topped up after a recall](stock-8-recall-ends-top-ups.md)
+- [stock-9: a restock of a tour item reached no till](stock-9-restock-reaches-no-till.md)
+- [stock-10: a recall outlived its leader, and stopped all top-ups](stock-10-recall-outlives-leader.md)
+- [stock-11: a salvaged till could keep no right](stock-11-salvaged-shift.md)
+- [stock-12: pending sales kept seats of healthy seams from customers](stock-12-pending-keeps-seats.md)
+- [stock-13: a hold that was refused was kept](stock-13-refused-hold-kept.md)
+- [stock-14: a hold was "none now" for ever, with every unit free](stock-14-hold-refused-for-ever.md)
+- [stock-15: what a site gave back, its tills could never hold again](stock-15-given-back-for-good.md)
+- [stock-16: a very scattered right could not be handed back or refunded](stock-16-scattered-right.md)
+- [stock-17: "sold out" was said with nothing sold](stock-17-sold-out-with-units-left.md)
+- [stock-18: an offline refund was refused after a stock scope was added](stock-18-refund-of-unknown-scope.md)
+- [stock-19: a pending sale was declined because a site was out of reach](stock-19-declined-for-a-silent-site.md)
+- [stock-20: a replaced leader, or a router that was behind, said "sold out" after a restock (partly fixed)](stock-20-replaced-leader-says-sold-out.md)
+- [stock-21: a pending sale never ended, because tills stocked up between its turns](stock-21-pending-sale-against-top-ups.md)
+- [stock-22: a sale was refused for the units that its own first claim was being granted](stock-22-refused-for-its-own-claim.md)
+- [stock-23: after a force and then a restore, a sold unit could be frozen, and so be released](stock-23-frozen-although-sold.md)
+- [stranded-1: a till that sold a unit once was said to have used it twice](stranded-1-honest-till-spent-twice.md)
+- [stranded-2: after a power cut and a salvage, a view went back in time](stranded-2-salvage-forgets-a-shown-cut.md)
+- [struck-1: a copy waited for ever while other bulk kept arriving](struck-1-copy-amid-other-bulk.md)
+- [taps-1: each repeated tap waited its whole time again](taps-1-each-repeat-waits-again.md)
+- [thief-1: a till could grow a row without limit, which every host rewrote at each use](thief-1-unbounded-notes.md)
+- [thief-2: a till could sell a seat twice with no alarm](thief-2-ticket-on-a-hand-back.md)
+- [thief-3: a use that outran its right made hosts differ](thief-3-use-before-its-grant.md)
+- [thin-1: a backup, the status and an enrolment gave up on answers that were arriving](thin-1-backup-and-status.md)
+- [thin-2: repeated claims filled a thin uplink, and no pending sale ever settled](thin-2-repeats-fill-the-link.md)
+- [thin-3: a server was never rebuilt over a link on which a page took 30 s (partly fixed)](thin-3-page-between-servers.md)
+- [third-1: a starting voter copied a proposal that its leader could still forget](third-1-told-before-its-sync.md)
+- [third-2: a pending sale never got past a slow site's slice](third-2-stuck-at-a-slow-slice.md)
+- [third-3: after a force, a refunded unit could stay off sale for good](third-3-refund-lost-to-a-hand-back.md)
+- [tickets-1: after a restore, a gate gave no verdict on good tickets, and admitted a refunded one](tickets-1-gate-after-a-restore.md)
+- [tickets-2: typed JSON changed numbers](tickets-2-numbers-changed.md)
+- [tickets-3: half of an async closure was committed](tickets-3-async-closure.md)
+- [tickets-4: of more than 256 events at once, the oldest were dropped](tickets-4-events-dropped.md)
+- [tickets-5: a device that was cut off gave old takings as a site's](tickets-5-stale-takings.md)
+- [tickets-6: during a partition, the audit said to revoke an honest till](tickets-6-partition-blames-a-till.md)
+- [tickets-7: Python sometimes aborted as it exited](tickets-7-python-aborts-at-exit.md)
+- [tickets-8: a retried upgrade charged twice in Python and Kotlin](tickets-8-upgrade-charged-twice.md)
+- [tickets-9: a refund of no lines refunded everything](tickets-9-empty-list-refunds-all.md)
+- [tickets-10: a receipt came before the answer that named its group](tickets-10-receipt-before-answer.md)
+- [tickets-11: the stream said that a sale was lost, with no restore](tickets-11-stream-reports-a-loss.md)
+- [tickets-12: the gateways `web` and `web/eu` shared keys](tickets-12-gateways-share-keys.md)
+- [tickets-13: the gateway's stock routes did not keep the rules of keys](tickets-13-stock-routes-and-keys.md)
+- [tickets-14: a large sale could not be refunded](tickets-14-large-refund.md)
+- [tickets-15: in TypeScript, `count: NaN` sold one unit](tickets-15-nan-sells-one.md)
+- [tickets-16: a forged note told a till that its sale was made](tickets-16-note-taken-for-a-sale.md)
+- [tickets-17: a restored till said that a confirmed sale was declined](tickets-17-restored-till-says-declined.md)
+- [tickets-18: a till booked its sales to another till](tickets-18-booked-to-another-till.md)
+- [tickets-19: the lab took units that were on their way back for leaked](tickets-19-leak-in-flight.md)
+- [till-1: the database's log stayed readable by other users after a restore](till-1-log-open-to-others.md)
+- [together-1: a thief cancelled other devices' future writes](together-1-planted-notes.md)
+- [trade-1: a basket was refused because one of its lines took another's seat (partly fixed)](trade-1-lines-in-each-others-way.md)
+- [trade-2: a till would not sell together the neighbours that it held (partly fixed)](trade-2-held-neighbours.md)
+- [trade-3: a new item was "unavailable" at once, to a customer with time to spare (partly fixed)](trade-3-new-item-unavailable.md)
+- [trade-4: the prompt showed a refunded ticket as valid](trade-4-prompt-hides-refunds.md)
+- [true-1: `release-frozen` said that it had released units which stayed frozen](true-1-release-that-left-units-frozen.md)
+- [true-2: the prompt showed a sale with `\n` in place of a new line](true-2-prompt-escapes-its-own-line.md)
+- [trust-1: two devices could share the prefix of their rights](trust-1-short-prefix.md)
+- [trust-2: a shut-out server's key made an expired device good again](trust-2-made-up-date.md)
+- [trust-3: a gate could not always tell a removed server's true badges from its false ones (partly fixed)](trust-3-badges-on-a-servers-word.md)
+- [trust-4: a shut-out server's key lent a lost edition to a stolen device](trust-4-borrowed-edition.md)
+- [trust-5: a device that had enrolled twice was taken for a forgery after a restore](trust-5-second-enrolment.md)
+- [trust-6: one more key in a shipped role ended its alarm for stock with no order](trust-6-widened-role.md)
+- [trust-7: a forced root took a server that had been shut out for a peer again](trust-7-force-loses-shut-out.md)
+- [trust-8: `cluster show --json` failed once a shut-out had put a device on the roll](trust-8-roll-as-json.md)
+- [turns-1: a full page never got through a thin downlink](turns-1-thin-downlink.md)
+- [turns-2: layers had no bound while a filing was under way](turns-2-layers-during-a-filing.md)
+- [turns-3: a force that had lost a drain too left a shut-out server a member](turns-3-force-loses-a-drain.md)
+- [turns-4: a restore and a device took the data of another cluster](turns-4-another-clusters-data.md)
+- [turns-5: a console's search or a Node request that panicked was waited for for ever](turns-5-tasks-that-die-unseen.md)
+- [turns-6: a `toJSON` that returned a boxed NaN stored null](turns-6-boxed-nan-from-to-json.md)
+- [twice-1: a sold seat that a restore had lost was sold again when it was added again](twice-1-seat-added-again.md)
+- [twice-2: a copy from the middle of a sale brought back what a power cut had undone (partly fixed)](twice-2-copy-from-the-middle-of-a-sale.md)
+- [twice-3: a pending sale that insisted could still miss its recalled seats for ever](twice-3-insisting-turn-too-short.md)
+- [uncovered-1: hosts that start with a newer file all delete their scope](uncovered-1-newer-file.md)
+- [uncovered-2: a host is replaced when its site's uplink returns](uncovered-2-uplink-returns.md)
+- [uncovered-3: a salvage lost a sale from quarantine](uncovered-3-stand-in-hides-quarantine.md)
+- [uncovered-4: a restore broke what the backup had in quarantine](uncovered-4-quarantine-across-restore.md)
+- [uncovered-5: a salvage during a partition erased a received edit](uncovered-5-salvage-in-partition.md)
+- [uncovered-6: after a restore, a till was refused what it had saved](uncovered-6-edition-after-restore.md)
+- [uncovered-7: a till that asked another server the way is not let in by its site](uncovered-7-asking-the-way.md)
+- [uncovered-8: an expired or revoked device delivered only 1,024 runs](uncovered-8-barred-many-runs.md)
+- [uncovered-9: a host whose clock was behind expired the devices that it served](uncovered-9-slow-clock.md)
+- [unfounded-1: two garbled tails in one seam log counted as a lost disk](unfounded-1-garbled-tails-add-up.md)
+- [unread-1: a seam log grew without bound while some of its batches waited for an absent member](unread-1-seam-log-pinned.md)
+- [unread-2: a lost pull was not repeated until a scope's copy had ended (partly fixed)](unread-2-lost-pull-amid-a-copy.md)
+- [unread-3: a garbled tail made a latecomer count as a lost disk](unread-3-garbled-tail-erases-the-starts.md)
+- [unread-4: a copy waited for ever for a source that did not hear it, while other bulk kept arriving](unread-4-copy-from-a-deaf-source.md)
+- [uploads-1: a restore lost the edition that a device had saved under](uploads-1-lost-edition.md)
+- [uploads-2: a group was refused if no one edition of its role allowed it all](uploads-2-mixed-editions.md)
+- [uploads-3: one small upload held the store's thread for over a second](uploads-3-dear-groups.md)
+- [uploads-4: a salvaged device's sale from a lost right blocked its outbox](uploads-4-salvage-and-lost-cut.md)
+- [uploads-5: no alarm for a sale in quarantine behind 1,024 merged runs](uploads-5-quarantine-unseen.md)
+- [uploads-6: a late stand-in lost the earlier groups in quarantine](uploads-6-late-stand-in.md)
+- [uploads-7: damage to a device's write-ahead log could drop its sales in silence](uploads-7-only-in-the-log.md)
+- [uploads-8: a full disk and a damaged log cost sales that the journal still had](uploads-8-half-copied-log.md)
+- [uploads-9: one flipped bit made a device another release's for good](uploads-9-damaged-format.md)
+- [uploads-10: a salvage or a move that ran out of room left the disk full](uploads-10-scratch-fills-the-disk.md)
+- [uploads-11: a shift with many scattered seat maps could not end](uploads-11-shift-of-seat-maps.md)
+- [uploads-12: an outbox waited if a restore had lost its edition or its scope altogether](uploads-12-edition-lost-twice.md)
+- [versions-1: a restart dropped the alarm for lost history](versions-1-alarm-lost-in-a-restart.md)
+- [versions-2: the simulator could no longer measure metadata](versions-2-metadata-command.md)
+- [voters-1: where a commit took over five seconds, pending sales that had to be declined stayed pending](voters-1-slow-last-units.md)
+- [voters-2: after a force and a restore, an item could have more units than its stock](voters-2-withdrawn-and-sold.md)
+- [waiting-1: with 10,000 tickets of one item from before a restore, the alarms took over a minute](waiting-1-audit-of-a-whole-map.md)
+- [waiting-2: past 20,000 waiting seats, a device's late sales were dropped](waiting-2-sales-past-the-bound.md)
+- [waiting-3: late sales of thousands of seats that had moved were booked slowly](waiting-3-moved-seats-booked-slowly.md)
+- [waiting-4: made-up sales of lost seats take megabytes, and one decision took them all (partly fixed)](waiting-4-made-up-single-sales.md)
+- [waiting-5: the alarm for a seat with two buyers did not lead to its tickets](waiting-5-alarm-names-no-seat.md)
+- [writeoff-1: a server that restarted after a large removal took its own rows for damaged](writeoff-1-stale-digest.md)
+- [writeoff-2: a right that was surely made up was written off, and then took any number of uses](writeoff-2-made-up-right-written-off.md)
+- [writeoff-3: after a restore, a right that had been written off could grow again, and block an outbox for good](writeoff-3-written-off-once.md)
+- [writeoff-4: a restore from a lender's old rows took a written-off right for a sale of all the stock](writeoff-4-restore-sells-every-unit.md)

@@ -1,0 +1,91 @@
+# Decisions
+
+`scripts/journal-index` writes this list.
+
+- [A busy server, and how it stayed busy](a-busy-server.md)
+- [A hot site: the cost of each sale](a-hot-site.md)
+- [A tampered till, and the rights that it can lie about](a-tampered-till.md)
+- [A returning backlog, and the gates behind it](backlog-at-the-gates.md)
+- [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
+- [Bodies to hosts only](bodies-to-hosts.md)
+- [Bulk work only by credit](bulk-by-credit.md)
+- [Catching a device up](catching-up-a-device.md)
+- [A server must catch up faster than the fleet writes](catching-up-with-the-flood.md)
+- [Causal metadata that does not grow with writers](causal-metadata.md)
+- [Changes that made a check easier to pass](changes-taken-back.md)
+- [Changing the cluster while it sells](changing-the-cluster.md)
+- [Claims that outlive their customers](claims-that-outlive.md)
+- [Takings and tap to gate, with no trusted clock](console-charts.md)
+- [The console asks, and keeps no books](console.md)
+- [Roles that create and cannot erase](create-only-roles.md)
+- [A bad bit in every log](damaged-logs.md)
+- [Dealing the root's stock out to sites](dealing-stock.md)
+- [Checking dependencies](dependencies.md)
+- [A budget for each device](device-budgets.md)
+- [Damage on a device must not read as absence](device-damage.md)
+- [When a device leaves its server](device-failover.md)
+- [The device's database, and who waits for it](device-storage.md)
+- [The device's view: folded edits over layered shapes](device-view.md)
+- [Telling a restart from a restore](device-witness.md)
+- [After a disk error, start afresh in the same process](disk-errors.md)
+- [Faults in pairs: three planted bugs that the lab missed](double-faults.md)
+- [Every pending sale must be able to end](ending-pending-sales.md)
+- [Fail points and scenes, in place of mutants and kept seeds](fail-points.md)
+- [A thousand devices fail over at once](failing-over-together.md)
+- [Forgetting, and coming back from below the floor](floor-and-rebuild.md)
+- [Forcing a site whose old voters are still at work](forcing-a-site.md)
+- [Transactions from Python and Kotlin](foreign-closures.md)
+- [One name for two groups](forged-dots.md)
+- [One format number, and golden files that guard it](formats.md)
+- [A gateway that adds no promises of its own](gateway.md)
+- [The grant policy](grant-policy.md)
+- [Idempotent changes of stock](idempotent-stock.md)
+- [Identity: who may connect, and as whom](identity.md)
+- [Idle sockets, and who leaves a full lobby](idle-sockets.md)
+- [Judging a record](judging-a-record.md)
+- [The lab's network, and many hosts](lab-network.md)
+- [Rows that devices make large](large-rows.md)
+- [The last units, traced one by one](last-units.md)
+- [A late leader, and a host of last resort](late-leaders.md)
+- [A register in which the later write wins](later-write-wins.md)
+- [One lead host for a site, and one rule for health](lead-host.md)
+- [Levels: one rule shares stock among tills and sites](levels.md)
+- [Secondary indexes](local-indexes.md)
+- [One audit, and few ways to start a cluster](one-audit.md)
+- [One beat, and no waiting for far batches](one-beat.md)
+- [One floor, by a majority of all members](one-floor.md)
+- [One sync for a sale](one-sync-for-a-sale.md)
+- [A detached read that has the device's own edits](own-edits-in-detached-reads.md)
+- [The server's parts, and their threads](parts-and-threads.md)
+- [Permissions, for devices that were offline when the rules changed](permissions.md)
+- [Rationing the root's stock to the end, and how much offline fill can be had](rations.md)
+- [Servers that waited for a core while they had one](real-time.md)
+- [Releasing stranded and frozen units](releasing-units.md)
+- [The restart rule](restart-rule.md)
+- [Retiring dead lanes, and why we took it out again](retiring-lanes.md)
+- [Retiring rights](retiring-rights.md)
+- [A recall too large to commit, and two answers that came too soon](seam-limits.md)
+- [The seam has no state of its own](seam-without-state.md)
+- [A second attack: work that no budget saw, and ways round the audit](second-attack.md)
+- [Saying "sold out" of a best-seller, truthfully](selling-out.md)
+- [A crate for each of the server's parts](server-crates.md)
+- [The server's storage engine](server-storage.md)
+- [Shelves, and figures that refusing cannot improve](shelves-and-due-customers.md)
+- [Shortest first, by the pressure on live work](shortest-first.md)
+- [Signed tickets, places and takings](signed-tickets.md)
+- [The simulator: how it knows what a view shows, and what it found](simulator.md)
+- [A decision's size follows what it changes](size-of-a-decision.md)
+- [When every machine is slow](slow-everywhere.md)
+- [Stock scopes](stock-scopes.md)
+- [Telling the store from the machine](store-or-machine.md)
+- [Three answers, given at once](three-answers.md)
+- [An audit of the tickets against the rights](ticket-audit.md)
+- [Races between refunds, upgrades and scans](ticket-races.md)
+- [The rows of a sale](ticket-rows.md)
+- [Names with stamps, and a ledger that is the cash](ticket-stamps.md)
+- [Scripts that print their messages, and assertions that nobody outside can trip](traces-and-invariants.md)
+- [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
+- [A seam row that makes no sense](unsound-rows.md)
+- [Vouching for a disk](vouching.md)
+- [Waking only for what a customer waits for](waking.md)
+- [What servers refuse, and why no honest device meets it](what-servers-refuse.md)
