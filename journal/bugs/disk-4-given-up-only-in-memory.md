@@ -17,7 +17,7 @@ We tested this with a limit on file sizes, and on no such file system.
 Its disk has the same bytes after both, and an offline open has nothing else to go by, so it does the same after both. In the second it must keep its rights, since a restart is not a restore. So it keeps them in the first.
 
 All that can be chosen is what it does before that. It could refuse to upload, as it once did, but then its sales would be only on a failing disk, and it would still sell its rights.
-Its `sync` does not succeed until it can write, and [the runbook](../../docs/runbook.md#restoring) goes by that.
+Its `sync` does not succeed until it can write, and [the runbook](../../docs/incidents.md#restoring) goes by that.
 
 **Tests.** In `full_disks::`, `rights_that_were_given_up_on_a_full_disk_stay_so_after_a_restart`, and `rights_stay_given_up_where_nothing_can_be_overwritten`, which was the expected failure.
 `rights_stay_given_up_on_a_disk_that_takes_no_change_at_all` puts the witness back as it was, and is expected to fail.

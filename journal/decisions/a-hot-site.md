@@ -34,7 +34,7 @@ direction of a needless read, so every host still merges the same. It takes one 
 **Filing is [deferred work](../../crates/cluster/src/deferred.rs), and not a part.** Making a cut needs the latest state, but filing needs only the step's rows. A helper thread does it while the store writes those rows and gives receipts.
 Whoever next looks at the watches finishes the work or waits for it, so there is no new order of events for the simulator to explore. It moved 14% of the thread's work to another core.
 
-**Two rules of [credit](../../docs/tour/credit.md) capped the rate, whatever the processor.** Only 300 live sales could be under way, for each round trip to a neighbour's disk. The bound is now what the server has lately merged in 50 ms.
+**Two rules of [credit](../../crates/sync/src/credit/README.md) capped the rate, whatever the processor.** Only 300 live sales could be under way, for each round trip to a neighbour's disk. The bound is now what the server has lately merged in 50 ms.
 And live work alone was enough pressure to keep top-ups waiting, so that every sale became a claim: offered 26,000 a second from cold, a site took 7,100, with two claims for each sale.
 A share of the credit for bulk did not cure that, since it was claims and not uploads that were under way: 7,200, with 1.7. A claim now takes its own item's top-up along: offered 22,000, it took 12,400 from cold, with 0.8.
 
@@ -53,7 +53,7 @@ We had guessed that the load generator or the one gate would be the limit. The g
 
 ## Where it stands
 
-**Both bars are still missed.** [The benchmarks](../../docs/benchmarks.md#a-hot-site) have every search: one site sustained 29,027 and 20,938 sales a second, and the ratio to PostgreSQL was 2.20 and 1.79.
+**Both bars are still missed.** [The benchmarks](../runs/benchmarks-before-0.1.0.md#a-hot-site) have every search: one site sustained 29,027 and 20,938 sales a second, and the ratio to PostgreSQL was 2.20 and 1.79.
 On the same machine `813822c` did not keep up with 15,000, at 231 µs a sale. A build with LTO on a quiet machine has not been measured.
 
 At 26,000 a second the lead host's store thread was 93% busy, and the helper 20%:

@@ -13,7 +13,7 @@ Tap to gate at the worst site had a p99 of 102 s. No smaller run had shown this,
 | Missed batches enter the store [by credit](bulk-by-credit.md). | A batch counted in full, although nine tenths of the flood is for other hosts. | A batch lists its bytes by scope, and counts for what this server has to merge. |
 | Each turn of the log worked out what every early batch lacked. | It did so even when no pull could be sent. | Only for a pull. |
 
-That a server takes no lead while it is behind is part of [health](../../docs/tour/lanes.md#the-lead-host-and-health).
+That a server takes no lead while it is behind is part of [health](../../crates/log/README.md#the-lead-host-and-health).
 
 **Measured** on 20 machines, with `sellout.toml` cut to 3,000 devices and 14,000 actions a second, and the same split. One run each, on the same machines and seed. The figure is the time until `batches_missing` fell from 72,000 to none, to the nearest 2 s.
 

@@ -8,7 +8,7 @@ Every replica must show a group only after its causes. There are 18,000 writers,
 ## Options
 
 The first three were only costed, on paper. The measurements of the one that was built are in [simulator.md](simulator.md) and
-[../docs/benchmarks.md](../../docs/benchmarks.md).
+[../docs/benchmarks.md](../runs/benchmarks-before-0.1.0.md).
 
 | option | a group carries | why not |
 | --- | --- | --- |

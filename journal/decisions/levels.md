@@ -3,7 +3,7 @@
 **Problem.** Whoever asked first got a whole forecast. Once stock was short, the root gathered every slice, long before the end, and every claim then crossed the backbone. A till that was given short measure rested for 15 s or more.
 `offline.toml` had a fill of 84 to 85% on seeds 21084 and 18881. [Two](rations.md) [attempts](grant-policy.md#first-come-most-served) to even things out lost on real processes, because they recalled what the backlog's tills had asked to `hold`.
 
-**Choice.** [One rule](../../docs/tour/sharing.md) at both steps, and holds that are firm (`020a753`). Its shape and its fractions come from a model with no load. We did not tune them.
+**Choice.** [One rule](../../crates/escrow/README.md) at both steps, and holds that are firm (`020a753`). Its shape and its fractions come from a model with no load. We did not tune them.
 
 ## On real processes
 

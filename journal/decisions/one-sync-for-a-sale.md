@@ -21,7 +21,7 @@ witness. And every cut, however small, put two or three pages into that log, for
 
 With a journal of our own in front, SQLite is off the path of a sale altogether. A thread files 4 MB at a time, so a gate no longer stops for that.
 
-A 45 s copy of `peak.toml` with stock that does not run out, with 7 to 12 cores of other work; these are single runs, and [the alternating ones](../../docs/benchmarks.md) are what counts:
+A 45 s copy of `peak.toml` with stock that does not run out, with 7 to 12 cores of other work; these are single runs, and [the alternating ones](../runs/benchmarks-before-0.1.0.md) are what counts:
 
 | | tills' cores | gates' cores | written | p99 |
 | --- | --- | --- | --- | --- |

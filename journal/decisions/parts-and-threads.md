@@ -11,7 +11,7 @@ So most comparisons ran their builds at the same time on the same cores. They ar
 
 ## What we built
 
-[The tour](../../docs/tour/server.md) has the result: the log, the store and bulk are state machines that exchange mail, and feed threads own the devices' sockets.
+[The tour](../../crates/server/README.md) has the result: the log, the store and bulk are state machines that exchange mail, and feed threads own the devices' sockets.
 
 | question | choice | why not the other |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 **Problem.** The lab's tills withdrew an item only when it was "sold out", so the store had to make customers wait until it could say that truthfully. And tap to gate counts only confirmed sales,
 so a store could improve it by refusing the slow ones. Letting a till take an item off the shelf on "none now" cures the first and makes the second worse: a store could end the demand for an item by hiding it.
 
-**The choice.** A customer who misses an item counts as refused, and [who was due](../../docs/lab.md#who-was-due) comes from a replay of the taps. `crates/lab/src/report/tests/cheats.rs` has a test for each cheat that we
+**The choice.** A customer who misses an item counts as refused, and [who was due](../../testing/lab/README.md#who-was-due) comes from a replay of the taps. `crates/lab/src/report/tests/cheats.rs` has a test for each cheat that we
 thought of. On real processes, a store that said "none now" of every third item had a tap-to-gate p99 of 94 ms, with `idle_refusals` at 39% and an infinite `served_p99_ms`.
 
 | question | chosen | not chosen (reasoned, not measured) |

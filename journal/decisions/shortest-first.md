@@ -22,7 +22,7 @@ Each figure is of one run, with disks in memory, on a machine that was busy comp
 | Turns took 50 to 100 ms at a returning site's leader. | Top-ups and pending sales' claims were priced as the lookups that admit them, and so nearly all counted as live. | They are bulk, and a repeated one waits only once. |
 | With a third of a core, sales took up to 25 s from the thirtieth second on. | The lab excuses a draining till for 30 s, and the backlog took 54. | See below. |
 
-**The choice** is [one queue and one credit](../../docs/tour/credit.md) for all that ends in a lane. The head start, the weight, the requests' limit and the followers' pace are gone.
+**The choice** is [one queue and one credit](../../crates/sync/src/credit/README.md) for all that ends in a lane. The head start, the weight, the requests' limit and the followers' pace are gone.
 So is the store's trick of timing a turn by asking for another at once: the shell now tells it.
 
 | | before (`813822c`) | after (a draft of `89b69ef`) |

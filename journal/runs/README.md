@@ -4,13 +4,18 @@
 
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [The audit's runs](audit-runs.md)
+- [Benchmarks up to 0.1.0](benchmarks-before-0.1.0.md)
+- [The checks before 0.1.0](checks-before-0.1.0.md)
 - [Comparing with PostgreSQL](comparing-with-postgres.md)
 - [What a device costs](cost-of-a-device.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [Where the promises had exceptions, at `9136af7` and at 0.1.0](exceptions-at-0.1.0.md)
 - [Full size, to a verdict](full-size-again.md)
 - [The first run at full size](full-size.md)
+- [Fuzzing before 0.1.0](fuzzing-before-0.1.0.md)
 - [Half-way through the redesigns, nothing was faster](half-way-figures.md)
 - [What the first full-size runs showed](lab-first-runs.md)
+- [The bugs that were open at 0.1.0](open-at-0.1.0.md)
 - [An hour of random faults](random-faults.md)
 - [The sell-out at full size, twice](sellout-at-full-size.md)
 - [What a sale costs a server](server-cost.md)

@@ -4,7 +4,7 @@
 
 `flash.toml` missed every line but two. Winners waited 470 to 630 ms, losers 220 to 360, other sales' p99 rose by a second, and a quarter or more of refusals were false. We had put it all down to
 [a full machine](../decisions/one-sync-for-a-sale.md#what-is-left-of-a-rush). That was one cause of three. The figures here are single runs of a shorter copy, with disks in memory and other work on the machine.
-[The alternating runs](../../docs/benchmarks.md) are what counts.
+[The alternating runs](benchmarks-before-0.1.0.md) are what counts.
 
 ## The lab's network was late
 

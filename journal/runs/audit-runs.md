@@ -1,6 +1,6 @@
 # The audit's runs
 
-What [the audit](../../docs/reliability.md) has been run on, and what it found. Until [it became one package](../decisions/one-audit.md), the scenario `store` was the "first audit" (`local.py`, `check.py`),
+What [the audit](../../testing/audit/README.md) has been run on, and what it found. Until [it became one package](../decisions/one-audit.md), the scenario `store` was the "first audit" (`local.py`, `check.py`),
 `tickets` the second, `crowd` the third, and `power` was `power.py` with `check_tills.py`. A "doctor" was a set of forgeries.
 
 ## The last runs before they became one
@@ -187,7 +187,7 @@ The simulator checks a "sold out" exactly only at rest. Under way it requires th
 
 ## Random faults in the lab
 
-This is no part of the audit: it uses the [lab](../../docs/lab.md) and its checker. `scripts/random-faults /tmp/faults` runs 15 drawn schedules of four minutes, on 6 servers and 200 devices with real disks.
+This is no part of the audit: it uses the [lab](../../testing/lab/README.md) and its checker. `scripts/random-faults /tmp/faults` runs 15 drawn schedules of four minutes, on 6 servers and 200 devices with real disks.
 
 Seeds 1 to 15 at `ad230a6` and 16 to 30 at `f430fbb` came to two hours, 1,505 faults (335 of servers) and 524,910 confirmed sales. **All 30 passed, at rest and with no leaked unit.**
 Seeds 31 to 45 at `c094b5e`, a further hour, passed too.

@@ -23,7 +23,7 @@ We considered keeping cuts in memory alone, since they need no sync. But then a 
 **mimalloc**, for the binary.
 
 Quarter-size `peak.toml`, one run each on a busy machine: tills went from 3.8 cores to 2.2, and cuts from 7,400 a second to 4,500. The full workload's figures, from
-alternating runs, are in [../docs/benchmarks.md](../../docs/benchmarks.md).
+alternating runs, are in [../docs/benchmarks.md](benchmarks-before-0.1.0.md).
 
 ## What we got wrong
 

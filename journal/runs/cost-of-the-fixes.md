@@ -24,7 +24,7 @@ A real handheld has a disk to itself, but its flash is slower, and was not measu
 At `42cee40`, the whole of `peak.toml` was more than this machine could carry: it made 8,406 edits a second, and most refusals were `none_now` with stock to spare.
 The shared disk is the cause. With the same build and seed and all disks in memory, where a sync costs nothing, it made 15,910 edits a second, tap to gate had a p99 of 196 ms, and 0.5% of sales were refused or late though there was stock.
 
-After the last fix it is worse. On one disk, `peak.toml`, `faults.toml` and `offline.toml` no longer come to rest within the lab's minute, so [the lab fails them](../../docs/reliability.md#what-the-last-check-left-unproven), and a flash sale of 50,000 requests a second sells nothing. [The README](../../README.md#how-fast) has the figures.
+After the last fix it is worse. On one disk, `peak.toml`, `faults.toml` and `offline.toml` no longer come to rest within the lab's minute, so [the lab fails them](checks-before-0.1.0.md#what-the-last-check-left-unproven), and a flash sale of 50,000 requests a second sells nothing. [The README](benchmarks-before-0.1.0.md#at-010) has the figures.
 
 **The format** has changed on the wire, on both kinds of disk and in backups. There is no upgrade.
 

@@ -73,7 +73,7 @@ At one server's share of a flash sale, 8,350 requests a second, its main thread 
 ## A third run, which was worse
 
 `brightwater.toml`, unreduced, at `c094b5e`, once, on 38 machines as before. From outside, the median machine was at 64% of its CPU and 14% of its memory, and the busiest at 81%.
-No promise was broken, and no unit leaked. But **one region fell two minutes behind**: the worst site's p99 was 115 s. [The benchmarks](../../docs/benchmarks.md#at-full-size) have the other figures.
+No promise was broken, and no unit leaked. But **one region fell two minutes behind**: the worst site's p99 was 115 s. [The benchmarks](benchmarks-before-0.1.0.md#at-full-size) have the other figures.
 
 The servers' logs tell some of it. The busiest server was killed at 170 s, and its two neighbours took its devices. When it came back at 210 s they also fed its catch-up, which took 37 s, and from then on they logged five to nine
 slow turns a second. At the very second that it began to serve, **both found themselves limping beside it, and sent their devices away.** It was brisk only because it had none.
@@ -91,7 +91,7 @@ Past sales again all but stopped for half a minute of the set-up, so dropping st
 ## A fourth run, without the collapse
 
 At `26a1245`, once, on 38 machines as before, after [the changes for a busy server](../decisions/a-busy-server.md). From outside, the median machine was at 68% of its CPU and 15% of its memory, and the busiest at 80%.
-The killed server caught up in 23 s. Nobody stood aside, and two servers each shed a third of their devices once. The rate, the fault window (1.6 s) and false refusals in trade (0.8%) now meet their targets. [The rest](../../docs/benchmarks.md#at-full-size) do not.
+The killed server caught up in 23 s. Nobody stood aside, and two servers each shed a third of their devices once. The rate, the fault window (1.6 s) and false refusals in trade (0.8%) now meet their targets. [The rest](benchmarks-before-0.1.0.md#at-full-size) do not.
 
 - **The worst site's p99 was 3.8 s.** Five servers logged 150 to 600 slow turns each, and the other 25 at most 43. In one sample of 10 s, main threads were at 33 to 85% of a core, and the hypervisor took up to 4.6 of a machine's 8 cores.
   Four of those five were the busiest main threads, and the fifth was on that machine. Scans, which involve no seam, were as late (3.0 s), so this is a lack of CPU and not the policy. The busiest thread's profile was flat again:

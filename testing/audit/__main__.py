@@ -1,4 +1,4 @@
-"""Checks Seamline's promises from outside, through its public interfaces alone. docs/reliability.md has the guide."""
+"""Checks Seamline's promises from outside, through its public interfaces alone. testing/audit/README.md has the guide."""
 
 import argparse
 import gc

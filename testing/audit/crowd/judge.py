@@ -1,4 +1,4 @@
-"""Judges every state that the crowd was shown. docs/reliability.md says what each rule means.
+"""Judges every state that the crowd was shown. testing/audit/README.md says what each rule means.
 
 A *part* is one writer's rows in one scope. Parts are compared by the sums of their rows' hashes, so a view costs only its changes.
 """

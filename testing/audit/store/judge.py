@@ -1,4 +1,4 @@
-"""Judges a record against the promises. docs/reliability.md says what each rule means."""
+"""Judges a record against the promises. testing/audit/README.md says what each rule means."""
 
 import bisect
 import collections

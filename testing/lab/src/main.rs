@@ -1,4 +1,4 @@
-//! `seamline-lab`: the command line. `docs/lab.md` is its manual.
+//! `seamline-lab`: the command line. `testing/lab/README.md` is its manual.
 
 use std::fs;
 use std::path::{Path, PathBuf};

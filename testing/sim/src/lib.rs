@@ -1,6 +1,6 @@
 //! The production state machines of servers and devices, under a seeded network, disk and clock.
 //!
-//! One seed decides everything about a run, so a failure replays exactly. `docs/tour/simulator.md` is the tour.
+//! One seed decides everything about a run, so a failure replays exactly. `testing/sim/README.md` is the tour.
 //!
 //! | part | what it is |
 //! | --- | --- |

@@ -1,6 +1,6 @@
 //! The record: what a run's clients sent and got back, word for word, and what was done to them.
 //!
-//! `docs/record.md` describes the format, and what a recorder must put in for a run to be judged.
+//! `testing/check/README.md` describes the format, and what a recorder must put in for a run to be judged.
 
 pub(crate) mod reader;
 pub(crate) mod traffic;

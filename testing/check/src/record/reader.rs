@@ -35,7 +35,7 @@ pub enum Error {
         source: io::Error,
     },
     /// A line is not in the format.
-    #[error("{path}, line {line}: {source}; docs/record.md has the format")]
+    #[error("{path}, line {line}: {source}; testing/check/README.md has the format")]
     Malformed {
         /// The file.
         path: PathBuf,

@@ -1,4 +1,4 @@
-//! After traffic has stopped: lets the fleet come to rest, and takes the final reads that `docs/record.md`
+//! After traffic has stopped: lets the fleet come to rest, and takes the final reads that `testing/check/README.md`
 //! asks for.
 //!
 //! Nothing here judges. A read that fails is reported and left out, and the checker then finds the gap.

@@ -14,7 +14,7 @@ const ISSUED_ON_TIME_MIN: f64 = 0.99;
 
 /// The figures of one run. One that was not measured is `None`, never 0.
 #[derive(Debug, Default, Serialize)]
-#[allow(missing_docs, reason = "docs/lab.md defines each key")]
+#[allow(missing_docs, reason = "testing/lab/README.md defines each key")]
 pub struct Report {
     pub violations: Option<u64>,
     pub converged: Option<bool>,

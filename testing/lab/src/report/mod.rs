@@ -1,6 +1,6 @@
 //! From the hosts' timings and the checker's verdict to one flat report and one page.
 //!
-//! `docs/lab.md` defines every figure. Nothing here talks to the store, so a report can be made again from a
+//! `testing/lab/README.md` defines every figure. Nothing here talks to the store, so a report can be made again from a
 //! record's folder alone.
 
 mod arrivals;

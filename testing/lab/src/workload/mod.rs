@@ -1,4 +1,4 @@
-//! The workload file: what the world does, never how the store works. `docs/lab.md` defines every key.
+//! The workload file: what the world does, never how the store works. `testing/lab/README.md` defines every key.
 //!
 //! An unknown key is an error, because a run that ignored one would report on some other workload.
 
