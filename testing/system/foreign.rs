@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use seamline_core::codec::FORMAT;
+use seamline_core::Format;
 use seamline_device::{Device, Error, Options};
 use serde_json::json;
 use tokio::process::Command;
@@ -67,7 +67,7 @@ async fn a_backup_of_another_format_or_cluster_restores_nothing() {
     back_up(&cluster).await;
     let mut backup = fs::read(cluster.path("backup.bin")).unwrap();
     fs::write(other.path("backup.bin"), &backup).unwrap();
-    let format = format!("{FORMAT}\n");
+    let format = format!("{}\n", Format::LATEST);
     let at = backup.windows(format.len()).position(|it| it == format.as_bytes()).unwrap();
     backup[at + format.len() - 2] ^= 1;
     fs::write(cluster.path("backup.bin"), backup).unwrap();
@@ -90,7 +90,7 @@ async fn a_device_changes_no_byte_of_the_files_of_another_format() {
     till.stop().await;
     // Where SQLite keeps its `user_version`.
     let mut database = fs::read(cluster.path("till/device.db")).unwrap();
-    database[60..64].copy_from_slice(&(FORMAT + 1).to_be_bytes());
+    database[60..64].copy_from_slice(&(u32::from(Format::LATEST) + 1).to_be_bytes());
     fs::write(cluster.path("till/device.db"), database).unwrap();
 
     let files = || (contents(&cluster.path("till")), fs::read(cluster.path("till.witness")).unwrap());

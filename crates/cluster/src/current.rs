@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seamline_core::{Moment, ServerId, Topology};
+use seamline_core::{Format, Moment, ServerId, Topology};
 use seamline_store::State;
 
 use crate::cluster_map::ClusterMap;
@@ -25,6 +25,11 @@ pub struct Current<'a> {
 impl<'a> Current<'a> {
     pub fn new(now: Moment, me: ServerId, cluster_map: &'a ClusterMap, state: &'a State) -> Self {
         Self { now, me, cluster_map, topology: cluster_map.topology(), state }
+    }
+
+    /// The cluster's format, as far as this server knows. No message, edit, decision or row of a later one may be made.
+    pub fn format(&self) -> Format {
+        self.state.format()
     }
 
     /// Every other server.

@@ -1,15 +1,8 @@
 //! The one binary encoding, used on the wire and on disk.
+//!
+//! Encoded values do not describe themselves, so every link, data directory and backup names its [format](crate::Format).
 
 use serde::{Deserialize, Serialize};
-
-/// The version of every encoding: on the wire, on a server's and a device's disk, in backups, and in rows.
-///
-/// Encoded values do not describe themselves, so another format's bytes may well decode, to nonsense. Every link, data
-/// directory and backup therefore names its format, and any but this one is refused. `scripts/new-format` raises it.
-pub const FORMAT: u32 = match u32::from_str_radix(include_str!("../format-version").trim_ascii(), 10) {
-    Ok(format) => format,
-    Err(_) => panic!("crates/core/format-version is not a number: run scripts/new-format"),
-};
 
 /// Bytes that are not a whole, valid value of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -43,4 +36,23 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
 /// Decodes a value from the front of `bytes`, and returns what follows it.
 pub fn decode_front<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
     postcard::take_from_bytes(bytes).map_err(|error| Malformed(error.to_string()))
+}
+
+/// For `#[serde(default, with = "json_only")]`: a field that takes no bytes in this encoding, and decodes to its default.
+///
+/// A report that a released format sends can thus gain a field, which only its JSON has.
+pub mod json_only {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    /// Writes the field, if the serializer is for JSON.
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { value.serialize(serializer) } else { serializer.serialize_unit() }
+    }
+
+    /// Reads the field, if the deserializer is for JSON.
+    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        if deserializer.is_human_readable() { T::deserialize(deserializer) } else { Ok(T::default()) }
+    }
 }

@@ -10,6 +10,8 @@ use serde::de::DeserializeOwned;
 #[derive(Debug, Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
+    /// The latest format that the cluster has shown.
+    Format = b'F',
     Credentials = b'a',
     Topology = b'b',
     Shapes = b'c',

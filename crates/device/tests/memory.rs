@@ -14,6 +14,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bench::{bookmark, home, setup};
+use seamline_core::Format;
 use seamline_core::Moment;
 use seamline_core::protocol::{Cut, ToDevice, ToServer};
 use seamline_device::*;
@@ -52,7 +53,7 @@ impl Till {
                 match output {
                     Output::Connect { connection, .. } => {
                         self.connection = *connection;
-                        self.replica.connected(now, *connection);
+                        self.replica.connected(now, *connection, Format::LATEST);
                     }
                     Output::Sync(witness) => self.replica.synced(now, self.disk.sync(*witness)),
                     Output::Send(_, ToServer::Upload(upload)) => {

@@ -3,7 +3,7 @@
 use std::io;
 
 use rustls::AlertDescription;
-use seamline_core::codec::{FORMAT, Malformed};
+use seamline_core::codec::Malformed;
 
 /// Why a connection could not be made, or is over.
 #[derive(Debug, thiserror::Error)]
@@ -13,9 +13,7 @@ pub enum LinkError {
     Closed,
     #[error("the other end did not answer in time")]
     TimedOut,
-    #[error(
-        "the other end is another release, which does not speak format {FORMAT}: run one release on both"
-    )]
+    #[error("the other end is another release, which speaks no format that this one may: upgrade the older")]
     Version,
     #[error("the other end is not who it should be, or belongs to another cluster ({0})")]
     Untrusted(String),

@@ -4,6 +4,7 @@
 //! its outbox's only way out. So certificates are always checked as of one fixed date, on which all are valid.
 //! Whether a device's is too old is for its session to judge, which can still take its outbox.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,11 +16,10 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use seamline_core::codec::FORMAT;
 use seamline_core::limits::{DEVICE_RECORD_BYTES_MAX, FRAME_BYTES_MAX};
-use seamline_core::{Incarnation, ServerId};
+use seamline_core::{Format, Incarnation, Negotiated, ServerId};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::activity::Socket;
 use crate::signature::PublicKey;
@@ -29,9 +29,13 @@ use crate::{
 };
 use crate::{Token, certificate, proxy};
 
-/// The wire format's version, agreed in the handshake (by ALPN) before any message is read.
-pub fn protocol() -> String {
-    format!("seamline/{FORMAT}")
+/// The name of a format in the handshake (ALPN), which agrees one before any message is read.
+pub fn protocol(format: Format) -> Vec<u8> {
+    format!("seamline/{format}").into()
+}
+
+fn format_named(name: &[u8]) -> Option<Format> {
+    Format::ALL.into_iter().find(|&format| protocol(format) == name)
 }
 
 /// How long a caller waits for the next bytes of a handshake, unless it has a limit of its own.
@@ -84,7 +88,7 @@ impl Dialer {
                 .map_err(InvalidCredentials::because)?,
             None => builder.with_no_client_auth(),
         };
-        config.alpn_protocols = vec![protocol().into()];
+        config.alpn_protocols = Format::ALL.map(protocol).into();
         config.resumption = Resumption::disabled();
         config.max_fragment_size =
             credentials.and_then(Credentials::identity).map(|_| DEVICE_RECORD_BYTES_MAX);
@@ -93,6 +97,17 @@ impl Dialer {
             credentials: credentials.cloned().map(Arc::new),
             proxy,
         })
+    }
+
+    /// The same dialer, for links of no earlier format than `oldest`. At first a dialer offers every format.
+    pub fn at_least(&self, oldest: Format) -> Self {
+        self.offering(Format::ALL.into_iter().filter(|&format| format >= oldest).map(protocol).collect())
+    }
+
+    pub(crate) fn offering(&self, alpn_protocols: Vec<Vec<u8>>) -> Self {
+        let mut config = ClientConfig::clone(self.connector.config());
+        config.alpn_protocols = alpn_protocols;
+        Self { connector: Arc::new(config).into(), ..self.clone() }
     }
 
     /// The same dialer with a renewed certificate; none if that is not for this device and key.
@@ -124,14 +139,16 @@ impl Dialer {
         let stream = proxy::dial(address, self.proxy.as_ref()).await?;
         activity.note();
         let socket = Socket { stream, activity: activity.clone() };
-        Ok(agreed(self.connector.connect(name, socket).await?.into())?.split(FRAME_BYTES_MAX))
+        let stream = self.connector.connect(name, socket).await?;
+        Ok(agreed(stream.into(), Some(Format::LATEST))?.split(FRAME_BYTES_MAX))
     }
 }
 
 /// Takes a server's incoming connections.
 #[derive(Clone)]
 pub struct Acceptor {
-    tls: TlsAcceptor,
+    /// For each format that the cluster may be at.
+    configs: BTreeMap<Format, Arc<ServerConfig>>,
     incarnation: Incarnation,
     root: PublicKey,
 }
@@ -152,19 +169,35 @@ impl Acceptor {
             .with_client_cert_verifier(verifier)
             .with_single_cert(credentials.tls_chain(), credentials.tls_key())
             .map_err(InvalidCredentials::because)?;
-        config.alpn_protocols = vec![protocol().into()];
         config.send_tls13_tickets = 0;
+        let config_at = |cluster| {
+            let (reached, ahead): (Vec<_>, Vec<_>) = Format::ALL.into_iter().partition(|&it| it <= cluster);
+            let mut config = config.clone();
+            config.alpn_protocols = reached.into_iter().rev().chain(ahead).map(protocol).collect();
+            (cluster, Arc::new(config))
+        };
         let root = PublicKey::of_certificate(&credentials.root)
             .ok_or_else(|| InvalidCredentials::because("the root's key is not P-256"))?;
-        Ok(Self { tls: Arc::new(config).into(), incarnation: identity.incarnation(), root })
+        Ok(Self { configs: Format::ALL.map(config_at).into(), incarnation: identity.incarnation(), root })
     }
 
-    /// Shakes hands, and says who called.
+    /// Shakes hands for a cluster of the latest format, and says who called.
     pub async fn accept(&self, stream: TcpStream) -> Result<(Caller, Link), LinkError> {
+        self.accept_at(Format::LATEST, stream).await
+    }
+
+    /// The same for a cluster of any format. The link gets the latest that both the caller and the cluster have. It gets
+    /// a later one only if the caller [offers no other](Dialer::at_least), and it is for the server to judge that.
+    pub async fn accept_at(&self, cluster: Format, stream: TcpStream) -> Result<(Caller, Link), LinkError> {
         stream.set_nodelay(true)?;
         let activity = Activity::default();
-        let handshake = self.tls.accept(Socket { stream, activity: activity.clone() });
-        let link = agreed(activity.unless_silent(STRANGER_SILENCE_MAX, handshake).await??.into())?;
+        let socket = Socket { stream, activity: activity.clone() };
+        let handshake = async {
+            let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
+            let offered = start.client_hello().alpn().and_then(|names| names.filter_map(format_named).max());
+            agreed(start.into_stream(self.configs[&cluster].clone()).await?.into(), offered)
+        };
+        let link = activity.unless_silent(STRANGER_SILENCE_MAX, handshake).await??;
         let Some(chain @ [certificate, ..]) = link.0.get_ref().1.peer_certificates() else {
             return Ok((Caller::Stranger, link));
         };
@@ -189,12 +222,10 @@ impl Acceptor {
 }
 
 /// TLS itself fails if the two ends offer different protocols, but not if one offers none.
-fn agreed(stream: TlsStream<Socket>) -> Result<Link, LinkError> {
-    if stream.get_ref().1.alpn_protocol() == Some(protocol().as_bytes()) {
-        Ok(Link(stream))
-    } else {
-        Err(LinkError::Version)
-    }
+fn agreed(stream: TlsStream<Socket>, offered: Option<Format>) -> Result<Link, LinkError> {
+    let agreed = stream.get_ref().1.alpn_protocol().and_then(format_named);
+    let (agreed, offered) = agreed.zip(offered).ok_or(LinkError::Version)?;
+    Ok(Link(stream, Negotiated { agreed, offered }))
 }
 
 #[allow(
@@ -211,14 +242,4 @@ fn root_store(root: &[u8]) -> Result<Arc<RootCertStore>, InvalidCredentials> {
     let mut store = RootCertStore::empty();
     store.add(root.into()).map_err(InvalidCredentials::because)?;
     Ok(Arc::new(store))
-}
-
-#[cfg(test)]
-impl Dialer {
-    /// As another release would dial.
-    pub(crate) fn speaking(self, protocols: &[&str]) -> Self {
-        let mut config = ClientConfig::clone(self.connector.config());
-        config.alpn_protocols = protocols.iter().map(|&protocol| protocol.into()).collect();
-        Self { connector: Arc::new(config).into(), ..self }
-    }
 }

@@ -5,7 +5,7 @@
 //! a position is sent as a step from one entry of the table to another plus a change of number. That is
 //! usually one byte. It needs an ordered connection, and a fresh encoder and decoder for each.
 //!
-//! This layout is part of the format: after changing it, run `scripts/new-format`.
+//! This layout is part of every format.
 
 use seamline_core::codec::{self, Malformed};
 use seamline_core::{LaneId, Position};

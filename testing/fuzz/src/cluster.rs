@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_core::{
+use seamline_core::{Format, 
     DeviceId, Identity, Incarnation, Issuance, Moment, Role, Scope, ServerId, ServerInfo, Topology,
 };
 use seamline_device::{Spend, Witness};
@@ -94,6 +94,7 @@ impl Cluster {
                 topology: topology.clone(),
                 found,
                 seed,
+                format: Format::LATEST,
                 fingerprint_key: Default::default(),
                 tuning: Tuning::default(),
             };
@@ -110,7 +111,7 @@ impl Cluster {
     }
 
     pub fn connect(&mut self) -> Result<()> {
-        let presented = Presented { issuance: Issuance::default(), unix_s: 0, provenance: None };
+        let presented = Presented { issuance: Issuance::default(), ..Presented::default() };
         self.handle(Event::Connected(SESSION, identity(), presented))
     }
 

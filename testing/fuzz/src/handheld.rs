@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use seamline_core::Format;
 use seamline_core::Moment;
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_device::{
@@ -60,7 +61,7 @@ impl Handheld {
             match output {
                 Output::Connect { connection, .. } => {
                     self.connection = Some(connection);
-                    self.replica.connected(now, connection);
+                    self.replica.connected(now, connection, Format::LATEST);
                 }
                 Output::Send(_, message) => messages.push(message),
                 Output::Sync(witness) => {

@@ -1,31 +1,21 @@
-//! Every type that is encoded, as the source defines it.
+//! Every type that a released format replicates, signs, hashes or sends is still defined as it was.
 //!
-//! They are found by their derives, so a new or a private one needs no registering. The list has no paths, comments or
-//! visibilities, so that moving or documenting a type changes nothing.
+//! An enum may have gained variants at its end, and a struct may have gained fields that only its JSON has. Types are
+//! found by their derives, and compared without paths, comments or visibilities, so that one can be moved or documented.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
 use quote::ToTokens;
-use seamline_core::codec::FORMAT;
-use sha2::{Digest, Sha256};
 use syn::visit_mut::{self, VisitMut};
 use syn::{Attribute, Fields, Item, Visibility};
 
-use super::{ADVICE, golden};
+use super::golden;
 
-/// These crates print or parse JSON. Only a type that they both write and read can be one that they store.
-const FRONT_ENDS: [&str; 4] = ["api", "cli", "console", "node"];
-/// A file's header says this if the file lays out messages by hand. Any change to its code then counts.
-const HAND_MADE: &str = "This layout is part of the format";
+const PART_SEPARATOR: &str = "\n    ";
 
 #[derive(Default)]
-struct Listing {
-    entries: Vec<String>,
-    /// Listed only if an entry uses them.
-    aliases: Vec<(String, String)>,
-}
+struct Listing(Vec<String>);
 
 /// Removes whatever has no bearing on bytes.
 struct Undress;
@@ -41,95 +31,57 @@ impl VisitMut for Undress {
 }
 
 impl Listing {
-    fn add_folder(&mut self, folder: &Path, is_front_end: bool) {
+    fn add_folder(&mut self, folder: &Path) {
         for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
             let name = path.file_name().unwrap().to_str().unwrap();
             if path.is_dir() && name != "tests" {
-                self.add_folder(&path, is_front_end);
+                self.add_folder(&path);
             } else if name.ends_with(".rs") && !name.ends_with("tests.rs") {
-                self.add_file(name, &fs::read_to_string(&path).unwrap(), is_front_end);
+                self.add_file(&fs::read_to_string(&path).unwrap());
             }
         }
     }
 
-    fn add_file(&mut self, name: &str, source: &str, is_front_end: bool) {
-        let mut code = Sha256::new();
+    fn add_file(&mut self, source: &str) {
         for mut item in syn::parse_file(source).unwrap().items {
-            // Only tests are in modules that have no file.
-            if matches!(item, Item::Mod(_) | Item::Use(_)) {
-                continue;
-            }
-            let derives = |name: &str| match &item {
-                Item::Struct(it) => has_derive(&it.attrs, name),
-                Item::Enum(it) => has_derive(&it.attrs, name),
-                _ => false,
-            };
-            let directions = [derives("Serialize"), derives("Deserialize")];
-            let is_encoded = if is_front_end { directions == [true; 2] } else { directions.contains(&true) };
             visit_mut::visit_item_mut(&mut Undress, &mut item);
-            let tokens = text(&item);
-            code.update(&tokens);
             // The keys of the store's own rows are the strings that begin with a dollar sign.
-            let keys = tokens.split("\"$").skip(1).filter_map(|rest| rest.split('"').next());
-            self.entries.extend(keys.filter(|_| !is_front_end).map(|key| format!("key ${key}")));
-            self.add_item(item, is_encoded);
-        }
-        if source.contains(HAND_MADE) {
-            self.entries
-                .push(format!("{name}: code with the digest {}", &hex::encode(code.finalize())[..16]));
+            let tokens = text(&item);
+            let keys = tokens.split("\"$").skip(1).filter_map(|rest| rest.split(['"', '{']).next());
+            self.0.extend(keys.map(|key| format!("key ${key}")));
+            self.0.extend(entry(item));
         }
     }
 
-    fn add_item(&mut self, item: Item, is_encoded: bool) {
-        let entry = match item {
-            Item::Struct(it) if is_encoded => {
-                let is_unit = matches!(it.fields, Fields::Unit);
-                definition(&it.ident, if is_unit { "unit" } else { "struct" }, &it.attrs, it.fields.iter())
-            }
-            // An enum with a `repr` names the tables of a database, or the like.
-            Item::Enum(it) if is_encoded || !it.attrs.is_empty() => {
-                definition(&it.ident, "enum", &it.attrs, it.variants.iter())
-            }
-            Item::Impl(it) if it.trait_.as_ref().is_some_and(|(_, path, _)| is_serde_trait(path)) => {
-                format!("{}: {}", text(&it.self_ty), text(&it))
-            }
-            // One with parameters is shorthand for a result or the like.
-            Item::Type(it) if it.generics.params.is_empty() => {
-                return self.aliases.push((it.ident.to_string(), text(&it.ty)));
-            }
-            _ => return,
-        };
-        self.entries.push(entry);
+    fn has(&self, released: &str) -> bool {
+        let is_enum = released.lines().next().is_some_and(|title| title.ends_with(": enum"));
+        let is_longer = |rest: &str| is_enum && rest.starts_with(PART_SEPARATOR);
+        self.0
+            .iter()
+            .filter_map(|it| it.strip_prefix(released))
+            .any(|rest| rest.is_empty() || is_longer(rest))
     }
+}
 
-    fn finish(mut self) -> String {
-        loop {
-            let named: BTreeSet<_> = self.entries.iter().flat_map(|entry| words(entry)).collect();
-            let used: Vec<_> =
-                self.aliases.extract_if(.., |(name, _)| named.contains(name.as_str())).collect();
-            if used.is_empty() {
-                break;
-            }
-            self.entries.extend(used.into_iter().map(|(name, meaning)| format!("{name}= {meaning}")));
+fn entry(item: Item) -> Option<String> {
+    Some(match item {
+        Item::Struct(it) => {
+            let kind = if matches!(it.fields, Fields::Unit) { "unit" } else { "struct" };
+            let fields = it.fields.iter().filter(|field| !text(field).contains("json_only"));
+            definition(&it.ident, kind, &it.attrs, fields)
         }
-        self.entries.sort();
-        self.entries.dedup();
-        format!("Format {FORMAT}. Written by scripts/new-format.\n\n{}\n", self.entries.join("\n\n"))
-    }
+        Item::Enum(it) => definition(&it.ident, "enum", &it.attrs, it.variants.iter()),
+        Item::Impl(it) if it.trait_.as_ref().is_some_and(|(_, path, _)| is_serde_trait(path)) => {
+            format!("{}: {}", text(&it.self_ty), text(&it))
+        }
+        Item::Type(it) => format!("{}= {}", it.ident, text(&it.ty)),
+        _ => return None,
+    })
 }
 
 fn text(syntax: &impl ToTokens) -> String {
     // Where rustfmt breaks a line, it adds a comma.
     syntax.to_token_stream().to_string().replace(" , }", " }").replace(" ,)", ")")
-}
-
-fn words(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|letter: char| !letter.is_alphanumeric())
-}
-
-fn has_derive(attributes: &[Attribute], name: &str) -> bool {
-    let derives = attributes.iter().filter(|attribute| attribute.path().is_ident("derive"));
-    derives.map(text).any(|list| words(&list).any(|word| word == name))
 }
 
 fn is_serde_trait(path: &syn::Path) -> bool {
@@ -143,61 +95,50 @@ fn definition(
     parts: impl Iterator<Item = impl ToTokens>,
 ) -> String {
     let lines: Vec<_> = attributes.iter().map(text).chain(parts.map(|part| text(&part))).collect();
-    format!("{name}: {kind}\n    {}", lines.join("\n    "))
-}
-
-fn current() -> String {
-    let mut listing = Listing::default();
-    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
-    for entry in fs::read_dir(crates).unwrap().map(Result::unwrap) {
-        let name = entry.file_name().into_string().unwrap();
-        if entry.path().join("src").is_dir() {
-            listing.add_folder(&entry.path().join("src"), FRONT_ENDS.contains(&name.as_str()));
-        }
-    }
-    listing.finish()
+    format!("{name}: {kind}{PART_SEPARATOR}{}", lines.join(PART_SEPARATOR))
 }
 
 #[test]
-fn every_encoded_type_is_as_this_format_has_it() {
-    let (golden, current) = (fs::read_to_string(golden("types.txt")).unwrap(), current());
-    let only_in = |these: &str, those: &str| {
-        let those: BTreeSet<_> = those.split("\n\n").map(str::trim).collect();
-        these.split("\n\n").filter(|entry| !those.contains(entry.trim())).collect::<Vec<_>>().join("\n")
-    };
+fn every_shared_type_of_format_33_is_unchanged() {
+    let mut current = Listing::default();
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
+    for folder in fs::read_dir(crates).unwrap().map(|entry| entry.unwrap().path().join("src")) {
+        current.add_folder(&folder);
+    }
+    let released = fs::read_to_string(golden("33/types.txt")).unwrap();
+    let changed: Vec<_> = released.trim_end().split("\n\n").filter(|entry| !current.has(entry)).collect();
     assert!(
-        golden == current,
-        "Was:\n{}\n\nIs:\n{}\n\n{ADVICE} If only names have, give it --same-bytes.",
-        only_in(&golden, &current),
-        only_in(&current, &golden)
+        changed.is_empty(),
+        "These are no longer as format 33 has them. Append a variant, or add a new type:\n\n{}",
+        changed.join("\n\n")
     );
 }
 
 #[test]
-fn the_listing_changes_with_the_bytes_and_not_with_the_comments() {
+fn a_type_may_only_grow_in_ways_that_keep_its_bytes() {
+    let source = "type Count = u8; const KEY: &str = \"$a\"; enum E { A(Count), B { x: u8, y: u8 } } struct S { z: u8 }";
     let list = |source: &str| {
         let mut listing = Listing::default();
-        listing.add_file("lib.rs", source, false);
-        listing.finish()
+        listing.add_file(source);
+        listing
     };
-    let source = "type Count = u8; const KEY: &str = \"$a\"; #[derive(Serialize)] enum E { A(Count), B { x: u8, y: u8 } }";
-    assert_eq!(
-        list(source),
-        list(&source.replace("enum E {", "pub enum E { /// Why.\n").replace("y: u8", "y: u8,"))
-    );
+    let is_kept = |old, new| list(source).0.iter().all(|entry| list(&source.replace(old, new)).has(entry));
+    for (old, new) in [
+        ("enum E {", "pub enum E { /// Why.\n"),
+        ("y: u8 }", "y: u8, }, C"),
+        ("z: u8", "z: u8, #[serde(default, with = \"json_only\")] w: u8"),
+    ] {
+        assert!(is_kept(old, new), "{new}");
+    }
     for (old, new) in [
         ("= u8", "= u16"),
         ("$a", "$b"),
         ("A(", "Z, A("),
         ("x: u8, y", "y: u8, x"),
+        ("y: u8", "y: u8, w: u8"),
+        ("z: u8", "z: u8, w: u8"),
         ("x:", "#[serde(skip)] x:"),
     ] {
-        assert_ne!(list(source), list(&source.replace(old, new)), "{new}");
+        assert!(!is_kept(old, new), "{new}");
     }
-}
-
-#[test]
-#[ignore = "scripts/new-format runs it"]
-fn write_golden_types() {
-    fs::write(golden("types.txt"), current()).unwrap();
 }

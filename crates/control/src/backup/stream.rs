@@ -6,7 +6,7 @@
 use std::io::{self, BufRead, BufReader, Read};
 
 use seamline_core::limits::FRAME_BYTES_MAX;
-use seamline_core::{FingerprintKey, codec};
+use seamline_core::{FingerprintKey, Format, codec};
 use seamline_store::disk::Store;
 use serde::de::DeserializeOwned;
 
@@ -26,11 +26,9 @@ impl<R: Read> Reader<R> {
         let (mut file, mut line) = (BufReader::new(file), Vec::new());
         (&mut file).take(FIRST_LINE_BYTES_MAX).read_until(b'\n', &mut line)?;
         let line = String::from_utf8_lossy(&line);
-        match line.strip_prefix(TITLE).and_then(|number| number.strip_suffix('\n')?.parse().ok()) {
-            Some(codec::FORMAT) => {}
-            Some(other) => return Err(BackupError::OtherFormat(other)),
-            None => return Err(BackupError::NoBackup),
-        }
+        let number = line.strip_prefix(TITLE).and_then(|rest| rest.strip_suffix('\n')?.parse::<u32>().ok());
+        let number = number.ok_or(BackupError::NoBackup)?;
+        Format::try_from(number).map_err(|_| BackupError::OtherFormat(number))?;
         let mut reader = Self(zstd::Decoder::with_buffer(file)?);
         reader.0.window_log_max(WINDOW_BITS_MAX)?;
         reader.read().map(|label| (reader, label))

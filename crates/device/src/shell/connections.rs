@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::future::pending;
 use std::pin::pin;
 
-use seamline_core::ServerId;
 use seamline_core::protocol::{ToDevice, ToServer};
+use seamline_core::{Format, ServerId};
 use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
@@ -22,7 +22,7 @@ type Halves = (Sender<ToServer>, Receiver<ToDevice>);
 pub(super) enum News {
     /// An attempt has reached its host, or got more of its handshake.
     Connecting,
-    Connected,
+    Connected(Format),
     Message(ToDevice),
     /// Some more of a message that is not yet whole.
     Part,
@@ -95,8 +95,9 @@ impl Connections {
             // One that was closed may have ended first all the same.
             match ended.ok().filter(|(id, _)| self.dialling.remove(id).is_some()) {
                 Some((id, Ok(halves))) => {
+                    let format = halves.0.format();
                     self.open.insert(id, halves);
-                    return (id, News::Connected);
+                    return (id, News::Connected(format));
                 }
                 Some((id, Err(error))) => return (id, News::Failed(error)),
                 None => {}

@@ -11,7 +11,7 @@ use std::time::Duration;
 use seamline_core::protocol::{Bookmark, Cut, Hello, KeyedRow, Progress, ShapeId, Stage, ToDevice, ToServer};
 use seamline_core::rights::{Claim, Right, TopUp};
 use seamline_core::{
-    Edit, Incarnation, LaneId, Moment, Op, Position, RunId, Salt, ServerInfo, Topology, codec,
+    Edit, Format, Incarnation, LaneId, Moment, Op, Position, RunId, Salt, ServerInfo, Topology, codec,
 };
 use seamline_device::*;
 
@@ -256,7 +256,7 @@ impl Bench {
         }
         self.connection = self.dialled.last().unwrap().0;
         self.sent.clear();
-        self.replica.connected(self.now, self.connection);
+        self.replica.connected(self.now, self.connection, Format::LATEST);
         self.poll();
         let [ToServer::Hello(hello)] = &mem::take(&mut self.sent)[..] else {
             panic!("expected just a hello")

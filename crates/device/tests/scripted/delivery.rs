@@ -8,7 +8,7 @@ use seamline_core::limits::{
     VALUE_BYTES_MAX,
 };
 use seamline_core::protocol::{Page, ToDevice, ToServer};
-use seamline_core::{EditionId, Op, Permissions, codec};
+use seamline_core::{EditionId, Format, Op, Permissions, codec};
 use seamline_device::*;
 
 use crate::bench::*;
@@ -87,7 +87,7 @@ fn greeted_with_too_many_runs() -> (Bench, Dot) {
         bench.restart();
     }
     bench.connection = bench.dialled[0].0;
-    bench.replica.connected(bench.now, bench.connection);
+    bench.replica.connected(bench.now, bench.connection, Format::LATEST);
     bench.poll();
     assert!(
         matches!(&bench.sent[..], [ToServer::MoreRuns, ToServer::Hello(it)] if it.runs.len() == RUNS_MAX)

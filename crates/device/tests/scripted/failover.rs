@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seamline_core::protocol::{Goodbye, Page, ToDevice, ToServer};
 use seamline_core::rights::StockChange;
-use seamline_core::{Moment, ServerId, ServerInfo};
+use seamline_core::{Format, Moment, ServerId, ServerInfo};
 use seamline_device::*;
 
 use crate::bench::*;
@@ -250,7 +250,7 @@ fn a_server_that_was_only_asked_the_way_is_believed_only_if_it_names_other_hosts
             assert!(bench.now.0 < Duration::from_secs(600), "it never asks another server the way");
         }
         bench.connection = bench.dialled.last().unwrap().0;
-        bench.replica.connected(bench.now, bench.connection);
+        bench.replica.connected(bench.now, bench.connection, Format::LATEST);
         bench.poll();
         topology.version = 3;
         topology

@@ -8,7 +8,7 @@ use futures::future::{join_all, try_join_all};
 use seamline_control::{
     BackupAnswer, BackupError, BackupRequest, Census, Course, Label, Overview, Piece, Shortfall, Writer,
 };
-use seamline_core::{Scope, ServerId, codec};
+use seamline_core::{Format, Scope, ServerId, codec};
 use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
 use tokio::time::{Instant, sleep};
 
@@ -87,7 +87,8 @@ pub async fn take_backup(
     census.hold_against(&course);
     let shortfall = judge(&census)?;
 
-    let mut writer = Writer::create(path, &label)?;
+    let format = lines.values().map(|line| line.calls.format()).max().unwrap_or(Format::LATEST);
+    let mut writer = Writer::create(path, format, &label)?;
     while !course.requests().is_empty() {
         let pages = exchange(&mut course, &mut lines).await?;
         pages.iter().try_for_each(|page| writer.write(page))?;

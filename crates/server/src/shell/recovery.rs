@@ -67,7 +67,8 @@ impl Recovery {
             clippy::disallowed_methods,
             reason = "this is where the state machine's randomness comes from"
         )]
-        let settings = Settings { seed: rand::random(), ..self.settings.clone() };
+        let settings =
+            Settings { seed: rand::random(), format: self.directory.format(), ..self.settings.clone() };
         let (server, log) = StorePart::start(settings, disk, self.clock.now())?;
         self.settings.found = false;
         self.report.trouble = None;
@@ -80,6 +81,10 @@ impl Recovery {
             }
         }
         Ok((server, log, syncers))
+    }
+
+    pub fn directory(&mut self) -> &mut DataDirectory {
+        &mut self.directory
     }
 
     pub fn report(&self) -> &DiskReport {

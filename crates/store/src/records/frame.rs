@@ -8,8 +8,9 @@
 //! a record in some body is not taken for one.
 
 use crc32c::{crc32c, crc32c_append};
-use seamline_core::codec::FORMAT;
 
+/// The version of this layout.
+pub(super) const VERSION: u32 = 33;
 pub(super) const HEADER_BYTES: usize = 20;
 pub(super) const FRAME_BYTES: usize = 12;
 
@@ -27,7 +28,7 @@ pub(super) enum Found<'a> {
 }
 
 pub(super) fn header(previous_length: u64) -> Vec<u8> {
-    let body = [&FORMAT.to_le_bytes()[..], &previous_length.to_le_bytes()].concat();
+    let body = [&VERSION.to_le_bytes()[..], &previous_length.to_le_bytes()].concat();
     let length = (body.len() as u32).to_le_bytes();
     [&length[..], &crc32c_append(crc32c(&length), &body).to_le_bytes(), &body].concat()
 }
@@ -39,7 +40,7 @@ pub(super) fn read_header(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
     let (version, rest) = body.split_first_chunk()?;
     let version = u32::from_le_bytes(*version);
-    let is_whole = version != FORMAT || rest.len() == size_of::<u64>();
+    let is_whole = version != VERSION || rest.len() == size_of::<u64>();
     (is_whole && crc32c_append(crc32c(length), body).to_le_bytes() == *checksum).then_some((version, rest))
 }
 

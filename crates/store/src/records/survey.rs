@@ -5,8 +5,6 @@
 
 use std::ops::Range;
 
-use seamline_core::codec::FORMAT;
-
 use super::frame::{self, FRAME_BYTES, Found, HEADER_BYTES, Spot};
 use super::{Place, Replayed};
 use crate::disk::{DiskError, Result, Volume};
@@ -71,7 +69,7 @@ impl Survey {
             self.is_after_loss |= !self.lengths.is_empty() || bytes.len() < HEADER_BYTES;
             return Ok(());
         };
-        if version != FORMAT {
+        if version != frame::VERSION {
             return Err(DiskError::UnknownVersion(volume, version));
         }
         let follows =

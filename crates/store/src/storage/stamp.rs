@@ -3,7 +3,7 @@
 //! It has a checksum, because the cures differ: another release's or another server's data must be left alone, while
 //! a damaged stamp can be deleted. Its own layout must never change, since every release has to read it.
 
-use seamline_core::codec::FORMAT;
+use seamline_core::Format;
 
 use super::DirectoryError;
 
@@ -19,15 +19,14 @@ pub(super) fn text(format: u32, owner: &str) -> String {
     format!("{lines}checksum {:08x}\n", crc32c::crc32c(lines.as_bytes()))
 }
 
-pub(super) fn check(stamp: &str, claimant: &str) -> Result<(), DirectoryError> {
-    match parse(stamp) {
-        None => Err(DirectoryError::DamagedStamp(claimant.to_owned())),
-        Some((format, _)) if format != FORMAT => Err(DirectoryError::OtherFormat(format)),
-        Some((_, owner)) if owner != claimant => {
-            Err(DirectoryError::WrongOwner { owner: owner.to_owned(), claimant: claimant.to_owned() })
-        }
-        Some(_) => Ok(()),
+/// The format of a stamp that `claimant` may use.
+pub(super) fn check(stamp: &str, claimant: &str) -> Result<Format, DirectoryError> {
+    let (number, owner) = parse(stamp).ok_or_else(|| DirectoryError::DamagedStamp(claimant.to_owned()))?;
+    let format = Format::try_from(number).map_err(|_| DirectoryError::OtherFormat(number))?;
+    if owner != claimant {
+        return Err(DirectoryError::WrongOwner { owner: owner.to_owned(), claimant: claimant.to_owned() });
     }
+    Ok(format)
 }
 
 /// The format and the owner of a stamp that is intact.
@@ -42,16 +41,14 @@ fn parse(stamp: &str) -> Option<(u32, &str)> {
 mod tests {
     use super::*;
 
-    /// A known bug, limits-15.
     #[test]
-    #[should_panic(expected = "there is no upgrade")]
     fn the_data_of_the_format_before_is_taken() {
-        check(&text(FORMAT - 1, "server 1"), "server 1").expect("there is no upgrade");
+        assert_eq!(check(&text(33, "server 1"), "server 1").unwrap(), Format::V33);
     }
 
     #[test]
     fn damage_is_never_taken_for_another_format_or_owner() {
-        let intact = text(FORMAT, "server 1").into_bytes();
+        let intact = text(Format::LATEST.into(), "server 1").into_bytes();
         for at in 0..intact.len() {
             let flipped =
                 (0..8).map(|bit| [&intact[..at], &[intact[at] ^ 1 << bit], &intact[at + 1..]].concat());
@@ -64,7 +61,7 @@ mod tests {
 
     #[test]
     fn an_earlier_or_a_later_format_is_named() {
-        for format in [FIRST_FORMAT, FORMAT - 1, FORMAT + 1] {
+        for format in [FIRST_FORMAT, u32::from(Format::OLDEST) - 1, u32::from(Format::LATEST) + 1] {
             let verdict = check(&text(format, "server 1"), "server 1");
             assert!(matches!(verdict, Err(DirectoryError::OtherFormat(found)) if found == format));
         }

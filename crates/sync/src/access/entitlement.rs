@@ -9,7 +9,9 @@ use std::time::Duration;
 use seamline_cluster::{Current, Ruling};
 use seamline_core::protocol::{Bar, Goodbye};
 use seamline_core::rights::Enrolment;
-use seamline_core::{Edit, EditionId, Forbidden, Identity, Issuance, Moment, Op, SealedEdition, key};
+use seamline_core::{
+    Edit, EditionId, Forbidden, Identity, Issuance, Moment, Negotiated, Op, SealedEdition, key,
+};
 use seamline_store::disk;
 
 use super::provenance::{Proof, Provenance, enrolment_of};
@@ -27,6 +29,8 @@ pub struct Presented {
     pub unix_s: u64,
     /// None where devices have no keys, as in a simulator.
     pub provenance: Option<Provenance>,
+    /// The format of the link that it came on.
+    pub link: Negotiated,
 }
 
 /// Whether the rulings let a token be traded for a certificate. A revoked device that has enrolled may ask again with
@@ -91,7 +95,7 @@ impl Entitlement {
         identity: &Identity,
         current: &Current,
     ) -> disk::Result<Option<Enrolment>> {
-        let Presented { issuance, unix_s, provenance } = self.presented;
+        let Presented { issuance, unix_s, provenance, .. } = self.presented;
         provenance.map_or(Ok(None), |it| it.news(identity, (issuance, unix_s), current))
     }
 

@@ -92,7 +92,7 @@ impl Port {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();
-        config.alpn_protocols = vec![seamline_link::protocol().into()];
+        config.alpn_protocols = vec![seamline_link::protocol(seamline_core::Format::LATEST)];
         let (acceptor, connector) = (Acceptor::new(&identity)?, Arc::new(config).into());
         Ok(Self { runtime, listener, authority, identity, acceptor, connector, token })
     }

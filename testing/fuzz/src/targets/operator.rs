@@ -2,7 +2,8 @@
 
 use std::io::Write;
 
-use seamline_core::codec::{FORMAT, decode, encode};
+use seamline_core::Format;
+use seamline_core::codec::{decode, encode};
 use seamline_core::protocol::Read;
 use seamline_core::{ServerId, ServerInfo};
 use seamline_server::{
@@ -110,7 +111,7 @@ fn backup(input: &[u8]) {
 }
 
 fn file_of(contents: &[u8]) -> std::io::Result<Vec<u8>> {
-    let mut stream = zstd::Encoder::new(format!("seamline backup, format {FORMAT}\n").into_bytes(), 1)?;
+    let mut stream = zstd::Encoder::new(format!("seamline backup, format {}\n", Format::LATEST).into_bytes(), 1)?;
     stream.include_checksum(true)?;
     stream.write_all(contents)?;
     stream.finish()

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use seamline_core::{Identity, Moment, ServerId};
+use seamline_core::{Format, Identity, Moment, ServerId};
 use seamline_device::{Output, Replica, Setup, Storage, Witness, salvage_records};
 use seamline_server::SessionId;
 
@@ -128,7 +128,7 @@ impl Handheld {
         let connection = |session| network.wire(session).connection;
         match arrival {
             Arrival::FromServer(session, message) => replica.receive(now, connection(session), message),
-            Arrival::Opened(session) => replica.connected(now, connection(session)),
+            Arrival::Opened(session) => replica.connected(now, connection(session), Format::LATEST),
             Arrival::Closed(session) => {
                 replica.disconnected(now, connection(session), "the connection ended")
             }

@@ -1,7 +1,7 @@
 //! One server's machine: its disk, and the process if it is running.
 
 use seamline_core::protocol::{Goodbye, Read, ToDevice};
-use seamline_core::{Identity, LaneId, Moment, Scope, ServerId};
+use seamline_core::{Format, Identity, LaneId, Moment, Scope, ServerId};
 use seamline_server::{Action, Event, Finding, Inquiry, Server, Settings, Status, Tuning};
 
 use super::Result;
@@ -35,6 +35,7 @@ impl Host {
             topology,
             found: self.starts == 0,
             seed,
+            format: Format::LATEST,
             fingerprint_key: Default::default(),
             tuning: self.tuning.clone(),
         };

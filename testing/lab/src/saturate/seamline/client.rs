@@ -11,6 +11,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use seamline_core::Format;
 use seamline_core::Moment;
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_device::{BasketId, ConnectionId, Event, Output, Replica, Setup, Signal, Token};
@@ -148,7 +149,7 @@ impl Client {
         match outcome {
             Ok(halves) => {
                 self.link = Some((connection, halves));
-                self.replica.connected(self.now(), connection);
+                self.replica.connected(self.now(), connection, Format::LATEST);
             }
             Err(error) => self.replica.disconnected(self.now(), connection, &error.to_string()),
         }
