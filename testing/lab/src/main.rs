@@ -12,7 +12,7 @@ use seamline_lab::machine::{Cores, Nursery, find_seamline};
 use seamline_lab::plan::{DEFAULT_FIRST_PORT, Plan};
 use seamline_lab::report;
 use seamline_lab::saturate::{self, Bench};
-use seamline_lab::workload::{Workload, draw_faults};
+use seamline_lab::workload::{OwnDisks, Workload, draw_faults};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -114,6 +114,9 @@ struct WorkloadChoice {
     /// Give tills and gates the roles in docs/roles.toml, whatever the workload says
     #[arg(long)]
     shipped_roles: bool,
+    /// Give every process its own disk, whose syncs take 10 ms on a device and 0.5 ms on a server, whatever the workload says
+    #[arg(long)]
+    own_disks: bool,
 }
 
 #[derive(Args)]
@@ -203,6 +206,9 @@ impl WorkloadChoice {
         let mut workload = Workload::read(&self.file)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
         workload.fleet.shipped_roles |= self.shipped_roles;
+        if self.own_disks {
+            workload.disks = OwnDisks::USUAL;
+        }
         if self.random_faults {
             workload.faults = draw_faults(&workload, workload.seed);
         }

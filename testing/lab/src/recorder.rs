@@ -113,8 +113,9 @@ impl Recorder {
             Harm::Split => FaultKind::Split,
             Harm::Clock { .. } => FaultKind::Clock,
             Harm::SlowLink { .. } if !harm.cuts_off() => FaultKind::SlowLink,
-            Harm::Isolate | Harm::SlowLink { .. } => FaultKind::Isolate,
+            Harm::Isolate | Harm::Uplink | Harm::SlowLink { .. } => FaultKind::Isolate,
             Harm::DiskFull => FaultKind::DiskFull,
+            Harm::SlowDisk { .. } => FaultKind::SlowDisk,
         };
         let remark = if is_healed { Remark::Healed { target, kind } } else { Remark::Fault { target, kind } };
         self.add(file, Entry::Remark(Box::new(remark)));

@@ -38,6 +38,8 @@ pub struct HostTimings {
     /// Each fault's targets on all hosts, by the fault's index.
     pub targets: Vec<Vec<Node>>,
     pub stranded: Vec<Stranded>,
+    /// From the end of each split until each server that this host asked was level.
+    pub levelling_s: Vec<f64>,
     pub samples: Vec<HostSample>,
     pub servers: Vec<ServerTimings>,
     pub devices: Vec<DeviceTimings>,
@@ -50,6 +52,8 @@ pub struct HostSample {
     pub lab_cpu_s: f64,
     pub machine_cpu_s: f64,
     pub machine_written_bytes: f64,
+    /// What its proxy has carried between servers.
+    pub link_bytes: f64,
     /// Only of the deliveries since the sample before.
     pub proxy_lateness: Lateness,
 }
@@ -73,6 +77,10 @@ pub struct DeviceTimings {
     pub exits: Vec<Exit>,
     /// CPU time used while traffic ran.
     pub cpu_s: f64,
+    /// Its durable writes in that time.
+    pub syncs: f64,
+    /// What it wrote to files in that time.
+    pub written_bytes: f64,
     /// Its share of memory when traffic stopped, if it was running.
     pub proportional_bytes: Option<u64>,
 }
@@ -203,6 +211,8 @@ impl DeviceTimings {
             spells,
             exits,
             cpu_s: 0.0,
+            syncs: 0.0,
+            written_bytes: 0.0,
             proportional_bytes: None,
         }
     }

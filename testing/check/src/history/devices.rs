@@ -104,9 +104,9 @@ impl Device {
 
     /// Whether it is still unable to sync at the end of the record.
     pub fn is_away(&self) -> bool {
-        self.faults
-            .iter()
-            .any(|kind| !matches!(kind, FaultKind::Clock | FaultKind::SlowLink | FaultKind::Split))
+        self.faults.iter().any(|kind| {
+            !matches!(kind, FaultKind::Clock | FaultKind::SlowLink | FaultKind::SlowDisk | FaultKind::Split)
+        })
     }
 
     /// Whether the process of `run` stopped, or may have, before the record did.

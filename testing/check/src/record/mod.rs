@@ -111,6 +111,8 @@ pub enum FaultKind {
     SlowLink,
     /// Its disk takes no more writes.
     DiskFull,
+    /// Its durable writes are slow.
+    SlowDisk,
 }
 
 /// A line of a sale, as a device's answers and reads give it.

@@ -53,6 +53,10 @@ pub struct ServerSample {
     pub at_s: f64,
     /// The CPU time of all its runs so far.
     pub cpu_s: f64,
+    /// How many durable writes they have made.
+    pub syncs: u64,
+    /// What they have written to files.
+    pub written_bytes: u64,
     /// How long all its runs so far were ready but had no core, if the kernel says.
     pub starvation: Option<Starvation>,
     /// How many times it had been started.
@@ -223,6 +227,8 @@ impl Server {
         let sample = ServerSample {
             at_s,
             cpu_s: process.cpu_time().as_secs_f64(),
+            syncs: process.syncs(),
+            written_bytes: process.written_bytes(),
             starvation,
             run: self.runs,
             status,

@@ -55,7 +55,7 @@ pub enum Order {
 /// A running device. Dropping this kills it.
 pub struct DeviceHandle {
     pub index: DeviceIndex,
-    name: String,
+    pub name: String,
     orders: mpsc::Sender<Order>,
     task: AbortOnDropHandle<Result<DeviceTimings>>,
 }

@@ -12,7 +12,6 @@ use futures::{FutureExt, StreamExt};
 use super::Host;
 use crate::device::{DeviceHandle, Order};
 use crate::machine::Blow;
-use crate::timings::Stranded;
 use crate::workload::{Cause, Harm, Target, Workload};
 use crate::world::{Device, Node, ServerIndex, ServerLoad};
 
@@ -32,9 +31,9 @@ enum Cue {
 }
 
 impl Host {
-    /// Runs until traffic stops and the faults that end have ended. Returns each fault's targets, and
-    /// what was stranded with them.
-    pub(super) async fn direct(&self, earliest_start_unix_s: f64) -> Result<(Vec<Vec<Node>>, Vec<Stranded>)> {
+    /// Runs until traffic stops and the faults that end have ended. Notes each fault's targets, what was
+    /// stranded with them, and how soon the servers were level after each split.
+    pub(super) async fn direct(&mut self, earliest_start_unix_s: f64) -> Result<()> {
         let (world, clock) = (&self.venue.world, &self.venue.clock);
         let cues = cues(&world.workload);
         let early_s = cues.first().map_or(0.0, |&(at_s, _)| (-at_s).max(0.0));
@@ -56,9 +55,13 @@ impl Host {
         let (cut_off, absences) = mpsc::unbounded();
         let finding = absences.map(|(index, nodes)| self.find_stranded(index, nodes));
         let finding = finding.buffer_unordered(world.workload.faults.len().max(1)).concat().map(Ok);
-        let (targets, stranded, (), ()) =
-            tokio::try_join!(self.follow(cues, cut_off), finding, traffic, self.keep_tally())?;
-        Ok((targets, stranded))
+        let levelling = self.time_levelling().map(Ok);
+        let (targets, stranded, levelling_s, (), ()) =
+            tokio::try_join!(self.follow(cues, cut_off), finding, levelling, traffic, self.keep_tally())?;
+        self.timings.targets = targets;
+        self.timings.stranded = stranded;
+        self.timings.levelling_s = levelling_s;
+        Ok(())
     }
 
     /// Adds up all hosts' movements of stock, in each second of traffic.

@@ -6,6 +6,8 @@ mod backlog;
 mod board;
 mod closing;
 mod director;
+mod disks;
+mod levelling;
 mod loader;
 mod progress;
 mod setup;
@@ -30,6 +32,7 @@ use crate::timings::HostTimings;
 use crate::workload::Harm;
 use crate::world::{Device, DeviceIndex, Node, Tally, World};
 use board::Board;
+use disks::Disks;
 pub(crate) use progress::Count;
 use progress::Progress;
 
@@ -69,7 +72,7 @@ pub(crate) struct Venue {
     pub progress: Progress,
     network: Network,
     nursery: Arc<Nursery>,
-    scratch: PathBuf,
+    disks: Disks,
     exposures: BTreeMap<Node, Exposure>,
 }
 
@@ -122,7 +125,7 @@ impl Share {
             tally: Tally::default(),
             progress: Progress::new(),
             nursery,
-            scratch: self.scratch.clone(),
+            disks: Disks::new(&self.scratch)?,
             world,
             clock,
             network,
@@ -158,8 +161,9 @@ impl Share {
     fn keep_logs(&self, venue: &Venue) -> Result<()> {
         let folder = self.record.join("logs");
         fs::create_dir_all(&folder)?;
-        for name in venue.world.fleet.nodes().map(|node| venue.world.fleet.name_of(node)) {
-            let log = self.scratch.join(&name).join("log");
+        for node in venue.world.fleet.nodes() {
+            let name = venue.world.fleet.name_of(node);
+            let log = venue.disks.directory(&venue.world, node).join("log");
             if log.metadata().is_ok_and(|log| log.len() > 0) {
                 fs::copy(log, folder.join(format!("{name}.log")))?;
             }
@@ -172,13 +176,13 @@ impl Host {
     async fn run(mut self, earliest_start_unix_s: f64) -> Result<HostTimings> {
         self.set_up().await?;
         self.timings.setup_s = self.venue.progress.elapsed_s();
-        (self.timings.targets, self.timings.stranded) = self.direct(earliest_start_unix_s).await?;
+        self.direct(earliest_start_unix_s).await?;
         self.close().await?;
         self.timings.closing_s = self.venue.clock.now_s() - self.venue.world.workload.duration_s;
 
         let left_over = self.board.measure_offset(&self.venue.clock).await?;
         self.timings.clock_uncertainty_s = left_over.offset_s.abs() + left_over.uncertainty_s;
-        if machine::is_in_memory(&self.venue.scratch) {
+        if self.venue.disks.has_free_syncs(&self.venue.world) {
             self.timings.reductions.push("the disks were in memory, where a sync costs nothing".into());
         }
         if self.venue.proxy.failed_accepts() > 0 {
@@ -207,8 +211,9 @@ impl Venue {
 
     /// Makes a process's directory, ready for whichever faults may strike it.
     pub fn process(&self, node: Node) -> Result<Process> {
-        let directory = self.scratch.join(self.world.fleet.name_of(node));
-        let exposure = self.exposures.get(&node).cloned().unwrap_or_default();
+        let directory = self.disks.directory(&self.world, node);
+        let mut exposure = self.exposures.get(&node).cloned().unwrap_or_default();
+        exposure.disk = Some(self.disks.disk(&self.world, node)?);
         Process::new(Arc::clone(&self.nursery), &self.cluster.seamline, directory, exposure)
     }
 }

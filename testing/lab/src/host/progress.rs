@@ -75,6 +75,7 @@ impl Venue {
             lab_cpu_s: usage::cpu_time(std::process::id())?.as_secs_f64(),
             machine_cpu_s: usage::machine_cpu_time()?.as_secs_f64(),
             machine_written_bytes: usage::machine_written_bytes()? as f64,
+            link_bytes: self.proxy.link_bytes() as f64,
             proxy_lateness: self.proxy.take_lateness(),
         })
     }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_check::record::Remark;
@@ -29,6 +29,11 @@ const CATALOG_REQUESTS_IN_FLIGHT: usize = 2;
 impl Host {
     pub(super) async fn set_up(&mut self) -> Result<()> {
         self.start_servers().await?;
+        let is_counted = |server: &ServerHandle| server.sample().is_some_and(|sample| sample.syncs > 0);
+        ensure!(
+            self.servers.iter().all(is_counted),
+            "the lab sees no server's syncs: is seamline linked statically?"
+        );
         self.board.meet("servers").await?;
 
         self.venue.say("creating the catalog");

@@ -1,6 +1,7 @@
 //! Real processes on this machine: starting them, harming them from outside, and measuring what they use.
 
 mod cores;
+mod disk;
 mod nursery;
 mod process;
 mod starvation;
@@ -13,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use cores::Cores;
+pub use disk::{Disk, DiskLibrary, DiskModel};
 pub use nursery::Nursery;
 pub use process::{Exposure, Process};
 pub use starvation::{Starvation, StarvationMeter};

@@ -16,19 +16,22 @@ use nix::sys::personality::{self, Persona};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit, setpriority_process};
 use tokio::task::spawn_blocking;
 
-use super::{Cores, Nursery, copy_tree, usage};
+use super::disk::CONTROL_VARIABLE;
+use super::{Cores, Disk, Nursery, copy_tree, usage};
 
 const REAL_TIME: &str = "SEAMLINE_REAL_TIME";
 /// The lowest priority. At a tenth of the ordinary weight, a few ready devices on each core still kept the proxy waiting.
 const NICEST: i32 = 19;
 
-/// What a process must be started with, so that faults can reach it later. Most need neither.
+/// What a process must be started with, so that faults can reach it later. Most need only the disk.
 #[derive(Debug, Clone, Default)]
 pub struct Exposure {
     /// The libfaketime to preload, if its clock may be skewed.
     pub libfaketime: Option<PathBuf>,
     /// Whether its disk may fill.
     pub to_full_disk: bool,
+    /// What slows and counts its durable writes.
+    pub disk: Option<Disk>,
 }
 
 /// A program with a directory of its own. It is killed when dropped.
@@ -44,6 +47,8 @@ pub struct Process {
     is_disk_full: bool,
     /// The CPU time of its runs that have ended.
     earlier_cpu: Duration,
+    /// What those runs wrote to a real disk.
+    earlier_written_bytes: u64,
 }
 
 impl Process {
@@ -66,6 +71,7 @@ impl Process {
             child: None,
             is_disk_full: false,
             earlier_cpu,
+            earlier_written_bytes: 0,
         };
         if process.exposure.libfaketime.is_some() {
             process.skew_clock(0.0)?;
@@ -141,11 +147,20 @@ impl Process {
             command = Command::new("sh");
             command.args(["-c", &format!("trap '' XFSZ; {limit} exec \"$0\" \"$@\"")]).arg(&self.program);
         }
+        let mut preloaded = OsString::new();
+        if let Some(disk) = &self.exposure.disk {
+            preloaded.push(&disk.library);
+            command.env(CONTROL_VARIABLE, &disk.control);
+        }
         if let Some(libfaketime) = &self.exposure.libfaketime {
-            command.env("LD_PRELOAD", libfaketime).env("FAKETIME_TIMESTAMP_FILE", self.path("clock"));
+            preloaded.extend([":".as_ref(), libfaketime.as_os_str()]);
+            command.env("FAKETIME_TIMESTAMP_FILE", self.path("clock"));
             // Setting a real clock never moves the monotonic one.
             command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("FAKETIME_FORCE_MONOTONIC_FIX", "0");
             command.env("FAKETIME_CACHE_DURATION", "1");
+        }
+        if !preloaded.is_empty() {
+            command.env("LD_PRELOAD", preloaded);
         }
         if self.is_real_time {
             // An older binary would refuse the option. The caller's own choice stands.
@@ -158,10 +173,12 @@ impl Process {
     /// How the run ended, if it has ended by itself. It can then be started again.
     pub fn exited(&mut self) -> Option<ExitStatus> {
         let id = self.id()?;
-        // Once it has been waited for, its CPU time can no longer be read.
+        // Once it has been waited for, what it has used can no longer be read.
         let cpu = usage::cpu_time(id);
+        let written_bytes = usage::written_bytes(id);
         let status = self.child.as_mut()?.try_wait().ok()??;
         self.earlier_cpu += cpu.unwrap_or_default();
+        self.earlier_written_bytes += written_bytes.unwrap_or_default();
         self.forget(id);
         Some(status)
     }
@@ -189,6 +206,11 @@ impl Process {
                 .context("cannot limit file sizes")?;
         }
         Ok(())
+    }
+
+    /// Has its durable writes take another time than usual, or with none the usual time again.
+    pub fn slow_disk(&self, sync_time: Option<Duration>) -> Result<()> {
+        Ok(self.exposure.disk.as_ref().context("its disk cannot be slowed")?.slow_down(sync_time)?)
     }
 
     /// Sets its wall clock's offset from the true time. It takes effect within a second.
@@ -229,6 +251,18 @@ impl Process {
     /// The CPU time of all its runs so far.
     pub fn cpu_time(&self) -> Duration {
         self.earlier_cpu + self.id().and_then(usage::cpu_time).unwrap_or_default()
+    }
+
+    /// How many durable writes all its runs have made so far.
+    pub fn syncs(&self) -> u64 {
+        self.exposure.disk.as_ref().and_then(|disk| disk.syncs().ok()).unwrap_or(0)
+    }
+
+    /// How much all its runs have written to files so far.
+    pub fn written_bytes(&self) -> u64 {
+        let in_memory = self.exposure.disk.as_ref().and_then(|disk| disk.bytes_written_in_memory().ok());
+        let on_disk = self.id().and_then(usage::written_bytes);
+        self.earlier_written_bytes + on_disk.unwrap_or(0) + in_memory.unwrap_or(0)
     }
 
     /// The end of its log, to explain a failure.

@@ -99,6 +99,13 @@ impl Supervisor {
             Some(Harm::DiskFull) => {
                 self.process.set_disk_full(self.is_under(|harm| harm == Harm::DiskFull))?
             }
+            Some(Harm::SlowDisk { .. }) => {
+                let sync_times = self.harms.values().filter_map(|harm| match harm {
+                    Harm::SlowDisk { sync_ms } => Some(Duration::from_secs_f64(sync_ms / 1e3)),
+                    _ => None,
+                });
+                self.process.slow_disk(sync_times.max())?;
+            }
             Some(Harm::Clock { .. }) => {
                 let skew_s = |harm: &Harm| if let Harm::Clock { skew_s } = *harm { skew_s } else { 0.0 };
                 self.process.skew_clock(self.harms.values().map(skew_s).sum())?;

@@ -32,6 +32,11 @@ pub fn machine_written_bytes() -> Option<u64> {
     Some(u64::try_from(*procfs::vmstat().ok()?.get("pgpgout")?).ok()? << 10)
 }
 
+/// How much a process has written to real disks, in whole pages.
+pub fn written_bytes(id: u32) -> Option<u64> {
+    Some(Process::new(id as i32).ok()?.io().ok()?.write_bytes)
+}
+
 /// The most memory that a process has had resident at once.
 pub fn peak_resident_bytes(id: u32) -> Option<u64> {
     Some(Process::new(id as i32).ok()?.status().ok()?.vmhwm? << 10)

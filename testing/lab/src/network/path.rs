@@ -62,6 +62,7 @@ impl Path {
                 let [one, other] = self.ends.map(|end| nodes.contains(&end));
                 match *harm {
                     Harm::Isolate => conditions.is_cut |= one || other,
+                    Harm::Uplink => conditions.is_cut |= one != other,
                     Harm::Split => {
                         conditions.is_cut |= one != other && self.ends.iter().all(|end| end.is_server())
                     }

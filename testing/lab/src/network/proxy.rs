@@ -50,6 +50,8 @@ struct Directory {
     failed_accepts: AtomicU64,
     lateness: LatenessMeter,
     delivered_bytes: HashMap<Node, AtomicU64>,
+    /// What went between servers, which is not in `delivered_bytes`.
+    link_bytes: AtomicU64,
 }
 
 impl Proxy {
@@ -68,6 +70,7 @@ impl Proxy {
         let directory = Arc::new(Directory {
             nodes: network.fleet.nodes().map(|node| (network.fleet.name_of(node), node)).collect(),
             delivered_bytes: network.fleet.nodes().map(|node| (node, AtomicU64::new(0))).collect(),
+            link_bytes: AtomicU64::new(0),
             failed_accepts: AtomicU64::new(0),
             lateness: LatenessMeter::new(),
             network,
@@ -78,6 +81,11 @@ impl Proxy {
         let (keep_running, dropped) = oneshot::channel();
         std::thread::spawn(move || runtime.block_on(dropped));
         Ok(Self { address, directory, _keep_running: keep_running })
+    }
+
+    /// How much it has carried between servers.
+    pub fn link_bytes(&self) -> u64 {
+        self.directory.link_bytes.load(Ordering::Relaxed)
     }
 
     /// How often it could not take a connection, for want of descriptors. No workload asks for that fault.
@@ -142,12 +150,13 @@ async fn carry(mut client: TcpStream, directory: Arc<Directory>) -> Result<()> {
 
     let (from_client, to_client) = client.split();
     let (from_server, to_server) = server.split();
-    let Directory { lateness, delivered_bytes, .. } = &*directory;
+    let Directory { lateness, delivered_bytes, link_bytes, .. } = &*directory;
+    let count_for = |receiver: Node| if from.is_server() { link_bytes } else { &delivered_bytes[&receiver] };
     // Nothing in the store half-closes, so one end's close ends the connection. Waiting for an overloaded
     // server to close its end too would pile up descriptors just when its devices are all redialling.
     tokio::select! {
-        () = relay(from_client, to_server, path.clone(), lateness, &delivered_bytes[&to]) => Ok(()),
-        () = relay(from_server, to_client, path, lateness, &delivered_bytes[&from]) => Ok(()),
+        () = relay(from_client, to_server, path.clone(), lateness, count_for(to)) => Ok(()),
+        () = relay(from_server, to_client, path, lateness, count_for(from)) => Ok(()),
     }
 }
 

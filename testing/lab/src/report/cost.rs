@@ -68,12 +68,16 @@ pub(super) fn hosts_total(run: &Run, total: fn(&HostSample) -> f64, span: &Range
         .sum()
 }
 
+pub(super) fn confirmed_sales(run: &Run) -> f64 {
+    let is_sale = |kind| matches!(kind, Kind::Sale | Kind::Flash(_) | Kind::Backlog);
+    run.actions().filter(|(_, action)| is_sale(action.kind) && action.is_confirmed()).count() as f64
+}
+
 fn add_cpu(run: &Run, report: &mut Report) {
     let traffic = 0.0..run.duration_s();
-    let is_sale = |kind| matches!(kind, Kind::Sale | Kind::Flash(_) | Kind::Backlog);
-    let sales = run.actions().filter(|(_, action)| is_sale(action.kind) && action.is_confirmed()).count();
     let servers_s: Option<f64> = run.servers.iter().map(|server| server_cpu_s(server, &traffic)).sum();
-    report.server_cpu_us_per_sale = Figure(servers_s.and_then(|cpu_s| ratio(cpu_s * 1e6, sales as f64)));
+    report.server_cpu_us_per_sale =
+        Figure(servers_s.and_then(|cpu_s| ratio(cpu_s * 1e6, confirmed_sales(run))));
 
     let mut note_cores =
         |key: &str, cpu_s: Option<f64>| report.note_figure(key, cpu_s.map(|cpu_s| cpu_s / run.duration_s()));

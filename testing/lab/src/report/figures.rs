@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use super::{Arrivals, Run, catch_up, cost, legs, refusals, sold_out, strain, tills, timeline};
+use super::{Arrivals, Run, catch_up, cost, effort, legs, refusals, sold_out, strain, tills, timeline};
 use crate::workload::Bound;
 
 /// A run in which fewer actions than this were issued on time says more about the lab than about the store.
@@ -21,6 +21,7 @@ pub struct Report {
     pub rules_never_exercised: Option<usize>,
     pub issued_on_time: Figure,
     pub reduced: bool,
+    pub disks: String,
     pub edits_per_s: Figure,
     pub tap_to_answer_p99_ms: Figure,
     pub live_answer_p99_ms: Figure,
@@ -46,8 +47,14 @@ pub struct Report {
     pub bystander_p99_rise_ms: Figure,
     pub backlog_received_s: Figure,
     pub backlog_visible_s: Figure,
+    pub device_moves: u64,
+    pub servers_level_s: Figure,
     pub metadata_bytes_per_group: Figure,
     pub server_cpu_us_per_sale: Figure,
+    pub server_written_bytes_per_sale: Figure,
+    pub link_bytes_per_sale: Figure,
+    pub device_syncs_per_action: Figure,
+    pub device_cpu_us_per_row: Figure,
     pub server_rss_mb: Figure,
     pub device_pss_mb: Figure,
     pub server_starved_share: Figure,
@@ -91,6 +98,7 @@ impl Report {
         refusals::add_figures(run, arrivals, &mut report);
         catch_up::add_figures(run, &mut report);
         cost::add_figures(run, &mut report);
+        effort::add_figures(run, &mut report);
         strain::add_figures(run, &mut report);
         timeline::add_figures(run, arrivals, &mut report);
         report
@@ -131,7 +139,7 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (key, value) in self.headlines().filter(|(_, value)| !value.is_null()) {
-            writeln!(formatter, "  {key:<26} {}", show(&value))?;
+            writeln!(formatter, "  {key:<30} {}", show(&value))?;
         }
         if self.issued_on_time.0.is_some_and(|share| share < ISSUED_ON_TIME_MIN) {
             writeln!(formatter, "THE FIGURES DO NOT COUNT: under 99% of actions were issued on time")?;

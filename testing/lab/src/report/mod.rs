@@ -8,6 +8,7 @@ mod catch_up;
 mod chart;
 mod cost;
 mod due;
+mod effort;
 mod figures;
 mod legs;
 mod page;

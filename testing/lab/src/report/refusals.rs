@@ -97,12 +97,12 @@ fn refused_share<'a>(
 }
 
 fn add_fill(run: &Run, requests: &[Request], unsold: &Reach, report: &mut Report) {
-    let is_offline =
-        |harm: Harm| harm == Harm::Isolate || matches!(harm, Harm::SlowLink { .. }) && harm.cuts_off();
     let tap = |action: &Action| action.scheduled_s..action.scheduled_s;
     let sales = requests.iter().filter(|&&Request { till, action, .. }| {
         let is_stocked_sale = action.kind == Kind::Sale && action.source == Source::Assortment;
-        is_stocked_sale && run.was_under(till, tap(action), is_offline) && run.could_answer(till, action)
+        is_stocked_sale
+            && run.was_under(till, tap(action), Harm::takes_offline)
+            && run.could_answer(till, action)
     });
     let is_filled = |request: &Request| request.action.answer == Answer::Confirmed;
     // A sale that was confirmed was in stock, even if it took the last unit.

@@ -60,7 +60,10 @@ fn first_taps(run: &Run) -> Vec<(ItemIndex, f64)> {
 /// Whether a request may have taken units without the lab hearing of it.
 fn is_in_doubt(run: &Run, timings: &DeviceTimings, action: &Action) -> bool {
     let was_stopped = || {
-        !timings.exits.is_empty() || timings.spells.iter().any(|spell| run.harm(spell.cause) != Harm::Isolate)
+        !timings.exits.is_empty()
+            || timings.spells.iter().any(|spell| {
+                !matches!(run.harm(spell.cause), Harm::Isolate | Harm::Uplink | Harm::SlowDisk { .. })
+            })
     };
     match action.answer {
         Answer::None => true,

@@ -17,7 +17,7 @@ pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     };
     let (leads, moves) = (count(lead_changes_s(run)), count(device_moves_s(run)));
     report.note("lead_changes", leads.iter().sum::<u64>());
-    report.note("device_moves", moves.iter().sum::<u64>());
+    report.device_moves = moves.iter().sum();
 
     let describe = |second: usize| {
         let by_site = arrivals.by_site.iter().filter_map(|site| p99_in(site, second));

@@ -62,6 +62,13 @@ pub enum Harm {
     },
     /// Makes its writes to files fail.
     DiskFull,
+    /// Makes its durable writes slow.
+    SlowDisk {
+        /// What each takes.
+        sync_ms: f64,
+    },
+    /// Cuts devices off from the servers, but not from each other.
+    Uplink,
 }
 
 /// What a fault is done to.
@@ -74,6 +81,8 @@ pub enum Target {
     BusiestServer,
     /// The leader of the running flash sale's seam, or else of the busiest seam.
     SeamLeader,
+    /// All the servers of regions drawn from the seed.
+    Region,
     /// Devices drawn from the seed.
     Device,
     /// The devices with the highest rates.
@@ -108,6 +117,7 @@ struct FaultTable {
     skew_s: Option<f64>,
     delay_ms: Option<f64>,
     loss: Option<f64>,
+    sync_ms: Option<f64>,
 }
 
 impl TryFrom<FaultTable> for Fault {
@@ -129,15 +139,25 @@ impl TryFrom<FaultTable> for Fault {
                 }
             },
             "disk_full" => Harm::DiskFull,
+            "slow_disk" => {
+                Harm::SlowDisk { sync_ms: table.sync_ms.take().ok_or("a slow_disk needs sync_ms")? }
+            }
+            "uplink" => Harm::Uplink,
             unknown => {
                 return Err(format!(
                     "unknown kind `{unknown}`: use kill, pause, isolate, wipe, rollback, split, clock, \
-                     slow_link or disk_full"
+                     slow_link, disk_full, slow_disk or uplink"
                 ));
             }
         };
-        let FaultTable { at_s, for_s, kind, target, count, age_s, skew_s, delay_ms, loss } = table;
-        let unused = [("age_s", age_s), ("skew_s", skew_s), ("delay_ms", delay_ms), ("loss", loss)];
+        let FaultTable { at_s, for_s, kind, target, count, age_s, skew_s, delay_ms, loss, sync_ms } = table;
+        let unused = [
+            ("age_s", age_s),
+            ("skew_s", skew_s),
+            ("delay_ms", delay_ms),
+            ("loss", loss),
+            ("sync_ms", sync_ms),
+        ];
         if let Some((key, _)) = unused.iter().find(|(_, value)| value.is_some()) {
             return Err(format!("{key} means nothing to a fault of kind {kind}"));
         }
@@ -165,6 +185,14 @@ impl Fault {
 }
 
 impl Workload {
+    /// Each split that ends, by its index, with the time of its end.
+    pub fn ended_splits(&self) -> impl Iterator<Item = (usize, f64)> {
+        let splits = self.faults.iter().enumerate().filter(|(_, fault)| fault.harm == Harm::Split);
+        splits
+            .map(|(index, fault)| (index, fault.until_s(self.duration_s)))
+            .filter(|(_, until_s)| until_s.is_finite())
+    }
+
     /// The fault whose targets another takes over, if that has `same-server` or `same-devices`.
     pub fn fault_followed_by(&self, index: usize) -> Option<usize> {
         let target = self.faults[index].target;
@@ -185,10 +213,15 @@ impl Harm {
         matches!(self, Self::Wipe | Self::Rollback { .. })
     }
 
+    /// Whether a device goes on working, and reaches no server.
+    pub fn takes_offline(self) -> bool {
+        matches!(self, Self::Isolate | Self::Uplink | Self::SlowLink { .. }) && self.cuts_off()
+    }
+
     /// Whether a device can neither ask for rights nor hand them back for as long as it lasts.
     pub fn cuts_off(self) -> bool {
         match self {
-            Self::Clock { .. } => false,
+            Self::Clock { .. } | Self::SlowDisk { .. } => false,
             Self::SlowLink { loss, .. } => loss >= 1.0,
             _ => true,
         }
@@ -198,7 +231,10 @@ impl Harm {
 impl Target {
     /// Whether it stands for servers, and not for devices.
     pub fn is_server(self) -> bool {
-        matches!(self, Self::Server | Self::BusiestServer | Self::SeamLeader | Self::SameServer)
+        matches!(
+            self,
+            Self::Server | Self::BusiestServer | Self::SeamLeader | Self::Region | Self::SameServer
+        )
     }
 }
 
@@ -214,6 +250,8 @@ impl fmt::Display for Harm {
             Self::Clock { .. } => "clock",
             Self::SlowLink { .. } => "slow_link",
             Self::DiskFull => "disk_full",
+            Self::SlowDisk { .. } => "slow_disk",
+            Self::Uplink => "uplink",
         })
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! An unknown key is an error, because a run that ignored one would report on some other workload.
 
+mod disks;
 mod expect;
 mod fault;
 mod validate;
@@ -12,6 +13,7 @@ use std::path::Path;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+pub use disks::OwnDisks;
 pub use expect::Bound;
 pub use fault::{Cause, Fault, Harm, Target, draw_faults};
 
@@ -30,6 +32,9 @@ pub struct Workload {
     /// The distances between them.
     #[serde(default)]
     pub network: RoundTrips,
+    /// Which processes have disks of their own.
+    #[serde(default)]
+    pub disks: OwnDisks,
     /// What there is to sell.
     pub catalog: CatalogSize,
     /// Ordinary trade.
@@ -242,6 +247,10 @@ mod tests {
             "loader-overload",
             "brightwater",
             "sellout",
+            "season",
+            "slow-disks",
+            "doors-open",
+            "region-cut",
         ] {
             let workload = example(name);
             assert_eq!(Workload::parse(&toml::to_string(&workload).unwrap()).unwrap(), workload);

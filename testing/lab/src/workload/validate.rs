@@ -5,11 +5,19 @@ use anyhow::{Context, Result, ensure};
 use super::{Fault, Flash, Harm, Target, Workload};
 use crate::report::Report;
 
+/// An hour.
+const SYNC_MS_MAX: f64 = 3_600_000.0;
+
 impl Workload {
     /// Checks every value against its range, and against the others.
     pub fn validate(&self) -> Result<()> {
         positive("duration_s", self.duration_s)?;
         self.validate_fleet().context("in [fleet] or [network]")?;
+        for (key, sync_ms) in
+            [("device_sync_ms", self.disks.device_sync_ms), ("server_sync_ms", self.disks.server_sync_ms)]
+        {
+            sync_time(key, sync_ms.unwrap_or(0.0)).context("in [disks]")?;
+        }
         self.validate_catalog().context("in [catalog]")?;
         self.validate_traffic().context("in [traffic]")?;
         if let Some(backlog) = &self.backlog {
@@ -88,6 +96,7 @@ impl Workload {
         not_negative("for_s", fault.for_s.unwrap_or(0.0))?;
         let most = match fault.target {
             Target::Server | Target::BusiestServer | Target::SeamLeader => self.fleet.servers,
+            Target::Region => self.fleet.regions(),
             Target::Device | Target::BusiestDevice => self.fleet.devices,
             Target::Site => self.fleet.sites - self.backlog.as_ref().map_or(0, |backlog| backlog.sites),
             Target::SameServer | Target::SameDevices => {
@@ -103,6 +112,8 @@ impl Workload {
         ensure!((1..=most).contains(&fault.count), "count must be from 1 to {most}, the possible targets");
         match fault.harm {
             Harm::Split => ensure!(fault.target.is_server(), "only servers can be split"),
+            Harm::Uplink => ensure!(fault.target == Target::Site, "only a site has an uplink"),
+            Harm::SlowDisk { sync_ms } => sync_time("sync_ms", sync_ms)?,
             Harm::Rollback { age_s } => not_negative("age_s", age_s)?,
             Harm::Clock { skew_s } => ensure!(skew_s.is_finite(), "skew_s must be finite"),
             Harm::SlowLink { delay_ms, loss } => {
@@ -121,6 +132,11 @@ impl Workload {
 
 fn share(key: &str, value: f64) -> Result<()> {
     ensure!((0.0..=1.0).contains(&value), "{key} must be from 0 to 1, not {value}");
+    Ok(())
+}
+
+fn sync_time(key: &str, value_ms: f64) -> Result<()> {
+    ensure!((0.0..=SYNC_MS_MAX).contains(&value_ms), "{key} must be from 0 to {SYNC_MS_MAX}, not {value_ms}");
     Ok(())
 }
 

@@ -42,6 +42,15 @@ impl World {
         let mut devices = fleet.devices_where(Device::is_handheld);
         let mut candidates: Vec<Vec<Node>> = match fault.target {
             Target::Server => servers(),
+            Target::Region => {
+                let of = |region| {
+                    fleet
+                        .server_indices()
+                        .map(Node::Server)
+                        .filter(move |&node| fleet.region_of(node) == region)
+                };
+                (0..self.workload.fleet.regions()).map(|region| of(region).collect()).collect()
+            }
             Target::SameServer | Target::SameDevices => Vec::from_iter(
                 self.workload.fault_followed_by(index).map(|followed| earlier[&followed].clone()),
             ),
@@ -59,7 +68,7 @@ impl World {
                 sites.map(|site| staff(site).copied().map(Node::Device).collect()).collect()
             }
         };
-        if matches!(fault.target, Target::Server | Target::Device | Target::Site) {
+        if matches!(fault.target, Target::Server | Target::Region | Target::Device | Target::Site) {
             candidates.shuffle(&mut random);
         }
         let struck = self.struck_at(fault.at_s, earlier);
@@ -195,6 +204,16 @@ mod tests {
             aimed.insert(index, world.aim(index, &aimed, &loads()));
         }
         assert_eq!((&aimed[&2], &aimed[&3]), (&aimed[&0], &aimed[&1]));
+    }
+
+    #[test]
+    fn a_region_is_all_its_servers_and_is_drawn_from_the_seed() {
+        let aim = |seed| {
+            world_with("peak", seed, &[(1.0, Target::Region)]).aim(0, &BTreeMap::new(), &BTreeMap::new())
+        };
+        let regions = [[0, 1, 2], [3, 4, 5]]
+            .map(|region| region.map(|index| Node::Server(ServerIndex(index))).to_vec());
+        assert_eq!((0..20).map(aim).collect::<BTreeSet<_>>(), regions.into());
     }
 
     #[test]
