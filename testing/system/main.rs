@@ -68,3 +68,4 @@ mod takings;
 mod tampering;
 mod true_answers;
 mod up;
+mod upgraded_tickets;

@@ -66,6 +66,7 @@ async fn a_second_tap_on_an_upgrade_waits_for_the_first() {
     let order = till.open(&sale("s").parse().unwrap()).await.unwrap();
     let upgrade = || Upgrade {
         line: None,
+        places: None,
         to: seat("1A"),
         new_line: Some("u".parse().unwrap()),
         wait: Some(PATIENCE),
@@ -98,7 +99,7 @@ async fn repeated_taps_do_not_wait_for_a_seam_one_after_the_other() {
         let (new_line, drawer) = (Some("u".parse().unwrap()), Drawer::default());
         till.upgrade(
             &order,
-            Upgrade { line: None, to: shirt(), new_line, wait: Some(WAIT), drawer, day: None },
+            Upgrade { line: None, places: None, to: shirt(), new_line, wait: Some(WAIT), drawer, day: None },
         )
     };
     let began = Instant::now();

@@ -34,6 +34,12 @@ pub fn copy_directory(cluster: &Cluster, from: &str, to: &str) {
     }
 }
 
+fn shirt_for_ticket() -> Value {
+    let mut shirt = shirts(1);
+    shirt["admits"] = false.into();
+    shirt
+}
+
 #[tokio::test]
 async fn a_basket_across_two_seams_has_one_outcome() {
     let cluster = Cluster::start(3).await;
@@ -84,7 +90,8 @@ async fn only_a_valid_line_that_admits_gets_its_holder_in() {
         till.sell(id, &[pass.clone(), shirts(1)]).await;
     }
     till.ask(json!({ "op": "refund", "sale": sale("refunded"), "lines": ["1"] })).await;
-    let exchange = json!({ "op": "upgrade", "sale": sale("exchanged"), "line": "1", "to": shirts(1) });
+    let exchange =
+        json!({ "op": "upgrade", "sale": sale("exchanged"), "line": "1", "to": shirt_for_ticket() });
     till.until(exchange, json!({ "outcome": "confirmed" })).await;
 
     for (ids, verdict) in [(&["seat", "pass"][..], "admitted"), (&["shirt", "refunded", "exchanged"], "void")]
@@ -191,7 +198,7 @@ async fn a_pass_for_another_site_is_admitted_upgraded_and_refunded_there() {
 
     south
         .until(
-            json!({ "op": "upgrade", "sale": sale("s"), "to": shirts(1), "new_line": "u" }),
+            json!({ "op": "upgrade", "sale": sale("s"), "to": shirt_for_ticket(), "new_line": "u" }),
             json!({ "total": -85 }),
         )
         .await;

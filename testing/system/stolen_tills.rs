@@ -87,7 +87,7 @@ async fn an_upgrade_of_another_sites_order_is_never_taken_for_a_theft() {
     office.sell("real", &[line("1A", 100)]).await;
     office.sync().await;
     let mut away = Staff::join_as(&cluster, "away", south(), "supervisor").await;
-    let to = json!({ "scope": "tour", "item": "shirt", "price": 200 });
+    let to = json!({ "scope": "tour", "item": "shirt", "price": 200, "admits": false });
     away.until(json!({ "op": "upgrade", "sale": sale("real"), "to": to }), json!({ "outcome": "confirmed" }))
         .await;
     away.sync().await;

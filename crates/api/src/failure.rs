@@ -104,6 +104,10 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::TooManyCodes
         | E::NoPlaces
         | E::NoLinesChosen
+        | E::PlacesOfSeveralLines
+        | E::PlacesUnsaid { .. }
+        | E::FewerUnitsThanPlaces { .. }
+        | E::DaysUnsaid { .. }
         | E::CustomerTooLarge
         | E::OtherSite(_)
         | E::Catalog { .. } => Code::BadRequest,

@@ -306,6 +306,7 @@ pub struct Refund {
 pub struct Upgrade {
     pub sale: SaleName,
     pub line: Option<Name>,
+    pub places: Option<Vec<u64>>,
     pub to: Line,
     pub new_line: Option<Name>,
     #[serde(default, deserialize_with = "number")]

@@ -206,10 +206,10 @@ pub fn ticket(ticket: Ticket) -> Value {
         let shown = json!({ "line": line.id, "item": item, "count": count, "seats": seats, "admits": admits, "places": line.places });
         merged(shown, ending(line))
     };
-    let scan = |Scan { id, verdict, flagged, places, trust, unbacked, .. }: &Scan| {
+    let scan = |Scan { id, verdict, repeats, flagged, places, trust, unbacked, .. }: &Scan| {
         json!({
             "scan": id, "verdict": verdict, "flagged": flagged, "places": places, "on_trust": trust.is_some(),
-            "unbacked": unbacked,
+            "unbacked": unbacked, "repeats": repeats,
         })
     };
     json!({

@@ -102,7 +102,9 @@ pub struct Scan {
     /// What its gate said at the time.
     pub verdict: Verdict,
     pub places: Vec<i64>,
-    /// Whether staff should look into it: its holder was inside already, or the ticket is void, if only since.
+    /// Whether its holder was inside already. If it was admitted too, the ticket got in twice.
+    pub repeats: bool,
+    /// Whether staff should look into it: it repeats, or the ticket is void, if only since.
     pub flagged: bool,
     /// Whether it went by a till's signature, and the sale has still not arrived.
     pub unbacked: bool,
@@ -192,10 +194,11 @@ impl From<tickets::Ticket> for Ticket {
             seats: line.detail.seats,
             admits: line.detail.admits,
         };
-        let scan = |tickets::Scan { id, verdict, places: whom, flagged, unbacked, .. }| Scan {
+        let scan = |tickets::Scan { id, verdict, places: whom, repeats, flagged, unbacked, .. }| Scan {
             id,
             verdict,
             places: places(&whom),
+            repeats,
             flagged,
             unbacked,
         };

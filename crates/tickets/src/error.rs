@@ -42,6 +42,19 @@ pub enum Error {
     NoLinesChosen,
     #[error("place {0} is in none of those lines, or has already been refunded")]
     PlaceEnded(u64),
+    #[error("those places are in several lines: upgrade one `line` at a time")]
+    PlacesOfSeveralLines,
+    #[error(
+        "line {line} has {valid} valid places, and the new line is for {count}: say which `places` to upgrade"
+    )]
+    PlacesUnsaid { line: Name, valid: u64, count: u64 },
+    #[error("that would void {places} tickets and issue {count}: give a unit for each of the `places`")]
+    FewerUnitsThanPlaces { places: u64, count: u64 },
+    #[error(
+        "line {line} admits on {days}, and the new line does not say so: give it `days`, or set `admits` to false \
+         if it is not a ticket"
+    )]
+    DaysUnsaid { line: Name, days: String },
     #[error("a sale is named after its seller's home: start the name with {0}/")]
     OtherSite(Scope),
     #[error("there is already a sale named {0}: read its order, or choose another id")]

@@ -33,6 +33,7 @@ mod scribe;
 mod takings;
 mod till;
 mod turns;
+mod upgrade;
 
 pub use books::{
     Account, Admission, Books, Broken, Customer, Ending, Endings, GateList, Landmark, Line, Listed, News,

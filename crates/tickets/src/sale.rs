@@ -61,12 +61,15 @@ pub struct Refund {
     pub day: Option<Name>,
 }
 
-/// The exchange of one line for another.
+/// The exchange of one line, or of some of its places, for another line.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Upgrade {
-    /// The line to give up. By default, the first that is valid.
+    /// The line to give up. By default, the one that has [`Self::places`], or else the first that is valid.
     pub line: Option<Name>,
-    /// What to have instead.
+    /// Only these places, such as one ticket of four. They must be named if the new line has fewer units than the old.
+    pub places: Option<Vec<u64>>,
+    /// What to have instead. If it would not admit on all the old line's days, it must name its own, or say that it
+    /// does not admit.
     pub to: Offer,
     /// The new line's id, to which the till adds a stamp. With one, a retry upgrades nothing more.
     pub new_line: Option<Name>,

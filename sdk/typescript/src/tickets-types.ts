@@ -45,8 +45,10 @@ export interface UpgradeOptions extends Wait, Timeout, Drawer {
   codes?: boolean;
   /** The day whose takings it counts in. */
   day?: string;
-  /** The line to end: by default the first that is valid. */
+  /** The line to end: by default the one that has `places`, or else the first that is valid. */
   line?: string;
+  /** Only these of a party. They must be named if the new line is for fewer people than the old. */
+  places?: readonly number[];
   new_line?: string;
 }
 
@@ -160,8 +162,19 @@ export interface Ticket {
   /** False if only scans of its codes have arrived, and not the sale. */
   listed: boolean;
   lines: (Pick<Line, "line" | "item" | "count" | "seats" | "admits" | "places"> & Ending)[];
-  /** `verdict` is what its gate said at the time. A flagged scan let the ticket in a second time. */
-  scans: { scan: string; verdict: Verdict; places: Units; flagged: boolean; on_trust: boolean; unbacked: boolean }[];
+  /**
+   * `verdict` is what its gate said at the time. A scan `repeats` if its holder was inside already. It is `flagged` if
+   * it repeats, or if the ticket is void, even if only since.
+   */
+  scans: {
+    scan: string;
+    verdict: Verdict;
+    places: Units;
+    repeats: boolean;
+    flagged: boolean;
+    on_trust: boolean;
+    unbacked: boolean;
+  }[];
   inside: Units;
 }
 

@@ -61,7 +61,10 @@ export class Till {
     return this.#native.ask({ op: "refund", sale, ...options });
   }
 
-  /** Ends a line and sells another. If that is refused, the old one stays. */
+  /**
+   * Ends a line, or some of its places, and sells another. If that is refused, the old one stays. It fails with
+   * `bad_request` rather than take away a ticket or a day that it was not told to: name the `places`, and a pass's `days`.
+   */
   upgrade(sale: string, to: tickets.Offer, options?: tickets.UpgradeOptions): Promise<tickets.Receipt | Refused> {
     return this.#native.ask({ op: "upgrade", sale, to, ...options });
   }

@@ -120,13 +120,13 @@ impl<Detail> Line<Detail> {
         self.ended_places = &self.ended_places | &ended;
         self.ended = self.ended_places == self.places;
     }
+}
 
-    /// The places for `count` units that replace this line.
-    pub(crate) fn places_of_upgrade(&self, count: u64) -> Units {
-        let kept = self.valid_places().lowest(count);
-        let first = rand::random_range(1..=EXTRA_BLOCKS) * EXTRA_BLOCK_PLACES + 1;
-        &kept | &Units::from(first..first.saturating_add(count - kept.len()))
-    }
+/// The places for `count` units that replace those which an upgrade ends.
+pub(crate) fn places_of_upgrade(ended: &Units, count: u64) -> Units {
+    let kept = ended.lowest(count);
+    let first = rand::random_range(1..=EXTRA_BLOCKS) * EXTRA_BLOCK_PLACES + 1;
+    &kept | &Units::from(first..first.saturating_add(count - kept.len()))
 }
 
 impl EndRow {

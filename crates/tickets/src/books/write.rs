@@ -160,8 +160,12 @@ impl Writer<'_, '_> {
             lines: [lines, &receipt.sold].concat(),
             notes: BTreeMap::new(),
         };
-        let stays = |line: &&Line<Purchase>| receipt.ended.iter().all(|ended| ended.id != line.id);
-        let ended = order.valid_lines().filter(stays).map(|line| (line, line.valid_places())).collect();
+        let left = |line: &Line<Purchase>| {
+            let upgraded = receipt.ended.iter().filter(|ended| ended.id == line.id);
+            upgraded.fold(line.valid_places(), |left, ended| &left - &ended.places)
+        };
+        let ended = order.valid_lines().map(|line| (line, left(line)));
+        let ended = ended.filter(|(_, places)| !places.is_empty()).collect();
         let rehearsal = self.transaction.check_later(|transaction| {
             let stamp = stamp(author.device, transaction);
             let mut books = Writer { transaction, author, sale, gate, drawer };

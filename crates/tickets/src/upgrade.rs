@@ -1,0 +1,59 @@
+//! What an upgrade gives up.
+//!
+//! An upgrade takes away nothing that it was not told to. A till cannot know which of a party stands before it, nor
+//! whether a counted item is a pass or a T-shirt. So where a default would cost somebody a ticket or a day, it asks.
+
+use seamline_core::Units;
+use seamline_core::rights::Want;
+
+use crate::open::valid_places;
+use crate::{Error, GateList, Line, Name, Offer, Order, Purchase, Upgrade};
+
+impl Upgrade {
+    /// The line and the places that end. `line` stands in for [`Self::line`], so that a second look finds the same line.
+    pub(crate) fn replaced<'a>(
+        &self,
+        order: &'a Order,
+        line: Option<&Name>,
+    ) -> Result<(&'a Line<Purchase>, Units), Error> {
+        let named = line.map(std::slice::from_ref).unwrap_or_default();
+        let mut lines = valid_places(order, named, self.places.as_deref())?;
+        if self.places.is_some() && lines.len() > 1 {
+            return Err(Error::PlacesOfSeveralLines);
+        }
+        let (old, places) = lines.swap_remove(0);
+        self.check_people(old, &places)?;
+        self.check_days(old, &order.gate)?;
+        Ok((old, places))
+    }
+
+    fn check_people(&self, old: &Line<Purchase>, places: &Units) -> Result<(), Error> {
+        let (ending, count) = (places.len(), self.to.need.want.count());
+        if count >= ending {
+            Ok(())
+        } else if self.places.is_none() {
+            Err(Error::PlacesUnsaid { line: old.id.clone(), valid: ending, count })
+        } else if old.detail.admits && self.does_new_line_admit() {
+            Err(Error::FewerUnitsThanPlaces { places: ending, count })
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_days(&self, old: &Line<Purchase>, gate: &GateList) -> Result<(), Error> {
+        let days = old.detail.days_at(gate);
+        let is_said = self.to.admits == Some(false) || !self.to.days.is_empty();
+        let is_kept = self.does_new_line_admit() && days.iter().all(|day| *day == gate.day);
+        if !old.detail.admits || is_said || is_kept {
+            return Ok(());
+        }
+        let days = Vec::from_iter(days.iter().map(Name::as_str)).join(", ");
+        Err(Error::DaysUnsaid { line: old.id.clone(), days })
+    }
+
+    /// Whether the new line is known to admit before its units are. A mere count may be of seats or of T-shirts.
+    fn does_new_line_admit(&self) -> bool {
+        let Offer { need, admits, days, .. } = &self.to;
+        admits.unwrap_or(!days.is_empty() || !matches!(need.want, Want::Count(_)))
+    }
+}
