@@ -22,7 +22,8 @@ pub struct Availability {
     idle: Lent,
     /// Asked for by a recall that is under way.
     recalled: Lent,
-    /// Neither free nor known to be sold. This includes the two above.
+    /// Neither free nor known to be sold. This includes the two above. Its seats, but not its count, include those
+    /// that are withdrawn: nobody has taken such a seat, and yet the item can be sold out.
     out: Lent,
     /// The size of the item's seat map, or zero for counted stock.
     pub seats: u64,
@@ -71,7 +72,7 @@ impl Availability {
         let seats_of = |units: &Units| if item.seated { units.clone() } else { Units::default() };
         let out = Lent {
             count: outlook.held() + item.frozen.len(),
-            seats: &item.open.seats | &seats_of(&item.frozen),
+            seats: &(&item.open.seats | &seats_of(&item.frozen)) | &seats_of(&item.withdrawn),
         };
         let mut availability = Self {
             free: Lent { count: item.free.len(), seats: seats_of(&item.free) },

@@ -12,6 +12,7 @@ use super::tests::{DECISIONS_KEY, decided_by_others, note_decision};
 use super::*;
 
 mod lost_seats;
+mod withdrawn_seats;
 
 const ITEM: &str = "cap";
 const FORCED_AT: u64 = 1 << 36;

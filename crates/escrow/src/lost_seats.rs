@@ -4,7 +4,7 @@
 //! [print](SeatPrint) of each label. So each seat is booked [wherever it is now](Loan::moved), and from there on is like
 //! any other unit of a late sale: off sale, or out twice with an alarm.
 //!
-//! The sale of a seat that the map lacks waits in a row of its own. The decision that adds that seat freezes it, and hands
+//! The sale of a seat that the map lacks, or that is withdrawn, waits in a row of its own. The decision that adds that seat freezes it, and hands
 //! the sale to the item's keeper again. The root does the same for an item that is lost whole.
 //!
 //! Any till can make sales up. So one more row counts the seats that each device has waiting, and it can use up only its own share.
@@ -43,7 +43,9 @@ impl Draft<'_> {
         let Some(seating) = self.seating(name) else {
             return (sale.sold.clone(), sale.part(&Units::default()));
         };
-        let mut wanted = Vec::from_iter(sale.sold_seats().map(|(unit, print)| (unit, seating.place(print))));
+        let withdrawn = self.item(name).map(|item| item.withdrawn.clone()).unwrap_or_default();
+        let in_stock = |print| seating.place(print).filter(|&place| !withdrawn.contains(place));
+        let mut wanted = Vec::from_iter(sale.sold_seats().map(|(unit, print)| (unit, in_stock(print))));
         if wanted.is_empty() {
             let numbered = &sale.sold & &Units::from(0..seating.size());
             wanted.extend(numbered.iter().map(|unit| (unit, Some(loan.place(unit)))));
@@ -119,7 +121,8 @@ impl Draft<'_> {
         let Some(mut item) = self.item_or_listing(name).cloned() else { return };
         let seating = Seating::new(self.seat_map(name).unwrap_or_default());
         let (keeper, mut places) = (item.keeper.unwrap_or(self.scope()), Vec::new());
-        let is_due = |print| item.keeper.is_some() || seating.place(print).is_some();
+        let is_in_stock = |print| seating.place(print).is_some_and(|place| !item.withdrawn.contains(place));
+        let is_due = |print| item.keeper.is_some() || is_in_stock(print);
         for (grant, mut seats) in self.take_waiting_sales(name, is_due) {
             self.keep_bookable(&grant, &mut seats);
             places.extend(seats.values().filter_map(|&print| seating.place(print)));

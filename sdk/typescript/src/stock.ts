@@ -20,7 +20,7 @@ export class Stock {
     await this.#native.ask({ op: "add_stock", scope, items, ...options });
   }
 
-  /** Takes free units off sale for good. */
+  /** Takes free units off sale. Adding a withdrawn seat puts it back. */
   async withdraw(units: Need, options?: Once & Timeout): Promise<void> {
     await this.#native.ask({ op: "withdraw", ...units, ...options });
   }

@@ -76,7 +76,7 @@ pub enum StockChange {
     Create(Supply),
     /// Adds units, of the kind that the item already has.
     Add(Supply),
-    /// Takes free units off sale for good.
+    /// Takes free units off sale. Adding a withdrawn seat puts it back, in its old place.
     Withdraw(super::Want),
     /// Puts units that a restore froze back on sale. The operator vouches that they were not sold.
     Release(super::Want),

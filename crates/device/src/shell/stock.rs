@@ -40,7 +40,7 @@ impl Device {
         self.change_stock(scope, vec![(item.to_owned(), StockChange::Add(supply))]).await
     }
 
-    /// Takes free units off sale for good.
+    /// Takes free units off sale. [`Self::add_stock`] puts a withdrawn seat back, in its old place.
     pub async fn withdraw_stock(&self, scope: Scope, item: &str, want: Want) -> Result<(), Error> {
         self.change_stock(scope, vec![(item.to_owned(), StockChange::Withdraw(want))]).await
     }

@@ -6,7 +6,7 @@ use super::*;
 
 impl Side {
     /// Has the root and any stock scope act on some edits. The item need not exist.
-    fn send(&mut self, edits: Vec<Edit>) {
+    pub(super) fn send(&mut self, edits: Vec<Edit>) {
         self.counter += 1;
         let dot = Dot { writer: WriterId::of_run(DeviceId(0), RunId(self.counter)), sequence: 1 };
         self.merge(Group { dot, home: self.home, edits });
@@ -25,7 +25,7 @@ impl Side {
     }
 }
 
-fn lost_grant(item: &str, number: u64) -> Grant {
+pub(super) fn lost_grant(item: &str, number: u64) -> Grant {
     let (holder, claim) = (HolderId::of_life(DeviceId(0), LifeId(0)), ClaimId(number));
     let (item, incarnation) = (item.into(), Incarnation::FIRST);
     Grant { scope: root(), item, lender: root(), number: number << 32, holder, claim, incarnation }

@@ -277,7 +277,7 @@ class Device:
         wait_for(self._raw.add_stock(scope, item, stock, [listed(row) for row in seats], key))
 
     def withdraw_stock(self, units: Need, *, key: str | None = None) -> None:
-        """Takes free units off sale for good, and with an idempotency `key` only once."""
+        """Takes free units off sale, and with an idempotency `key` only once. Adding a withdrawn seat puts it back."""
         wait_for(self._raw.withdraw_stock(units, key))
 
     def item_report(self, scope: str, item: str) -> ItemReport | None:

@@ -203,7 +203,7 @@ class Device private constructor(internal val raw: RawDevice) {
         key: String? = null,
     ) = offload { raw.addStock(scope, item, stock, seats, key) }
 
-    /** Takes free units off sale for good, and with an idempotency [key] only once. */
+    /** Takes free units off sale, and with an idempotency [key] only once. Adding a withdrawn seat puts it back. */
     suspend fun withdrawStock(units: Need, key: String? = null) = offload { raw.withdrawStock(units, key) }
 
     /** Where an item's units are. Null if there is no such item. */

@@ -1,0 +1,58 @@
+//! Seats that are withdrawn, and put back.
+
+use super::lost_seats::lost_grant;
+use super::*;
+
+fn with_withdrawn(labels: &str, withdrawn: &str) -> Side {
+    let mut side = Side::with(row(labels));
+    assert!(side.change(StockChange::Withdraw(Want::Seats(seats(withdrawn)))));
+    side
+}
+
+fn judge(side: &mut Side, want: Want) -> Verdict {
+    side.decide(root(), |draft| {
+        let seating = draft.seating(ITEM);
+        Availability::of(draft.item(ITEM).unwrap()).judge(&want, seating.as_deref())
+    })
+}
+
+#[test]
+fn a_withdrawn_seat_is_not_said_to_be_taken_and_does_not_hide_a_sell_out() {
+    let mut side = with_withdrawn("A", "A");
+    assert_eq!(judge(&mut side, Want::Seats(seats("A"))), Verdict::Refuse(Refusal::NoneNow));
+    assert_eq!(judge(&mut side, Want::Count(1)), Verdict::Refuse(Refusal::SoldOut));
+}
+
+#[test]
+fn a_seat_is_put_back_between_its_old_neighbours_and_only_once() {
+    let mut side = with_withdrawn("A B C", "B");
+    assert!(!side.change(StockChange::Add(row("B B"))));
+    assert!(!side.change(StockChange::Add(row("B C"))));
+    assert_eq!(side.item(root()).stock, 2);
+
+    assert!(side.change(StockChange::Add(row("X B Y"))));
+    let item = side.item(root());
+    assert_eq!((item.stock, item.free, item.withdrawn), (5, (0..5).into(), Units::default()));
+    let map = side.decide(root(), |draft| draft.seat_map(ITEM)).unwrap();
+    assert_eq!(map.0, ["A B C", "X", "Y"].map(seats));
+    assert!(!side.change(StockChange::Add(row("B"))));
+    assert!(side.change(StockChange::Create(row("A B C"))), "its catalog can be imported again");
+}
+
+/// The seat had been put back and sold in a future that the cluster has lost.
+#[test]
+fn a_seat_whose_late_sale_came_while_it_was_withdrawn_is_put_back_as_sold() {
+    for is_restored in [false, true] {
+        let mut side = with_withdrawn("A B", "B");
+        if is_restored {
+            side.restore();
+        }
+        side.send(made_up_word(&lost_grant(ITEM, 1), (1..2).into(), "B"));
+        assert!(side.change(StockChange::Add(row("C"))));
+        side.send(Vec::new());
+        assert!(side.change(StockChange::Add(row("B"))));
+        side.send(Vec::new());
+        let verdict = judge(&mut side, Want::Seats(seats("B")));
+        assert_eq!(verdict, Verdict::Refuse(Refusal::SeatTaken), "restored: {is_restored}");
+    }
+}
