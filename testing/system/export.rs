@@ -84,7 +84,7 @@ async fn orders_and_the_ledger_are_decoded() {
     let read = |name| fs::read_to_string(cluster.path(name)).unwrap();
     let ledger = read("ledger.csv");
     let [header, taken, paid] = ledger.lines().collect::<Vec<_>>()[..] else { panic!("{ledger}") };
-    assert_eq!(header, "sale,amount,till,site,day,cashier,tender,clock_ms,group,added,ended,broken");
+    assert_eq!(header, "\u{feff}sale,amount,till,site,day,cashier,tender,clock_ms,group,added,ended,broken");
     assert!(taken.starts_with(&format!("{name},7500,manager,north,")), "{taken}");
     assert!(paid.starts_with(&format!("{name},-3000,manager,north,")), "{paid}");
     assert!(paid.ends_with(r#",{},"{""2"":-3000}","#), "{paid}");
@@ -140,4 +140,56 @@ async fn what_a_till_wrote_is_not_run_by_a_spreadsheet_or_a_terminal() {
     assert!(sheet.contains(",'=HYPERLINK(1),") && sheet.contains(",-5\n"), "{sheet}");
     let alarms = output_of(&mut cluster.command("status", "alarms --cluster .")).await;
     assert!(alarms.contains(r"\u{1b}[2J\nAlarms: 0") && !alarms.contains('\x1b'), "{alarms:?}");
+}
+
+/// The sale and the amount of each payment in an export.
+async fn payments(cluster: &Cluster, arguments: &str) -> Vec<(String, i64)> {
+    let text =
+        output_of(&mut cluster.command("export", &format!("{arguments} - --format csv --cluster ."))).await;
+    let records = csv::Reader::from_reader(text.as_bytes()).into_records().map(Result::unwrap);
+    records
+        .map(|record| (record[0].split('~').next().unwrap().to_owned(), record[1].parse().unwrap()))
+        .collect()
+}
+
+#[tokio::test]
+async fn a_ledger_is_the_takings_of_its_site_and_day_and_the_accounts_are_those_of_its_orders() {
+    const FRIDAY: &str = "north/fri/main/1";
+    const SATURDAY: &str = "north/sat/main/2";
+    const SOUTH: &str = "south/sat/main/3";
+    let cluster = Cluster::start(3).await;
+    let (mut ada, mut ben) =
+        tokio::join!(Staff::join(&cluster, "ada", north()), Staff::join(&cluster, "ben", south()));
+    let sell = |sale: &str, price: i64| json!({ "op": "sell", "sale": sale, "lines": [{ "item": "pass", "count": 2, "price": price, "unlimited": true }] });
+    ada.ask(sell(FRIDAY, 100)).await;
+    ada.ask(sell(SATURDAY, 300)).await;
+    ben.ask(sell(SOUTH, 50)).await;
+    let refund = |sale: &str| json!({ "op": "refund", "sale": sale, "places": [1], "day": "sat" });
+    ada.until(refund(FRIDAY), json!({})).await;
+    ada.until(refund(SOUTH), json!({})).await;
+    ben.until(refund(SATURDAY), json!({})).await;
+    for staff in [&mut ada, &mut ben] {
+        staff.ask(json!({ "op": "sync", "every_host": true })).await;
+    }
+
+    let saturday = [(SATURDAY, 600), (FRIDAY, -100), (SOUTH, -50)];
+    for (arguments, expected) in [
+        ("north --day fri --ledger", &[(FRIDAY, 200)][..]),
+        ("north --day sat --ledger", &saturday),
+        ("north --ledger", &[(FRIDAY, 200), (FRIDAY, -100), (SATURDAY, 600), (SOUTH, -50)]),
+        ("south --day sat --ledger", &[(SOUTH, 100), (SATURDAY, -300)]),
+        ("north --day sat --accounts", &[(SATURDAY, 600), (SATURDAY, -300)]),
+    ] {
+        let found = payments(&cluster, arguments).await;
+        assert_eq!(
+            Vec::from_iter(found.iter().map(|(sale, amount)| (&**sale, *amount))),
+            expected,
+            "{arguments}"
+        );
+    }
+    let takings = ada.ask(json!({ "op": "takings", "site": "north", "day": "sat" })).await;
+    let lines =
+        objects(&output_of(&mut cluster.command("export", "north --day sat --ledger - --cluster .")).await);
+    let total: i64 = lines.iter().map(|line| line["ledger"]["balance"].as_i64().unwrap()).sum();
+    assert_eq!((total, &takings["total"]), (450, &json!(450)));
 }

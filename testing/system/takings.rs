@@ -228,14 +228,16 @@ async fn a_forged_name_does_not_fool_the_export_of_another_sites_ledger() {
         thief.transact(|transaction| scribe.refund(transaction, &order, &Refund::default()).map(drop));
     receipt(&refund.await.unwrap()).await;
 
-    let (mut export, mut text) =
-        (cluster.command("export", "north --cluster . --ledger - --format csv"), String::new());
-    eventually("the refund in the export", async || {
-        text = output_of(&mut export).await;
-        text.contains(",-6,")
-    })
-    .await;
-    assert!(text.contains(",-6,thief,"), "{text}");
+    for book in ["north --accounts", "south --ledger"] {
+        let (mut export, mut text) =
+            (cluster.command("export", &format!("{book} - --cluster . --format csv")), String::new());
+        eventually("the refund in the export", async || {
+            text = output_of(&mut export).await;
+            text.contains(",-6,")
+        })
+        .await;
+        assert!(text.contains(",-6,thief,"), "{text}");
+    }
 }
 
 async fn order_of(till: &Till, id: &str) -> Order {

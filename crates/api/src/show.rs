@@ -245,7 +245,7 @@ pub fn parts(parts: Parts) -> Value {
     })
 }
 
-fn payment(payment: &Payment) -> Value {
+pub fn payment(payment: &Payment) -> Value {
     let Payment { group: dot, amount, till, site, day, drawer, clock_ms, added, ended, .. } = payment;
     let ended: Value = ended.iter().map(|(line, (credit, _))| (line.as_str(), credit.0)).collect();
     json!({

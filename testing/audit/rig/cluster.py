@@ -192,8 +192,9 @@ class Cluster:
 
     def export(self, site):
         """One command's orders, ledger and rows, or None if it failed."""
+        options = {"ledger": "accounts"}  # The judge compares each order with all its payments, other sites' too.
         paths = {book: self.given.folder / f"export.{book}" for book in ("orders", "ledger", "rows")}
-        if self.command("export", site, *(f"--{book}={path}" for book, path in paths.items()), check=False).returncode == 0:
+        if self.command("export", site, *(f"--{options.get(book, book)}={path}" for book, path in paths.items()), check=False).returncode == 0:
             return {book: list(map(json.loads, path.read_bytes().splitlines())) for book, path in paths.items()}
 
     def stop(self):

@@ -4,6 +4,7 @@
 //! cut, however large, and it is on disk. So this enrols a device for the purpose, lets it catch up, and then writes
 //! every file inside a single read of its view, a page at a time.
 
+mod ledger;
 mod sheet;
 mod table;
 
@@ -36,13 +37,16 @@ pub struct Arguments {
     /// Write its orders to this file
     #[arg(long, value_name = "FILE", group = "files")]
     orders: Option<PathBuf>,
-    /// Write its ledger to this file
+    /// Write the payments that its tills made to this file. They add up to its takings
     #[arg(long, value_name = "FILE", group = "files")]
     ledger: Option<PathBuf>,
+    /// Write the payments for its orders to this file, wherever and whenever they were made. They agree with --orders
+    #[arg(long, value_name = "FILE", group = "files")]
+    accounts: Option<PathBuf>,
     /// Only the rows whose keys start with this
     #[arg(long, requires = "rows")]
     prefix: Option<String>,
-    /// Only the orders and ledger of the sales that were made on this day
+    /// Only the ledger of this trading day, and the orders and accounts of the sales that were made on it
     #[arg(long)]
     day: Option<Name>,
     /// [default: csv for a file named *.csv, or else jsonl]
@@ -97,7 +101,7 @@ async fn export(device: &Device, jobs: &mut [Job]) -> Result<()> {
     for Job { shape, .. } in jobs.iter() {
         device.held(shape.scope, &shape.prefix).await?;
     }
-    let roster = match jobs.iter().find(|job| job.table == Table::Ledger) {
+    let roster = match jobs.iter().find(|job| matches!(job.table, Table::Ledger { .. } | Table::Accounts)) {
         Some(ledger) => Roster::fetch(device, ledger.shape.scope).await?,
         None => Roster::default(),
     };
@@ -106,23 +110,26 @@ async fn export(device: &Device, jobs: &mut [Job]) -> Result<()> {
     })
 }
 
-fn jobs(Arguments { scope, rows, orders, ledger, prefix, day, format, .. }: &Arguments) -> Result<Vec<Job>> {
+fn jobs(
+    Arguments { scope, rows, orders, ledger, accounts, prefix, day, format, .. }: &Arguments,
+) -> Result<Vec<Job>> {
     ensure!(
-        day.is_none() || orders.is_some() || ledger.is_some(),
-        "--day is for --orders and --ledger: narrow --rows with --prefix"
+        day.is_none() || orders.is_some() || ledger.is_some() || accounts.is_some(),
+        "--day is for --orders, --ledger and --accounts: narrow --rows with --prefix"
     );
     let books = Books { site: *scope, day: day.clone() };
     let choices = [
         (rows, Table::Rows, Shape::new(*scope, prefix.clone().unwrap_or_default())),
         (orders, Table::Orders, books.orders()),
-        (ledger, Table::Ledger, books.ledger()),
+        (ledger, Table::Ledger { day: day.clone() }, books.ledger()),
+        (accounts, Table::Accounts, books.ledger()),
     ];
     let (mut jobs, mut paths) = (Vec::new(), Vec::new());
     for (path, table, shape) in choices {
         let Some(path) = path else { continue };
         ensure!(!paths.contains(&path), "{} is named twice: give each its own file", path.display());
         paths.push(path);
-        jobs.push(Job { table, shape, sheet: Sheet::create(path, *format, table.columns())? });
+        jobs.push(Job { sheet: Sheet::create(path, *format, table.columns())?, table, shape });
     }
     Ok(jobs)
 }

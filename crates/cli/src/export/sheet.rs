@@ -36,11 +36,15 @@ struct Draft {
 
 impl Sheet {
     pub fn create(path: &Path, format: Option<Format>, columns: &'static [&'static str]) -> Result<Self> {
-        let (sink, draft) = open(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let (mut sink, draft) = open(path).with_context(|| format!("cannot write {}", path.display()))?;
         let is_named_csv = path.extension().is_some_and(|extension| extension == "csv");
         let writer = match format.unwrap_or(if is_named_csv { Format::Csv } else { Format::Jsonl }) {
             Format::Jsonl => Writer::Jsonl(BufWriter::new(sink)),
             Format::Csv => {
+                // Excel reads a file as UTF-8 only by this mark. A pipe leads to a program, which may not expect one.
+                if draft.is_some() {
+                    write!(sink, "\u{feff}")?;
+                }
                 let mut writer = csv::Writer::from_writer(sink);
                 writer.write_record(columns)?;
                 Writer::Csv(Box::new(writer))

@@ -122,6 +122,24 @@ pub(crate) fn writer_of(key: &str) -> &str {
     stamped.get(stamped.len().saturating_sub(TAG_BYTES)..).unwrap_or_default()
 }
 
+impl Payment {
+    /// Reads the copy that a payment for an order of another day or site has in the takings that it belongs to. With it
+    /// comes that order's name, unless an older till wrote it. Only the order's own ledger has its lines.
+    pub fn of_copy(entry: &Entry) -> Option<Result<(Option<SaleName>, Self), Malformed>> {
+        let version = entry.row.versions.first().filter(|_| is_outside_payment(&entry.key))?;
+        let (day, tag) = (entry.key.split('/').nth(1)?.parse().ok()?, writer_of(&entry.key));
+        let (row, till) = match payment_of_day(entry)? {
+            Ok(payment) => payment,
+            Err(malformed) => return Some(Err(malformed)),
+        };
+        let sale =
+            row::decode::<(PaymentRow, Option<SaleName>)>(&version.value).ok().and_then(|(_, sale)| sale);
+        let PaymentRow { amount, drawer, clock_ms, added, ended, .. } = row;
+        let (group, tag, site) = (version.dot.unsalted(), tag.to_owned(), entry.scope);
+        Some(Ok((sale, Self { group, amount, till, tag, site, day, drawer, clock_ms, added, ended })))
+    }
+}
+
 impl Paid {
     /// Reads a row of the ledger. Of a payment that is in two sites' or days' ledgers, only one row gives anything.
     pub fn of(entry: &Entry) -> Option<Result<Self, Malformed>> {

@@ -134,7 +134,7 @@ impl Writer<'_, '_> {
             self.transaction.put_greatest(
                 home,
                 &outside_payment("ledger", day, &stamp),
-                row::encode(&copy),
+                row::encode(&(copy, Some(self.sale))),
             )?;
         }
         self.drawer.remember(self.transaction, &outside_payment("order", day, &stamp), receipt.total());
