@@ -69,3 +69,4 @@ mod tampering;
 mod true_answers;
 mod up;
 mod upgraded_tickets;
+mod wrong_clocks;

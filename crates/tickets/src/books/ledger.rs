@@ -22,7 +22,7 @@ use crate::{Drawer, Money, Name, SaleName};
 pub struct Account {
     /// The payment for the basket.
     pub sale: Payment,
-    /// One for each refund and upgrade, in order of their tills' clocks.
+    /// One for each refund and upgrade, in order of their tills' clocks, but after the upgrade whose line it ends.
     pub later: Vec<Payment>,
 }
 
@@ -115,6 +115,28 @@ pub(crate) fn payment_of_day(entry: &Entry) -> Option<Result<(PaymentRow, String
     Some(payment.map(|payment| (payment, till_name(version, entry.scope, writer_of(&entry.key)))))
 }
 
+/// Keeps the order of some payments, but for moving each after the upgrades that added the lines which it ends.
+fn after_their_causes(payments: Vec<Payment>) -> Vec<Payment> {
+    let numbered = || payments.iter().enumerate();
+    let adders =
+        BTreeMap::from_iter(numbered().flat_map(|(at, it)| it.added.keys().map(move |line| (line, at))));
+    let (mut order, mut is_reached) = (Vec::new(), vec![false; payments.len()]);
+    // Each is a payment, and whether its causes are done. Only a forger makes a cycle, and that ends at one already reached.
+    let mut stack = Vec::from_iter((0..payments.len()).rev().map(|at| (at, false)));
+    while let Some((at, is_due)) = stack.pop() {
+        if is_due {
+            order.push(at);
+        } else if !std::mem::replace(&mut is_reached[at], true) {
+            stack.push((at, true));
+            stack.extend(
+                payments[at].ended.keys().filter_map(|line| adders.get(line)).map(|&cause| (cause, false)),
+            );
+        }
+    }
+    let mut payments = Vec::from_iter(payments.into_iter().map(Some));
+    order.into_iter().filter_map(|at| payments[at].take()).collect()
+}
+
 /// The tag of the device that wrote a payment.
 pub(crate) fn writer_of(key: &str) -> &str {
     // The key of a sale's own row ends in a slash, after the stamp. The others end in the stamp.
@@ -185,6 +207,7 @@ impl Account {
         let rows = page.readable(Slot::Payment).into_iter();
         let mut later: Vec<_> = rows.map(|(stamp, row)| payment(Slot::Payment(stamp), row)).collect();
         later.sort_by_key(|payment| (payment.clock_ms, payment.group));
+        let later = after_their_causes(later);
         match page.head() {
             Ok(row) => Ok(Self { sale: payment(Slot::Sale, row), later }),
             Err(broken) => Err(Broken { payments: later.into(), ..broken }),
@@ -227,5 +250,37 @@ impl Account {
     pub fn overpaid(&self) -> Money {
         let credits = self.later.iter().flat_map(|payment| payment.ended.values());
         self.ended().into_values().sum::<Money>() - credits.map(|(credit, _)| *credit).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::{Op, Row, WriterId};
+
+    use super::*;
+
+    #[test]
+    fn the_refund_of_an_upgrade_follows_it_although_its_tills_clock_is_slow() {
+        let entry = |slot: &str, payment: PaymentRow| {
+            let (mut row, dot) = (Row::default(), Dot { writer: WriterId([0; 10]), sequence: 1 });
+            row.merge(dot, &Op::Write { replaces: Vec::new(), value: row::encode(&payment).into() });
+            Entry {
+                scope: "leeds".parse().unwrap(),
+                key: format!("ledger/fri/bar/1~aaaaaa0bbbbbb/{slot}"),
+                row,
+            }
+        };
+        let line: Name = "u~cccccc0dddddd".parse().unwrap();
+        let upgrade =
+            PaymentRow { clock_ms: 9, added: [(line.clone(), Money(5))].into(), ..Default::default() };
+        let refund =
+            PaymentRow { clock_ms: 1, ended: [(line, Default::default())].into(), ..Default::default() };
+        let entries = [
+            entry("", Default::default()),
+            entry("pay/cccccc1dddddd", upgrade),
+            entry("pay/eeeeee0ffffff", refund),
+        ];
+        let account = Account::read_all(&entries).next().unwrap().1.unwrap();
+        assert_eq!(Vec::from_iter(account.later.iter().map(|payment| payment.clock_ms)), [9, 1]);
     }
 }

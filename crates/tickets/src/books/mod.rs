@@ -7,6 +7,7 @@
 //! A reader ignores keys that it doesn't know, so a later release can add kinds of rows. `row` says how it can add fields.
 
 mod audit;
+mod exits;
 mod gate;
 mod key;
 mod ledger;

@@ -12,6 +12,7 @@ use seamline_core::{DeviceId, InvalidGroup, Units, fail_point};
 use seamline_device::{Error, Identity, Transaction};
 use serde::Serialize;
 
+use super::exits::ExitsSeen;
 use super::key::outside_payment;
 use super::line::{AddedRow, EndRow, Ending};
 use super::parts::StockRow;
@@ -269,7 +270,7 @@ pub fn write_scan(
     list: &GateList,
     sale: &SaleName,
     stamped_id: Name,
-    scan: &ScanRow,
+    scan: &(ScanRow, Option<ExitsSeen>),
 ) -> Result<(), Error> {
     let (scope, key) = Book::Gate(list).place(sale, &Slot::Scan(stamped_id));
     transaction.put_greatest(scope, &key, row::encode(scan))

@@ -1,0 +1,137 @@
+//! Where an exit belongs among a ticket's scans, if its gate had not heard of the entry.
+//!
+//! Scans are sorted by a clock that is never behind what their gate had seen. That orders two scans rightly if one gate
+//! had seen the other's. If neither had, a slow clock can put an exit before the entry that it ends, and its holder would
+//! then be inside for good. But nobody leaves who is not inside. So an exit that ends no stay where the clocks put it
+//! moves to just after the next admission, unless that admission's gate had seen it.
+//!
+//! An exit still ends only one stay, so nobody gets in more often than once, and once more for each exit.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use seamline_core::Units;
+
+use super::{ScanRow, Verdict};
+use crate::Name;
+
+/// Only so many of a ticket's latest exits can move, which bounds the work for each admission.
+const RECENT_EXITS_MAX: usize = 64;
+
+/// What an admission's gate had seen of a ticket's exits: by each device's tag, the [`ScanRow::clock_ms`] of its last.
+/// It follows the [`ScanRow`] in the admission's row. An older gate writes none, and may have seen any.
+pub(crate) type ExitsSeen = BTreeMap<String, u64>;
+
+/// An exit, some of whose places have not been admitted since.
+struct Exit<'a> {
+    index: usize,
+    tag: &'a str,
+    row: &'a ScanRow,
+    outside: Units,
+}
+
+/// The exits among some scans.
+pub(super) fn exits_in(scans: &[(Name, ScanRow)]) -> ExitsSeen {
+    let exits = scans.iter().filter(|(_, row)| row.verdict == Verdict::Left);
+    exits.map(|(id, row)| (id.device_tag().to_owned(), row.clock_ms)).collect()
+}
+
+/// Puts scans that are sorted by their clocks in the order in which they are replayed.
+pub(super) fn after_their_entries(
+    scans: Vec<(Name, ScanRow)>,
+    seen_by: impl Fn(&Name) -> Option<ExitsSeen>,
+) -> Vec<(Name, ScanRow)> {
+    // For each scan, the index of the one that it is replayed at or just after.
+    let mut anchors = Vec::from_iter(0..scans.len());
+    let (mut exits, mut admitted) = (VecDeque::new(), rangemap::RangeSet::new());
+    for (index, (id, row)) in scans.iter().enumerate() {
+        if row.verdict == Verdict::Left {
+            exits.push_front(Exit { index, tag: id.device_tag(), row, outside: row.places.clone() });
+            exits.truncate(RECENT_EXITS_MAX);
+        } else if row.verdict == Verdict::Admitted {
+            let seen = if exits.is_empty() { None } else { seen_by(id) };
+            let returning = row.places.ranges().flat_map(|run| admitted.overlapping(run).cloned());
+            let returning = &returning.collect::<Units>() & &row.places;
+            for exit in pass_admission(&mut exits, &row.places, returning, seen.as_ref()) {
+                anchors[exit] = index;
+            }
+            admitted.extend(row.places.ranges());
+        }
+    }
+    let mut scans = Vec::from_iter(scans.into_iter().enumerate());
+    scans.sort_by_key(|(index, _)| (anchors[*index], anchors[*index] != *index));
+    scans.into_iter().map(|(_, scan)| scan).collect()
+}
+
+/// Returns the indexes of the exits that belong after an admission. Its `returning` places have been in before, so
+/// one exit of each stays before it.
+fn pass_admission(
+    exits: &mut VecDeque<Exit<'_>>,
+    places: &Units,
+    mut returning: Units,
+    seen: Option<&ExitsSeen>,
+) -> Vec<usize> {
+    let must_stay = |exit: &Exit<'_>| {
+        let is_seen =
+            |seen: &ExitsSeen| seen.get(exit.tag).is_some_and(|&last_ms| exit.row.clock_ms <= last_ms);
+        seen.is_none_or(is_seen) || exit.outside != exit.row.places
+    };
+    let theirs = exits.iter_mut().rev().filter(|exit| !(&exit.outside & places).is_empty());
+    let (staying, movable): (Vec<_>, Vec<_>) = theirs.partition(|exit| must_stay(exit));
+    let (fixed, mut moved) = (staying.len(), Vec::new());
+    for (rank, exit) in staying.into_iter().chain(movable).enumerate() {
+        if rank < fixed || !(&exit.outside & &returning).is_empty() {
+            returning = &returning - &exit.outside;
+            exit.outside = &exit.outside - places;
+        } else {
+            moved.push(exit.index);
+        }
+    }
+    exits.retain(|exit| !exit.outside.is_empty());
+    moved
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each word is a scan of place 1 by a device of its own, in the order of their clocks. A small letter is an exit. A
+    /// capital is an admission, followed by the exits that its gate had seen, or by `?` if it does not say.
+    fn replayed(story: &str) -> String {
+        let name = |letter: char| {
+            Name::try_from(format!("{letter}~aaaaaa0{}", String::from(letter).repeat(6))).unwrap()
+        };
+        let words = BTreeMap::from_iter(
+            story.split(' ').map(|word| (name(word.chars().next().unwrap()), &word[1..])),
+        );
+        let scans = story.split(' ').zip(1..).map(|(word, clock_ms)| {
+            let letter = word.chars().next().unwrap();
+            let verdict = if letter.is_uppercase() { Verdict::Admitted } else { Verdict::Left };
+            (name(letter), ScanRow { clock_ms, places: (1..2).into(), verdict, trust: None, after: None })
+        });
+        let seen = |exit| (name(exit).device_tag().to_owned(), u64::MAX);
+        let seen_by = |id: &Name| (words[id] != "?").then(|| words[id].chars().map(seen).collect());
+        after_their_entries(scans.collect(), seen_by).iter().map(|(id, _)| &id.as_str()[..1]).collect()
+    }
+
+    #[test]
+    fn an_exit_follows_the_entry_that_it_ends() {
+        assert_eq!(replayed("x A"), "Ax");
+        assert_eq!(replayed("x A Bx"), "AxB");
+        assert_eq!(replayed("x y A B"), "AxBy");
+        assert_eq!(replayed("A y x Bx"), "AxBy");
+    }
+
+    #[test]
+    fn an_exit_stays_before_an_admission_that_needs_it_or_may_have_seen_it() {
+        assert_eq!(replayed("A x B"), "AxB");
+        assert_eq!(replayed("x Ax"), "xA");
+        assert_eq!(replayed("x A?"), "xA");
+        assert_eq!(replayed("A x y Bxy"), "AxyB");
+    }
+
+    #[test]
+    fn an_exit_hides_no_second_entry() {
+        assert_eq!(replayed("x A B C"), "AxBC");
+        assert_eq!(replayed("A B x"), "ABx");
+    }
+}
