@@ -307,3 +307,21 @@ async fn so_is_a_pending_one() {
 async fn offline_it_is_sold_just_if_its_tills_seats_can() {
     sells_just_what_can_be_seated(3, true, false).await;
 }
+
+#[tokio::test]
+async fn a_basket_with_too_many_ways_to_seat_its_parties_is_an_error_and_never_none_now() {
+    let cluster = Cluster::start(3).await;
+    let rows = [[26, 20, 32], [10, 15, 27], [20, 30, 34], [19, 36, 26], [36, 18, 10], [22, 13, 33]];
+    let seats = |(row, sizes): (usize, &[u64; 3])| {
+        Value::from_iter((0..sizes.iter().sum::<u64>()).map(|seat| format!("{row}-{seat}")))
+    };
+    let mut till = box_office(&cluster, rows.iter().enumerate().map(seats).collect()).await;
+    let lines = Vec::from_iter(rows.concat().into_iter().map(together));
+    for pending in [false, true] {
+        let sell = json!({ "op": "sell", "sale": sale("s"), "lines": lines, "pending": pending });
+        let error = till.whole_error(sell).await;
+        assert_eq!(error["code"], "bad_request");
+        assert!(error["message"].as_str().unwrap().contains("split it"), "{error}");
+    }
+    assert_eq!(sell_once(&mut till, &lines[..12]).await["outcome"], "confirmed");
+}

@@ -946,7 +946,6 @@ fn seats_that_either_epoch_added_are_all_in_the_map() {
     }
 }
 
-/// So what is left of trade-2 can come about.
 #[test]
 fn a_merge_lets_one_till_have_more_seats_than_a_claim_can_name() {
     let half = Parties::OWN_MAX as u64 / 2 + 1;

@@ -1,8 +1,8 @@
 //! Seating several parties at once, each side by side. A till does it on the seats that it has, and a seam on all that it could.
 //!
 //! This is bin packing, with runs of seats for bins. Taking the largest party first and the first run that fits is enough for
-//! any two parties, and for any number of one size. Otherwise every way is tried. If there are too many, the likeliest
-//! are, for a bounded number of steps.
+//! any two parties, and for any number of one size. Otherwise every way is tried. A basket with too many ways is refused
+//! before it is claimed, so the search is always exact.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -13,8 +13,6 @@ use crate::limits::SEATS_MAX;
 
 /// The most subsets of the parties that are searched. Parties of one size count as alike, so any twelve are, and often many more.
 const SUBSETS_MAX: usize = 4096;
-/// With more subsets than that, a [`Filling`] gets as many steps as the longest search of subsets.
-const FILLING_STEPS_MAX: usize = 12 * SUBSETS_MAX;
 
 /// All the parties that one basket has for one item.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,19 +29,21 @@ impl Parties {
     /// The most seats that a claim names as its till's own: a whole map.
     pub const OWN_MAX: usize = SEATS_MAX;
 
-    /// Where each party goes, if they all fit into these runs.
+    /// Whether there are few enough ways to seat parties of these sizes for all to be tried.
+    pub fn can_be_searched(sizes: &[u64]) -> bool {
+        sizes.len() <= Self::SIZES_MAX && subsets(&by_size(sizes)).is_some()
+    }
+
+    /// Where each party goes, if they all fit into these runs. That is exact if they [can be searched](Self::can_be_searched).
     pub fn place(sizes: &[u64], runs: &[Range<u64>]) -> Option<Vec<Range<u64>>> {
         let alike = by_size(sizes);
-        first_fit(sizes, &alike, runs.to_vec()).or_else(|| match subsets(&alike) {
-            Some(_) => search(sizes, &alike, runs.to_vec()),
-            None => Filling::place(sizes, &alike, runs.to_vec()),
-        })
+        first_fit(sizes, &alike, runs.to_vec()).or_else(|| search(sizes, &alike, runs.to_vec()))
     }
 
     /// How many steps a search for places may take.
     pub fn search_steps(&self) -> usize {
         let alike = by_size(&self.sizes[..self.sizes.len().min(Self::SIZES_MAX)]);
-        subsets(&alike).map_or(FILLING_STEPS_MAX, |subsets| subsets * alike.len())
+        subsets(&alike).map_or(0, |subsets| subsets * alike.len())
     }
 }
 
@@ -111,74 +111,6 @@ fn search(sizes: &[u64], alike: &[Vec<usize>], mut runs: Vec<Range<u64>>) -> Opt
     Some(places)
 }
 
-/// Fills the runs one after another, shortest first, and goes back on a choice once more seats are left empty than can
-/// be spared. It finds a way if there is one, unless it runs out of steps.
-struct Filling {
-    /// Each size, from the largest down, and how many such parties have no place yet.
-    waiting: Vec<(u64, usize)>,
-    runs: Vec<Range<u64>>,
-    /// Each party that has a place: its index in `waiting`, and its first seat.
-    placed: Vec<(usize, u64)>,
-    party_count: usize,
-    steps_left: usize,
-}
-
-impl Filling {
-    fn place(sizes: &[u64], alike: &[Vec<usize>], mut runs: Vec<Range<u64>>) -> Option<Vec<Range<u64>>> {
-        let waiting = Vec::from_iter(alike.iter().map(|group| (sizes[group[0]], group.len())));
-        // No more runs are needed than there are parties, and a longer one is never worse. That bounds the recursion too.
-        runs.sort_by_key(|run| Reverse(run.end - run.start));
-        runs.truncate(sizes.len());
-        runs.reverse();
-        let seats: u64 = runs.iter().map(|run| run.end - run.start).sum();
-        let spare = seats.checked_sub(sizes.iter().copied().fold(0, u64::saturating_add))?;
-        let (placed, party_count, steps_left) = (Vec::new(), sizes.len(), FILLING_STEPS_MAX);
-        let mut filling = Self { waiting, runs, placed, party_count, steps_left };
-        if !filling.fill(0, 0, 0, spare) {
-            return None;
-        }
-        let (mut places, mut alike) = (vec![0..0; sizes.len()], alike.to_vec());
-        for (group, first) in filling.placed {
-            let party = alike[group].pop()?;
-            places[party] = first..first + sizes[party];
-        }
-        Some(places)
-    }
-
-    /// Whether all can be placed, once so many seats of a run are taken. That run gets no size before `largest`.
-    fn fill(&mut self, run: usize, taken: u64, largest: usize, spare: u64) -> bool {
-        if self.placed.len() == self.party_count {
-            return true;
-        }
-        let steps_left = self.steps_left.checked_sub(self.waiting.len());
-        let Some((seats, steps_left)) = self.runs.get(run).zip(steps_left) else { return false };
-        self.steps_left = steps_left;
-        let (first, room) = (seats.start + taken, seats.end - seats.start - taken);
-        let mut is_full = true;
-        for group in 0..self.waiting.len() {
-            let (size, count) = self.waiting[group];
-            if count == 0 || size > room {
-                continue;
-            }
-            is_full = false;
-            if group >= largest {
-                self.waiting[group].1 = count - 1;
-                self.placed.push((group, first));
-                if self.fill(run, taken + size, group, spare) {
-                    return true;
-                }
-                self.placed.pop();
-                self.waiting[group].1 = count;
-            }
-            // Any others that sat here could change places with a party that just fills the run.
-            if size == room || self.steps_left < self.waiting.len() {
-                return false;
-            }
-        }
-        is_full && room <= spare && self.fill(run + 1, 0, 0, spare - room)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -207,42 +139,31 @@ mod tests {
             lengths in prop::collection::vec(1..10u64, 0..5),
         ) {
             let runs = runs_of(&lengths);
-            let filled = Filling::place(&sizes, &by_size(&sizes), runs.clone());
-            for places in [Parties::place(&sizes, &runs), filled] {
-                prop_assert_eq!(places.is_some(), can_fit(&sizes, &lengths));
-                let mut seats = std::collections::BTreeSet::new();
-                for (place, &size) in places.into_iter().flatten().zip(&sizes) {
-                    prop_assert!(runs.iter().any(|run| run.start <= place.start && place.end <= run.end));
-                    prop_assert_eq!(place.filter(|seat| seats.insert(*seat)).count() as u64, size);
-                }
+            let places = Parties::place(&sizes, &runs);
+            prop_assert_eq!(places.is_some(), can_fit(&sizes, &lengths));
+            let mut seats = std::collections::BTreeSet::new();
+            for (place, &size) in places.into_iter().flatten().zip(&sizes) {
+                prop_assert!(runs.iter().any(|run| run.start <= place.start && place.end <= run.end));
+                prop_assert_eq!(place.filter(|seat| seats.insert(*seat)).count() as u64, size);
             }
         }
     }
 
     #[test]
-    fn however_many_parties_there_are() {
-        let sizes = Vec::from_iter((5..15).chain([3, 2, 2]));
-        let lengths = Vec::from_iter((5..15).rev().chain([4, 3]));
-        assert!(Parties::place(&sizes, &runs_of(&lengths)).is_some(), "each row has room for its own");
+    fn any_twelve_parties_can_be_searched_and_so_can_more_that_are_alike() {
+        assert!(Parties::can_be_searched(&Vec::from_iter(1..=12)));
+        assert!(!Parties::can_be_searched(&Vec::from_iter(1..=13)));
+        assert!(Parties::can_be_searched(&[4; Parties::SIZES_MAX]));
+        assert!(Parties::can_be_searched(&[2, 3, 4].repeat(15)));
     }
 
-    /// Whether parties are placed in rows that have just enough seats for these.
-    fn are_placed(rows: &[[u64; 3]]) -> bool {
+    #[test]
+    fn the_hardest_that_can_be_searched_take_the_very_last_seats() {
+        let rows = [[26, 21, 32], [10, 15, 27], [20, 30, 34], [19, 36, 25]];
         let lengths = Vec::from_iter(rows.iter().map(|row| row.iter().sum()));
-        Parties::place(&rows.concat(), &runs_of(&lengths)).is_some()
-    }
-
-    #[test]
-    fn the_largest_basket_of_small_parties_takes_the_very_last_seats() {
-        let rows = Vec::from_iter((0..85).map(|row| [2 + row % 7, 2 + row % 5, 2 + row % 3]));
-        assert!(are_placed(&rows));
-    }
-
-    /// What is left of the known bug trade-1.
-    #[test]
-    #[should_panic(expected = "each row has room for its own")]
-    fn however_hard_it_is_to_find_how_they_fit() {
-        let rows = [[26, 20, 32], [10, 15, 27], [20, 30, 34], [19, 36, 26], [36, 18, 10], [22, 13, 33]];
-        assert!(are_placed(&rows), "each row has room for its own");
+        assert!(
+            Parties::place(&rows.concat(), &runs_of(&lengths)).is_some(),
+            "each row has room for its own"
+        );
     }
 }

@@ -567,13 +567,11 @@ fn sell_last_held_seat_with_its_neighbour(held: u64) -> Option<Result<(), Refusa
     bench.replica.decision(basket).map(|decision| decision.map_err(|refused| refused.reason))
 }
 
-/// What is left of the known bug trade-2.
 #[test]
-#[should_panic(expected = "its last seat has a free neighbour, and it hears Some(Err(NoneNow))")]
-fn a_party_is_seated_although_its_till_holds_more_seats_than_a_claim_can_name() {
+fn a_till_that_holds_more_seats_than_a_claim_can_name_says_so_and_not_that_there_are_none() {
     assert_eq!(sell_last_held_seat_with_its_neighbour(Parties::OWN_MAX as u64), Some(Ok(())));
     let answer = sell_last_held_seat_with_its_neighbour(Parties::OWN_MAX as u64 + 1);
-    assert!(answer == Some(Ok(())), "its last seat has a free neighbour, and it hears {answer:?}");
+    assert_eq!(answer, Some(Err(Refusal::HoldsTooMany)));
 }
 
 /// What is left of the known bug party-1.

@@ -1,6 +1,6 @@
 //! What a limited transaction asks for, and what it is told.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::rights::{Parties, Refusal, Spend, Want};
 use seamline_core::{InvalidGroup, Scope, Topology, codec};
@@ -68,7 +68,7 @@ impl Need {
         if needs.len() > NEEDS_MAX || codec::encoded_len(needs) > NEEDS_BYTES_MAX {
             return invalid("the basket is too large: split it".into());
         }
-        let mut seats = BTreeSet::new();
+        let (mut seats, mut parties) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         for Self { scope, item, want } in needs {
             check_item(*scope, item, topology)?;
             if want.count() == 0 {
@@ -82,8 +82,17 @@ impl Need {
             {
                 return invalid(format!("seat {label:?} of {item:?} is in the basket twice"));
             }
+            if let Want::Together(size) = want {
+                parties.entry((scope, item)).or_default().push(*size);
+            }
         }
-        Ok(())
+        match parties.iter().find(|(_, sizes)| !Parties::can_be_searched(sizes)) {
+            Some(((_, item), _)) => invalid(format!(
+                "the basket has too many parties of different sizes for {item:?}: split it into baskets of twelve \
+                 parties, or name the seats"
+            )),
+            None => Ok(()),
+        }
     }
 }
 
