@@ -153,3 +153,23 @@ async fn a_catalog_is_imported_whole_or_not_at_all() {
     office.until_stock("south", "box", json!({ "stock": 3 })).await;
     office.until_stock("tour", "item-4999", json!({ "stock": 7 })).await;
 }
+
+#[tokio::test]
+async fn a_dry_run_shows_a_catalogs_seats_and_creates_nothing() {
+    let cluster = Cluster::start(3).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    let import = |seats: &str, flags: &str| {
+        fs::write(cluster.path("catalog.csv"), format!("Item;Scope;Seats\r\nhall;north;{seats}\r\n"))
+            .unwrap();
+        cluster.command("import", &format!("catalog.csv --cluster . {flags}"))
+    };
+    let said = output_of(&mut import("A1-A30", "--dry-run")).await;
+    assert!(said.contains("with 30 seats") && said.contains(r#"a row of 30: "A1" to "A30""#), "{said}");
+    let request = json!({ "op": "import", "path": cluster.path("catalog.csv"), "dry_run": true });
+    assert_has(&office.ask(request).await, json!({ "items": 1, "seats": 30 }));
+
+    // Either dry run would have left the item with other stock than this.
+    assert!(output_of(&mut import("A1-A20|'Royal Box'", "")).await.contains("with 21 seats"));
+    office.until_stock("north", "hall", json!({ "stock": 21 })).await;
+    assert_fails(&mut import("A1-A30", "--dry-run"), "line 2: the item already exists").await;
+}

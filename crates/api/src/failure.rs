@@ -69,13 +69,6 @@ impl From<TicketError> for Failure {
     }
 }
 
-/// For an import, which wraps the ticketing error in what to do next, or cannot open its file.
-impl From<anyhow::Error> for Failure {
-    fn from(error: anyhow::Error) -> Self {
-        Self::new(error.downcast_ref().map_or(Code::BadRequest, ticket_code), format!("{error:#}"))
-    }
-}
-
 fn device_code(error: &DeviceError) -> Code {
     use DeviceError as E;
     match error {
@@ -109,8 +102,7 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::FewerUnitsThanPlaces { .. }
         | E::DaysUnsaid { .. }
         | E::CustomerTooLarge
-        | E::OtherSite(_)
-        | E::Catalog { .. } => Code::BadRequest,
+        | E::OtherSite(_) => Code::BadRequest,
         E::NoSuchSale(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)
         | E::NamePending(_)

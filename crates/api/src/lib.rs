@@ -9,7 +9,6 @@
 pub mod commands;
 pub mod dialogue;
 pub mod failure;
-pub mod import;
 pub mod numbers;
 pub mod output;
 pub mod request;

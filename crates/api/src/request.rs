@@ -50,9 +50,7 @@ pub enum Op {
     AddStock(Items),
     Withdraw(KeyedUnits),
     Release(KeyedUnits),
-    Import {
-        path: PathBuf,
-    },
+    Import(Import),
     Stock {
         scope: Option<Scope>,
         item: Option<String>,
@@ -236,6 +234,15 @@ pub struct KeyedUnits {
     #[serde(flatten)]
     pub units: Units,
     pub key: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Import {
+    pub path: PathBuf,
+    pub dry_run: Option<bool>,
+    pub encoding: Option<String>,
+    pub sheet: Option<String>,
 }
 
 #[derive(Deserialize)]

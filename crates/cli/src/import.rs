@@ -1,12 +1,21 @@
-//! `seamline import`: creates items from a CSV catalog, through a device that it enrols for itself.
+//! `seamline import`: creates items from a catalog, through a device that it enrols for itself.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use seamline_api::import::{create, read};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use indicatif::{ProgressBar, ProgressStyle};
+use seamline_api::commands::Reply;
+use seamline_api::failure::{Code, Failure};
+use seamline_api::request::Import;
+use seamline_catalog::{Catalog, Error, Options as ReadOptions};
 use seamline_core::Role;
-use seamline_device::{Device, Options};
+use seamline_device::{Device, Options, SeatMap};
+use serde_json::json;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
@@ -16,23 +25,98 @@ const CONNECT_TIME: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The catalog, with the columns scope,item,stock,seats
+    /// The catalog: a CSV, xlsx, xls or ods file with the columns scope and item, and stock or seats.
+    /// Seats are written as in A1-A20|B1 B2 'Royal Box', with | between rows
     file: PathBuf,
+    /// Check the file against the cluster and show its seat maps, but create nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// The encoding of a CSV file that is not UTF-8, such as windows-1252
+    #[arg(long, value_name = "NAME")]
+    encoding: Option<String>,
+    /// The sheet to read, if several have a catalog
+    #[arg(long, value_name = "NAME")]
+    sheet: Option<String>,
     /// The directory that `seamline init` or `seamline up` made
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
     cluster: PathBuf,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { file, cluster }: &Arguments) -> Result<()> {
+pub async fn run(Arguments { file, dry_run, encoding, sheet, cluster }: &Arguments) -> Result<()> {
     let started = Instant::now();
-    let catalog = read(file)?;
+    let catalog = read(file, &ReadOptions { encoding: encoding.clone(), sheet: sheet.clone() })?;
     let device = open_operator(cluster).await?;
-    let outcome = create(&catalog, &device).await;
+    let outcome = create(&catalog, &device, *dry_run).await;
     device.close().await;
     outcome?;
-    println!("{} items are on sale, after {:.1} s.", catalog.item_count(), started.elapsed().as_secs_f64());
+    let (items, seats) = (catalog.item_count(), catalog.seat_count());
+    if *dry_run {
+        println!("{items} items would be on sale, with {seats} seats. Nothing was created.");
+        print_seat_maps(&catalog);
+    } else {
+        println!(
+            "{items} items are on sale, with {seats} seats, after {:.1} s.",
+            started.elapsed().as_secs_f64()
+        );
+    }
+    catalog.notes().iter().for_each(|note| eprintln!("{note}"));
     Ok(())
+}
+
+/// Carries out the `import` request of `seamline device`.
+pub fn answer(
+    device: &Device,
+    Import { path, dry_run, encoding, sheet }: Import,
+) -> LocalBoxFuture<'_, Reply> {
+    let failure = |error: anyhow::Error| {
+        let code = match error.downcast_ref() {
+            Some(Error::Device(error)) => Failure::from(error.clone()).code,
+            _ => Code::BadRequest,
+        };
+        Failure::new(code, format!("{error:#}"))
+    };
+    async move {
+        let reading = spawn_blocking(move || read(&path, &ReadOptions { encoding, sheet })).await;
+        let catalog = reading.map_err(|error| Failure::new(Code::Failed, error))?.map_err(failure)?;
+        let dry_run = dry_run == Some(true);
+        create(&catalog, device, dry_run).await.map_err(failure)?;
+        Ok(json!({
+            "items": catalog.item_count(), "seats": catalog.seat_count(), "dry_run": dry_run, "notes": catalog.notes(),
+        }))
+    }
+    .boxed_local()
+}
+
+fn read(path: &Path, options: &ReadOptions) -> Result<Catalog> {
+    let read = || anyhow::Ok(Catalog::read(&fs::read(path)?, options)?);
+    read().with_context(|| format!("nothing was imported from {}", path.display()))
+}
+
+/// Shows a progress bar, if there is a terminal for it.
+async fn create(catalog: &Catalog, device: &Device, dry_run: bool) -> Result<()> {
+    let style =
+        ProgressStyle::with_template("{msg:8} {wide_bar} {percent:>3}%").expect("the template is valid");
+    let bar = ProgressBar::new(catalog.item_count() as u64).with_style(style).with_message("checking");
+    let show = |count| bar.set_position(count as u64);
+    let checked = catalog.check(device, show).await.context("nothing was imported")?;
+    if dry_run {
+        return Ok(());
+    }
+    bar.set_message("creating");
+    checked.create(show).await.context("the import was cut short: run it again to finish it")
+}
+
+fn print_seat_maps(catalog: &Catalog) {
+    for (scope, item, SeatMap(rows)) in catalog.seat_maps() {
+        println!("{scope} {item}:");
+        for row in rows {
+            match &row[..] {
+                [first, _, _, .., last] => println!("  a row of {}: {first:?} to {last:?}", row.len()),
+                _ => println!("  a row of {}: {row:?}", row.len()),
+            }
+        }
+    }
 }
 
 /// The operator's device that lives in a cluster's directory, once it is in touch. It enrols on first use.

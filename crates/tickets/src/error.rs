@@ -1,4 +1,4 @@
-//! Why something could not be done to a sale or a catalog. Being refused stock is an answer, not an error.
+//! Why something could not be done to a sale. Being refused stock is an answer, not an error.
 
 use seamline_core::Scope;
 
@@ -79,8 +79,6 @@ pub enum Error {
     LineEnded(Name),
     #[error("sale {0} has already been refunded in full")]
     Refunded(SaleName),
-    #[error("line {line}: {reason}")]
-    Catalog { line: u64, reason: String },
 }
 
 impl From<Broken> for Error {

@@ -14,11 +14,10 @@
 //! # Ok(()) }
 //! ```
 //!
-//! A [`Till`] sells, refunds, upgrades and signs [`Code`]s; a [`Gate`] scans them; a [`Catalog`] creates the items. They meet
+//! A [`Till`] sells, refunds, upgrades and signs [`Code`]s, and a [`Gate`] scans them. They meet
 //! in four books of rows. `docs/tickets.md` has the keys, and the result of every race.
 
 mod books;
-mod catalog;
 mod code;
 mod customers;
 mod error;
@@ -40,7 +39,6 @@ pub use books::{
     Order, Paid, Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust, Unlimited,
     Verdict, rows_around_line,
 };
-pub use catalog::{Catalog, Checked};
 pub use code::{BadCode, Code, Pass};
 pub use customers::OrdersByCustomer;
 pub use error::Error;

@@ -1,16 +1,13 @@
 //! What an operator does: changing stock, and seeing where it is.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use seamline_device::{Need, Scope, StockChange, StockChanges, Supply, Want};
 use seamline_tickets::Name;
 use serde_json::json;
-use tokio::task::spawn_blocking;
 
 use super::{Commands, Reply, done, within};
 use crate::failure::{Code, Failure};
-use crate::import;
 use crate::request::{Item, Items, KeyedUnits};
 use crate::show;
 
@@ -48,13 +45,6 @@ impl Commands {
         let life = |(holder, holdings)| show::holdings(holder, holdings);
         let devices = self.device.held_by(self.scope(scope), &names).await?;
         Ok(json!({ "devices": show::list(devices, |lives| show::list(lives, life)) }))
-    }
-
-    pub async fn import(&self, path: PathBuf) -> Reply {
-        let reading = spawn_blocking(move || import::read(&path)).await;
-        let catalog = reading.map_err(|error| Failure::new(Code::Failed, error))??;
-        import::create(&catalog, &self.device).await?;
-        Ok(json!({ "items": catalog.item_count() }))
     }
 
     pub async fn stock(&self, scope: Option<Scope>, item: Option<String>, touched_only: bool) -> Reply {

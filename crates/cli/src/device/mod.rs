@@ -78,6 +78,7 @@ async fn serve(Arguments { opening, json, post }: Arguments) -> Result<()> {
     let (output, writing) = stdio::open_output(if json { json_lines::format } else { prompt::format });
     let mut writing = spawn_local(writing);
     let dialogue = Dialogue::start(device.clone(), output.clone()).await?;
+    dialogue.importer.set(Some(crate::import::answer));
     let reading = async {
         if json {
             json_lines::serve(&dialogue, Input::open()).await

@@ -1,10 +1,11 @@
 //! The keys and rows of the ticketing books, which any device may have written, and the catalog's CSV.
 
+use seamline_catalog::{Catalog, Options};
 use seamline_core::codec::encode;
 use seamline_core::{Bytes, Dot, Op, Row, Units, WriterId};
 use seamline_device::Entry;
 use seamline_tickets::{
-    Account, Admission, Catalog, Customer, GateList, Money, News, Order, Parts, Purchase, SaleName, Sample,
+    Account, Admission, Customer, GateList, Money, News, Order, Parts, Purchase, SaleName, Sample,
     Taken, Ticket,
 };
 
@@ -59,7 +60,7 @@ fn seeds() -> Vec<Vec<u8>> {
 
 fn run(input: &[u8]) {
     match input {
-        [CATALOG, file @ ..] => drop(Catalog::read(file)),
+        [CATALOG, file @ ..] => drop(Catalog::read(file, &Options::default())),
         [ROWS, rows @ ..] => read_books(&Vec::from_iter(pairs(rows).filter_map(entry))),
         _ => {}
     }

@@ -72,7 +72,7 @@ fn answer(answer: &Value) -> Vec<String> {
         None if has("rows") => listed("rows", |one| vec![row(one)]),
         None if has("rights") => listed("rights", |right| vec![units(right)]),
         None if answer["items"].is_array() => listed("items", stock),
-        None if has("items") => vec![fill("{items} items are on sale", answer)],
+        None if has("items") => vec![fill("{items} items are on sale, with {seats} seats", answer)],
         None if has("synced") => vec![status(answer)],
         None if has("group") => vec!["saved".into()],
         None => vec!["done".into()],

@@ -1,0 +1,171 @@
+//! Finding a catalog's header, and reading an item from each line below it.
+
+use std::collections::btree_map::Entry;
+
+use seamline_core::{Scope, spelling};
+use seamline_device::Supply;
+
+use crate::{Catalog, Error, Listing, count, seats};
+
+/// How far down a header may be, below a title or the like.
+pub const HEADER_LINES_MAX: u64 = 100;
+const NAMES: [&str; 4] = ["scope", "item", "stock", "seats"];
+const NO_HEADER: &str = "there is no header that names the columns scope and item, and stock or seats";
+
+#[derive(Debug, Clone, Copy)]
+pub enum Cell<'a> {
+    Text(&'a str),
+    /// Why the cell has no text. That matters only in a column that is read.
+    Unusable(&'static str),
+}
+
+/// Takes a file's lines in order.
+pub struct Reader {
+    decimal_mark: char,
+    header: Option<Header>,
+    /// The first line above the header that is not blank.
+    title_line: Option<u64>,
+    catalog: Catalog,
+}
+
+struct Header {
+    /// The column of each of [`NAMES`].
+    columns: [Option<usize>; 4],
+    /// How many columns there are, up to the last with a name.
+    width: usize,
+}
+
+impl Reader {
+    pub fn new(decimal_mark: char) -> Self {
+        Self { decimal_mark, header: None, title_line: None, catalog: Catalog::default() }
+    }
+
+    pub fn has_header(&self) -> bool {
+        self.header.is_some()
+    }
+
+    pub fn take(&mut self, line: u64, cells: &[Cell<'_>]) -> Result<(), Error> {
+        let mut filled = cells.iter().filter(|cell| !cell.is_blank());
+        match (filled.next(), filled.next()) {
+            (None, _) => return Ok(()),
+            (Some(only), None) if only.text().starts_with("# ") => return Ok(()),
+            _ => {}
+        }
+        // A file that was joined from several has their headers too.
+        let outcome = if is_header(cells.iter().map(Cell::text)) {
+            self.take_header(line, cells)
+        } else if let Some(header) = &self.header {
+            header.pick(cells).and_then(|texts| self.take_item(line, texts))
+        } else {
+            self.title_line.get_or_insert(line);
+            Ok(())
+        };
+        outcome.map_err(|reason| Error::Line { line, reason })
+    }
+
+    pub fn finish(self) -> Result<Catalog, Error> {
+        match (self.header, self.title_line) {
+            (Some(_), _) => Ok(self.catalog),
+            (None, Some(line)) => Err(Error::Line { line, reason: NO_HEADER.into() }),
+            (None, None) => Err(Error::File("the file is empty".into())),
+        }
+    }
+
+    fn take_header(&mut self, line: u64, cells: &[Cell<'_>]) -> Result<(), String> {
+        let (mut header, mut ignored) = (Header { columns: [None; 4], width: 0 }, Vec::new());
+        for (column, cell) in cells.iter().enumerate().filter(|(_, cell)| !cell.is_blank()) {
+            header.width = column + 1;
+            match name_index(cell.text()) {
+                Some(index) if header.columns[index].is_some() => {
+                    return Err(format!("two columns are named {}", NAMES[index]));
+                }
+                Some(index) => header.columns[index] = Some(column),
+                None => ignored.push(format!("{:?}", cell.text())),
+            }
+        }
+        if self.header.replace(header).is_none() {
+            let notes = &mut self.catalog.notes;
+            notes.extend(
+                self.title_line.map(|_| format!("What is above the header, on line {line}, was not read.")),
+            );
+            if !ignored.is_empty() {
+                notes.push(format!("These columns were not read: {}.", ignored.join(", ")));
+            }
+        }
+        Ok(())
+    }
+
+    fn take_item(&mut self, line: u64, [scope, item, stock, seats]: [&str; 4]) -> Result<(), String> {
+        if scope.is_empty() || item.is_empty() {
+            return Err(format!("the {} is empty", if item.is_empty() { "item" } else { "scope" }));
+        }
+        let scope = scope.to_ascii_lowercase().parse::<Scope>().map_err(|error| error.to_string())?;
+        if item.contains(char::is_whitespace) {
+            let joined = Vec::from_iter(item.split_whitespace()).join("-");
+            return Err(format!("an item's name cannot have spaces, as {item:?} does: write {joined}"));
+        }
+        let supply = match (stock, seats) {
+            ("", "") => return Err("give the item a stock or seats".into()),
+            (_, "") => Supply::Count(count::read(stock, self.decimal_mark)?),
+            ("", _) => Supply::Seats(seats::read(&spelling::composed(seats))?),
+            _ => return Err(format!("give the item a stock or seats, not both: its stock is {stock:?}")),
+        };
+        match self.catalog.items.entry(scope).or_default().entry(spelling::composed(item).into_owned()) {
+            Entry::Occupied(earlier) => Err(format!("{item:?} is already on line {}", earlier.get().line)),
+            Entry::Vacant(place) => {
+                place.insert(Listing { line, supply });
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Header {
+    /// A line's text under each of [`NAMES`].
+    fn pick<'a>(&self, cells: &[Cell<'a>]) -> Result<[&'a str; 4], String> {
+        if let Some(extra) = cells.iter().skip(self.width).find(|cell| !cell.is_blank()) {
+            let extra = extra.text();
+            return Err(format!("{extra:?} is past the header's last column: quote a cell that has commas"));
+        }
+        let mut texts = [""; 4];
+        for (index, column) in self.columns.iter().enumerate() {
+            match column.and_then(|column| cells.get(column)) {
+                Some(Cell::Unusable(why)) => return Err(format!("the cell under {} {why}", NAMES[index])),
+                Some(cell) => texts[index] = cell.text(),
+                None => {}
+            }
+        }
+        Ok(texts)
+    }
+}
+
+impl<'a> Cell<'a> {
+    fn text(&self) -> &'a str {
+        match self {
+            Self::Text(text) => trim(text),
+            Self::Unusable(_) => "",
+        }
+    }
+
+    fn is_blank(&self) -> bool {
+        matches!(self, Self::Text(_)) && self.text().is_empty()
+    }
+}
+
+pub fn is_header<'a>(texts: impl Iterator<Item = &'a str>) -> bool {
+    let mut is_named = [false; 4];
+    texts.filter_map(name_index).for_each(|index| is_named[index] = true);
+    let [scope, item, stock, seats] = is_named;
+    scope && item && (stock || seats)
+}
+
+fn name_index(text: &str) -> Option<usize> {
+    let text = trim(text);
+    NAMES.iter().position(|name| name.eq_ignore_ascii_case(text))
+}
+
+/// Leaves out what a spreadsheet does not show: padding, zero-width marks, and the `="007"` that keeps a leading zero.
+fn trim(text: &str) -> &str {
+    let text = text.trim_matches(|c: char| c.is_whitespace() || matches!(c, '\u{200b}' | '\u{feff}'));
+    text.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"')).unwrap_or(text)
+}

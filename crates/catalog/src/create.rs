@@ -1,0 +1,96 @@
+//! Creating a catalog's items.
+//!
+//! A large catalog takes many requests to several seams, so it cannot be one transaction. Instead every line is
+//! checked first, here and then by its seam, and creating an item is repeatable. A bad line therefore creates
+//! nothing, and an import that was cut short is finished by running it again.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use seamline_core::Scope;
+use seamline_device::{Device, Error as DeviceError, StockChange, StockError};
+use tokio::time::sleep;
+
+use crate::{Catalog, Error, Listing};
+
+/// How long a seam may give no answer before the import is left for the operator to run again.
+const SILENCE_MAX: Duration = Duration::from_secs(120);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A catalog in which the seams found no fault.
+#[derive(Debug)]
+#[must_use = "nothing has been created yet"]
+pub struct Checked<'a>(&'a Catalog, &'a Device);
+
+impl Catalog {
+    /// Asks the seams, through an operator's device, whether all the items could be created. `progress` is told
+    /// how many have passed.
+    pub async fn check<'a>(
+        &'a self,
+        device: &'a Device,
+        progress: impl Fn(usize),
+    ) -> Result<Checked<'a>, Error> {
+        let topology = device.topology()?;
+        if let Some((scope, items)) =
+            self.items.iter().find(|(scope, _)| !topology.scopes.contains_key(scope))
+        {
+            let line = items.values().map(|listing| listing.line).min().unwrap_or_default();
+            return Err(Error::Line { line, reason: StockError::UnknownScope(*scope).to_string() });
+        }
+        self.send(device, true, progress).await?;
+        Ok(Checked(self, device))
+    }
+
+    /// Works on all the seams at once.
+    async fn send(&self, device: &Device, dry_run: bool, progress: impl Fn(usize)) -> Result<(), Error> {
+        let done = Cell::new(0);
+        let advance = |count| {
+            done.set(done.get() + count);
+            progress(done.get());
+        };
+        let scopes =
+            self.items.iter().map(|(&scope, items)| send_to_seam(device, scope, items, dry_run, advance));
+        try_join_all(scopes).await.map(drop)
+    }
+}
+
+impl Checked<'_> {
+    /// Creates the items. Those that already exist with the same supply are left alone.
+    pub async fn create(self, progress: impl Fn(usize)) -> Result<(), Error> {
+        self.0.send(self.1, false, progress).await
+    }
+}
+
+/// A request that gets no answer is sent again, since creating an item twice does nothing more.
+async fn send_to_seam(
+    device: &Device,
+    scope: Scope,
+    items: &BTreeMap<String, Listing>,
+    dry_run: bool,
+    advance: impl Fn(usize),
+) -> Result<(), Error> {
+    let (mut done, mut answered_at) = (0, Instant::now());
+    loop {
+        let first = done;
+        let create = |(item, listing): (&String, &Listing)| {
+            (item.clone(), StockChange::Create(listing.supply.clone()))
+        };
+        let report = |count| {
+            advance(first + count - done);
+            (done, answered_at) = (first + count, Instant::now());
+        };
+        match device.change_stock_in_bulk(scope, items.iter().skip(first).map(create), dry_run, report).await
+        {
+            Err(DeviceError::Offline | DeviceError::TimedOut) if answered_at.elapsed() < SILENCE_MAX => {
+                sleep(RETRY_INTERVAL).await;
+            }
+            Err(DeviceError::Stock(StockError::Change { index, reason })) => {
+                let line = items.values().nth(first + index).map_or(0, |listing| listing.line);
+                return Err(Error::Line { line, reason });
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
+}

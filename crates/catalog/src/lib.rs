@@ -1,0 +1,92 @@
+//! Creating items from a catalog: a CSV file or a workbook, with an item on each line.
+//!
+//! An item cannot be deleted, so a misreading is for good. Whatever has one meaning is read, however it was saved.
+//! Whatever has two is refused, with its line and the way to write each meaning.
+//!
+//! `text` and `workbook` turn a file into lines of cells. `columns` finds the header among those, and reads each later
+//! line with `count` and `seats`. `create` sends the items to the seams.
+
+mod columns;
+mod count;
+mod create;
+mod seats;
+#[cfg(test)]
+mod tests;
+mod text;
+mod workbook;
+
+use std::collections::BTreeMap;
+
+pub use create::Checked;
+use seamline_core::Scope;
+use seamline_device::{SeatMap, Supply};
+
+/// The items in a well-formed file.
+#[derive(Debug, Default)]
+pub struct Catalog {
+    items: BTreeMap<Scope, BTreeMap<String, Listing>>,
+    notes: Vec<String>,
+}
+
+#[derive(Debug, PartialEq)]
+struct Listing {
+    line: u64,
+    supply: Supply,
+}
+
+/// What a file cannot say about itself.
+#[derive(Debug, Default, Clone)]
+pub struct Options {
+    /// The encoding of a text file with no byte order mark, such as `windows-1252`. The default is UTF-8.
+    pub encoding: Option<String>,
+    /// The sheet to read, if several of a workbook's have a catalog.
+    pub sheet: Option<String>,
+}
+
+/// Why a catalog was not read, or its items not created.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Error {
+    #[error("line {line}: {reason}")]
+    Line { line: u64, reason: String },
+    #[error("{0}")]
+    File(String),
+    #[error(transparent)]
+    Device(#[from] seamline_device::Error),
+}
+
+impl Catalog {
+    /// Reads a whole file. Its header names the columns `scope` and `item`, and `stock` or `seats` or both.
+    pub fn read(file: &[u8], options: &Options) -> Result<Self, Error> {
+        if workbook::is_workbook(file) {
+            workbook::read(file, options.sheet.as_deref())
+        } else {
+            text::read(file, options.encoding.as_deref())
+        }
+    }
+
+    /// How many items it has.
+    pub fn item_count(&self) -> usize {
+        self.items.values().map(BTreeMap::len).sum()
+    }
+
+    /// How many seats its items have between them.
+    pub fn seat_count(&self) -> usize {
+        self.seat_maps().flat_map(|(.., SeatMap(rows))| rows).map(Vec::len).sum()
+    }
+
+    /// Each item that has seats, in order of scope and name.
+    pub fn seat_maps(&self) -> impl Iterator<Item = (Scope, &str, &SeatMap)> {
+        self.items.iter().flat_map(|(&scope, items)| {
+            items.iter().filter_map(move |(item, listing)| match &listing.supply {
+                Supply::Seats(map) => Some((scope, item.as_str(), map)),
+                Supply::Count(_) => None,
+            })
+        })
+    }
+
+    /// A sentence for each part of the file that was left unread, such as a column of prices.
+    pub fn notes(&self) -> &[String] {
+        &self.notes
+    }
+}

@@ -1,0 +1,181 @@
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use super::*;
+
+const CLEAN: &str = "scope,item,stock,seats\ntour,café,5000,\nleeds,arena,,1A 1B|2A 2B\n";
+
+fn read(file: impl AsRef<[u8]>) -> Result<Catalog, Error> {
+    Catalog::read(file.as_ref(), &Options::default())
+}
+
+fn supplies(catalog: Catalog) -> Vec<(String, Supply)> {
+    let of_scope = |(scope, items): (Scope, BTreeMap<String, Listing>)| {
+        items.into_iter().map(move |(item, listing)| (format!("{scope} {item}"), listing.supply))
+    };
+    catalog.items.into_iter().flat_map(of_scope).collect()
+}
+
+fn clean() -> Vec<(String, Supply)> {
+    let rows = [["1A", "1B"], ["2A", "2B"]].map(|row| row.map(String::from).to_vec());
+    vec![
+        ("leeds arena".into(), Supply::Seats(SeatMap(rows.to_vec()))),
+        ("tour café".into(), Supply::Count(5000)),
+    ]
+}
+
+#[test]
+fn a_catalog_is_the_same_however_it_was_saved() {
+    let files = [
+        CLEAN.to_owned(),
+        format!("\u{feff}{CLEAN}"),
+        CLEAN.replace('\n', "\r\n"),
+        CLEAN.replace('\n', "\r"),
+        CLEAN.replace(',', "\t"),
+        CLEAN.replace(',', " , "),
+        CLEAN.replace('é', "e\u{301}"),
+        CLEAN.replace("5000,", "\"5,000\""),
+        format!("sep=;\n{}", CLEAN.replace(',', ";").replace("5000", "5.000")),
+        format!("Stock for 2027,,,\n\n{CLEAN},,,\n# more to come\nscope,item,stock,seats\n"),
+        ",Item,SEATS,Price,Stock,Scope,\n0,café,,3.50,5000.0,Tour,\n1,arena,\"1A-1B\r\n2A, 2B\",45,,leeds,"
+            .into(),
+    ];
+    for file in files {
+        assert_eq!(read(&file).map(supplies), Ok(clean()), "{file}");
+    }
+    let utf_16 = format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
+    assert_eq!(read(utf_16).map(supplies), Ok(clean()));
+}
+
+#[test]
+fn another_encoding_must_be_named() {
+    let (file, ..) = encoding_rs::WINDOWS_1252.encode(CLEAN);
+    assert!(read(&file).unwrap_err().to_string().starts_with("line 2: the text is not UTF-8"));
+    let options = Options { encoding: Some("windows-1252".into()), sheet: None };
+    assert_eq!(Catalog::read(&file, &options).map(supplies), Ok(clean()));
+}
+
+#[test]
+fn what_was_not_read_is_said() {
+    let catalog = read("Our stock\nscope,item,stock,price\ntour,cap,5,9.99\n").unwrap();
+    let notes =
+        ["What is above the header, on line 2, was not read.", "These columns were not read: \"price\"."];
+    assert_eq!(catalog.notes(), notes);
+}
+
+/// The workbook's sheets are `Notes`, `Stock`, and `Dates`, whose seats `1-20` have become a day in January.
+/// `Notes` has a cell in its very last row and column.
+#[test]
+fn a_workbook_is_read_from_the_one_sheet_that_is_meant() {
+    let file = include_bytes!("../samples/three-sheets.xlsx");
+    let sheet = |name: &str| Catalog::read(file, &Options { encoding: None, sheet: Some(name.into()) });
+    assert!(read(file).unwrap_err().to_string().starts_with(r#"the sheets ["Stock", "Dates"] each have"#));
+    assert_eq!(sheet("Stock").map(supplies), Ok(clean()));
+    assert!(sheet("Dates").unwrap_err().to_string().starts_with("line 2: the cell under seats is a date"));
+    assert!(read(&file[..file.len() / 2]).unwrap_err().to_string().contains("not a readable workbook"));
+    assert_eq!(read(include_bytes!("../samples/one-sheet.ods")).map(supplies), Ok(clean()));
+}
+
+#[test]
+fn a_bad_line_is_named_with_its_cause() {
+    let bad_lines = [
+        ("tour,cap,many,", "not a whole number"),
+        ("tour,cap", "a stock or seats"),
+        ("tour,cap,5,000", "not both"),
+        ("tour,hall,,A1,A2", "past the header's last column"),
+        ("tour,Weekend Pass,1,", "write Weekend-Pass"),
+        ("tour,cafe\u{301},1,", "already on line 2"),
+        (",cap,1,", "the scope is empty"),
+        ("tour,hall,,\"A1 A2", "never closed"),
+        ("tour,hall,, \"A1 A2\"", "space before"),
+    ];
+    for (bad, cause) in bad_lines {
+        for ending in ["\n", "\r\n", "\r"] {
+            let file =
+                format!("{CLEAN}\nleeds,box,,\"A1\nB1\"\n\n{bad}\ntour,mug,1,\n").replace('\n', ending);
+            let error = read(file).unwrap_err().to_string();
+            assert!(error.starts_with("line 8: ") && error.contains(cause), "{bad}: {error}");
+        }
+    }
+    assert!(matches!(read("item,stock\n"), Err(Error::Line { line: 1, .. })));
+}
+
+#[test]
+fn a_stock_is_a_whole_number_with_one_meaning() {
+    for text in [
+        "5000",
+        "5,000",
+        "5 000",
+        "5\u{202f}000",
+        "5'000",
+        "5000.00",
+        "5000,0",
+        "5,000.00",
+        "5.000,00",
+        "5000.",
+    ] {
+        assert_eq!(count::read(text, '.'), Ok(5000), "{text}");
+    }
+    for text in ["1,000,000", "1.000.000", "10,00,000", "1,000,000.000"] {
+        assert_eq!(count::read(text, '.'), Ok(1_000_000), "{text}");
+    }
+    for text in [
+        "5.000",
+        "1.234",
+        "5,5",
+        "0,500",
+        "5000,500",
+        "-5",
+        "5 0",
+        "1.23E+11",
+        "50%",
+        ".0",
+        "18446744073709551616",
+    ] {
+        assert!(count::read(text, '.').is_err(), "{text}");
+    }
+    assert!(count::read("5,000", ',').is_err());
+}
+
+#[test]
+fn seats_are_read_as_they_were_meant() {
+    let cells = [
+        ("A1-A3|B1–B2", "A1/A2/A3|B1/B2"),
+        ("A1 - A2 A4 to A5 A7", "A1/A2/A4/A5/A7"),
+        ("A10-A08\n14A-14C", "A10/A09/A08|14A/14B/14C"),
+        ("9..11|A..B", "9/10/11|A/B"),
+        ("A-1-A-3", "A-1/A-2/A-3"),
+        ("Box 1 - Box 3", "Box 1/Box 2/Box 3"),
+        ("A1,A2|B1; B2;||", "A1/A2|B1/B2"),
+        ("A1 A2,|A B", "A1/A2|A/B"),
+        ("'Royal Box'|“King's Box” \"A1-A2\"", "Royal Box|King's Box/A1-A2"),
+        ("Block A-1-1, Block A-1-2", "Block A-1-1/Block A-1-2"),
+        ("1-1 1-2|A-A A-B|Süd-1 B-7|Balcony", "1-1/1-2|A-A/A-B|Süd-1/B-7|Balcony"),
+    ];
+    for (cell, meant) in cells {
+        let written = |SeatMap(rows)| Vec::from_iter(rows.iter().map(|row| row.join("/"))).join("|");
+        assert_eq!(seats::read(cell).map(written), Ok(meant.to_owned()), "{cell}");
+    }
+}
+
+#[test]
+fn seats_with_two_meanings_are_refused() {
+    let cells = [
+        ("Royal Box|A1 A2", "spaces in the seats \"Royal Box\""),
+        ("Box 1", "spaces in the seats"),
+        ("A1 A2, B1 B2", "spaces in the seats"),
+        ("A1 A2 / B1 B2", "spaces in the seats"),
+        ("A1-20", "one seat or a range"),
+        ("1-20", "one seat or a range"),
+        ("A1-B20", "one seat or a range"),
+        ("A1..B20", "must differ in one"),
+        ("'Royal Box", "never closes"),
+        ("A1-A5 A5", "two seats labelled \"A5\""),
+        ("A1-A4000000000", "at most 10000 seats"),
+        ("A1-A40000000000000", "one seat or a range"),
+        ("|", "no seats"),
+    ];
+    for (cell, cause) in cells {
+        let outcome = seats::read(cell);
+        assert!(outcome.as_ref().is_err_and(|error| error.contains(cause)), "{cell}: {outcome:?}");
+    }
+}
