@@ -31,6 +31,22 @@ impl Drop for Running {
     }
 }
 
+/// A process that hangs until this is dropped.
+struct Hung(Pid);
+
+impl Hung {
+    fn new(process: Pid) -> Self {
+        kill(process, Signal::SIGSTOP).unwrap();
+        Self(process)
+    }
+}
+
+impl Drop for Hung {
+    fn drop(&mut self) {
+        kill(self.0, Signal::SIGCONT).ok();
+    }
+}
+
 struct Browser {
     commands: ChildStdin,
     messages: BufReader<ChildStdout>,
@@ -43,6 +59,8 @@ impl Browser {
     fn open() -> Self {
         let profile = TempDir::new().unwrap();
         let script = "exec chromium --headless --no-sandbox --hide-scrollbars --remote-debugging-pipe \
+                      --disable-gpu --disable-quic --no-first-run --disable-background-networking \
+                      --disable-component-update --disable-sync \
                       --user-data-dir=\"$0\" 3<&0 4>&1 >/dev/null 2>&1";
         let mut command = Command::new("sh");
         command.args(["-c", script]).arg(profile.path()).stdin(Stdio::piped()).stdout(Stdio::piped());
@@ -111,6 +129,13 @@ impl Browser {
 
     fn until_text(&mut self, pattern: &str) {
         self.until(&format!("/{pattern}/.test(document.body.innerText)"));
+    }
+
+    fn log_in(&mut self, demo: &Demo) {
+        self.call("Page.navigate", json!({ "url": demo.address }));
+        self.type_into("#password", &demo.password);
+        self.click("button");
+        self.until_text(r"Servers serving\s+3\s*of 3");
     }
 
     fn click(&mut self, selector: &str) {
@@ -191,12 +216,16 @@ impl Demo {
 
     /// Kills a server other than the one that serves the console.
     fn kill_a_server(&self) {
-        let identity = format!("{}/server-{}.pem", self.directory, self.console_server % 3 + 1);
+        kill(self.server(self.console_server % 3 + 1), Signal::SIGKILL).unwrap();
+    }
+
+    fn server(&self, id: u16) -> Pid {
+        let identity = format!("{}/server-{id}.pem", self.directory);
         let is_it = |process: &DirEntry| {
             fs::read_to_string(process.path().join("cmdline")).is_ok_and(|line| line.contains(&identity))
         };
         let server = fs::read_dir("/proc").unwrap().flatten().find(is_it).unwrap().file_name();
-        kill(Pid::from_raw(server.to_str().unwrap().parse().unwrap()), Signal::SIGKILL).unwrap();
+        Pid::from_raw(server.to_str().unwrap().parse().unwrap())
     }
 }
 
@@ -262,4 +291,20 @@ fn an_operator_logs_in_and_watches_the_demo_trade() {
 
     browser.click("header button");
     browser.until("document.querySelector('#password')");
+}
+
+#[test]
+fn the_console_says_that_its_figures_are_old_while_its_server_hangs() {
+    let (demo, mut browser) = (start_demo(), Browser::open());
+    browser.log_in(&demo);
+    let hung = Hung::new(demo.server(demo.console_server));
+    browser.until_text(r"Servers serving\s+Not updated for \d+ s");
+    browser.check_on_a_phone("hung");
+
+    // The overview stays on show while the next page is awaited, and must go on ageing.
+    browser.click("nav [href='#devices']");
+    browser.until_text(r"Servers serving\s+Not updated for 2\d s");
+    drop(hung);
+    browser.until_text("1 to 8 of 8");
+    browser.until("!document.querySelector('.failure')");
 }

@@ -3,6 +3,13 @@
 const REFRESH_MS = 1000;
 /** A slow answer was costly, so the next request waits this many times as long. */
 const REST_FACTOR = 4;
+/** An answer may also be slow because the server hung, and the page must not hang on after it. */
+const REST_MAX_MS = 4000;
+/** What has not been confirmed for this long is marked as old, whatever the cause. */
+const STALE_MS = 8000;
+/** A request is then made anew, since its connection may be dead. */
+const ANSWER_WAIT_MS = 60_000;
+const NO_ANSWER = "This server does not answer. Any other shows the same.";
 
 /** `make("td.figure", {title}, ...children)`. Children that are null or false are left out. */
 export function make(selector, ...children) {
@@ -86,7 +93,8 @@ export function ask(path, parameters, signal) {
 }
 
 async function request(url, signal) {
-  const response = await fetch(url, { signal });
+  const response = await fetch(url, { signal: AbortSignal.any([signal, AbortSignal.timeout(ANSWER_WAIT_MS)]) })
+    .catch(() => Promise.reject(new Error(NO_ANSWER)));
   if (response.status === 401) location.reload();
   if (response.ok) return response.json();
   const text = await response.text();
@@ -95,33 +103,48 @@ async function request(url, signal) {
 
 /**
  * An element that shows `draw` of the latest answer, until `signal` is aborted. A hidden tab asks for nothing.
- * If a request fails, the last answer stays, dimmed, under the reason. One that `isOptional` takes no room while it has
- * nothing to show, and leaves failures to the rest of the page.
+ * If a request fails or is overdue, the last answer stays, dimmed, under the reason. One that `isOptional` takes no room
+ * while it has nothing to show, and leaves failures to the rest of the page.
  */
 export function live(signal, [path, parameters], draw, { isOptional = false } = {}) {
   const element = make("", { hidden: isOptional }, note("Asking…"));
-  let shown = make("");
+  const warning = make("p.failure", { role: "alert" });
   let shownAs;
+  let confirmedAt = performance.now();
+  let failure;
+  const warn = () => {
+    const age = performance.now() - confirmedAt;
+    const cause = isBusy(element) ? "Text here is selected." : "This server is slow, or does not answer.";
+    const reason = failure ?? (age > STALE_MS && `Not updated for ${Math.round(age / 1000)} s. ${cause}`);
+    if (!reason || isOptional) return warning.remove();
+    warning.textContent = reason;
+    if (!warning.parentNode) element.prepend(warning);
+  };
   const refresh = async () => {
     try {
       const answer = await ask(path, parameters, signal);
-      // Redrawing would take away what the reader has selected, or is about to click.
-      if (JSON.stringify(answer) === shownAs || (shownAs && isBusy(element))) return;
-      [shown, shownAs] = [make("", draw(answer)), JSON.stringify(answer)];
-      element.replaceChildren(shown);
-      element.hidden = !shown.hasChildNodes();
+      failure = undefined;
+      if (JSON.stringify(answer) !== shownAs) {
+        // Redrawing would take away what the reader has selected, or is about to click.
+        if (shownAs && isBusy(element)) return;
+        const shown = make("", draw(answer));
+        shownAs = JSON.stringify(answer);
+        element.replaceChildren(shown);
+        element.hidden = !shown.hasChildNodes();
+      }
+      confirmedAt = performance.now();
     } catch (error) {
-      if (isOptional) return;
-      const reason = error instanceof TypeError ? "This server does not answer. Any other shows the same." : error.message;
-      shownAs = undefined;
-      element.replaceChildren(make("p.failure", { role: "alert" }, reason), shown);
+      if (!signal.aborted) failure = error.message;
     }
+    warn();
   };
+  // A page stays on show after its signal is aborted, until the server has answered for the next one.
+  const watchdog = setInterval(() => (signal.aborted && !element.isConnected ? clearInterval(watchdog) : warn()), REFRESH_MS);
   (async () => {
     while (!signal.aborted) {
       const began = performance.now();
       if (!document.hidden) await refresh();
-      await sleep(REST_FACTOR * (performance.now() - began));
+      await sleep(Math.min(REST_MAX_MS, REST_FACTOR * (performance.now() - began)));
       // All on one beat, so that the parts of a page agree.
       await sleep(REFRESH_MS - (performance.now() % REFRESH_MS));
     }
