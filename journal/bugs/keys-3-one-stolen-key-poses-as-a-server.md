@@ -1,4 +1,4 @@
-# keys-3: one removed server's key gives a device false receipts and rights (open)
+# keys-3: one removed server's key gives a device false receipts and rights (partly fixed)
 
 The README had this under what no system could do, after [trust-3](trust-3-badges-on-a-servers-word.md).
 
@@ -25,3 +25,9 @@ The thief can send whatever server 3 can work out alone. So only something that 
 which may serve a device today. That was too risky for the time left, and was not built. Destroy a removed server's key.
 
 **Tests.** `stolen_servers::the_key_of_one_removed_server_gives_no_receipt_to_a_device_that_has_not_heard` and `a_sale_that_a_thief_has_taken_is_delivered_once_its_till_reaches_a_member` are expected to fail. False rights and badges have no test.
+
+**Since then: the sale arrives.** A device now [names the last group that a cut covered](../decisions/one-way-to-start-over.md) to each server. A member that lacks it raises `LostHistory`, and the device gives up its rights, false ones too, and offers its groups again.
+The second of those tests is an ordinary one. That needs format 34 at both ends.
+
+**Still open.** The receipt is still false when it is given, so the sale is lost if the till is destroyed before it reaches a member. The thief can also keep the till from ever being welcomed again, by a topology with other addresses or a later incarnation,
+or by a cut far ahead in a live lane. None of that is impossible to prevent: it takes the second signature above, which is not built.

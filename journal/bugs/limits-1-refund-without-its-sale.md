@@ -28,3 +28,6 @@ We built a fourth, and took it out again. A write named the key that it rested o
 But to agree, hosts must take every mark off in the very step that brings the cause, and so a dishonest till can save up work. We left 128 rows waiting on each of 8,192 keys, and then wrote those keys in eight groups, which is within one device's burst.
 That step changed a million rows and took 5.6 s, against 37 ms for the same groups on other keys. Every host of the scope would stand still for that long. Any cap on the marks is also the factor by which a thief multiplies its budget, and one upgrade can need over 60.
 It also doubled the edits of a refund. That is worse than the missing mark, since gates go by the rows either way.
+
+**Since then.** A restore [no longer loses](../decisions/one-way-to-start-over.md) a sale that its till still keeps, and a refund waits up to 20 seconds for it. What is left above now takes `restore --go-back`, or the loss of the servers' copies and of the till's too.
+It also shows for as long as that till stays out of touch after a restore.

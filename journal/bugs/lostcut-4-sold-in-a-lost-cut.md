@@ -21,7 +21,7 @@ We rejected a list of spent units from the till's view. The view keeps no right 
 **Cost.** Up to 4 MiB more on each device's disk, and at first each group was written there a second time. The device's format changes, and the wire does not.
 After a lost cut a device uploads all that it has kept, before any newer edit. No server can check its sales on lost rights, and [an alarm says so](stranded-1-honest-till-spent-twice.md).
 
-**Older groups.** 4 MiB were too few for a busy device while the third host was away. So before it drops any, a device now [consults](../../crates/device/src/replica/third_disk.rs) its home's hosts, and keeps all that three of them have not confirmed.
+**Older groups.** 4 MiB were too few for a busy device while the third host was away. So before it drops any, a device now consults its home's hosts, and keeps all that three of them have not confirmed.
 That costs three empty reads for every 4 MiB, repeated every few seconds while a host is away and the device commits, and some of its disk for that long. No format changes.
 
 **After a salvage.** A salvage dropped those groups. It cannot wait to be told that its cut is lost, since the cut's name may be among the damage. So it now puts all that are intact back into the outbox, with stand-ins for the rest.
@@ -55,3 +55,5 @@ For the holes, `a_group_from_before_a_damaged_one_is_uploaded_again_after_a_late
 Its first form required tills to sync during a second partition, and 10 of 48 seeds failed. Those tills had yet to be told of the first lost cut, which needs every server, and all synced once the partition ended.
 That test now has its second salvage before the partition. `and_if_a_second_salvage_does_so_while_the_third_server_is_cut_off` has it during the partition, and loses the disks even if the till is still waiting.
 `a_till_with_a_million_earlier_groups_is_salvaged_in_a_few_records` required that just the last group was kept. It now requires just the two intact ones and the stand-in between them.
+
+**Since then.** A device keeps its groups [until a backup has them](../decisions/one-way-to-start-over.md), which replaced the consulting of hosts, and offers them again after a restore too.

@@ -60,6 +60,7 @@ mod roles;
 mod salvage;
 mod selling;
 mod shipped_roles;
+mod starting_over;
 mod stock_scopes;
 mod stolen_servers;
 mod stolen_tills;

@@ -20,15 +20,21 @@ pub async fn back_up(cluster: &Cluster) {
     output_of(&mut cluster.command("backup", "backup.bin --cluster .")).await;
 }
 
-/// Kills every server, and moves its files to `old`. The restored ones take their places, not yet started.
+/// Goes back in time, so that all which devices had delivered since the backup is lost.
 pub async fn restore(cluster: &mut Cluster, server_count: u16, old: &str) {
+    restore_with(cluster, server_count, old, "--go-back").await;
+}
+
+/// Kills every server, and moves its files to `old`. The restored ones take their places, not yet started.
+pub async fn restore_with(cluster: &mut Cluster, server_count: u16, old: &str, flags: &str) {
     let mut names = vec!["cluster.toml".to_owned()];
     for server in 1..=server_count {
         cluster.kill(server).await;
         names.extend([format!("server-{server}.pem"), format!("data-{server}")]);
     }
     let into = format!("{old}-restored");
-    output_of(&mut cluster.command("restore", &format!("backup.bin --cluster . --into {into}"))).await;
+    output_of(&mut cluster.command("restore", &format!("backup.bin --cluster . --into {into} {flags}")))
+        .await;
     fs::create_dir(cluster.path(old)).unwrap();
     for name in names {
         fs::rename(cluster.path(&name), cluster.path(old).join(&name)).unwrap();

@@ -812,9 +812,7 @@ async fn the_key_of_one_removed_server_gives_no_receipt_to_a_device_that_has_not
     assert!(!is_believed, "one stolen key has given a receipt");
 }
 
-/// keys-3.
 #[tokio::test]
-#[should_panic(expected = "the sale is lost")]
 async fn a_sale_that_a_thief_has_taken_is_delivered_once_its_till_reaches_a_member() {
     let (cluster, till, _) = sell_to_a_thief(true).await;
     cluster.let_name_reach("till", &[1, 2, 4]);
@@ -823,4 +821,5 @@ async fn a_sale_that_a_thief_has_taken_is_delivered_once_its_till_reaches_a_memb
     reader.watch(north(), "sold").unwrap();
     reader.sync_with_every_host().await.unwrap();
     assert_eq!(reader.read(|view| view.count(north(), "sold")).unwrap(), 1, "the sale is lost");
+    eventually("the alarm", async || cluster.alarms().await.contains("Lost History: till")).await;
 }

@@ -9,6 +9,7 @@
     reason = "only the server uses this crate, so an item that explains itself needs no comment"
 )]
 
+mod backups;
 mod charter;
 mod cluster_map;
 mod counters;
@@ -23,6 +24,7 @@ mod probe;
 mod rulings;
 mod settings;
 
+pub use backups::WENT_BACK_KEY;
 pub use charter::{CHARTER_KEY, Charter, Epoch};
 pub use cluster_map::{ClusterMap, Edition};
 pub use counters::Counters;

@@ -63,6 +63,8 @@ impl ToServer {
             | Self::MoreRuns
             | Self::Canvass
             | Self::Ping
+            | Self::Past(_)
+            | Self::IsBackedUp(_)
             | Self::Backlog(_)
             | Self::Timings(_)
             | Self::Consult(..)

@@ -12,6 +12,14 @@ use serde::de::DeserializeOwned;
 pub(crate) enum Table {
     /// The latest format that the cluster has shown.
     Format = b'F',
+    /// How many of the covered groups a backup has.
+    BackedUp = b'T',
+    /// For some of the device's groups, the rows that they rest on.
+    Causes = b'U',
+    /// The last covered group that is no longer kept.
+    Dropped = b'V',
+    /// The groups that last went back into the outbox, and the incarnation that had covered them.
+    Requeued = b'W',
     Credentials = b'a',
     Topology = b'b',
     Shapes = b'c',

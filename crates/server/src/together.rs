@@ -165,7 +165,7 @@ impl Server {
         now: Moment,
     ) -> Result<BackupAnswer> {
         self.read_mail(Part::Store, now)?;
-        match self.store.back_up(session, request, now) {
+        match self.store.back_up(session, request, now)? {
             BackupStep::Answer(answer) => Ok(answer),
             BackupStep::FromLog(page) => page.read(&mut self.log),
             BackupStep::FromSnapshot(page) => page.read(),

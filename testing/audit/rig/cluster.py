@@ -204,7 +204,7 @@ class Cluster:
     def restore(self, backup):
         """The servers must be stopped."""
         restored = self.given.folder / "restored"
-        self.command("restore", backup, "--into", restored)
+        self.command("restore", backup, "--into", restored, "--go-back")
         self.folder = restored
         for number in list(self.servers):
             replace_contents(self.disks[number].path)

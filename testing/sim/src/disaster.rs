@@ -8,7 +8,7 @@
 //! - No unit is sold again. The oracle remembers the lost sales, and goes on checking each new one against them.
 //! - Selling a right that the restore lost raises no alarm.
 //! - No unit of a sale that the cluster has is left frozen, where an operator would release it.
-//! - Whatever a device saved that no old server can have seen arrives.
+//! - Whatever a device saved arrives. If the operator goes back in time, only what no old server can have seen must.
 //! - All hosts and all devices end up with the same rows.
 
 use std::time::Duration;
@@ -61,7 +61,9 @@ pub(crate) fn disaster(world: &mut World) -> Verdict {
     if is_upheaval {
         place_afresh(world);
     }
-    restore(world, is_lossless)?;
+    // Twins need the later copy to skip what the earlier one brings.
+    let goes_back = has_twins || world.dice.percent(40);
+    restore(world, is_lossless, goes_back)?;
 
     tracing::warn!("the devices come back");
     if has_twins {
@@ -79,13 +81,13 @@ pub(crate) fn disaster(world: &mut World) -> Verdict {
         finish_changes(world)?;
     }
     heal(world)?;
-    audit(world, &seen)
+    audit(world, if world.has_gone_back { &seen } else { &[] })
 }
 
 /// Founds the cluster again from its backup, and judges that before any device has reached it.
-pub(crate) fn restore(world: &mut World, is_lossless: bool) -> Verdict {
+pub(crate) fn restore(world: &mut World, is_lossless: bool, goes_back: bool) -> Verdict {
     let backup = world.backup.take().expect("it was waited for");
-    world.restore_cluster(backup)?;
+    world.restore_cluster_to(backup, goes_back)?;
     wait(world, RECOVERY_TIME_MAX, unfit_server)?;
     let restored = copies(world)?;
     let quarantine = if world.plan.theme == Theme::Purge { world.whole_quarantine() } else { Vec::new() };
@@ -165,7 +167,7 @@ fn audit(world: &mut World, seen: &[Past]) -> Verdict {
         let mut due = world.handhelds[device].memory.saved.iter().filter(|&&dot| !was_seen(dot));
         if let Some(dot) = due.find(|&&dot| !history.has_arrived(dot, &scopes)) {
             return Err(
-                Rule::Durability.broken(format!("{dot} was in an outbox at the restore, and is gone"))
+                Rule::Durability.broken(format!("{dot} was on its device at the restore, and is gone"))
             );
         }
         world.with_app(device, |app| app.check_view_is_of(&scopes))?;

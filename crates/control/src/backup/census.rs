@@ -11,6 +11,8 @@ use seamline_store::Frontier;
 
 use super::{Answer, Ask, BackupAnswer, BackupRequest, Course};
 
+const HOLDERS_MIN: usize = 3;
+
 /// The members' answers to [`Self::request`].
 pub struct Census {
     members: Vec<ServerId>,
@@ -87,6 +89,15 @@ impl Census {
             }
             _ => Some(Shortfall::Silent(silent)).filter(|_| !fail_point!("backup-ignores-silent-pair")),
         }
+    }
+
+    /// What to ask on the root's line once the backup's file is whole, if this census was taken since.
+    ///
+    /// Devices drop what a recorded backup has. So it is recorded only if its cut is also in three members' logs, or in all
+    /// if there are fewer: a cluster that loses two disks should need no restore.
+    pub fn request_to_record(&self, cut: &Frontier) -> Option<BackupRequest> {
+        let holders = self.answered.values().filter(|(held, _)| held.covers(cut)).count();
+        (holders >= self.members.len().min(HOLDERS_MIN)).then_some(BackupRequest(Ask::Record))
     }
 
     pub(super) fn held(&self) -> impl Iterator<Item = Position> {

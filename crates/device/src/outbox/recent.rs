@@ -1,28 +1,30 @@
-//! The last groups that have left the outbox, kept in case their cut is lost.
+//! The groups that have left the outbox, kept in case the servers lose them.
 //!
-//! A cut is on two disks. If both are lost, this device may have the only trace of a sale, and the seam takes its units
-//! to be free. So when the device is told to [start over](crate::replica), these groups go back into the outbox. It need
-//! not know which were lost: a late group is merged once, so a server skips those that it has, however long ago their
-//! units were refunded or their rights retired.
+//! After a restore, a lost cut or a false server, this device may have the only trace of a sale. So when it
+//! [starts over](crate::replica), these groups go back into the outbox. It need not know which were lost: a late group is
+//! merged once, so a server skips those that it has, however long ago their units were refunded or their rights retired.
 //!
 //! A group's record stays where it was committed. One small record says which numbers are kept, and all after those are
 //! the outbox. So any number of groups leave it, or go back, in one small write.
 //!
-//! A group stays until it is known to be on a third disk, and then for as long as it is among the last few megabytes.
-//! But a host that stays away must not fill the device's disk, which would refuse its sales.
+//! A group stays until a backup has it, and then for as long as it is among the last few megabytes. But a cluster that is
+//! never backed up must not fill the device's disk, which would refuse its sales. The last group to be dropped is noted, so
+//! that a server can tell whether anything is missing for good.
 
 use std::ops::Range;
 
 use seamline_core::codec;
+use seamline_core::protocol::OwnGroup;
 use serde::{Deserialize, Serialize};
 
-use super::{GroupNumber, Queued};
+use super::{Causes, GroupNumber, Queued};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
-/// Some thousands of sales. So much is kept even once it is on three disks.
+/// Some thousands of sales. So much is kept even once a backup has it.
 const BYTES_KEPT: u64 = 4 << 20;
-/// So much may wait for a third disk, however little room there is.
-const BYTES_SPARED_MIN: u64 = 128 << 20;
+/// So much may wait for a backup, unless the disk is nearly full. Then they take up to this many bytes for each that is left.
+const BYTES_SPARED: u64 = 128 << 20;
+const BYTES_PER_LAST_ROOM: u64 = 4;
 /// More may only while the disk has this much room for each byte. A salvage needs that.
 const ROOM_PER_BYTE: u64 = 2;
 /// The oldest are dropped until this much is free, so that few cuts have to read any.
@@ -77,19 +79,34 @@ impl Recent {
         self.bytes = 0;
     }
 
-    /// Whether there are more than need be kept once they are on three disks.
+    /// Whether there are more than need be kept once a backup has them.
     pub fn has_surplus(&self) -> bool {
         self.bytes > BYTES_KEPT
     }
 
-    /// The batch that drops some of the oldest, if any should go. The groups up to `safe` are on three disks.
+    /// The last of them, unless that is a stand-in.
+    pub fn last(&self, storage: &dyn Storage) -> Result<Option<OwnGroup>, StorageError> {
+        let Some(number) = self.numbers.clone().next_back() else { return Ok(None) };
+        let group: Option<Queued> = storage::load(storage, &Queued::key(GroupNumber(number)))?;
+        Ok(group.filter(|group| !group.is_stand_in()).map(|group| group.name()))
+    }
+
+    /// The last group that was dropped, if none is kept between that and the outbox.
+    pub fn last_dropped_before_outbox(
+        &self,
+        storage: &dyn Storage,
+    ) -> Result<Option<OwnGroup>, StorageError> {
+        if self.numbers.is_empty() { storage::load(storage, &Table::Dropped.key()) } else { Ok(None) }
+    }
+
+    /// The batch that drops some of the oldest, if any should go. The groups up to `safe` are in a backup.
     pub fn trim(
         &mut self,
         storage: &dyn Storage,
         safe: GroupNumber,
     ) -> Result<Option<WriteBatch>, StorageError> {
-        let room_bytes = if self.bytes > BYTES_SPARED_MIN / 2 { storage.room_bytes() } else { None };
-        let spared_bytes = BYTES_SPARED_MIN.max(room_bytes.unwrap_or(0) / ROOM_PER_BYTE);
+        let room_bytes = if self.has_surplus() { storage.room_bytes() } else { None };
+        let spared_bytes = room_bytes.map_or(BYTES_SPARED, spared_bytes);
         let should_drop = |it: &Self, margin_bytes: u64| {
             let bytes_max = if it.numbers.start <= safe.0 { BYTES_KEPT } else { spared_bytes };
             it.undeleted < it.numbers.start || (it.bytes > bytes_max - margin_bytes && !it.numbers.is_empty())
@@ -125,7 +142,12 @@ impl Recent {
             None => self.numbers.start,
         };
         let read_bytes = records.iter().map(|(_, value)| value.len()).sum();
-        records.into_iter().for_each(|(key, _)| batch.delete(key));
+        for (key, value) in records {
+            if let Ok(group) = codec::decode::<Queued>(&value) {
+                Causes::delete(storage, group.dot, batch)?;
+            }
+            batch.delete(key);
+        }
         Ok(read_bytes)
     }
 
@@ -138,12 +160,19 @@ impl Recent {
         let key = Queued::key(GroupNumber(self.numbers.start));
         let value = storage.get(&key)?.unwrap_or_default();
         let mut next = self.numbers.start + 1;
-        if codec::decode(&value).is_ok_and(|group: Queued| group.is_stand_in()) {
-            let [from, end] = [next, self.numbers.end].map(|it| Queued::key(GroupNumber(it)));
-            next = match storage.scan(&from..&end, 1)?.pop() {
-                Some((key, _)) => Table::split(&key)?.0,
-                None => self.numbers.end,
-            };
+        match codec::decode::<Queued>(&value) {
+            Ok(group) if group.is_stand_in() => {
+                let [from, end] = [next, self.numbers.end].map(|it| Queued::key(GroupNumber(it)));
+                next = match storage.scan(&from..&end, 1)?.pop() {
+                    Some((key, _)) => Table::split(&key)?.0,
+                    None => self.numbers.end,
+                };
+            }
+            Ok(group) => {
+                Causes::delete(storage, group.dot, batch)?;
+                batch.put(Table::Dropped.key(), &group.name());
+            }
+            Err(_) => {}
         }
         self.bytes = self.bytes.saturating_sub(Self::bytes_of(value.len()));
         self.numbers.start = next;
@@ -151,4 +180,10 @@ impl Recent {
         batch.delete(key);
         Ok(value.len())
     }
+}
+
+/// How much may wait for a backup, on a disk with so much room left.
+fn spared_bytes(room_bytes: u64) -> u64 {
+    let least = room_bytes.saturating_mul(BYTES_PER_LAST_ROOM).clamp(BYTES_KEPT, BYTES_SPARED);
+    least.max(room_bytes / ROOM_PER_BYTE)
 }

@@ -129,6 +129,8 @@ fn follows_cuts(message: &ToDevice) -> bool {
         | ToDevice::Certificate(_)
         | ToDevice::Topology(_)
         | ToDevice::StartOver(_)
+        | ToDevice::GoBack
+        | ToDevice::BackedUp(_)
         | ToDevice::Barred(_)
         | ToDevice::Goodbye(_) => false,
     }

@@ -3,14 +3,12 @@
 //! **The device.** Its witness shows that the database is a copy, so it begins a new [`HolderEpoch`]. It watches the new
 //! holder's rights in place of the old one's, which it therefore never sees again.
 //!
-//! **The cluster.** The device has seen a future that the cluster has lost. Its resume token names a cut that will never
-//! come, and its rights are to units that are now frozen. So it gives up both, in one write, and takes a new holder id.
-//! It goes on showing its old view until the first cut replaces that, and it keeps its outbox, every group of which
-//! is uploaded. The server that takes a sale from it tells the seam, which counts those units as sold.
-//!
-//! **A lost cut.** The device does the same when the servers that had its last cut are gone, though nothing was restored. Its
-//! rights are not frozen then. But it may have sold any of their units in that cut, so it must give them up. And it puts
-//! the last groups that cuts have covered back into its outbox, since no server may have them now.
+//! **The cluster.** The device has seen a future that the servers lack: they were restored, or those that had its last cut
+//! are gone, or a false server made that cut up. Whatever the cause, it *starts over*. Its resume token names a cut that
+//! will never come, and it may have sold any unit of its rights in that cut. So it gives up both, in one write, and takes a
+//! new holder id. It goes on showing its old view until the first cut replaces that. And it puts all the groups that it
+//! [keeps](super::keeping) back into its outbox. Servers skip those that they have. One that takes a sale tells the seam,
+//! which counts those units as sold.
 //!
 //! Those groups are *late*: earlier ones of their runs may be lost, so servers merge them with more care and at more
 //! cost. To put an end to that, the device begins a new run.
@@ -21,11 +19,11 @@ use rand::Rng;
 use seamline_core::{LifeId, Moment, RunId, Topology};
 
 use super::Replica;
-use crate::Error;
 use crate::outbox::{HolderEpoch, NamedRuns, Outbox};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::view::ViewState;
 use crate::wallet::Holder;
+use crate::{Error, GroupNumber};
 
 /// What restores have left behind.
 pub(super) struct Restores {
@@ -55,6 +53,11 @@ impl Restores {
         self.is_restored_copy
     }
 
+    /// The last late group in the outbox, or else one that has left it.
+    pub fn last_late_group(&self, outbox: &Outbox) -> GroupNumber {
+        outbox.last_of_runs(|run| self.late_runs.contains(&run))
+    }
+
     /// The sequence numbers of the late groups, for each late run that a greeting names.
     pub fn late_groups(&self, outbox: &Outbox, named: &NamedRuns) -> Vec<Range<u64>> {
         let sequences = outbox.sequences().skip(named.skipped).take(named.runs.len());
@@ -81,7 +84,7 @@ impl<S: Storage> Replica<S> {
         self.start_over(now, topology, "the cluster was restored from a backup")
     }
 
-    /// Takes a server's word that the last cut shown here is lost, and ends the session.
+    /// Takes a server's word that it lacks what this device was shown, and ends the session.
     pub(super) fn give_up_lost_cut(&mut self, now: Moment, topology: Topology) -> Result<(), Error> {
         if self.uplink.is_welcome()
             || topology.incarnation != self.topology.incarnation
@@ -99,9 +102,10 @@ impl<S: Storage> Replica<S> {
         epoch.strike_out_stored(|witness| self.io.overwrite_witness(witness));
 
         let mut batch = WriteBatch::default();
-        // A restore is an operator's choice to go back, and it has frozen the units.
-        let is_cut_lost = topology.incarnation == self.topology.incarnation;
-        let requeued = self.outbox.requeue(self.io.storage(), is_cut_lost, &mut batch)?;
+        let requeued = self.outbox.requeue(self.io.storage(), &mut batch)?;
+        self.note_requeued(&mut batch)?;
+        // The backup that was restored may be an earlier one.
+        batch.delete(Table::BackedUp.key());
         let late_runs = requeued.runs();
         let repeated = (requeued.covered() < self.outbox.covered()).then_some(self.outbox.covered());
         epoch.store(&mut batch);
@@ -116,11 +120,11 @@ impl<S: Storage> Replica<S> {
         // Receipts were for disks that are gone. And no power cut must undo this once a server has heard of the new holder.
         self.outbox.start_over(&mut self.io, RunId(self.random.random()), epoch, requeued);
         self.restores.late_runs = late_runs;
-        self.third_disk.start_over(&mut self.uplink);
         self.uplink.set_hosts(&self.identity, &topology);
         self.topology = topology;
         self.lost = lost;
-        match self.wallet.change_holder(now, holder, &self.view.read(self.io.storage())) {
+        let awaited = self.await_causes().map_err(Error::from);
+        match self.wallet.change_holder(now, holder, &self.view.read(self.io.storage())).and(awaited) {
             Ok(()) => self.leave(now, reason),
             Err(error) => self.stop(now, error.to_string()),
         }

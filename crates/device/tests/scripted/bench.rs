@@ -8,7 +8,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::protocol::{Bookmark, Cut, Hello, KeyedRow, Progress, ShapeId, Stage, ToDevice, ToServer};
+use seamline_core::protocol::{
+    Bookmark, Cut, Hello, KeyedRow, Past, Progress, ShapeId, Stage, ToDevice, ToServer,
+};
 use seamline_core::rights::{Claim, Right, TopUp};
 use seamline_core::{
     Edit, Format, Incarnation, LaneId, Moment, Op, Position, RunId, Salt, ServerInfo, Topology, codec,
@@ -75,6 +77,8 @@ pub struct Bench {
     pub closed: BTreeSet<ConnectionId>,
     pub connection: ConnectionId,
     pub sent: Vec<ToServer>,
+    /// What came before the last greeting.
+    pub past: Past,
     pub events: Vec<Event>,
     /// While this is set, a sync waits in `held_sync` for the test to end it.
     pub holds_syncs: bool,
@@ -156,6 +160,7 @@ impl Bench {
             closed: BTreeSet::new(),
             connection: ConnectionId(0),
             sent: Vec::new(),
+            past: Past::default(),
             events: Vec::new(),
             holds_syncs: false,
             held_sync: None,
@@ -258,6 +263,8 @@ impl Bench {
         self.sent.clear();
         self.replica.connected(self.now, self.connection, Format::LATEST);
         self.poll();
+        let past = self.sent.extract_if(.., |message| matches!(message, ToServer::Past(_))).last();
+        self.past = if let Some(ToServer::Past(past)) = past { past } else { Past::default() };
         let [ToServer::Hello(hello)] = &mem::take(&mut self.sent)[..] else {
             panic!("expected just a hello")
         };

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use seamline_core::protocol::{Page, ReadError, RequestId, ToDevice, ToServer};
-use seamline_core::{DeviceId, Dot, Incarnation, Row, ServerId, Shape, WriterId};
+use seamline_core::protocol::{ToDevice, ToServer};
+use seamline_core::{DeviceId, Dot, Incarnation, Row, Shape, WriterId};
 
 use crate::bench::*;
 
 /// Commits a group, and has a cut cover it.
-fn covered(bench: &mut Bench, key: &str, value: Vec<u8>) -> Dot {
+pub fn covered(bench: &mut Bench, key: &str, value: Vec<u8>) -> Dot {
     bench.commit(|tx| tx.put(home(), key, value)).unwrap();
     let (dot, _) = bench.uploads().remove(0);
     bench.receive(ToDevice::Receipt(dot));
@@ -19,14 +19,14 @@ fn covered(bench: &mut Bench, key: &str, value: Vec<u8>) -> Dot {
     dot
 }
 
-fn lose_cut(bench: &mut Bench) {
+pub fn lose_cut(bench: &mut Bench) {
     bench.restart();
     bench.accept();
     bench.receive(ToDevice::StartOver(setup(7, 0, None, bench.now).topology));
 }
 
 /// Connects, and returns all that is uploaded.
-fn deliver(bench: &mut Bench) -> Vec<Dot> {
+pub fn deliver(bench: &mut Bench) -> Vec<Dot> {
     bench.connect();
     receive_all(bench)
 }
@@ -84,52 +84,34 @@ fn an_addition_that_is_uploaded_again_shows_once_all_along() {
 }
 
 /// Covers more than a device keeps unasked. Returns the dots of all.
-fn cover_too_much(bench: &mut Bench) -> Vec<Dot> {
+pub fn cover_too_much(bench: &mut Bench) -> Vec<Dot> {
     (0..100).map(|_| covered(bench, "large", vec![7; 100_000])).collect()
 }
 
-/// Takes the consultations that have been sent.
-fn consultations(bench: &mut Bench) -> Vec<(RequestId, ServerId)> {
-    let is_one = |message: &mut ToServer| matches!(message, ToServer::Consult(..));
-    let consultation =
-        |message| if let ToServer::Consult(id, host) = message { Some((id, host)) } else { None };
-    bench.sent.extract_if(.., is_one).filter_map(consultation).collect()
+/// Answers the device's question about backups, if it has asked one, with a yes. Returns whether it has.
+pub fn hear_of_backup(bench: &mut Bench) -> bool {
+    let is_one = |message: &mut ToServer| matches!(message, ToServer::IsBackedUp(_));
+    let Some(ToServer::IsBackedUp(cut)) = bench.sent.extract_if(.., is_one).last() else { return false };
+    bench.receive(ToDevice::BackedUp(cut));
+    true
 }
 
-fn answer(bench: &mut Bench, consultations: Vec<(RequestId, ServerId)>, away: Option<ServerId>) {
-    for (id, host) in consultations {
-        let page = Page {
-            rows: Vec::new(),
-            stopped_at: None,
-            marks: Vec::new(),
-            late: Default::default(),
-            standing: None,
-        };
-        let answer = if Some(host) == away { Err(ReadError::Unavailable(home())) } else { Ok(page) };
-        bench.receive(ToDevice::Read(id, answer));
-    }
-}
-
-/// The same, while the hosts say that they have it all. Returns how often they were asked too.
-fn cover_too_much_on_all_but(bench: &mut Bench, away: Option<ServerId>) -> (Vec<Dot>, usize) {
-    let (mut dots, mut asked) = (Vec::new(), 0);
-    for _ in 0..100 {
-        dots.push(covered(bench, "large", vec![7; 100_000]));
-        let consultations = consultations(bench);
-        asked += consultations.len();
-        answer(bench, consultations, away);
-    }
-    (dots, asked)
+/// The same, after as long as a device waits between questions.
+fn hear_of_later_backup(bench: &mut Bench) {
+    bench.idle_ms(10_000);
+    covered(bench, "small", Vec::new());
+    assert!(hear_of_backup(bench));
 }
 
 #[test]
-fn only_the_last_few_megabytes_are_kept_of_what_three_hosts_have() {
+fn only_the_last_few_megabytes_are_kept_of_what_a_backup_has() {
     let mut bench = Bench::online();
-    let (dots, asked) = cover_too_much_on_all_but(&mut bench, None);
-    assert_eq!(asked, 6);
+    let dots = cover_too_much(&mut bench);
+    assert!(hear_of_backup(&mut bench));
+    hear_of_later_backup(&mut bench);
     assert!(bench.backup().values().map(Vec::len).sum::<usize>() < 5 << 20);
     lose_cut(&mut bench);
-    assert_eq!(deliver(&mut bench), dots[100 - 41..]);
+    assert_eq!(deliver(&mut bench).split_last().unwrap().1, &dots[100 - 41..]);
 }
 
 #[test]
@@ -140,7 +122,7 @@ fn a_group_is_uploaded_again_although_many_megabytes_have_followed_it() {
     assert!(deliver(&mut bench).contains(&dots[0]), "the oldest group is lost");
 }
 
-/// Covers 150 MB while no host answers.
+/// Covers 150 MB while no backup is taken.
 fn cover_far_too_much(bench: &mut Bench) -> Vec<Dot> {
     (0..15).flat_map(|_| cover_at_once(bench, 100)).collect()
 }
@@ -156,17 +138,21 @@ fn cover_at_once(bench: &mut Bench, count: usize) -> Vec<Dot> {
 }
 
 #[test]
-fn a_host_that_stays_away_does_not_fill_the_disk() {
+fn a_cluster_with_no_backup_does_not_fill_the_disk() {
     let mut bench = Bench::online();
     let bytes = |bench: &Bench| bench.disk.0.borrow().written.values().map(Vec::len).sum::<usize>();
     bench.disk.0.borrow_mut().room_bytes = Some(280 << 20);
     cover_far_too_much(&mut bench);
     assert!((139 << 20..141 << 20).contains(&bytes(&bench)), "{}", bytes(&bench));
-    for room_bytes in [Some(0), None] {
+    for room_bytes in [Some(32 << 20), None] {
         bench.disk.0.borrow_mut().room_bytes = room_bytes;
         covered(&mut bench, "large", vec![7; 100_000]);
         assert!((127 << 20..129 << 20).contains(&bytes(&bench)), "{}", bytes(&bench));
     }
+    bench.disk.0.borrow_mut().room_bytes = Some(0);
+    covered(&mut bench, "large", vec![7; 100_000]);
+    bench.idle_ms(1000);
+    assert!((3 << 20..5 << 20).contains(&bytes(&bench)), "{}", bytes(&bench));
 }
 
 #[test]
@@ -179,7 +165,7 @@ fn a_group_is_uploaded_again_however_much_has_followed_it() {
 }
 
 /// Gives receipts until nothing more is uploaded. Returns what was.
-fn receive_all(bench: &mut Bench) -> Vec<Dot> {
+pub fn receive_all(bench: &mut Bench) -> Vec<Dot> {
     let mut dots = Vec::new();
     while let uploads @ [.., (last, _)] = &bench.uploads()[..] {
         dots.extend(uploads.iter().map(|(dot, _)| *dot));
@@ -321,8 +307,7 @@ fn a_stand_in_is_dropped_in_its_turn() {
         let mut dots = vec![small[0], small[4], small[8]];
         for _ in 0..large_groups {
             dots.push(covered(&mut bench, "large", vec![7; 100_000]));
-            let consultations = consultations(&mut bench);
-            answer(&mut bench, consultations, None);
+            hear_of_backup(&mut bench);
         }
         lose_cut(&mut bench);
         let mut merged = BTreeMap::new();
@@ -446,7 +431,7 @@ fn a_salvage_puts_back_later_runs_although_the_record_of_their_numbers_is_lost_t
     );
 }
 
-/// A restore has the device drop its covered groups. The damaged files yield those, and the record of their numbers.
+/// Going back in time has the device drop its covered groups. The damaged files yield those, and the record of their numbers.
 #[test]
 fn groups_that_were_dropped_never_follow_one_that_no_server_has() {
     let mut bench = Bench::online();
@@ -456,6 +441,9 @@ fn groups_that_were_dropped_never_follow_one_that_no_server_has() {
     let mut restored = setup(7, 0, None, bench.now).topology;
     restored.incarnation = Incarnation(1);
     bench.receive(ToDevice::Topology(restored));
+    bench.accept();
+    bench.receive(ToDevice::GoBack);
+    bench.wait_ms(100);
     bench.restart();
     let new = bench.commit(|tx| tx.put(home(), "new", "")).unwrap();
     let mut records = bench.backup();
@@ -513,9 +501,9 @@ fn stale_records_cannot_put_a_salvaged_outbox_out_of_order() {
 }
 
 #[test]
-fn nothing_is_dropped_while_a_host_is_away_and_the_surplus_is_once_it_is_back() {
-    let (mut bench, away) = (Bench::online(), Some(ServerId(2)));
-    let (dots, _) = cover_too_much_on_all_but(&mut bench, away);
+fn nothing_is_dropped_before_a_backup_has_it_and_a_later_run_can_learn_of_that() {
+    let mut bench = Bench::online();
+    let dots = cover_too_much(&mut bench);
     let backup = bench.backup();
     lose_cut(&mut bench);
     assert_eq!(deliver(&mut bench), dots);
@@ -524,29 +512,30 @@ fn nothing_is_dropped_while_a_host_is_away_and_the_surplus_is_once_it_is_back() 
     bench.connect();
     // Chores pause after the first cut's tidying.
     bench.wait_ms(100);
-    let consultations = consultations(&mut bench);
-    answer(&mut bench, consultations, None);
+    assert!(hear_of_backup(&mut bench));
+    hear_of_later_backup(&mut bench);
     assert!(bench.backup().values().map(Vec::len).sum::<usize>() < 5 << 20);
 }
 
 #[test]
-fn the_hosts_answers_stand_only_for_what_was_covered_when_they_were_asked() {
+fn an_answer_stands_only_for_what_was_covered_at_the_checkpoint() {
     let mut bench = Bench::online();
     (0..42).for_each(|_| _ = covered(&mut bench, "large", vec![7; 100_000]));
-    let consultations = consultations(&mut bench);
     let later = cover_too_much(&mut bench);
-    answer(&mut bench, consultations, None);
+    assert!(hear_of_backup(&mut bench));
     lose_cut(&mut bench);
     assert_eq!(deliver(&mut bench), later);
 }
 
 #[test]
-fn nothing_from_before_a_restore_is_uploaded_again() {
+fn nothing_from_before_going_back_is_uploaded_again() {
     let mut bench = Bench::online();
     covered(&mut bench, "old", Vec::new());
     let mut restored = setup(7, 0, None, bench.now).topology;
     restored.incarnation = Incarnation(1);
     bench.receive(ToDevice::Topology(restored.clone()));
+    bench.accept();
+    bench.receive(ToDevice::GoBack);
     bench.accept();
     bench.receive(ToDevice::StartOver(restored));
     assert_eq!(deliver(&mut bench), []);
@@ -570,6 +559,8 @@ fn no_mix_of_old_records_has_a_salvage_drop_an_intact_group_that_no_server_has()
                     let mut restored = setup(7, 0, None, bench.now).topology;
                     restored.incarnation = Incarnation(step);
                     bench.receive(ToDevice::Topology(restored));
+                    bench.accept();
+                    bench.receive(ToDevice::GoBack);
                     bench.restart();
                     bench.connect();
                 }

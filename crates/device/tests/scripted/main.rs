@@ -15,5 +15,6 @@ mod restore;
 mod rights;
 mod salvage;
 mod shown;
+mod starting_over;
 mod stock;
 mod view;

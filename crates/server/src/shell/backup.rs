@@ -95,8 +95,16 @@ pub async fn take_backup(
         let largest_bytes = pages.iter().map(codec::encoded_len).max().unwrap_or(0);
         sleep(Duration::from_secs_f64(largest_bytes as f64 / bytes_per_s as f64)).await;
     }
+    let cut = course.frontier().clone();
     course.finish().try_for_each(|piece| writer.write(&piece))?;
     writer.finish()?;
+    if set_aside.is_empty()
+        && let Some(root) = lines.get_mut(&topology.root).filter(|line| line.calls.format() >= Format::V34)
+        && let Some(request) = take_census(dialer, overview).await.request_to_record(&cut)
+    {
+        // The backup is whole either way. Without the record, devices only keep more.
+        root.ask(request).await.ok();
+    }
     Ok(BackedUp { label, shortfall, set_aside })
 }
 

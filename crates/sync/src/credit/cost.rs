@@ -85,6 +85,7 @@ impl Cost {
             }
             ToServer::ReadSettlement(_, key) => Self::of_time(LOOKUP_NS) + Self::of_bytes(key.len()),
             ToServer::Lost(lost) => Self::of_bytes(codec::encoded_len(lost)),
+            ToServer::Past(_) | ToServer::IsBackedUp(_) => Self::of_time(LOOKUP_NS),
             ToServer::Timings(_) => Self::of_time(TIMINGS_NS),
             ToServer::Applied(_)
             | ToServer::Heartbeat

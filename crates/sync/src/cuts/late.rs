@@ -199,8 +199,10 @@ impl LateGroups {
             } else if fail_point!("late-mark-passes-unmerged")
                 || state.is_merged(home, Dot { writer: *writer, sequence: sequences.start })?
             {
-                marks.insert(*writer, sequences.start);
-                sequences.start += 1;
+                // A device may offer days of groups that came on time, and their mark passes them all in one step.
+                let last = state.mark(home, *writer)?.clamp(sequences.start, sequences.end - 1);
+                marks.insert(*writer, last);
+                sequences.start = last + 1;
             } else {
                 return Ok(true);
             }

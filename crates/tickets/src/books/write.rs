@@ -86,6 +86,11 @@ impl Writer<'_, '_> {
         &mut self,
         Exchange { order, ended, sold, day, stamp }: Exchange<'_>,
     ) -> Result<Receipt, Error> {
+        let added = ended.iter().map(|(line, _)| &line.id).filter(|id| !id.is_of_basket());
+        for slot in added.cloned().map(Slot::Added).chain([Slot::Sale]) {
+            let (scope, key) = Book::Orders.place(self.sale, &slot);
+            self.transaction.rest_on(scope, &key)?;
+        }
         let basket = order.lines.iter().filter(|line| line.id.is_of_basket());
         let basket_lists = self.gate.and_days_of(basket.map(|line| &line.detail));
         let lists = self.gate.and_days_of(order.lines.iter().chain(&sold).map(|line| &line.detail));

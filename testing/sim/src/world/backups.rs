@@ -104,8 +104,13 @@ impl World {
         census
     }
 
-    /// Gives every server, all of which must be down, a new disk that is made from a backup. Starts them.
-    pub fn restore_cluster(&mut self, (label, pieces): (Label, Vec<Piece>)) -> Verdict {
+    /// Gives every server, all of which must be down, a new disk that is made from a backup, and starts them. It goes back in time.
+    pub fn restore_cluster(&mut self, backup: (Label, Vec<Piece>)) -> Verdict {
+        self.restore_cluster_to(backup, true)
+    }
+
+    /// The same, where the operator may choose not to go back in time.
+    pub fn restore_cluster_to(&mut self, (label, pieces): (Label, Vec<Piece>), goes_back: bool) -> Verdict {
         let incarnation = label.topology.incarnation.next(RESTORED_AT);
         let topology = Topology { incarnation, version: FOUNDING_VERSION, ..self.plan.topology.clone() };
         let open = |map: &Rc<RefCell<Map>>| Box::new(OpenMap(map.clone())) as Box<dyn Store>;
@@ -119,9 +124,13 @@ impl World {
             }))
         };
         Backup::assemble(label, pieces.into_iter().map(Ok), super::FINGERPRINT_KEY, open(&Rc::default()))
-            .and_then(|backup| backup.restore_onto(&topology, equip))
+            .and_then(|mut backup| {
+                backup.goes_back = goes_back;
+                backup.restore_onto(&topology, equip)
+            })
             .map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
         self.coverage.note("backup: restored");
+        self.has_gone_back |= goes_back;
         (self.plan.topology, self.casualty) = (topology, None);
         self.mend_servers();
         Ok(())

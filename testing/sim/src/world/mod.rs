@@ -125,6 +125,8 @@ pub(crate) struct World {
     pub links: Links,
     /// A whole backup of the cluster, once there is one.
     pub backup: Option<(Label, Vec<Piece>)>,
+    /// Whether any restore has gone back in time.
+    pub has_gone_back: bool,
     /// The server from which a backup reads every scope, if that is not to be drawn.
     pub backup_host: Option<ServerId>,
     wires: Vec<Wire>,
@@ -152,6 +154,7 @@ impl World {
             terms_at_rest: None,
             links: Links::default(),
             backup: None,
+            has_gone_back: false,
             backup_host: None,
             wires: Vec::new(),
             casualty: None,

@@ -1,0 +1,73 @@
+//! What a device tells each server of the groups before its outbox, and going back in time with its cluster.
+//!
+//! A device [starts over](super::restore) in the same way whatever the cause. So it learns only at its next greeting that the
+//! operator of a restore chose to go back. It then takes out again the groups that it had put back, before any is uploaded.
+
+use seamline_core::protocol::{Past, ToServer};
+use seamline_core::{Format, Incarnation, Moment};
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::outbox::Recent;
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
+use crate::{Error, GroupNumber};
+
+/// The groups up to `last` went back into the outbox, after cuts of that incarnation had covered them.
+#[derive(Serialize, Deserialize)]
+struct Requeued {
+    from: Incarnation,
+    last: u64,
+}
+
+impl<S: Storage> Replica<S> {
+    /// Comes before a connection's first greeting.
+    pub(super) fn tell_past(&mut self, now: Moment) -> Result<(), StorageError> {
+        if self.uplink.format() < Some(Format::V34) {
+            return Ok(());
+        }
+        let storage = self.io.storage();
+        let recent = Recent::load(storage)?;
+        let past = Past {
+            last_kept: recent.last(storage)?,
+            last_dropped: recent.last_dropped_before_outbox(storage)?,
+            requeued_from: self.requeued()?.map(|requeued| requeued.from),
+        };
+        if past != Past::default() {
+            self.uplink.send(now, &mut self.io, ToServer::Past(past));
+        }
+        Ok(())
+    }
+
+    /// Has the batch that starts over note which groups go back. An earlier note stands until its groups are delivered.
+    pub(super) fn note_requeued(&self, batch: &mut WriteBatch) -> Result<(), StorageError> {
+        if self.requeued()?.is_none() {
+            let requeued = Requeued { from: self.topology.incarnation, last: self.outbox.covered().0 };
+            batch.put(Table::Requeued.key(), &requeued);
+        }
+        Ok(())
+    }
+
+    /// Gives up the groups that cuts had covered before a restore, and ends the session.
+    pub(super) fn go_back(&mut self, now: Moment) -> Result<(), Error> {
+        let is_from_before = |requeued: &Requeued| requeued.from < self.topology.incarnation;
+        let requeued = self.requeued()?.filter(|it| is_from_before(it) && !self.uplink.is_welcome());
+        let Some(Requeued { last, .. }) = requeued else { return Ok(()) };
+        let mut batch = WriteBatch::default();
+        let rest = self.outbox.give_up_through(self.io.storage(), GroupNumber(last), &mut batch)?;
+        self.io.hold_writes(true);
+        let written = self.io.save(&batch);
+        self.io.hold_writes(false);
+        written?;
+        self.outbox.replace_queue(rest);
+        self.keeping.is_due = true;
+        self.causes.give_up();
+        self.leave(now, "the cluster has gone back in time, and this device has given up its later edits");
+        Ok(())
+    }
+
+    /// None once those groups have left the outbox again.
+    fn requeued(&self) -> Result<Option<Requeued>, StorageError> {
+        let requeued: Option<Requeued> = storage::load(self.io.storage(), &Table::Requeued.key())?;
+        Ok(requeued.filter(|requeued| requeued.last > self.outbox.covered().0))
+    }
+}

@@ -1,0 +1,123 @@
+//! What a device says of its past, and what it offers again after a restore.
+
+use seamline_core::protocol::{Page, ToDevice, ToServer};
+use seamline_core::{Dot, Incarnation};
+
+use crate::bench::*;
+use crate::lost_cuts::{cover_too_much, covered, deliver, hear_of_backup, receive_all};
+
+fn hear_of_restore(bench: &mut Bench, incarnation: u32) {
+    let mut restored = setup(7, 0, None, bench.now).topology;
+    restored.incarnation = Incarnation(incarnation);
+    bench.receive(ToDevice::Topology(restored));
+}
+
+fn commit(bench: &mut Bench, key: &str) -> Dot {
+    bench.commit(|tx| tx.put(home(), key, "")).unwrap()
+}
+
+#[test]
+fn covered_groups_are_offered_again_after_each_restore() {
+    let mut bench = Bench::online();
+    let dots = [covered(&mut bench, "old", Vec::new()), commit(&mut bench, "new")];
+    for incarnation in [1, 2] {
+        hear_of_restore(&mut bench, incarnation);
+        assert_eq!(deliver(&mut bench), dots);
+        bench.cut(&dots[1..], Vec::new());
+    }
+}
+
+#[test]
+fn going_back_gives_up_just_what_cuts_had_covered_before_the_first_restore() {
+    let mut bench = Bench::online();
+    covered(&mut bench, "old", Vec::new());
+    let unsent = commit(&mut bench, "unsent");
+    hear_of_restore(&mut bench, 1);
+    bench.accept();
+    hear_of_restore(&mut bench, 2);
+    bench.restart();
+    bench.accept();
+    assert_eq!(bench.past.requeued_from, Some(Incarnation::FIRST));
+    bench.receive(ToDevice::GoBack);
+    assert_eq!(deliver(&mut bench), [unsent]);
+    assert_eq!(bench.past, Default::default());
+}
+
+#[test]
+fn no_server_can_have_a_device_go_back_that_has_only_lost_a_cut() {
+    let mut bench = Bench::online();
+    let dot = covered(&mut bench, "old", Vec::new());
+    crate::lost_cuts::lose_cut(&mut bench);
+    bench.accept();
+    bench.receive(ToDevice::GoBack);
+    bench.receive(ToDevice::Welcome);
+    assert_eq!(receive_all(&mut bench), [dot]);
+}
+
+#[test]
+fn a_greeting_names_the_last_group_before_the_outbox_whether_it_is_kept_or_dropped() {
+    let mut bench = Bench::online();
+    let dots = cover_too_much(&mut bench);
+    hear_of_backup(&mut bench);
+    bench.restart();
+    bench.accept();
+    assert_eq!((bench.past.last_kept.unwrap().sequence, bench.past.last_dropped), (100, None));
+    hear_of_restore(&mut bench, 1);
+    let offered = deliver(&mut bench);
+    assert!(offered.len() < dots.len() && bench.past.last_kept.is_none());
+    assert_eq!(bench.past.last_dropped.unwrap().sequence, offered[0].sequence - 1);
+}
+
+/// Its outbox has a group, one that rests on the row `sale`, and another. The first has been offered again.
+fn with_a_refund_held() -> (Bench, [Dot; 3]) {
+    let mut bench = Bench::online();
+    let first = commit(&mut bench, "first");
+    let refund = bench.commit(|tx| tx.rest_on(home(), "sale").and(tx.put(home(), "refund", ""))).unwrap();
+    let dots = [first, refund, commit(&mut bench, "last")];
+    assert_eq!(receive_all(&mut bench), dots);
+    bench.cut(&dots[2..], Vec::new());
+    hear_of_restore(&mut bench, 1);
+    bench.restart();
+    assert_eq!(deliver(&mut bench), [first]);
+    (bench, dots)
+}
+
+fn answer_read(bench: &mut Bench, keys: &[&str]) {
+    let is_read = |message: &mut ToServer| matches!(message, ToServer::Read(..));
+    let Some(ToServer::Read(id, read)) = bench.sent.extract_if(.., is_read).last() else { return };
+    assert_eq!(read.keys, ["sale"]);
+    let rows = keys.iter().map(|key| register(key, "")).collect();
+    let page = Page { rows, stopped_at: None, marks: Vec::new(), late: Default::default(), standing: None };
+    bench.receive(ToDevice::Read(id, Ok(page)));
+}
+
+#[test]
+fn a_group_is_offered_again_only_once_its_server_has_the_row_that_it_rests_on() {
+    let (mut bench, dots) = with_a_refund_held();
+    answer_read(&mut bench, &[]);
+    bench.idle_ms(1000);
+    assert_eq!(bench.uploads(), []);
+    answer_read(&mut bench, &["sale"]);
+    assert_eq!(receive_all(&mut bench), dots[1..]);
+}
+
+#[test]
+fn or_once_that_row_has_stayed_away_for_twenty_seconds() {
+    let (mut bench, dots) = with_a_refund_held();
+    for _ in 0..19 {
+        answer_read(&mut bench, &[]);
+        bench.idle_ms(1000);
+    }
+    assert_eq!(bench.uploads(), []);
+    bench.idle_ms(1200);
+    assert_eq!(receive_all(&mut bench), dots[1..]);
+}
+
+#[test]
+fn it_does_not_wait_for_a_row_of_its_own() {
+    let mut bench = Bench::online();
+    let sale = covered(&mut bench, "sale", Vec::new());
+    let refund = bench.commit(|tx| tx.rest_on(home(), "sale").and(tx.put(home(), "refund", ""))).unwrap();
+    hear_of_restore(&mut bench, 1);
+    assert_eq!(deliver(&mut bench), [sale, refund]);
+}
