@@ -113,7 +113,7 @@ async fn the_block_with_the_devices_key_is_not_the_only_one() {
     let cluster = Cluster::start(3).await;
     sell_offline(&cluster).await.close().await;
     empty_the_journal(&cluster);
-    let lose = "DELETE FROM blocks WHERE first = CAST('a' AS BLOB)";
+    let lose = "DELETE FROM blocks WHERE CAST('a' AS BLOB) BETWEEN first AND last";
     assert_eq!(rusqlite::Connection::open(cluster.path("till/device.db")).unwrap().execute(lose, []), Ok(1));
 
     output_of(&mut cluster.command("salvage", "--data till")).await;
