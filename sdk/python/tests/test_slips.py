@@ -73,6 +73,17 @@ def test_a_retried_upgrade_charges_once(device: Device, name: str) -> None:
     assert till.takings(name).total == 14
 
 
+def test_an_upgrade_of_one_of_a_party_names_its_place(device: Device, name: str) -> None:
+    till, sale = Till(device), f"north/{name}/bar/1"
+    till.watch_orders(name, timeout=DEADLINE)
+    till.sell(sale, [Offer(need=Need(scope="north", item="day", count=4), price=5, admits=True, unlimited=True)])
+    vip = Offer(need=Need(scope="north", item="vip"), price=9, admits=True, unlimited=True)
+    with pytest.raises(errors.InvalidArgument):
+        till.upgrade(sale, vip)
+    answer = till.upgrade(sale, vip, places=[3])
+    assert isinstance(answer, tickets.Confirmed) and answer.receipt.total == 4
+
+
 def test_a_retry_of_a_pending_sale_is_not_told_that_it_was_made(device: Device, name: str) -> None:
     till, sale, offer = Till(device), f"north/{name}/bar/1", Offer(need=Need(scope="north", item=name), price=1)
     device.set_offline(True)

@@ -79,7 +79,7 @@ test("a ticket goes from till to gate", async () => {
   assert(receipt.outcome === "confirmed");
   const { sale } = receipt;
   await assert.rejects(till.sell(name, [seat("1B", 4500)]), { code: "conflict" });
-  const upgrade = await till.upgrade(sale, seat("1B", 6000), WAIT);
+  const upgrade = await till.upgrade(sale, seat("1B", 6000), { ...WAIT, places: [1] });
   assert(upgrade.outcome === "confirmed" && upgrade.total === 1500);
   await till.note(sale, "aisle, please", { note: "n" });
   assert.deepEqual((await till.order(sale)).notes, { n: "aisle, please" });

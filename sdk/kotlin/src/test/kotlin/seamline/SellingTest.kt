@@ -38,6 +38,16 @@ class SellingTest : ClusterTest() {
     }
 
     @Test
+    fun `an upgrade of one of a party names its place`() = withDevices { device, _ ->
+        val (till, sale) = Till(device) to "north/$name/bar/1"
+        till.watchOrders(name)
+        till.sell(sale, listOf(Offer(Need("north", "day", count = 4), 5, admits = true, unlimited = true)))
+        val vip = Offer(Need("north", "vip"), 9, admits = true, unlimited = true)
+        assertFailsWith<SeamlineException.InvalidArgument> { till.upgrade(sale, vip) }
+        assertEquals(4, assertIs<Answer.Confirmed>(till.upgrade(sale, vip, places = listOf(3))).receipt.total)
+    }
+
+    @Test
     fun `a retried upgrade charges once, and a refund of no lines pays nothing`() = withDevices { device, _ ->
         fun drink(item: String, price: Long) = Offer(Need("north", item), price, unlimited = true)
         val (till, sale) = Till(device) to "north/$name/bar/1"
