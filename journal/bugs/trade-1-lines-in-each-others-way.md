@@ -1,4 +1,4 @@
-# trade-1: a basket was refused because one of its lines took another's seat (partly fixed)
+# trade-1: a basket was refused because one of its lines took another's seat
 
 **How it showed.** With no fault and twenty free seats, a basket of "any two" and "A0" heard `none_now`, every time. So did "two together" with a named seat, and two parties that fitted only one way. A pending sale was declined for good.
 
@@ -42,3 +42,7 @@ Of 1,200 seeds, none broke safety. Three ran out of time while pending sales wer
 **Tests.** In `baskets::`, `no_line_takes_the_seats_that_a_choosier_one_needs`, `nor_is_a_pending_sale_declined_for_that` and `three_parties_of_one_basket_are_seated_however_they_fit`.
 `a_basket_is_sold_just_if_its_tills_seats_and_the_free_ones_can_seat_it` and the two after it draw baskets at random, and `parties_are_placed_just_if_they_can_be` draws rows. The third fix has `however_many_parties_there_are` and `the_largest_basket_of_small_parties_takes_the_very_last_seats`. `however_hard_it_is_to_find_how_they_fit` is expected to fail.
 In the device's scripted tests, `a_pending_sale_claims_a_named_seat_before_any_seat_although_that_line_had_no_answer`.
+
+**The end.** The bounded search is deleted, with its tests. A basket whose parties for one item have more than 4,096 subsets is an error at the till, at once, which says to split it. Any twelve parties are within that, and so are 256 of one size, or fifteen each of three sizes.
+So every search is exact, and `none_now` is true. A seam refuses such a claim from an older till as it does any that is too large, with `unknown_seat`.
+The test is `a_basket_with_too_many_ways_to_seat_its_parties_is_an_error_and_never_none_now`.

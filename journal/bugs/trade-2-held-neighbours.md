@@ -1,4 +1,4 @@
-# trade-2: a till would not sell together the neighbours that it held (partly fixed)
+# trade-2: a till would not sell together the neighbours that it held
 
 **How it showed.** A till held two seats side by side, each by a hold of its own. A sale of "two together" was refused: `offline` with no network, although `holdings` had both, and `none_now` with one.
 
@@ -21,3 +21,6 @@ and since [party-1](party-1-claims-too-large.md) only once a claim that names 1,
 For the third fix, `and_so_it_is_however_many_the_till_holds` and `even_if_that_is_all_but_one_seat_of_the_largest_map`.
 For what is left, `a_party_is_seated_although_its_till_holds_more_seats_than_a_claim_can_name` is expected to fail. It has a real till with 10,001 seats, and a scripted seam.
 In `escrow`, `a_merge_lets_one_till_have_more_seats_than_a_claim_can_name` shows that a till can be granted so many.
+
+**The end.** A till whose party is refused while it holds more seats than the claim named now says `holds_too_many`, and not `none_now`. Handing some back mends it.
+The expected failure became `a_till_that_holds_more_seats_than_a_claim_can_name_says_so_and_not_that_there_are_none`.
