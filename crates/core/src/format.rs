@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub enum Format {
     /// That of release 0.1.0.
     V33 = 33,
-    /// That of release 0.2.0.
+    /// That of the release after it.
     V34 = 34,
 }
 

@@ -6,7 +6,9 @@
 //! | --- | --- | --- |
 //! | `types.txt` | the definition of every type that is shared | any change to one, however rarely it is sent or stored |
 //! | `cluster.tar.gz` | servers' data, a backup and a till | keys, frames, checksums and hashes that are made by hand |
+//! | `festival.tar.gz` | the same after a restore and a force, with a gateway, tickets and a token | what is signed or fingerprinted, and the rarer rows |
 
+mod festival;
 mod sample;
 mod types;
 
