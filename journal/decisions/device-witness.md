@@ -21,3 +21,4 @@ meanwhile, the servers raise an alarm, although only one customer was ever told 
 **A witness inside the backup.** By default the witness is in the device's directory, so a copy of the directory sold the same unit again, and that is what the
 shortest example did. The witness now records its own file's inode number and time of creation, and by default a copy is not believed. That does not see a rolled-back
 snapshot, and on a file system whose inode numbers change, such as FAT, it strands rights at each mount. A witness that the app places itself is not checked in this way.
+(Since [changed](witness-marker.md): every witness is checked, also for being overwritten in place.)

@@ -195,7 +195,8 @@ async fn items_come_in_pages_and_dealt_stock_adds_up() {
 fn copy_with_witness(cluster: &Cluster, from: &str, to: &str) {
     copy_directory(cluster, from, to);
     let [from, to] = [from, to].map(|name| cluster.path(&format!("{name}.witness")));
-    std::fs::copy(from, to).unwrap();
+    std::fs::copy(from, &to).unwrap();
+    seamline_device_store::pass_for_original(&to).unwrap();
 }
 
 /// A till whose database and witness are rolled back together cannot know what it has sold.

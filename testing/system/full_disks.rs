@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use seamline_device_store::pass_for_original;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -40,6 +41,7 @@ async fn kill_in_a_sale(cluster: &Cluster) {
     till.sell("1B", &[line("1B", 10)]).await;
     till.stop().await;
     fs::write(cluster.path("till.witness"), witness).unwrap();
+    pass_for_original(&cluster.path("till.witness")).unwrap();
 }
 
 fn copy_files(cluster: &Cluster, from: &str, to: &str) {
@@ -187,6 +189,7 @@ async fn assert_rights_stay_given_up(limit_bytes: u64, is_frozen: bool) {
     let undo = || {
         if is_frozen {
             fs::write(&witness, &before).unwrap();
+            pass_for_original(&witness).unwrap();
         }
     };
     let mut till = till.restart(&cluster, undo).await;

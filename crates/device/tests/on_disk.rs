@@ -121,9 +121,8 @@ async fn a_database_that_is_restored_after_a_kill_is_a_copy_too() {
 async fn a_kill_just_after_the_first_open_keeps_the_holder() {
     let directory = tempdir().unwrap();
     let device = enrolled(directory.path()).await;
-    let killed = copy_of(directory.path());
-    let options = Options::new(killed.path()).witness(killed.path().join("witness"));
-    assert_eq!(Device::open(options).await.unwrap().holder(), device.holder());
+    let killed = snapshot_of(directory.path());
+    assert_eq!(Device::open(Options::new(killed.path())).await.unwrap().holder(), device.holder());
 }
 
 /// A kill would keep the new holder anyway. A power cut does only after a sync, and a new witness is the sign of one.
@@ -131,7 +130,7 @@ async fn a_kill_just_after_the_first_open_keeps_the_holder() {
 async fn a_restored_copy_has_synced_its_new_holder_by_the_time_it_opens() {
     let directory = tempdir().unwrap();
     let witness = || {
-        let copy = copy_of(directory.path());
+        let copy = snapshot_of(directory.path());
         seamline_device_store::Disk::open(copy.path(), &copy.path().join("witness")).unwrap().2
     };
     enrolled(directory.path()).await.close().await;
@@ -153,6 +152,36 @@ fn copy_of(directory: &Path) -> tempfile::TempDir {
         fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
     }
     copy
+}
+
+/// The files as a kill would leave them on the same disk.
+fn snapshot_of(directory: &Path) -> tempfile::TempDir {
+    let copy = copy_of(directory);
+    seamline_device_store::pass_for_original(&copy.path().join("witness")).unwrap();
+    copy
+}
+
+#[tokio::test]
+async fn a_copy_is_noticed_also_if_the_app_names_its_witness() {
+    let directory = tempdir().unwrap();
+    let original = enrolled(directory.path()).await;
+    original.close().await;
+    let copy = copy_of(directory.path());
+    for (directory, is_copy) in [(copy.path(), true), (directory.path(), false)] {
+        let device = Device::open(Options::new(directory).witness(directory.join("witness"))).await.unwrap();
+        assert_eq!(device.holder() != original.holder(), is_copy);
+    }
+}
+
+#[tokio::test]
+async fn a_file_url_is_refused_before_any_file_is_made() {
+    let directory = tempdir().unwrap();
+    let url = format!("file://{}", directory.path().display());
+    for options in [Options::new(&url), Options::new(directory.path()).witness(format!("{url}/witness"))] {
+        assert!(matches!(Device::salvage(&options).await, Err(Error::InvalidArgument(_))));
+        assert!(matches!(Device::open(options).await, Err(Error::InvalidArgument(_))));
+    }
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ fn caps(count: u64) -> Value {
 #[tokio::test]
 async fn this_build_goes_on_from_the_files_of_format_33() {
     let mut cluster = Cluster::unpack(&golden("33/cluster.tar.gz")).await;
+    seamline_device_store::pass_for_original(&cluster.path("till.witness")).unwrap();
     output_of(&mut cluster.command("restore", "backup.bin --cluster . --into restored")).await;
 
     cluster.let_name_reach("till", &[]);

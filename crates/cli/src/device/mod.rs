@@ -37,7 +37,7 @@ pub struct Opening {
     /// The device's own directory, made when it first enrols
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
-    /// The file that tells a restart from a restore. Keep it out of backups [default: DIR/witness]
+    /// The file that tells a restart from a restore. Only on another disk does it notice a snapshot of the whole disk [default: DIR/witness]
     #[arg(long, value_name = "FILE")]
     witness: Option<PathBuf>,
     /// From `seamline token`. Needed the first time, and to move

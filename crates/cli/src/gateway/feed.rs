@@ -45,7 +45,7 @@ impl Feed {
     /// Begins a run. It has no position to give out until it has recorded something.
     pub fn open(path: &Path, scope: Scope) -> Result<Self> {
         make_private(path);
-        let database = Connection::open(path)?;
+        let database = Connection::open(std::path::absolute(path)?)?;
         database.execute_batch(SCHEMA)?;
         let number =
             database.query_row("SELECT coalesce(max(last_number), 0) FROM runs", [], |row| row.get(0))?;

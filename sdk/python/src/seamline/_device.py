@@ -70,7 +70,7 @@ class Device:
     ) -> None:
         """Opens the device in a directory. Only the first time needs the token, and a network.
 
-        The witness is the file that tells a restart from a restored backup: put it where backups don't reach.
+        The witness is the file that tells a restart from a restored backup. By default it is in the directory.
         """
         witness = None if witness is None else os.fspath(witness)
         self._raw: native.RawDevice = wait_for(native.raw_open(os.fspath(directory), token, witness, proxy))

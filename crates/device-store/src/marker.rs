@@ -1,0 +1,135 @@
+//! The marker: an empty file beside the witness, which gives away a witness that was overwritten by an older one.
+//!
+//! A backup tool can put back a file's bytes and times, and leave its inode as it was. That looks just like a `chmod`.
+//! So the marker is renamed each time that the witness is written, from `witness.at-7` to `witness.at-8`, and the
+//! witness records that number and the marker's [`fingerprint`]. No tool renames the marker back:
+//!
+//! | a restore that | leaves |
+//! | --- | --- |
+//! | keeps the files that the backup lacks | two markers, or one that is ahead of the witness |
+//! | deletes them | a new file with another fingerprint, or no marker |
+//!
+//! The rename follows the witness's sync, and only a run's first rename is synced. So a kill or a power cut can leave
+//! the marker behind the witness, and never ahead of it. The price is that a power cut makes the marker forget the
+//! renames that the file system had yet to commit.
+
+use std::ffi::OsString;
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, renameat, unlinkat};
+use rustix::io::Errno;
+use seamline_core::codec;
+
+use super::open_private;
+
+/// What a witness records of its marker.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Mark {
+    pub number: u64,
+    pub fingerprint: u32,
+}
+
+#[derive(Debug)]
+pub(super) struct Marker {
+    /// Held open, so that the marker still moves if the directory is renamed.
+    directory: File,
+    directory_path: PathBuf,
+    /// A marker's name, up to its number.
+    stem: OsString,
+    /// The marker with the highest number. Any others have come from a backup.
+    latest: Option<Mark>,
+    others: Vec<u64>,
+    /// No witness has a higher number, as far as the files tell.
+    last_number: u64,
+    /// Whether the marker has durably followed a witness of this run.
+    has_moved: bool,
+}
+
+/// What no copy of a file shares with the original.
+pub(super) fn fingerprint(metadata: &Metadata) -> u32 {
+    crc32c::crc32c(&codec::encode(&(metadata.ino(), metadata.created().ok())))
+}
+
+impl Marker {
+    /// Looks for the markers of a witness that has `recorded` one. It changes nothing.
+    pub fn find(witness_path: &Path, recorded: Option<Mark>) -> io::Result<Self> {
+        let witness_path = std::path::absolute(witness_path)?;
+        let directory_path = witness_path.with_file_name("");
+        let mut stem = witness_path.file_name().unwrap_or_default().to_owned();
+        stem.push(".at-");
+        let mut marks = Vec::new();
+        for entry in fs::read_dir(&directory_path)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            let digits = name.as_encoded_bytes().strip_prefix(stem.as_encoded_bytes());
+            if let Some(number) = digits.and_then(|digits| str::from_utf8(digits).ok()?.parse().ok()) {
+                marks.push(Mark { number, fingerprint: fingerprint(&entry.metadata()?) });
+            }
+        }
+        marks.sort_by_key(|mark| mark.number);
+        let latest = marks.pop();
+        let highest = latest.iter().chain(&recorded).map(|mark| mark.number).max().unwrap_or(0);
+        Ok(Self {
+            directory: File::open(&directory_path)?,
+            directory_path,
+            stem,
+            latest,
+            others: marks.iter().map(|mark| mark.number).collect(),
+            // The last run may have died between a write and its rename, and a backup may have that write.
+            last_number: highest.saturating_add(1),
+            has_moved: false,
+        })
+    }
+
+    /// Whether a witness that has `recorded` this is the last that was written. A witness of format 33 records nothing.
+    pub fn confirms(&self, recorded: Option<Mark>) -> bool {
+        self.others.is_empty()
+            && match (self.latest, recorded) {
+                (latest, None) => latest.is_none_or(|latest| latest.number == 0),
+                (None, Some(_)) => false,
+                (Some(latest), Some(recorded)) => {
+                    latest.fingerprint == recorded.fingerprint && latest.number <= recorded.number
+                }
+            }
+    }
+
+    /// What the next witness must record. The marker is durable before any witness records it.
+    pub fn next(&mut self) -> io::Result<Mark> {
+        let latest = match self.latest {
+            Some(latest) => latest,
+            None => {
+                let file = open_private(&self.directory_path.join(self.name(0)))?;
+                *self.latest.insert(Mark { number: 0, fingerprint: fingerprint(&file.metadata()?) })
+            }
+        };
+        self.last_number = self.last_number.saturating_add(1);
+        Ok(Mark { number: self.last_number, ..latest })
+    }
+
+    /// Renames the marker to what a durable witness has recorded.
+    pub fn move_to(&mut self, mark: Mark) -> io::Result<()> {
+        let Some(latest) = self.latest.filter(|latest| *latest != mark) else { return Ok(()) };
+        match renameat(&self.directory, self.name(latest.number), &self.directory, self.name(mark.number)) {
+            // If the marker was deleted while the device ran, the next open takes the files for a copy.
+            Ok(()) | Err(Errno::NOENT) => self.latest = Some(mark),
+            Err(error) => return Err(error.into()),
+        }
+        if !self.has_moved {
+            for number in &self.others {
+                unlinkat(&self.directory, self.name(*number), AtFlags::empty()).ok();
+            }
+            self.directory.sync_all()?;
+            self.has_moved = mark.number == self.last_number;
+        }
+        Ok(())
+    }
+
+    fn name(&self, number: u64) -> OsString {
+        let mut name = self.stem.clone();
+        name.push(number.to_string());
+        name
+    }
+}
