@@ -8,8 +8,9 @@
 //! error instead. It covers every device, since two closures that each used the other's would hang too.
 
 use std::cell::Cell;
+use std::process;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use scoped_tls_hkt::scoped_thread_local;
 use seamline_core::{Scope, codec};
@@ -20,6 +21,8 @@ use crate::limited::{PendingTransaction, Refused, Spent};
 use crate::rows::{Entry, entries};
 
 static LOANS_MADE: AtomicU64 = AtomicU64::new(0);
+/// The process that made the first call, and so has the thread on which all devices sync. Zero until then.
+static PROCESS: AtomicU32 = AtomicU32::new(0);
 
 thread_local! {
     /// The loan whose closure this thread is running.
@@ -85,9 +88,17 @@ impl<T> Guarded<T> {
     }
 }
 
-/// Fails inside a closure. An SDK calls this before it waits for a call on another thread.
+/// Fails inside a closure, and in a child that was forked after the library was used. An SDK calls this before it waits for a call on another thread.
 #[uniffi::export]
 pub fn raw_check_unlocked() -> Result<()> {
+    let process = process::id();
+    if PROCESS
+        .compare_exchange(0, process, Ordering::Relaxed, Ordering::Relaxed)
+        .is_err_and(|it| it != process)
+    {
+        let message = "this process was forked from one that had opened a device: fork before the first open, or spawn a new process";
+        return Err(SeamlineError::Misuse(message.into()));
+    }
     let message = "the device is locked while a closure runs: use what the closure is given, not the device";
     if RUNNING.get().is_some() { Err(SeamlineError::Misuse(message.into())) } else { Ok(()) }
 }

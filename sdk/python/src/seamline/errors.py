@@ -32,4 +32,4 @@ NameInUse = _kind("NameInUse")
 OrderState = _kind("OrderState")
 """The order is not in a state for that, for instance because the line has been refunded or the sale is pending."""
 Misuse = _kind("Misuse")
-"""A closure was `async` or used a device, or its transaction was used outside it."""
+"""A closure was `async` or used a device, its transaction was used outside it, or the call came from a forked child."""
