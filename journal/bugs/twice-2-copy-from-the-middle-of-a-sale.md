@@ -1,4 +1,4 @@
-# twice-2: a copy from the middle of a sale brought back what a power cut had undone (partly fixed)
+# twice-2: a copy from the middle of a sale brought back what a power cut had undone
 
 **How it showed.** It was first listed as limits-12. By reading [the witness's story](../decisions/device-witness.md), and then on real files. A backup takes a sale that is written and not yet synced. A power cut undoes it, and the till sells that seat to somebody else.
 The backup is restored, and uploads the first sale too.
@@ -44,3 +44,8 @@ In the device's store, `a_copy_has_no_sale_that_was_synced_and_never_witnessed` 
 For the third way, `a_copy_has_no_sale_that_was_filed_and_never_witnessed`, which was an expected failure, and the three after it. `no_two_copies_of_a_device_show_two_sales_of_one_unit` kills, closes and restores real files at random.
 Two in `crates/device/tests/scripted/restore.rs`, whose storage is in memory, are expected to fail:
 `a_copy_does_not_bring_back_an_unconfirmed_sale_that_an_earlier_restore_undid` and `a_copy_uploads_no_sale_that_a_power_cut_undid_before_it_was_confirmed`.
+
+## The ending
+
+An app can no longer be led to bring a `Storage` of its own. `Device` never took one, and `Replica` and `Storage` are now hidden from the documented API: they are exported only for the simulator and the fuzzers.
+The two expected failures tested the scripted tests' storage in memory, and are deleted. The same two stories pass on real files, in the tests above.
