@@ -3,6 +3,7 @@ package seamline
 import java.io.File
 import kotlin.time.Duration
 import kotlin.time.toJavaDuration
+import kotlinx.coroutines.CancellationException
 import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.flow
@@ -29,10 +30,18 @@ class Device private constructor(internal val raw: RawDevice) {
         /**
          * Opens the device in a directory. Only the first time needs the [token], and a network.
          *
-         * The [witness] is the file that tells a restart from a restored backup: put it where backups don't reach.
+         * The [witness] is the file that tells a restart from a restored backup. By default it is in the directory.
          */
-        suspend fun open(directory: File, token: String? = null, witness: File? = null, proxy: String? = null) =
-            offload { Device(rawOpen(directory.path, token, witness?.path, proxy)) }
+        suspend fun open(directory: File, token: String? = null, witness: File? = null, proxy: String? = null): Device {
+            var opened: Device? = null
+            try {
+                return offload { Device(rawOpen(directory.path, token, witness?.path, proxy)).also { opened = it } }
+            } catch (cancelled: CancellationException) {
+                // A cancelled caller never gets the device, which would keep its directory locked.
+                opened?.close()
+                throw cancelled
+            }
+        }
 
         /**
          * Makes a closed device the one that the [token] is for, at another site. Open it afterwards.

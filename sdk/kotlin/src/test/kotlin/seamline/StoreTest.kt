@@ -35,6 +35,16 @@ class StoreTest : ClusterTest() {
     }
 
     @Test
+    fun `an open that is cancelled as it ends frees the directory`() = runBlocking {
+        val directory = enrolled()
+        val opening = launch(start = CoroutineStart.UNDISPATCHED) { Device.open(directory) }
+        // The caller's thread is busy, so the open device waits to be handed over.
+        Thread.sleep(3000)
+        opening.cancelAndJoin()
+        Device.open(directory).close()
+    }
+
+    @Test
     fun `a detached read can be replaced`() = withDevices { device, operator ->
         operator.transact { put("north", name, "theirs") }
         passOn(operator, device)
