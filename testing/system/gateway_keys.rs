@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use seamline_core::ServerId;
+use seamline_device::{Device, Options};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -53,14 +54,17 @@ async fn a_restored_gateway_answers_nobody_until_every_host_has_told_it_of_its_k
 }
 
 /// The gateway's files and its witness, as a snapshot of its whole machine has them.
-struct Snapshot(Vec<(PathBuf, Vec<u8>)>);
+struct Snapshot(Vec<(PathBuf, Vec<u8>)>, Taken);
 
+#[derive(Clone, Copy)]
 enum Taken {
     /// The gateway is stopped for it, and started again.
     AtRest,
     /// The same, and the cluster is then restored from a backup that lacks that start.
     AtRestBeforeRestore,
     Running,
+    /// The same, but as a backup of its files and not of its whole disk. It then sells a seat, which moves its witness.
+    RunningAsFiles,
     /// It has no files.
     Never,
 }
@@ -77,13 +81,13 @@ impl Snapshot {
             Taken::AtRest | Taken::AtRestBeforeRestore => {
                 gateway = gateway.restart(cluster, Signal::SIGTERM, async { files = copy() }).await
             }
-            Taken::Running => files = gateway.while_frozen(copy),
+            Taken::Running | Taken::RunningAsFiles => files = gateway.while_frozen(copy),
             Taken::Never => {}
         }
-        (gateway, Self(files))
+        (gateway, Self(files, taken))
     }
 
-    /// Overwrites the files in place, so that nothing tells the device of it.
+    /// Overwrites the files in place. Nothing tells the device of a snapshot of its whole disk.
     fn roll_back(&self, cluster: &Cluster) {
         for path in fs::read_dir(cluster.path("web")).unwrap().map(|file| file.unwrap().path()) {
             if !self.0.iter().any(|(kept, _)| *kept == path) {
@@ -91,6 +95,9 @@ impl Snapshot {
             }
         }
         self.0.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        if !matches!(self.1, Taken::RunningAsFiles) {
+            seamline_device_store::pass_for_original(&cluster.path("web.witness")).unwrap();
+        }
     }
 }
 
@@ -136,6 +143,11 @@ async fn sell_behind_a_partition(cluster: &mut Cluster, taken: Taken) -> (Gatewa
     if is_restored {
         restore(cluster, 5, "old").await;
         found(cluster, &[1, 2, 3, 4, 5]).await;
+    }
+    if matches!(taken, Taken::RunningAsFiles) {
+        Staff::open_shop(cluster, "office", north()).await.stop().await;
+        let seat = json!({ "sale": sale("seat"), "lines": [line("1A", 100)] });
+        assert_eq!(shop.post("/v1/sales", "seat", &seat).await.body["outcome"], "confirmed");
     }
     // Its bookmark must be of a cut that the others have.
     let helper = cluster.device_at("helper", north(), 1).await;
@@ -241,16 +253,12 @@ async fn so_does_a_gateway_that_has_lost_its_disk() {
     retry_after_server_1_has_lost_its_disk(Taken::Never).await;
 }
 
-/// What is left of keys-2.
 #[tokio::test]
-#[should_panic(expected = "it sold again")]
-async fn so_does_a_gateway_that_is_rolled_back_to_the_middle_of_its_last_run() {
-    retry_after_server_1_has_lost_its_disk(Taken::Running).await;
+async fn so_does_a_gateway_whose_files_are_put_back_to_before_a_seat_of_its_last_run() {
+    retry_after_server_1_has_lost_its_disk(Taken::RunningAsFiles).await;
 }
 
-/// What is left of keys-2.
 #[tokio::test]
-#[should_panic(expected = "it sold again")]
 async fn so_does_a_gateway_that_is_rolled_back_to_before_a_restore_of_the_cluster() {
     retry_after_server_1_has_lost_its_disk(Taken::AtRestBeforeRestore).await;
 }
@@ -268,6 +276,67 @@ async fn a_gateway_that_has_recovered_from_a_rollback_or_a_lost_disk_starts_agai
         cluster.restart(dead);
         cluster.until_all_serve().await;
     }
+}
+
+#[tokio::test]
+async fn a_gateway_with_a_new_name_starts_while_one_server_of_three_is_dead() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(3).await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    assert_eq!(sell_beer_for_a_receipt(&shop).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_key_is_the_same_with_quotes_and_without_also_if_it_was_stored_with_them() {
+    let cluster = Cluster::start(3).await;
+    let (gateway, shop) = Gateway::start(&cluster).await;
+    let sold = shop.post("/v1/sales", "\"key\"", &beer()).await;
+    let again = shop.post("/v1/sales", "key", &beer()).await;
+    assert!(again.is_replay && again.body == sold.body, "{again:?} after {sold:?}");
+
+    let store_with_quotes = async {
+        let options = Options::new(cluster.path("web")).witness(cluster.path("web.witness"));
+        let device = Device::open(options).await.unwrap();
+        let copy = device.transact(|tx| {
+            let record = tx.get(north(), "gateway/web/key")?.unwrap();
+            tx.put_greatest(north(), "gateway/web/\"old\"", record)
+        });
+        copy.await.unwrap();
+        device.close().await;
+    };
+    let _gateway = gateway.restart(&cluster, Signal::SIGTERM, store_with_quotes).await;
+    for key in ["\"old\"", "old"] {
+        let again = shop.post("/v1/sales", key, &beer()).await;
+        assert!(again.is_replay && again.body == sold.body, "{key}: {again:?} after {sold:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_whose_terminal_hangs_up_hands_back_its_rights() {
+    let cluster = Cluster::start(3).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    office
+        .until(json!({ "op": "create_items", "items": [{ "item": "pass", "count": 1000 }] }), json!({}))
+        .await;
+    let (gateway, shop) = Gateway::start(&cluster).await;
+    for id in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+        let body = json!({ "sale": sale(id), "lines": [{ "item": "pass", "price": 5 }] });
+        assert_eq!(shop.post("/v1/sales", id, &body).await.body["outcome"], "confirmed");
+    }
+    let stock = json!({ "op": "stock", "item": "pass" });
+    eventually("it to stock up", async || office.ask(stock.clone()).await["items"][0]["held"] != 0).await;
+    let handed_back = office.until_stock("north", "pass", json!({ "held": 0, "sold": 8 }));
+    gateway.restart(&cluster, Signal::SIGHUP, handed_back).await;
+}
+
+#[tokio::test]
+async fn half_an_emoji_is_an_error_that_names_its_field_and_leaves_the_key_unused() {
+    let cluster = Cluster::start(3).await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    let cut = beer().to_string().replacen('{', r#"{"customer":{"name":"Ada \ud83c"},"#, 1);
+    let answer = shop.post_once("/v1/sales", "key", &cut).await;
+    assert!(answer.status == 400 && answer.body.to_string().contains("`customer`"), "{answer:?}");
+    assert_eq!(shop.post("/v1/sales", "key", &beer()).await.body["outcome"], "confirmed");
 }
 
 /// The first answer is only a 202, on a disk that turns up later.

@@ -1,6 +1,6 @@
 //! What JSON allows and a [`Value`] would change: integers beyond 64 bits, and a key that comes twice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
@@ -30,8 +30,7 @@ struct Unambiguous;
 
 /// Parses a request. If an edit's `json` has such an integer, its text becomes the edit's `value`, just as it was sent.
 pub fn parse_request(text: &str) -> Result<Map<String, Value>, Failure> {
-    let mut request: Map<_, _> = serde_json::from_str(text)
-        .map_err(|error| Failure::bad_request(format!("not a JSON object: {error}")))?;
+    let mut request: Map<_, _> = serde_json::from_str(text).map_err(|error| unreadable(text, &error))?;
     serde_json::from_str::<Unambiguous>(text).map_err(Failure::bad_request)?;
     let raw: RawRequest<'_> = serde_json::from_str(text).map_err(Failure::bad_request)?;
     if raw.id.is_some_and(|id| has_huge_integer(id.get().as_bytes())) {
@@ -49,6 +48,18 @@ pub fn parse_request(text: &str) -> Result<Map<String, Value>, Failure> {
         }
     }
     Ok(request)
+}
+
+/// Names the field at fault if the request is an object, as it is when a string was cut in the middle of an emoji.
+fn unreadable(text: &str, error: &serde_json::Error) -> Failure {
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(text).unwrap_or_default();
+    let at_fault = fields.iter().find(|(_, json)| serde_json::from_str::<Value>(json.get()).is_err());
+    Failure::bad_request(match at_fault {
+        Some((name, _)) => {
+            format!("`{name}` has half a character, or a number or a depth out of range: {error}")
+        }
+        None => format!("not a JSON object: {error}"),
+    })
 }
 
 /// The id of a request that could not be parsed, or null if that cannot be read either.
