@@ -32,6 +32,11 @@ pub struct Festival {
 impl Festival {
     pub async fn unpack() -> Self {
         let cluster = Cluster::unpack(&golden("33/festival.tar.gz")).await;
+        for path in fs::read_dir(cluster.path(".")).unwrap().map(|file| file.unwrap().path()) {
+            if path.extension().is_some_and(|extension| extension == "witness") {
+                seamline_device_store::pass_for_original(&path).unwrap();
+            }
+        }
         let expected = serde_json::from_slice(&fs::read(cluster.path("expected.json")).unwrap()).unwrap();
         Self { cluster, expected }
     }
