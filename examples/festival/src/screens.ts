@@ -11,6 +11,8 @@ export interface HandheldScreen {
   isOnline: boolean;
   /** How many of its groups no server has yet. */
   unsent: number;
+  /** Why it cannot be used, or what last went wrong in the background. */
+  trouble: { isBarred: boolean; message: string } | null;
 }
 
 /** `held` can be sold with no network, `free` only with one, and `out` not at all for now. */
@@ -27,12 +29,13 @@ export interface TillScreen extends HandheldScreen {
 
 export interface GateScreen extends HandheldScreen {
   admitted: number;
-  /** Tickets that got in twice. */
-  flagged: { sale: string; what: string }[];
+  /** Tickets that got in twice, and those that got in and are now void. */
+  flagged: { kind: "twice" | "void"; what: string }[];
 }
 
 /** A printed ticket. It is in a customer's hand, so it gets to a gate with no network. */
 export interface Paper {
+  sale: string;
   code: string;
   item: string;
   seat: string | null;
@@ -52,12 +55,17 @@ export interface Basket {
   tender: "cash" | "card";
 }
 
+export type Sold = Omit<Receipt, "group">;
+
 export type Judged = (Scanned & Pass) | BadCode;
 
 /** What a screen can ask of its handheld. */
 export interface Actions {
   wifi(request: { isOn: boolean }): void;
-  sell(basket: Basket): Receipt | Refused;
-  refund(request: { sale: string; tender: string }): { total: number };
+  sell(basket: Basket): Sold | Refused;
+  /** How many of a sale's tickets have been let in. Null if the till cannot find out. */
+  used(request: { sale: string }): number | null;
+  /** `isEarlier` if the sale had been refunded already, and perhaps not by this request. */
+  refund(request: { id: string; sale: string; tender: string }): { total: number; isEarlier: boolean };
   scan(request: { code: string }): Judged;
 }

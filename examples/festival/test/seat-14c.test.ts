@@ -1,59 +1,9 @@
 /** The app in a real browser, on the cluster of `seamline demo --keep`. Run it with `scripts/test-browser festival`. */
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { type Locator, type Page, chromium } from "playwright-core";
-
-/** Only a failing test waits this long. */
-const PATIENCE_MS = 120_000;
-
-const app = fileURLToPath(new URL("../src/server/main.js", import.meta.url));
-const demo = spawn(process.env.SEAMLINE!, ["demo", "--fast", "--keep", "--app", app], { stdio: ["ignore", "pipe", "inherit"] });
-const demoEnded = once(demo, "exit");
-const browser = await chromium.launch({ executablePath: process.env.CHROMIUM! });
-const scriptErrors: Error[] = [];
-let address: string | undefined;
-
-before(async () => {
-  for await (const line of createInterface(demo.stdout)) {
-    address = /two gates at (\S+)/.exec(line)?.[1];
-    if (address) break;
-  }
-  assert(address, "the demo never served the app");
-  demo.stdout.resume();
-});
-
-after(async () => {
-  await browser.close();
-  demo.kill();
-  await demoEnded;
-  assert.deepEqual(scriptErrors, []);
-});
-
-async function open(query: string, width: number, height: number): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width, height }, deviceScaleFactor: 1.5 });
-  page.setDefaultTimeout(PATIENCE_MS);
-  page.on("pageerror", (error) => scriptErrors.push(error));
-  await page.goto(address + query);
-  return page;
-}
-
-async function photograph(page: Page, name: string): Promise<void> {
-  if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, animations: "disabled" });
-}
-
-const button = (handheld: Locator, name: string) => handheld.getByRole("button", { name });
-const sees = (handheld: Locator, text: string | RegExp) => handheld.filter({ hasText: text }).waitFor();
-
-/** The banner has what the device itself has found, not where the switch is. */
-async function switchWifi(handheld: Locator, isOn: boolean): Promise<void> {
-  await handheld.getByRole("switch").click();
-  await sees(handheld, isOn ? "Online · all sent" : "Offline");
-}
+import { test } from "node:test";
+import type { Locator } from "playwright-core";
+import { PATIENCE_MS, button, open, photograph, sees, show, switchWifi } from "./demo.js";
 
 /** Sells a seat that the till does not hold, and returns the answer. A slow machine may need several tries. */
 async function claim(till: Locator, seat: string): Promise<string> {
@@ -63,11 +13,6 @@ async function claim(till: Locator, seat: string): Promise<string> {
     const answer = await till.getByText(/No sale|Confirmed/).innerText();
     if (!answer.includes("No answer in time") || Date.now() > deadline) return answer;
   }
-}
-
-/** The ticket reaches the gate only as a picture, as it would on paper. */
-async function show(gate: Locator, picture: Buffer): Promise<void> {
-  await gate.getByLabel("Camera").setInputFiles({ name: "ticket.png", mimeType: "image/png", buffer: picture });
 }
 
 test("seat 14C is sold and admitted with no network, and the books then agree", async () => {
@@ -141,6 +86,8 @@ test("on a phone, a seat that cannot be had greys out, and a refunded one comes 
   await sees(gate.getByRole("status"), /Welcome\s*Main Stage 11K/);
   await photograph(gatePage, "festival-phone-gate");
   await button(east, "Refund").click();
+  await button(east, "Yes, refund").click();
   await sees(east, "Give back £45.00");
+  await button(east, "Next").click();
   await button(east, "11K").and(eastPage.locator(":enabled")).waitFor();
 });

@@ -3,7 +3,7 @@
 import { type TemplateResult, html, nothing } from "lit-html";
 import { labelOf } from "../programme.js";
 import type { GateScreen, Judged, Paper } from "../screens.js";
-import { ask, frame, redraw } from "./handheld.js";
+import { TapGuard, ask, frame, redraw } from "./handheld.js";
 
 declare const jsQR: (pixels: Uint8ClampedArray, width: number, height: number) => { data: string } | null;
 
@@ -12,7 +12,10 @@ const PHOTO_SIDE_MAX = 1600;
 
 type Shown = { tone: "idle" | "go" | "stop"; headline: string; what: string; why: string };
 
+const FLAGS = { twice: ["Second entry", "got in twice"], void: ["Refunded", "got in, and is no longer valid"] };
+
 export class GatePage {
+  readonly #guard = new TapGuard();
   #shown: Shown = { tone: "idle", headline: "Ready", what: "Scan a ticket", why: "" };
 
   draw(screen: GateScreen, papers: Paper[]): TemplateResult {
@@ -24,14 +27,14 @@ export class GatePage {
       html`<li>
         <span>${labelOf(item)} <b>${seat}</b></span>
         <button class="quiet" @click=${() => scan(altered(code))}>Altered copy</button>
-        <button @click=${() => scan(code)}>Scan</button>
+        <button ?disabled=${this.#guard.isUp} @click=${() => scan(code)}>Scan</button>
       </li>`;
     return frame(
       screen,
       `Entrance · ${screen.admitted} inside`,
       html`<div class="body">
         <div class="verdict ${tone}" role="status"><i></i><strong>${headline}</strong><b>${what}</b><span>${why}</span></div>
-        ${screen.flagged.map(({ what }) => html`<p class="flag" role="alert"><b>Second entry</b> ${what} got in twice</p>`)}
+        ${screen.flagged.map(({ kind, what }) => html`<p class="flag" role="alert"><b>${FLAGS[kind][0]}</b> ${what} ${FLAGS[kind][1]}</p>`)}
         <div class="pair">
           <input aria-label="Code" placeholder="Scanner input" autocomplete="off" @keydown=${typed} />
           <label class="primary">Camera<input type="file" accept="image/*" capture="environment" @change=${photographed} /></label>
@@ -42,6 +45,7 @@ export class GatePage {
   }
 
   async #scan(screen: GateScreen, code: string | Promise<string>): Promise<void> {
+    this.#guard.raise();
     this.#shown = { tone: "idle", headline: "Reading", what: "", why: "" };
     redraw();
     try {

@@ -1,7 +1,13 @@
 /** What a till's screen and a gate's have in common. */
 
-import { type TemplateResult, html } from "lit-html";
+import { type TemplateResult, html, nothing } from "lit-html";
 import type { Actions, HandheldScreen } from "../screens.js";
+
+/** The second tap of a double tap comes within this time, and must not press whatever has appeared under the finger. */
+const DOUBLE_TAP_MS = 600;
+/** Longer than a handheld takes over any request. */
+const ANSWER_WAIT_MS = 15_000;
+const RETRY_INTERVAL_MS = 1000;
 
 const pounds = new Intl.NumberFormat("en-GB", { style: "currency", currency: "GBP" });
 
@@ -14,15 +20,48 @@ export function redraw(): void {
   dispatchEvent(new Event("redraw"));
 }
 
+/** Says when a screen has changed so lately that its buttons must be disabled. */
+export class TapGuard {
+  #timer?: ReturnType<typeof setTimeout>;
+
+  get isUp(): boolean {
+    return this.#timer !== undefined;
+  }
+
+  raise(): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => {
+      this.#timer = undefined;
+      redraw();
+    }, DOUBLE_TAP_MS);
+  }
+}
+
+/** The handheld's own answer, that it did not do what it was asked. After any other error, it may have. */
+class Declined extends Error {}
+
 export async function ask<A extends keyof Actions>(id: string, action: A, request: Parameters<Actions[A]>[0]): Promise<ReturnType<Actions[A]>> {
   const headers = { "content-type": "application/json" };
-  const response = await fetch(`/${id}/${action}`, { method: "POST", headers, body: JSON.stringify(request) });
-  if (!response.ok) throw new Error(await response.text());
+  const signal = AbortSignal.timeout(ANSWER_WAIT_MS);
+  const response = await fetch(`/${id}/${action}`, { method: "POST", headers, body: JSON.stringify(request), signal });
+  if (!response.ok) throw new (response.status === 400 ? Declined : Error)(await response.text());
   return response.json();
 }
 
+/** Sends a request until the handheld answers. The request must be safe to repeat. */
+export async function insist<A extends keyof Actions>(id: string, action: A, request: Parameters<Actions[A]>[0]): Promise<ReturnType<Actions[A]>> {
+  for (;;) {
+    try {
+      return await ask(id, action, request);
+    } catch (error) {
+      if (error instanceof Declined) throw error;
+      await new Promise((wake) => setTimeout(wake, RETRY_INTERVAL_MS));
+    }
+  }
+}
+
 export function frame(screen: HandheldScreen, subtitle: string, body: TemplateResult): TemplateResult {
-  const { id, title, isWifiOn, isOnline, unsent } = screen;
+  const { id, title, isWifiOn, isOnline, unsent, trouble } = screen;
   const saved = unsent > 0 ? `${unsent} saved here, to send` : isOnline ? "all sent" : "nothing to send";
   return html`<section class="handheld ${isOnline ? "" : "offline"}" aria-label=${title}>
     <header>
@@ -32,7 +71,8 @@ export function frame(screen: HandheldScreen, subtitle: string, body: TemplateRe
       </div>
       <button class="wifi" role="switch" aria-checked=${isWifiOn} @click=${() => ask(id, "wifi", { isOn: !isWifiOn })}>Wi-Fi<i></i></button>
     </header>
-    <p class="link"><b>${isOnline ? "Online" : isWifiOn ? "Connecting" : "Offline"}</b> · ${saved}</p>
+    <p class="link"><b>${isOnline ? "Online" : trouble?.isBarred ? "Barred" : isWifiOn ? "Connecting" : "Offline"}</b> · ${saved}</p>
+    ${trouble ? html`<p class="flag trouble" role="alert">${trouble.message}</p>` : nothing}
     ${body}
   </section>`;
 }

@@ -8,7 +8,7 @@ import { TillPage } from "./till.js";
 
 const only = new URLSearchParams(location.search).get("only");
 const isShown = ({ id }: { id: string }) => only === null || only === id;
-const tills = new Map(TILLS.map(({ id }) => [id, new TillPage()]));
+const tills = new Map(TILLS.filter(isShown).map(({ id }) => [id, new TillPage(id)]));
 const gates = new Map(GATES.map(({ id }) => [id, new GatePage()]));
 let screens: Screens = { tills: [], gates: [], papers: [] };
 

@@ -1,11 +1,12 @@
 /** A till's screen: the seat map and goods, the receipt with its tickets, and the takings. */
 
 import { type TemplateResult, html, nothing, svg } from "lit-html";
-import type { Code, Receipt, Refusal, Takings } from "seamline";
+import type { Code, Refusal, Takings } from "seamline";
 import { encode } from "uqr";
 import { GOODS, ROWS, STAGE, labelOf } from "../programme.js";
 import type { Basket, TillScreen } from "../screens.js";
-import { ask, frame, money, redraw } from "./handheld.js";
+import { TapGuard, ask, frame, insist, money, redraw } from "./handheld.js";
+import { type Paid, type Step, requestId, saveStep, savedStep } from "./till-steps.js";
 
 const REFUSALS: Partial<Record<Refusal, string>> = {
   sold_out: "That has sold out.",
@@ -18,23 +19,59 @@ const REFUSALS: Partial<Record<Refusal, string>> = {
 export class TillPage {
   #tab: "sell" | "takings" = "sell";
   #basket = emptyBasket();
-  #isBusy = false;
   #notice = "";
-  #receipt?: Receipt & { tender: string };
+  #step: Step = { at: "counter" };
+  readonly #guard = new TapGuard();
+
+  constructor(private readonly id: string) {
+    this.#go(savedStep(id));
+  }
 
   draw(screen: TillScreen): TemplateResult {
     const tab = (name: "sell" | "takings", label: string) =>
       html`<button role="tab" aria-selected=${this.#tab === name} @click=${this.#then(() => (this.#tab = name))}>${label}</button>`;
-    const body = this.#tab === "takings" ? takings(screen) : this.#receipt ? this.#printed(screen, this.#receipt) : this.#counter(screen);
+    const body = this.#tab === "takings" ? takings(screen) : this.#serving(screen);
     return frame(screen, `Till · ${screen.cashier}`, html`${body}<nav role="tablist">${tab("sell", "Sell")}${tab("takings", "Takings")}</nav>`);
+  }
+
+  #serving(screen: TillScreen): TemplateResult {
+    const step = this.#step;
+    switch (step.at) {
+      case "counter":
+        return screen.trouble?.isBarred ? html`<div class="body"></div>` : this.#counter(screen);
+      case "selling":
+      case "refunding":
+        return html`<div class="body"><p class="prompt">One moment. Do not ring it up again.</p></div>`;
+      case "receipt":
+        return this.#printed(step.paid);
+      case "asking":
+        return html`<div class="body">
+          <p class="prompt">Refund ${money(step.paid.total)} ${step.paid.tender}?</p>
+          ${step.warning ? html`<p class="notice" role="alert">${step.warning}</p>` : nothing}
+          <div class="pair">
+            ${this.#button("Keep the sale", () => this.#go({ at: "receipt", paid: step.paid }))}
+            ${this.#button("Yes, refund", () => this.#go({ at: "refunding", paid: step.paid, id: requestId() }), "primary")}
+          </div>
+        </div>`;
+      case "refunded":
+        return html`<div class="body">
+          <p class="prompt" role="alert">${step.advice}</p>
+          <div class="pair">${this.#button("Next", () => this.#go({ at: "counter" }), "primary")}</div>
+        </div>`;
+    }
+  }
+
+  #button(label: string, act: () => unknown, style = ""): TemplateResult {
+    return html`<button class=${style} ?disabled=${this.#guard.isUp} @click=${this.#then(act)}>${label}</button>`;
   }
 
   #counter(screen: TillScreen): TemplateResult {
     const { seats, goods } = this.#basket;
     const total = seats.length * STAGE.price + GOODS.reduce((sum, { item, price }) => sum + (goods[item] ?? 0) * price, 0);
     const chosen = [...seats, ...Object.entries(goods).map(([item, count]) => `${count} × ${labelOf(item)}`)];
+    const sell = (tender: Basket["tender"]) => this.#go({ at: "selling", basket: { id: requestId(), seats, goods, tender } });
     const pay = (tender: Basket["tender"], label: string) =>
-      html`<button class="primary" ?disabled=${total === 0 || this.#isBusy} @click=${() => this.#sell(screen, tender)}>${label}</button>`;
+      html`<button class="primary" ?disabled=${total === 0} @click=${this.#then(() => sell(tender))}>${label}</button>`;
     return html`<div class="body">
       <div class="stage">${STAGE.label} · ${money(STAGE.price)}</div>
       <div class="seats">${ROWS.map((row) => html`<span>${parseInt(row[0]!)}</span>${row.map((seat) => this.#seat(screen, seat))}`)}</div>
@@ -68,42 +105,66 @@ export class TillPage {
     </button>`;
   }
 
-  #printed(screen: TillScreen, receipt: Receipt & { tender: string }): TemplateResult {
-    const refund = () =>
-      this.#whileBusy(async () => {
-        const { total } = await ask(screen.id, "refund", { sale: receipt.sale, tender: receipt.tender });
-        this.#receipt = undefined;
-        this.#notice = `Refunded. Give back ${money(total)}.`;
-      });
+  #printed(receipt: Paid): TemplateResult {
     return html`<div class="body">
       <p class="confirmed">Confirmed · ${money(receipt.total)} ${receipt.tender}</p>
       <div class="tickets">
         ${receipt.codes?.map((code) => ticket(receipt.sale, code))}
+        ${receipt.codes_error ? html`<p class="notice" role="alert">No ticket could be printed: ${receipt.codes_error.message}</p>` : nothing}
         ${receipt.lines.map((line) => (line.admits ? nothing : html`<p class="handover">Hand over ${line.count} × ${labelOf(line.item)}</p>`))}
       </div>
       ${this.#notice ? html`<p class="notice" role="alert">${this.#notice}</p>` : nothing}
       <div class="pair">
-        <button ?disabled=${this.#isBusy} @click=${refund}>Refund</button>
-        <button @click=${() => print()}>Print</button>
-        <button class="primary" @click=${this.#then(() => (this.#receipt = undefined))}>Next</button>
+        ${this.#button("Refund", () => this.#askToRefund(receipt))}
+        ${this.#button("Print", () => print())}
+        ${this.#button("Next", () => this.#go({ at: "counter" }), "primary")}
       </div>
     </div>`;
   }
 
-  #sell(screen: TillScreen, tender: Basket["tender"]): Promise<void> {
-    return this.#whileBusy(async () => {
-      const answer = await ask(screen.id, "sell", { ...this.#basket, tender });
-      this.#basket = emptyBasket();
-      if (answer.outcome === "confirmed") this.#receipt = { ...answer, tender };
-      else this.#notice = `No sale. ${REFUSALS[answer.reason] ?? answer.reason}`;
-    });
+  #go(step: Step): void {
+    saveStep(this.id, step);
+    this.#step = step;
+    this.#guard.raise();
+    if (step.at === "selling") void this.#await(this.#sell(step.basket), { at: "counter" });
+    if (step.at === "refunding") void this.#await(this.#refund(step.paid, step.id), { at: "receipt", paid: step.paid });
+    redraw();
   }
 
-  async #whileBusy(work: () => Promise<void>): Promise<void> {
-    this.#then(() => (this.#isBusy = true))();
-    await work().catch((error) => (this.#notice = error.message));
-    this.#isBusy = false;
-    redraw();
+  /** Goes to the step that a request leads to, or back with a notice if the handheld declines. */
+  async #await(next: Promise<Step>, back: Step): Promise<void> {
+    const declined = (error: Error) => {
+      this.#notice = error.message;
+      return back;
+    };
+    this.#go(await next.catch(declined));
+  }
+
+  async #sell(basket: Basket): Promise<Step> {
+    const answer = await insist(this.id, "sell", basket);
+    this.#basket = emptyBasket();
+    if (answer.outcome === "confirmed") return { at: "receipt", paid: { ...answer, tender: basket.tender } };
+    this.#notice = `No sale. ${REFUSALS[answer.reason] ?? answer.reason}`;
+    return { at: "counter" };
+  }
+
+  async #askToRefund(paid: Paid): Promise<void> {
+    const step = this.#step;
+    const used = paid.lines.some((line) => line.admits) ? await ask(this.id, "used", { sale: paid.sale }).catch(() => null) : 0;
+    const warning =
+      used === null ? "This till cannot find out just now whether the tickets have been used."
+      : used > 0 ? `${used === 1 ? "A ticket has" : `${used} tickets have`} already been used to get in.`
+      : "";
+    // The cashier may have moved on meanwhile.
+    if (this.#step === step) this.#go({ at: "asking", paid, warning });
+  }
+
+  async #refund({ sale, tender }: Paid, id: string): Promise<Step> {
+    const { total, isEarlier } = await insist(this.id, "refund", { id, sale, tender });
+    const advice = isEarlier
+      ? `This sale had already been refunded. Give back ${money(total)} only if nobody has.`
+      : `Refunded. Give back ${money(total)}.`;
+    return { at: "refunded", advice };
   }
 
   /** A tap's handler: it makes a change, and shows it. */
@@ -116,8 +177,8 @@ export class TillPage {
   }
 }
 
-function emptyBasket(): Omit<Basket, "tender"> {
-  return { id: crypto.getRandomValues(new Uint32Array(1))[0]!.toString(36), seats: [], goods: {} };
+function emptyBasket(): Pick<Basket, "seats" | "goods"> {
+  return { seats: [], goods: {} };
 }
 
 function ticket(sale: string, { code, item, seat, days }: Code): TemplateResult {

@@ -22,14 +22,20 @@ export class Entrance {
   async screen(): Promise<GateScreen> {
     const tickets = (await this.gate.tickets()).filter((ticket) => "scans" in ticket);
     const admitted = tickets.reduce((sum, ticket) => sum + each(ticket.inside).length, 0);
-    const flagged = tickets.filter((ticket) => ticket.scans.some((scan) => scan.flagged && scan.verdict === "admitted"));
-    return { ...this.handheld.screen(), admitted, flagged: flagged.map((ticket) => ({ sale: ticket.sale, what: describe(ticket) })) };
+    return { ...this.handheld.screen(), admitted, flagged: tickets.flatMap(flags) };
   }
 }
 
-/** What the flagged scans were for. Until its sale arrives, a ticket has scans and no lines. */
-function describe({ lines, scans }: Ticket): string {
-  const places = scans.flatMap((scan) => (scan.flagged ? each(scan.places) : []));
+/** A scan is also `flagged` if its ticket has been refunded since, so only one that `repeats` is a second entry. */
+function flags({ lines, scans }: Ticket): GateScreen["flagged"] {
+  const flagged = scans.filter((scan) => scan.flagged && scan.verdict === "admitted");
+  const kind = flagged.some((scan) => scan.repeats) ? "twice" : "void";
+  const places = flagged.flatMap((scan) => (scan.repeats || kind === "void" ? each(scan.places) : []));
+  return places.length > 0 ? [{ kind, what: describe(lines, places) }] : [];
+}
+
+/** What some places are for. Until its sale arrives, a ticket has scans and no lines. */
+function describe(lines: Ticket["lines"], places: number[]): string {
   const flagged = lines.filter((line) => each(line.places).some((place) => places.includes(place)));
   return flagged.map((line) => [labelOf(line.item), ...line.seats].join(" ")).join(", ") || "A ticket sold offline";
 }

@@ -38,7 +38,7 @@ export function serve(tills: BoxOffice[], gates: Entrance[]): Server {
     if (event !== shown) for (const watcher of watchers) watcher.write(event);
     shown = event;
   }
-  setInterval(() => watchers.size > 0 && refresh(), REFRESH_INTERVAL_MS);
+  setInterval(() => watchers.size > 0 && refresh().catch(console.error), REFRESH_INTERVAL_MS);
 
   async function act(id: string, action: string, request: any): Promise<unknown> {
     const till = tills.find((till) => till.handheld.post.id === id);
@@ -46,11 +46,13 @@ export function serve(tills: BoxOffice[], gates: Entrance[]): Server {
     const handheld = (till ?? gate)?.handheld;
     if (handheld && action === "wifi") return handheld.wifi.switch(request.isOn === true);
     if (gate && action === "scan") return gate.scan(request);
+    if (till && action === "used") return till.used(request);
     if (till && action === "refund") return till.refund(request);
     if (till && action === "sell") {
       const answer = await till.sell(request);
       if (answer.outcome === "confirmed") {
-        papers = [...(answer.codes ?? []), ...papers].slice(0, PAPERS_MAX);
+        const { sale, codes = [] } = answer;
+        papers = [...codes.map((code) => ({ ...code, sale })), ...papers.filter((paper) => paper.sale !== sale)].slice(0, PAPERS_MAX);
       }
       return answer;
     }
@@ -65,7 +67,8 @@ export function serve(tills: BoxOffice[], gates: Entrance[]): Server {
       if (!isJson || !(Number(request.headers["content-length"]) <= BODY_BYTES_MAX)) throw new Error("send a little JSON");
       const [, id = "", action = ""] = path.split("/");
       const result = await act(id, action, await json(request));
-      await refresh();
+      // The action stands, so its answer must not become an error.
+      await refresh().catch(console.error);
       return response.end(JSON.stringify(result ?? null));
     }
     if (path === "/screens") {
@@ -74,7 +77,7 @@ export function serve(tills: BoxOffice[], gates: Entrance[]): Server {
       watchers.add(response);
       return response.on("close", () => watchers.delete(response));
     }
-    const file = /^\/page\/\w+\.js$/.test(path) ? `dist/src${path}` : FILES[path];
+    const file = /^\/page\/[\w-]+\.js$/.test(path) ? `dist/src${path}` : FILES[path];
     if (!file) return response.writeHead(404).end();
     const content = await readFile(new URL(file, PACKAGE));
     return response.writeHead(200, { "content-type": TYPES[extname(file)] ?? "text/javascript" }).end(content);
