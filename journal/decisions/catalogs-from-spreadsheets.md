@@ -1,0 +1,33 @@
+# Reading catalogs as spreadsheets save them
+
+**The problem.** `import` read `A1-A20` as one seat and `Royal Box` as two, and an item cannot be deleted. It read 22 of 64
+generated forms of one small CSV file, and no workbook.
+
+**The choice.** Read whatever has one meaning, and refuse whatever has two, with the line and the way to write each meaning.
+
+| question | options | choice |
+| --- | --- | --- |
+| Encoding | Guess it; fall back to Windows-1252; be told | One call to `encoding_rs`, which obeys a byte order mark. Anything else needs `--encoding`. A wrong guess would make a wrong name for good. |
+| Delimiter | Count characters; find the header | The first of `,` `;` tab and bar that gives a header. Seat cells are full of all four, so counting would mislead. |
+| Unknown columns | Refuse; ignore | Ignore, and name them. A misspelled `stock` still fails, since the item then has no supply. |
+| `5.000` | Always thousands; always refuse | Thousands in a file with semicolons, where `5,000` is refused. The other way round in any other file. |
+| `A1-20`, `1-20` | A range; a label | Refused, unless a neighbour has the same stem, as in `1-1 1-2`. `..` is always a range, and quotes always a label. |
+| `Weekend Pass` | Rename it; refuse | Refused, with `Weekend-Pass` suggested. Tills name the item, so the import must not choose for them. |
+| Where the reader lives | A feature of `tickets` or `api`; a crate | A crate that only the command links. Cargo unifies features across a workspace build, so a feature would have put it in the Node addon. |
+
+`tickets` lost its catalog and `csv`, and `api` lost `anyhow` and `indicatif`.
+
+**Results.** Of the 64 CSV forms, 37 give the same items. Of 53 xlsx forms, 29 do. One of each has a header alone, and makes
+no items. The rest are refused with the cause, and none is misread. They are names with spaces, values such as `n/a`, totals
+rows, full-width characters, and `5.000E+03`, which may have been rounded.
+
+| on a loaded machine | time | peak memory |
+| --- | --- | --- |
+| reading 2 million lines (46 MB, 1% with seats), before | 1.4 s | 250 MB |
+| the same, now, with its ranges made into 800,000 seats | 1.4 s | 369 MB |
+| reading an xlsx of 1 million rows | 5.7 s | 327 MB |
+| importing the 2 million into three local servers | 92 s, of which the command's CPU is 3.3 s | 384 MB |
+
+**What was guessed wrong.** The `csv` crate's line numbers leave out blank lines and a pending line feed, and it accepts a
+quote that never closes, which swallowed later items into a seat map. Both are now checked against the text itself.
+`calamine` reads a sheet into a full rectangle, so xlsx is read cell by cell. xls and ods have no such reader.
