@@ -1,5 +1,7 @@
 //! The JSON requests change no number, drop no event, and give no old or surprising answer.
 
+mod spellings;
+
 use std::fs;
 use std::pin::pin;
 use std::process::Stdio;

@@ -5,11 +5,17 @@
 
 use std::borrow::Cow;
 
-use unicode_normalization::{UnicodeNormalization, is_nfc};
+use unicode_normalization::{UnicodeNormalization, is_nfc, is_nfd};
 
 /// The composed form (NFC), which all spellings of a name share.
 pub fn composed(name: &str) -> Cow<'_, str> {
     if name.is_ascii() || is_nfc(name) { name.into() } else { name.nfc().collect::<String>().into() }
+}
+
+/// The spelling to store a new item under, which [`others`] finds from any other. That is the name itself, unless the
+/// name mixes the two forms.
+pub fn findable(name: &str) -> Cow<'_, str> {
+    if is_nfd(name) { name.into() } else { composed(name) }
 }
 
 /// Whether these are spellings of one name.

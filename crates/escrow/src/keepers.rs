@@ -10,7 +10,7 @@
 use seamline_core::rights::{
     Grant, Head, Item, Refusal, SeatMap, Slice, StockChange, StockError, StockRequest,
 };
-use seamline_core::{Scope, fail_point};
+use seamline_core::{Scope, fail_point, spelling};
 
 use super::book::decided_value;
 use super::{Booked, Draft};
@@ -55,9 +55,20 @@ impl Draft<'_> {
         self.name_here(grant.scope, &grant.item)
     }
 
-    /// The same for an item that a stock request names.
-    pub fn name_requested(&self, item: &str) -> String {
-        self.name_here(self.cut.catalog().unwrap_or(self.scope()), item)
+    /// The same for an item that a stock request names, in the spelling that the item was created with.
+    pub fn name_requested(&mut self, item: &str) -> String {
+        let scope = self.cut.catalog().unwrap_or(self.scope());
+        let others = spelling::others(item);
+        if others.is_empty() {
+            return self.name_here(scope, item);
+        }
+        for other in [item.to_owned()].iter().chain(&others) {
+            let name = self.name_here(scope, other);
+            if self.item_or_listing(&name).is_some() {
+                return name;
+            }
+        }
+        self.name_here(scope, &spelling::findable(item))
     }
 
     /// Why this seam lends nothing of an item that it lacks. A router whose cut has no listing yet, or is ahead of the
@@ -83,7 +94,11 @@ impl Draft<'_> {
     pub fn awaits_listings(&mut self, request: &StockRequest) -> bool {
         let mut changes =
             request.changes.iter().filter(|(_, change)| !matches!(change, StockChange::Create(_)));
-        !request.is_too_large() && changes.any(|(item, _)| self.awaits_listing(&self.name_requested(item)))
+        !request.is_too_large()
+            && changes.any(|(item, _)| {
+                let name = self.name_requested(item);
+                self.awaits_listing(&name)
+            })
     }
 
     /// Refuses a request that changes items which the root only lists, and says where each change belongs.
@@ -91,7 +106,10 @@ impl Draft<'_> {
         let here = self.scope();
         let mut keeper = |(name, change): &(String, StockChange)| match change {
             StockChange::Create(_) => here,
-            _ => self.item_or_listing(name).and_then(|item| item.keeper).unwrap_or(here),
+            _ => {
+                let name = self.name_requested(name);
+                self.item_or_listing(&name).and_then(|item| item.keeper).unwrap_or(here)
+            }
         };
         let keepers: Vec<_> = request.changes.iter().map(&mut keeper).collect();
         if keepers.iter().all(|&keeper| keeper == here) || fail_point!("root-changes-listed-stock") {

@@ -1,12 +1,13 @@
 //! Seat maps, decoded and indexed.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use seamline_core::Units;
 use seamline_core::rights::{Item, Parties, SeatMap, SeatPrint};
+use seamline_core::{Units, spelling};
 
 /// The cache is emptied when it holds this many seats.
 const CACHED_SEATS_MAX: usize = 500_000;
@@ -82,7 +83,14 @@ impl Seating {
     }
 
     pub(super) fn unit(&self, label: &str) -> Option<u64> {
-        self.by_label.get_or_init(|| self.labels.iter().cloned().zip(0..).collect()).get(label).copied()
+        let by_label = self.by_label.get_or_init(|| {
+            // The exact spellings come last, and so win: an old map may have two spellings of one label.
+            let composed = self.labels.iter().map(|label| spelling::composed(label)).zip(0..);
+            let respelled = composed.filter(|(label, _)| matches!(label, Cow::Owned(_)));
+            let exact = self.labels.iter().cloned().zip(0..);
+            respelled.map(|(label, unit)| (label.into_owned(), unit)).chain(exact).collect()
+        });
+        by_label.get(label).or_else(|| by_label.get(&*spelling::composed(label))).copied()
     }
 
     /// The unit whose label has this print.

@@ -457,7 +457,10 @@ impl<S: Storage> Replica<S> {
 
     /// Gives up one item's unsold units, and its forecast. Returns the last group that it took.
     pub fn hand_back(&mut self, now: Moment, scope: Scope, item: &str) -> Result<Committed<()>, Error> {
-        let groups = self.wallet.give_up_item(&mut self.io, scope, item)?;
+        let mut groups = self.wallet.give_up_item(&mut self.io, scope, item)?;
+        for other in seamline_core::spelling::others(item) {
+            groups.extend(self.wallet.give_up_item(&mut self.io, scope, &other)?);
+        }
         self.append_all(now, groups)
     }
 

@@ -8,8 +8,8 @@ use tokio::time::timeout;
 
 use super::{Commit, Device};
 use crate::{
-    BasketId, Committed, Entry, Error, Forecast, Holding, Need, Pending, Read, Refused, Replica, Shortage,
-    Signal, Spends, Transaction,
+    BasketId, Committed, Entry, Error, Expect, Forecast, Holding, Need, Pending, Read, Refused, Replica,
+    Shortage, Signal, Spends, Transaction,
 };
 
 /// Long enough for a seam to elect a new leader, or for the device to find another server.
@@ -160,6 +160,24 @@ impl Device {
     ///
     /// It keeps these items topped up whenever it is online, also after a restart, until they are handed back.
     pub async fn prepare(&self, forecasts: &[Forecast]) -> Result<Vec<u64>, Error> {
+        // A till may not read the catalog, so only a grant shows which spelling an item was created with.
+        let spellings = Vec::from_iter(forecasts.iter().map(Forecast::in_each_spelling));
+        let mut held = self.stock_up(&spellings.concat()).await?.into_iter();
+        let (mut totals, mut misspelled) = (Vec::new(), Vec::new());
+        for spellings in spellings {
+            let counts = Vec::from_iter(held.by_ref().take(spellings.len()));
+            let total: u64 = counts.iter().sum();
+            let unheld = spellings.into_iter().zip(counts).filter(|&(_, count)| count == 0 && total > 0);
+            misspelled.extend(unheld.map(|(forecast, _)| Forecast { expect: Expect::Units(0), ..forecast }));
+            totals.push(total);
+        }
+        if !misspelled.is_empty() {
+            self.shared().call(|replica, _| replica.prepare(&misspelled))?;
+        }
+        Ok(totals)
+    }
+
+    async fn stock_up(&self, forecasts: &[Forecast]) -> Result<Vec<u64>, Error> {
         self.shared().call(|replica, _| replica.prepare(forecasts))?;
         let mut unanswered = forecasts.iter().peekable();
         let answered = self.shared().until(Signal::Restocked, |replica, now| {

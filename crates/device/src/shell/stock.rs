@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, stream};
 use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX, STOCK_SEATS_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::rights::{StockChange, StockError, Supply, Want};
-use seamline_core::{Scope, codec};
+use seamline_core::{Scope, codec, spelling};
 use seamline_stock_report::{ItemReport, report_on_item, report_on_scope};
 
 use super::Device;
@@ -20,7 +20,12 @@ pub type StockChanges = Vec<(String, StockChange)>;
 impl Device {
     /// Reports on one item. None if there is no such item.
     pub async fn item_report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
-        report_on_item(self, scope, item).await
+        for item in [item.to_owned()].into_iter().chain(spelling::others(item)) {
+            if let Some(report) = report_on_item(self, scope, &item).await? {
+                return Ok(Some(report));
+            }
+        }
+        Ok(None)
     }
 
     /// Reports on all of a scope's items in order of name, or with `touched_only` on those that are not wholly

@@ -13,7 +13,7 @@ use seamline_core::{Moment, Scope, Topology};
 use serde::{Deserialize, Serialize};
 
 use super::ItemId;
-use super::need::check_item;
+use super::need::{check_item, other_spellings};
 use crate::Error;
 
 /// Demand fades by a factor of e in this time, so a steady seller holds one to two such spells of sales.
@@ -78,6 +78,12 @@ struct Observed {
 }
 
 impl Forecast {
+    /// This forecast, and then the same for each other spelling of its item.
+    pub(crate) fn in_each_spelling(&self) -> Vec<Self> {
+        let items = [self.item.clone()].into_iter().chain(other_spellings(&self.item));
+        items.map(|item| Self { item, ..*self }).collect()
+    }
+
     pub(crate) fn marks(&self, topology: &Topology) -> Result<Marks, Error> {
         check_item(self.scope, &self.item, topology)?;
         match self.expect {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::rights::{Parties, Refusal, Spend, Want};
-use seamline_core::{InvalidGroup, Scope, Topology, codec};
+use seamline_core::{InvalidGroup, Scope, Topology, codec, spelling};
 use serde::{Deserialize, Serialize};
 
 use super::ItemId;
@@ -78,7 +78,9 @@ impl Need {
                 return invalid(format!("give each party of {item:?} a need of its own"));
             }
             if let Want::Seats(labels) = want
-                && let Some(label) = labels.iter().find(|label| !seats.insert((scope, item, *label)))
+                && let Some(label) = labels
+                    .iter()
+                    .find(|label| !seats.insert((scope, spelling::composed(item), spelling::composed(label))))
             {
                 return invalid(format!("seat {label:?} of {item:?} is in the basket twice"));
             }
@@ -101,6 +103,13 @@ impl Refused {
     pub fn is_definite(&self) -> bool {
         !matches!(self.reason, Refusal::Offline | Refusal::Unavailable)
     }
+}
+
+/// The other spellings under which an item may have been created.
+pub(super) fn other_spellings(item: &str) -> Vec<String> {
+    let mut others = spelling::others(item);
+    others.retain(|other| other.len() <= ITEM_BYTES_MAX);
+    others
 }
 
 pub(super) fn check_item(scope: Scope, item: &str, topology: &Topology) -> Result<(), Error> {
