@@ -136,6 +136,7 @@ impl Browser {
         self.type_into("#password", &demo.password);
         self.click("button");
         self.until_text(r"Servers serving\s+3\s*of 3");
+        self.until("!/Asking…/.test(document.body.innerText)");
     }
 
     fn click(&mut self, selector: &str) {

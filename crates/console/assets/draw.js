@@ -134,7 +134,9 @@ export function live(signal, [path, parameters], draw, { isOptional = false } = 
       }
       confirmedAt = performance.now();
     } catch (error) {
-      if (!signal.aborted) failure = error.message;
+      if (signal.aborted) return;
+      failure = error.message;
+      if (!shownAs) element.replaceChildren();
     }
     warn();
   };
