@@ -1,4 +1,7 @@
 # Prometheus alerting rules for servers that are scraped as the job `seamline`. docs/runbook.md says what to do about each.
+#
+# A counter begins again with its server. If an event comes before the first scrape, there is no earlier sample to rise
+# from, and `increase` is 0. The clauses with `unless` fire for such an event.
 groups:
   - name: seamline
     rules:
@@ -10,7 +13,6 @@ groups:
         expr: max by (scope) (seamline_seam_stalled_seconds) > 10
         labels: { severity: page }
       - alert: DiskFailed
-        # The last line is for damage found at a start after a long stop, when there is no earlier sample to rise from.
         expr: >
           seamline_disk_in_trouble == 1 or increase(seamline_disk_failures_total[15m]) > 0
           or (seamline_disk_failures_total > 0 unless seamline_disk_failures_total offset 15m)
@@ -19,7 +21,9 @@ groups:
         expr: seamline_digests_differed_total > 0
         labels: { severity: page }
       - alert: ServerCannotCatchUp
-        expr: increase(seamline_dead_ends_total[15m]) > 0
+        expr: >
+          increase(seamline_dead_ends_total[15m]) > 0
+          or (seamline_dead_ends_total > 0 unless seamline_dead_ends_total offset 15m)
         labels: { severity: page }
       - alert: ServerNotServing
         expr: up{job="seamline"} == 0 or seamline_serving == 0
@@ -45,26 +49,42 @@ groups:
         for: 30m
         labels: { severity: ticket }
       - alert: DoubleSpend
-        expr: increase(seamline_double_spends_total[1h]) > 0
+        expr: >
+          increase(seamline_double_spends_total[1h]) > 0
+          or (seamline_double_spends_total > 0 unless seamline_double_spends_total offset 1h)
         labels: { severity: ticket }
       - alert: LostHistory
-        expr: increase(seamline_lost_cuts_total[1h]) > 0
+        expr: >
+          increase(seamline_lost_cuts_total[1h]) > 0
+          or (seamline_lost_cuts_total > 0 unless seamline_lost_cuts_total offset 1h)
         labels: { severity: ticket }
       - alert: GroupForged
-        expr: increase(seamline_forged_groups_total[1h]) > 0
+        expr: >
+          increase(seamline_forged_groups_total[1h]) > 0
+          or (seamline_forged_groups_total > 0 unless seamline_forged_groups_total offset 1h)
         labels: { severity: ticket }
       - alert: GroupUnchecked
-        expr: increase(seamline_unchecked_groups_total[1h]) > 0
+        expr: >
+          increase(seamline_unchecked_groups_total[1h]) > 0
+          or (seamline_unchecked_groups_total > 0 unless seamline_unchecked_groups_total offset 1h)
         labels: { severity: ticket }
       - alert: SecondCreation
-        expr: increase(seamline_second_creations_total[1h]) > 0
+        expr: >
+          increase(seamline_second_creations_total[1h]) > 0
+          or (seamline_second_creations_total > 0 unless seamline_second_creations_total offset 1h)
         labels: { severity: ticket }
       - alert: ScatteredRights
-        expr: increase(seamline_overscattered_sessions_total[1h]) > 0
+        expr: >
+          increase(seamline_overscattered_sessions_total[1h]) > 0
+          or (seamline_overscattered_sessions_total > 0 unless seamline_overscattered_sessions_total offset 1h)
         labels: { severity: ticket }
       - alert: DecisionsOverruled
-        expr: increase(seamline_overruled_decisions_total[1h]) > 0
+        expr: >
+          increase(seamline_overruled_decisions_total[1h]) > 0
+          or (seamline_overruled_decisions_total > 0 unless seamline_overruled_decisions_total offset 1h)
         labels: { severity: ticket }
       - alert: UploadsQuarantined
-        expr: increase(seamline_quarantined_groups_total[1h]) > 0
+        expr: >
+          increase(seamline_quarantined_groups_total[1h]) > 0
+          or (seamline_quarantined_groups_total > 0 unless seamline_quarantined_groups_total offset 1h)
         labels: { severity: ticket }

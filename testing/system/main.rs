@@ -68,6 +68,7 @@ mod strangers;
 mod takings;
 mod tampering;
 mod true_answers;
+mod unsafe_commands;
 mod up;
 mod upgraded_tickets;
 mod wrong_clocks;

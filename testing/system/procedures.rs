@@ -138,7 +138,7 @@ async fn what_was_accepted_before_a_discard_can_be_accepted_again_after_a_restor
     back_up(&cluster).await;
     let acceptance = format!("accept stolen --through {}", groups[0]);
     cluster.order(&acceptance).await;
-    cluster.order("discard stolen").await;
+    cluster.order("discard stolen --accept-losing-edits").await;
 
     let said = output_of(&mut cluster.command("restore", "backup.bin --cluster . --into trial")).await;
     restore(&mut cluster, 3, "old").await;

@@ -166,7 +166,7 @@ async fn nothing_that_is_discarded_frees_a_unit() {
     receipt(&stolen.end_shift().await.unwrap()).await;
     until_quarantined(&cluster, "stolen", 3).await;
 
-    cluster.order("discard stolen").await;
+    cluster.order("discard stolen --accept-losing-edits").await;
     let is_shut_out =
         async || stolen.status().unwrap().last_error.is_some_and(|why| why.contains("for good"));
     eventually("the device to be shut out", is_shut_out).await;

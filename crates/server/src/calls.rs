@@ -20,6 +20,8 @@ pub enum OperatorCall {
     Inquiry(Inquiry),
     /// How are the server and its disk? This alone is answered while the disk is failing.
     Health,
+    /// Why may its data directory be an old one, if it may? Since format 34.
+    Provenance,
 }
 
 impl OperatorCall {
@@ -47,6 +49,7 @@ pub enum OperatorAnswer {
     Devices(DeviceAnswer),
     Inquiry(Finding),
     Health(Box<Status>, DiskReport),
+    Provenance(Option<String>),
 }
 
 /// A server's disk errors since its process began. After each, the server starts afresh, and so do its counters.

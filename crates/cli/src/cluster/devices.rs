@@ -11,7 +11,7 @@ use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
 use serde_json::json;
 
 use super::operator::{Homes, Operator};
-use super::{quarantine, release};
+use super::{erasure, quarantine, release};
 use crate::config::parse_roles;
 
 #[derive(clap::Subcommand)]
@@ -43,7 +43,12 @@ pub enum Command {
         through: Option<String>,
     },
     /// Never merge what a revoked device has in quarantine, and shut it out for good. Its units stay off sale
-    Discard { device: String },
+    Discard {
+        device: String,
+        /// Go ahead, although its quarantine may have honest sales
+        #[arg(long)]
+        accept_losing_edits: bool,
+    },
     /// Put all that a revoked device holds back on sale. Without the flag, only list it
     Release {
         device: String,
@@ -84,7 +89,11 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
         }
         Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
         Command::Revoke { device } => AccessOrder::Rule(find(operator, &device).await?.0, Ruling::Revoked),
-        Command::Discard { device } => AccessOrder::Rule(find(operator, &device).await?.0, Ruling::Discarded),
+        Command::Discard { device, accept_losing_edits } => {
+            let (device, homes) = find(operator, &device).await?;
+            erasure::check_discard(operator, device, &homes, accept_losing_edits).await?;
+            AccessOrder::Rule(device, Ruling::Discarded)
+        }
         Command::Reinstate { device } => AccessOrder::Rule(
             find(operator, &device).await?.0,
             Ruling::Reinstated(unix_seconds(SystemTime::now())),

@@ -52,13 +52,25 @@ pub async fn may_have_groups(
 
 /// One device's groups, oldest first.
 pub async fn show(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes, is_json: bool) -> Result<()> {
-    for run in runs_of(operator, device, homes).await? {
+    let runs = runs_of(operator, device, homes).await?;
+    read_groups(operator, &runs, usize::MAX, |group| print(group, is_json)).await
+}
+
+/// The first groups of some runs, in order.
+pub async fn read_groups(
+    operator: &mut Operator<'_>,
+    runs: &[QuarantinedRun],
+    mut groups_max: usize,
+    mut visit: impl FnMut(&Group),
+) -> Result<()> {
+    for run in runs {
         let mut after = Dot { writer: run.writer, sequence: run.first - 1 };
-        while after.sequence < run.last {
+        while after.sequence < run.last && groups_max > 0 {
             let answer = operator.ask_home(run.identity.home, DeviceCall::Groups(after)).await?;
             let DeviceAnswer::Groups(groups) = answer else { bail!("a server did not show the groups") };
             after = groups.last().context("that server does not have the groups yet: try again")?.dot;
-            groups.iter().for_each(|group| print(group, is_json));
+            groups.iter().take(groups_max).for_each(&mut visit);
+            groups_max = groups_max.saturating_sub(groups.len());
         }
     }
     Ok(())
@@ -95,11 +107,21 @@ async fn runs_of(
     device: DeviceId,
     homes: &Homes,
 ) -> Result<Vec<QuarantinedRun>> {
-    let mut runs = runs(operator, homes).await?;
-    runs.retain(|run| run.identity.device == device);
+    let runs = runs_in_reach(operator, device, homes).await?;
     if runs.is_empty() {
         homes.ensure_complete(device)?;
     }
+    Ok(runs)
+}
+
+/// A device's runs at the homes that are served.
+pub async fn runs_in_reach(
+    operator: &mut Operator<'_>,
+    device: DeviceId,
+    homes: &Homes,
+) -> Result<Vec<QuarantinedRun>> {
+    let mut runs = runs(operator, homes).await?;
+    runs.retain(|run| run.identity.device == device);
     Ok(runs)
 }
 

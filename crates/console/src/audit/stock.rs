@@ -119,7 +119,8 @@ impl Auditor<'_> {
         }
         let spends =
             || cases.iter().flat_map(|case| case.valid.iter().map(move |spend| (case, &spend.grant)));
-        let places = cases.iter().flat_map(|case| self.seam_places(case)).collect();
+        let payments = folios.iter().filter_map(|folio| Some(folio.payment()?.0));
+        let places = cases.iter().flat_map(|case| self.seam_places(case)).chain(payments).collect();
         let mut rows = self.read_rows_from(sources, places).await?;
         let rights = spends().map(|(case, grant)| self.right_place(case, grant, &rows)).collect();
         rows.extend(self.read_rights(sources, rights).await?);
@@ -132,6 +133,11 @@ impl Auditor<'_> {
         }
         for case in self.unreturned(sources, &cases).await? {
             charges[case.folio].extend(case.sold.enders().map(|tag| (tag.to_owned(), Flaw::NotReturned)));
+        }
+        // One alarm is enough for a sale that was made up.
+        for (folio, charges) in folios.iter().zip(&mut charges).filter(|(_, charges)| charges.is_empty()) {
+            let unpaid = folio.payment().filter(|(place, _)| !rows.get(place).is_some_and(Row::is_written));
+            charges.extend(unpaid.map(|(_, seller)| (seller.to_owned(), Flaw::Unpaid)));
         }
         Ok(charges)
     }

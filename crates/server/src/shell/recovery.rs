@@ -22,6 +22,7 @@ use seamline_store::storage::{DataDirectory, Syncer};
 
 use super::driver::Clock;
 use super::inbox::{Input, Inputs};
+use super::provenance::Provenance;
 use crate::admin::Report;
 use crate::calls::{DiskReport, OperatorAnswer, OperatorCall};
 use crate::net::{Delivery, Feeds};
@@ -43,6 +44,7 @@ pub(super) type Run = (StorePart, LogPart, [(Volume, Syncer); 3]);
 /// Starts a server, as often as it takes.
 pub(super) struct Recovery {
     directory: DataDirectory,
+    pub provenance: Provenance,
     settings: Settings,
     clock: Clock,
     report: DiskReport,
@@ -54,10 +56,19 @@ pub(super) struct Recovery {
 
 impl Recovery {
     /// Each start draws its own [`Settings::seed`].
-    pub fn new(directory: DataDirectory, settings: Settings, clock: Clock) -> Self {
+    pub fn new(directory: DataDirectory, provenance: Provenance, settings: Settings, clock: Clock) -> Self {
         let report =
             DiskReport { has_state_set_aside: directory.has_state_set_aside(), ..Default::default() };
-        Self { directory, settings, clock, report, damaged: None, started_at: clock.now(), pause: PAUSE_MIN }
+        Self {
+            directory,
+            provenance,
+            settings,
+            clock,
+            report,
+            damaged: None,
+            started_at: clock.now(),
+            pause: PAUSE_MIN,
+        }
     }
 
     pub fn start(&mut self) -> Result<Run> {
@@ -70,7 +81,9 @@ impl Recovery {
         let settings =
             Settings { seed: rand::random(), format: self.directory.format(), ..self.settings.clone() };
         let (server, log) = StorePart::start(settings, disk, self.clock.now())?;
-        self.settings.found = false;
+        if std::mem::take(&mut self.settings.found) {
+            self.provenance.settle();
+        }
         self.report.trouble = None;
         let counted = self.damaged.take();
         for damage in server.damage() {
@@ -91,8 +104,16 @@ impl Recovery {
         &self.report
     }
 
+    pub fn awaits_repair(&self) -> bool {
+        self.report.has_state_set_aside || self.provenance.doubt().is_some()
+    }
+
     /// Deletes a state that was set aside. Until the server is whole again, it might have been the last copy.
     pub fn on_repaired(&mut self) -> Result<()> {
+        self.provenance.settle();
+        if !self.report.has_state_set_aside {
+            return Ok(());
+        }
         tracing::info!("rebuilt; deleting the state that was set aside");
         self.report.has_state_set_aside = false;
         self.directory.delete_state_set_aside()

@@ -156,12 +156,11 @@ fn ask_old_voters(mut world: World, old: &[u16], is_forced: bool) -> Verdict<Res
     ask(&mut world)
 }
 
-/// What is left of stock-20.
+/// The limit that `force-seam --accept-selling-twice` accepts.
 #[test]
-#[should_panic(expected = "the old voters say \"sold out\" after a restock")]
-fn nobody_hears_sold_out_from_the_old_voters_of_a_forced_seam() {
+fn the_old_voters_of_a_forced_seam_say_sold_out_while_they_are_cut_off() {
     let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), &[1, 2], true).unwrap();
-    assert!(answer != Err(Refusal::SoldOut), "the old voters say \"sold out\" after a restock");
+    assert_eq!(answer, Err(Refusal::SoldOut));
 }
 
 /// They see just the same as in the last scene.
@@ -173,10 +172,9 @@ fn two_voters_say_sold_out_although_all_other_servers_are_dead() {
 
 /// So it would not be enough to ask every voter.
 #[test]
-#[should_panic(expected = "the old voters say \"sold out\" after a restock")]
-fn nobody_hears_sold_out_although_the_root_is_forced_without_any_of_its_voters() {
+fn all_three_old_voters_say_sold_out_if_the_root_is_forced_without_them() {
     let mut plan = Plan::calm(2);
     plan.topology.servers.insert(ServerId(7), plan.topology.servers[&ServerId(6)].clone());
     let answer = ask_old_voters(sold_out_in(plan, &[1, 2, 3]).unwrap(), &[1, 2, 3], true).unwrap();
-    assert!(answer != Err(Refusal::SoldOut), "the old voters say \"sold out\" after a restock");
+    assert_eq!(answer, Err(Refusal::SoldOut));
 }

@@ -1,0 +1,113 @@
+//! What `discard` and `remove-row` would give up for good, and the flag that they then need.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use seamline_console::{Deed, DeedKind};
+use seamline_core::{DeviceId, Entry, Permissions, Scope};
+use seamline_server::Ruling;
+use seamline_tickets::{Books, Money, Paid};
+
+use super::operator::{Homes, Operator};
+use super::quarantine;
+
+const FLAG: &str = "--accept-losing-edits";
+/// How many quarantined groups are read, to say what they are. The rest are only counted.
+const GROUPS_TOLD_MAX: usize = 2000;
+
+/// Says what a device has in quarantine, and fails if a discard may lose a sale and that risk is not accepted.
+pub async fn check_discard(
+    operator: &mut Operator<'_>,
+    device: DeviceId,
+    homes: &Homes,
+    is_loss_accepted: bool,
+) -> Result<()> {
+    // The cluster refuses to discard a device that is not revoked, and a second discard changes nothing.
+    if operator.overview().placement.rulings.on(device) != Some(Ruling::Revoked) {
+        return Ok(());
+    }
+    let runs = quarantine::runs_in_reach(operator, device, homes).await?;
+    let Some(role) = runs.first().map(|run| run.identity.role) else {
+        if let Some(home) = homes.unserved.first().filter(|_| !is_loss_accepted) {
+            bail!(
+                "nothing was discarded. The device may have sales in quarantine at {home}, and no host of that scope is \
+                 serving. Start one, or add {FLAG}"
+            );
+        }
+        println!("Device {device} has nothing in quarantine. After a discard, its outbox is never taken.");
+        return Ok(());
+    };
+    let (mut kinds, mut takings, mut told) = (BTreeMap::<DeedKind, u64>::new(), Vec::new(), 0);
+    quarantine::read_groups(operator, &runs, GROUPS_TOLD_MAX, |group| {
+        let deed = Deed::of(group);
+        *kinds.entry(deed.kind).or_default() += 1;
+        takings.extend(deed.payments.iter().map(|payment| payment.amount));
+        told += 1;
+    })
+    .await?;
+    println!("A discard gives up these groups of device {device}, although each had a receipt:");
+    kinds.iter().for_each(|(kind, count)| println!("{count:>8} {kind}"));
+    if !takings.is_empty() {
+        println!("Their payments come to {}.", takings.into_iter().sum::<Money>().0);
+    }
+    let untold = runs.iter().map(|run| run.last + 1 - run.first).sum::<u64>().saturating_sub(told);
+    if untold > 0 {
+        println!("{untold:>8} more, which were not read");
+    }
+    let is_gate = operator.overview().placement.topology.roles.editions(role).iter().all(only_scans);
+    ensure!(
+        is_loss_accepted || is_gate,
+        "nothing was discarded. Those may be honest sales, which would be LOST FOR GOOD. Read them with `seamline \
+         cluster quarantine {device}`, `accept` the honest ones, and then add {FLAG}"
+    );
+    Ok(())
+}
+
+/// Whether a role can neither make a sale nor change any row.
+fn only_scans(permissions: &Permissions) -> bool {
+    let Permissions { write, create, sell, refund, .. } = permissions;
+    let are_all_scans =
+        create.iter().all(|area| area.prefix().starts_with("gate/") && area.to_string().contains("/scan/"));
+    are_all_scans && write.is_empty() && sell.is_empty() && !refund
+}
+
+/// Says what a row holds, and removes it if that loses nothing or the loss is accepted.
+///
+/// The command exists for a row that has grown too large to be read whole. Such a row needs no flag, unless it is in the books.
+pub async fn remove_row(
+    operator: &mut Operator<'_>,
+    scope: Scope,
+    key: &str,
+    is_loss_accepted: bool,
+) -> Result<()> {
+    let is_known = operator.overview().placement.topology.scopes.contains_key(&scope);
+    ensure!(is_known, "the cluster has no scope named {scope}");
+    // A server refuses to remove one of Seamline's own rows, with or without the flag.
+    if !seamline_core::key::is_system(key) {
+        let entry = Entry { scope, key: key.to_owned(), row: operator.read_row(scope, key).await? };
+        if entry.row.is_written() {
+            check_removal(&entry, is_loss_accepted)?;
+        }
+    }
+    operator.until_removed(scope, key).await?;
+    println!("No version of {key:?} is left.");
+    Ok(())
+}
+
+fn check_removal(entry: &Entry, is_loss_accepted: bool) -> Result<()> {
+    let Entry { key, row, .. } = entry;
+    let (sale, payment) = (Books::sale_of(entry), Paid::of(entry));
+    println!("{key:?} has {} version(s).", row.versions.len() as u64 + row.hidden_count());
+    if let Some(sale) = &sale {
+        println!("The row is part of the sale {sale}, whose other rows would stay.");
+    }
+    if let Some(Ok(payment)) = &payment {
+        println!("The row is a payment of {}, which would leave the takings.", payment.amount.0);
+    }
+    let is_overgrown = row.hidden.is_some() && sale.is_none() && payment.is_none();
+    ensure!(
+        is_loss_accepted || is_overgrown,
+        "nothing was removed. The row would be LOST FOR GOOD. To undo a sale, refund it. To remove the row anyway, add {FLAG}"
+    );
+    Ok(())
+}

@@ -1,0 +1,49 @@
+//! `seamline cluster vouch`: lets restarted voters go on without a dead one.
+
+use anyhow::{Result, ensure};
+use seamline_core::{Format, ServerId};
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
+use seamline_server::{Order, OrderRefusal};
+
+use super::operator::Operator;
+
+/// Vouches for the starts that are running as the command begins, and no later ones.
+pub async fn run(operator: &mut Operator<'_>, servers: Vec<ServerId>, is_risk_accepted: bool) -> Result<()> {
+    let (mut orders, mut is_any_in_doubt) = (Vec::new(), false);
+    for server in servers {
+        let standing = operator.overview().present.get(&server).ok_or(OrderRefusal::Silent(server))?;
+        orders.push((server, Order::Vouch(server, standing.start)));
+        // A server refuses the vouch for a seam in which it knows its disk to be unsound.
+        let is_voter_at_stake = standing.waiting.iter().any(|(_, unsound)| unsound.is_none());
+        let would_act = is_voter_at_stake || (standing.is_unsure && standing.waiting.is_empty());
+        if would_act && let Some(doubt) = doubt_about(operator, server).await {
+            eprintln!("Server {server} cannot rule out that its disk is an old one: {doubt}.");
+            is_any_in_doubt = true;
+        }
+    }
+    ensure!(
+        is_risk_accepted || !is_any_in_doubt,
+        "nobody was vouched for. An old disk has forgotten the units that it granted, which would then be SOLD TWICE. \
+         Start the missing voter if you can, since that needs no vouch. If you cannot, make sure that no disk of these \
+         servers was restored from a copy or a snapshot, and then add --accept-selling-twice"
+    );
+    for (server, order) in orders {
+        operator.until_agreed(&order).await?;
+        println!("Server {server} has rejoined all its seams.");
+    }
+    Ok(())
+}
+
+/// A later start may answer, but then the vouch for the earlier one is refused.
+async fn doubt_about(operator: &Operator<'_>, server: ServerId) -> Option<String> {
+    let Some(info) = operator.overview().placement.topology.servers.get(&server) else {
+        return Some("it is not a member".to_owned());
+    };
+    if operator.format() < Format::V34 {
+        return Some("servers check that only after `seamline cluster finalize`".to_owned());
+    }
+    match operator.ask_once(server, &info.address, &OperatorCall::Provenance).await {
+        Ok(OperatorAnswer::Provenance(doubt)) => doubt,
+        _ => Some("it is out of this command's reach".to_owned()),
+    }
+}

@@ -1,0 +1,87 @@
+//! Whether a data directory is the very one that the server last ran on, which is what an operator's vouch claims.
+//!
+//! Nothing *in* a disk's bytes tells an old copy from the real thing. The file system and the kernel know more. Once a
+//! server is repaired, it notes the machine's boot and the identity of its files, and every later start compares them:
+//!
+//! | the directory came back by | what differs |
+//! | --- | --- |
+//! | a copy into a new directory | the inodes |
+//! | a copy over the old files | the change time of a marker file |
+//! | a copy that keeps times, or a rename | a change time is later than its modification time |
+//! | a snapshot of a machine | the boot, just as after a power cut |
+//!
+//! A start that finds a difference removes the note, so the doubt outlasts restarts until the server is repaired again.
+//! The note is never synced: losing it only raises doubt. A file system that is rolled back beneath a running kernel
+//! goes unnoticed.
+
+use std::fs::{self, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+const NOTE_FILE: &str = "provenance";
+const MARKER_FILE: &str = "provenance.marker";
+const BOOT_PATH: &str = "/proc/sys/kernel/random/boot_id";
+
+pub(super) struct Provenance {
+    directory: PathBuf,
+    doubt: Option<&'static str>,
+}
+
+impl Provenance {
+    /// Call it before anything is written to the directory.
+    pub fn examine(directory: &Path) -> Self {
+        let doubt = find_doubt(directory)
+            .unwrap_or(Some("its data directory has not been whole since it was made or changed"));
+        if doubt.is_some() {
+            fs::remove_file(directory.join(NOTE_FILE)).ok();
+        }
+        Self { directory: directory.to_owned(), doubt }
+    }
+
+    /// Why the directory may be an old one.
+    pub fn doubt(&self) -> Option<&'static str> {
+        self.doubt
+    }
+
+    /// Says that the directory has all that the server ever promised.
+    pub fn settle(&mut self) {
+        self.doubt = None;
+        let note = || {
+            fs::write(self.directory.join(MARKER_FILE), "\n")?;
+            fs::write(self.directory.join(NOTE_FILE), boot()? + &identity(&self.directory)?)
+        };
+        if let Err(error) = note() {
+            tracing::info!(%error, "cannot note the data directory's identity, so a later vouch will need its flag");
+        }
+    }
+}
+
+fn find_doubt(directory: &Path) -> io::Result<Option<&'static str>> {
+    let note = fs::read_to_string(directory.join(NOTE_FILE))?;
+    let Some(noted_identity) = note.strip_prefix(&boot()?) else {
+        return Ok(Some("its machine has booted since, as it would after a power cut or from a snapshot"));
+    };
+    let mut is_changed = noted_identity != identity(directory)? || is_touched(&fs::metadata(directory)?);
+    for entry in fs::read_dir(directory.join("seams"))? {
+        is_changed |= is_touched(&entry?.metadata()?);
+    }
+    Ok(is_changed.then_some("its data directory has been copied, moved or changed by another program"))
+}
+
+/// One line.
+fn boot() -> io::Result<String> {
+    fs::read_to_string(BOOT_PATH)
+}
+
+fn identity(directory: &Path) -> io::Result<String> {
+    let (marker, seams) =
+        (fs::metadata(directory.join(MARKER_FILE))?, fs::metadata(directory.join("seams"))?);
+    let marker = (marker.dev(), marker.ino(), marker.ctime(), marker.ctime_nsec());
+    Ok(format!("{marker:?}\n{:?}\n", (seams.dev(), seams.ino(), seams.created().ok())))
+}
+
+/// A server's own writes set both times at once.
+fn is_touched(metadata: &Metadata) -> bool {
+    (metadata.ctime(), metadata.ctime_nsec()) != (metadata.mtime(), metadata.mtime_nsec())
+}

@@ -1,0 +1,138 @@
+//! A command that can lose a sale, or sell a unit twice, says so and waits for its flag.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tokio::process::Command;
+
+use crate::harness::*;
+use crate::stolen_tills::until_alarms;
+
+fn order(cluster: &Cluster, arguments: &str) -> Command {
+    cluster.command("cluster", &format!("{arguments} --cluster ."))
+}
+
+async fn until_all_are_repaired(cluster: &Cluster) {
+    for server in 1..=3 {
+        eventually("a repair", async || cluster.report(server).await.is_some_and(|it| it.status.repaired))
+            .await;
+    }
+}
+
+async fn until_vouch_is_advised(cluster: &Cluster, servers: &str) {
+    eventually("the advice to vouch", async || {
+        cluster.order("show").await.contains(&format!("vouch {servers}`"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_discard_lists_the_sales_that_it_would_lose_and_needs_its_flag() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let _office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    till.sell("1", &[line("1A", 4500)]).await;
+    cluster.order("revoke till").await;
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    eventually("the sale", async || cluster.order("quarantine till").await.contains("takes 4500")).await;
+
+    assert_fails(&mut order(&cluster, "discard till"), "--accept-losing-edits").await;
+    assert!(!cluster.order("devices").await.contains("discarded"));
+    let said = cluster.order("discard till --accept-losing-edits").await;
+    assert!(said.contains("1 Sale") && said.contains("come to 4500"), "{said}");
+    assert!(cluster.order("devices").await.contains("discarded"));
+}
+
+#[tokio::test]
+async fn a_payment_is_removed_only_with_the_flag_and_the_audit_then_misses_it() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let sold = office.sell("1", &[line("1A", 4500)]).await;
+    office.ask(json!({ "op": "commit", "edits": [{ "set": "menu", "value": "tea" }] })).await;
+    office.sync().await;
+    let payment = format!("ledger/{}/", sold["sale"].as_str().unwrap().strip_prefix("north/").unwrap());
+
+    for key in [&payment, "menu"] {
+        assert_fails(&mut order(&cluster, &format!("remove-row north {key}")), "--accept-losing-edits").await;
+    }
+    cluster.order("remove-row north no-such-row").await;
+    assert!(cluster.alarms().await.starts_with("Alarms: 0"));
+    let said = cluster.order(&format!("remove-row north {payment} --accept-losing-edits")).await;
+    assert!(said.contains("a payment of 4500"), "{said}");
+    until_alarms(&cluster, 1, "Order Without Payment: office").await;
+}
+
+#[tokio::test]
+async fn a_vouch_for_a_directory_that_was_put_back_needs_its_flag_even_after_another_restart() {
+    let ways = [
+        "rm -r data-2 && cp -a copy data-2",
+        "cp -a copy/. data-2",
+        "cp -r copy/. data-2",
+        "cp -a copy/seams/. data-2/seams",
+        "mv data-2 aside && mv aside data-2",
+        "sed -i 1s/./x/ data-2/provenance",
+    ];
+    for way in ways {
+        let mut cluster = Cluster::start(3).await;
+        cluster.order("replace-after 1000").await;
+        until_all_are_repaired(&cluster).await;
+        cluster.kill(1).await;
+        cluster.kill(2).await;
+        let script = format!("cp -a data-2 copy && sleep 0.1 && {way}");
+        output_of(Command::new("sh").args(["-c", &script]).current_dir(cluster.path("."))).await;
+        for is_last in [false, true] {
+            cluster.restart(2);
+            until_vouch_is_advised(&cluster, "2").await;
+            assert_fails(&mut order(&cluster, "vouch 2"), "SOLD TWICE").await;
+            if !is_last {
+                cluster.kill(2).await;
+            }
+        }
+        cluster.order("vouch 2 --accept-selling-twice").await;
+        cluster.order("replace-after 1001").await;
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_says_it_is_repaired_has_no_damage_left_to_bar_a_vouch() {
+    let mut cluster = Cluster::start_tuned(3, "checkpoint_interval_ms = 600000").await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    cluster.signal(1, Signal::SIGSTOP);
+    for seat in ["1A", "1B", "1C"] {
+        office.hold(seat).await;
+        office.sell(seat, &[line(seat, 100)]).await;
+    }
+    cluster.signal(1, Signal::SIGCONT);
+    office.sync().await;
+    cluster.kill(3).await;
+    let log = fs::read_dir(cluster.path("data-3/seams")).unwrap().map(|it| it.unwrap().path()).max().unwrap();
+    let mut bytes = fs::read(&log).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 0x10;
+    fs::write(log, bytes).unwrap();
+    cluster.restart(3);
+    until_all_are_repaired(&cluster).await;
+    assert_eq!(cluster.report(3).await.unwrap().disk.failures, 1);
+
+    cluster.kill(1).await;
+    cluster.kill(3).await;
+    cluster.restart(3);
+    cluster.until_all_serve().await;
+    assert_eq!(cluster.report(3).await.unwrap().disk.failures, 0);
+    until_vouch_is_advised(&cluster, "3").await;
+    cluster.order("vouch 3").await;
+    office.hold("1D").await;
+}
+
+#[test]
+fn every_alert_on_a_rising_counter_also_fires_for_an_event_before_the_first_scrape() {
+    let rules = include_str!("../../deploy/alerts.yml");
+    let rises = Vec::from_iter(rules.split("increase(").skip(1).map(|rest| rest.split_once("])").unwrap().0));
+    assert!(rises.len() >= 10);
+    for (counter, window) in rises.iter().map(|rise| rise.split_once('[').unwrap()) {
+        assert!(rules.contains(&format!("or ({counter} > 0 unless {counter} offset {window})")), "{counter}");
+    }
+}
