@@ -38,6 +38,7 @@ mod lost_editions;
 mod lost_rulings;
 mod lost_sales;
 mod made_up_rights;
+mod moved_servers;
 mod moving;
 mod mute_logs;
 mod new_scopes;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use seamline_console::Console;
-use seamline_link::{Dialer, Proxy, ServerIdentity};
+use seamline_link::{AddressBook, Dialer, Proxy, ServerIdentity};
 use seamline_server::FOUNDING_VERSION;
 use seamline_server::shell::{self, Addresses, Admin, Options};
 
@@ -29,8 +29,8 @@ pub struct Arguments {
     /// This is the first start of a new cluster. Never give it again, least of all after losing a disk
     #[arg(long)]
     found: bool,
-    /// Where to listen, if not at this server's address in the configuration
-    #[arg(long, value_name = "ADDR")]
+    /// Where to listen, if not at this server's address in the configuration, as behind NAT
+    #[arg(long, value_name = "ADDR", env = "SEAMLINE_LISTEN")]
     listen: Option<SocketAddr>,
     /// Where to serve the console, /metrics, /status, /healthz and /readyz, over plain HTTP
     #[arg(long, value_name = "ADDR")]
@@ -69,10 +69,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         // Whoever started the server may have stopped reading, which is no reason to stop serving.
         writeln!(io::stdout(), "server {id} is serving at {listen}{console}").ok();
     };
-    let observer = Dialer::new(&identity.observer_credentials(), proxy.clone())?;
+    let addresses = AddressBook::open(&data).with_members(&topology);
+    let observer =
+        Dialer::new(&identity.observer_credentials(), proxy.clone())?.with_addresses(addresses.clone());
     let console = Console::new(observer, topology.clone()).routes();
     let admin = admin.map(|address| Admin { address, logins: config.logins.unwrap_or_default(), console });
-    let options = Options { identity, topology, tuning, data, found, listen, admin, proxy, real_time };
+    let options =
+        Options { identity, topology, tuning, data, found, listen, admin, proxy, addresses, real_time };
     Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)
 }
 

@@ -14,6 +14,7 @@
 //! [`Sender`] and a [`Receiver`] of typed frames. With no connection at all, a [`Notary`] signs and checks statements.
 
 mod activity;
+mod addresses;
 mod authority;
 mod certificate;
 mod credentials;
@@ -22,6 +23,7 @@ mod error;
 mod frame;
 mod notary;
 mod proxy;
+mod race;
 mod signature;
 #[cfg(test)]
 mod tests;
@@ -29,6 +31,7 @@ mod tls;
 mod token;
 
 pub use activity::Activity;
+pub use addresses::AddressBook;
 pub use authority::{Authority, ServerIdentity};
 pub use certificate::{Caller, DeviceCertificate};
 pub use credentials::{Credentials, DeviceKey, InvalidCredentials};

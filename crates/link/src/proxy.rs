@@ -3,10 +3,12 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tokio::net::TcpStream;
+use percent_encoding::percent_decode_str;
+use tokio::net::{TcpStream, lookup_host};
 use tokio_socks::tcp::Socks5Stream;
 
 use crate::LinkError;
+use crate::race::connect_to_any;
 
 /// A SOCKS5 proxy, written `socks5://[USER:PASSWORD@]HOST:PORT`. TLS runs through it, end to end.
 #[derive(Clone, PartialEq, Eq)]
@@ -35,9 +37,14 @@ impl FromStr for Proxy {
         {
             return Err(InvalidProxy);
         }
-        let login = login.map(|(user, password)| (user.to_owned(), password.to_owned()));
+        let login = login.map(|(user, password)| Ok((decode(user)?, decode(password)?))).transpose()?;
         Ok(Self { address: address.to_owned(), login })
     }
+}
+
+/// A URL writes `@` as `%40`, and `%` as `%25`.
+fn decode(text: &str) -> Result<String, InvalidProxy> {
+    percent_decode_str(text).decode_utf8().map(String::from).map_err(|_| InvalidProxy)
 }
 
 impl fmt::Debug for Proxy {
@@ -47,8 +54,8 @@ impl fmt::Debug for Proxy {
 }
 
 pub(crate) async fn dial(address: &str, proxy: Option<&Proxy>) -> Result<TcpStream, LinkError> {
-    let stream = TcpStream::connect(proxy.map_or(address, |proxy| &proxy.address)).await?;
-    stream.set_nodelay(true)?;
+    let stream =
+        connect_to_any(lookup_host(proxy.map_or(address, |proxy| &proxy.address)).await?.collect()).await?;
     let tunnel = match proxy.map(|proxy| &proxy.login) {
         None => return Ok(stream),
         Some(None) => Socks5Stream::connect_with_socket(stream, address).await,
@@ -57,4 +64,15 @@ pub(crate) async fn dial(address: &str, proxy: Option<&Proxy>) -> Result<TcpStre
         }
     };
     tunnel.map(Socks5Stream::into_inner).map_err(|error| LinkError::Proxy(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_login_is_decoded_as_in_any_url() {
+        let proxy: Proxy = "socks5://t%3Ail:p%40ss%25@proxy:1080".parse().unwrap();
+        assert_eq!(proxy.login, Some(("t:il".to_owned(), "p@ss%".to_owned())));
+    }
 }

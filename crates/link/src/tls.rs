@@ -24,10 +24,10 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 use crate::activity::Socket;
 use crate::signature::PublicKey;
 use crate::{
-    Activity, Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender,
+    Activity, AddressBook, Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender,
     ServerIdentity,
 };
-use crate::{Token, certificate, proxy};
+use crate::{Token, certificate};
 
 /// The name of a format in the handshake (ALPN), which agrees one before any message is read.
 pub fn protocol(format: Format) -> Vec<u8> {
@@ -60,6 +60,7 @@ pub struct Dialer {
     connector: TlsConnector,
     credentials: Option<Arc<Credentials>>,
     proxy: Option<Proxy>,
+    addresses: AddressBook,
 }
 
 impl Dialer {
@@ -96,6 +97,7 @@ impl Dialer {
             connector: Arc::new(config).into(),
             credentials: credentials.cloned().map(Arc::new),
             proxy,
+            addresses: AddressBook::default(),
         })
     }
 
@@ -110,9 +112,16 @@ impl Dialer {
         Self { connector: Arc::new(config).into(), ..self.clone() }
     }
 
+    /// The same dialer, which also tries whatever a book knows of each server.
+    pub fn with_addresses(self, addresses: AddressBook) -> Self {
+        Self { addresses, ..self }
+    }
+
     /// The same dialer with a renewed certificate; none if that is not for this device and key.
     pub fn renewed(&self, certificate: &[u8]) -> Option<Self> {
-        Self::new(&self.credentials.as_ref()?.renewed(certificate)?, self.proxy.clone()).ok()
+        let renewed =
+            Self::new(&self.credentials.as_ref()?.renewed(certificate)?, self.proxy.clone()).ok()?;
+        Some(renewed.with_addresses(self.addresses.clone()))
     }
 
     /// Connects to `address`, and checks that `server` is who answers.
@@ -136,11 +145,14 @@ impl Dialer {
         activity: &Activity,
     ) -> Result<(Sender<Sent>, Receiver<Received>), LinkError> {
         let name = ServerName::try_from(certificate::server_name(server)).expect("it is a DNS name");
-        let stream = proxy::dial(address, self.proxy.as_ref()).await?;
-        activity.note();
-        let socket = Socket { stream, activity: activity.clone() };
-        let stream = self.connector.connect(name, socket).await?;
-        Ok(agreed(stream.into(), Some(Format::LATEST))?.split(FRAME_BYTES_MAX))
+        let name = &name;
+        let shake = move |stream| async move {
+            activity.note();
+            let socket = Socket { stream, activity: activity.clone() };
+            let stream = self.connector.connect(name.clone(), socket).await?;
+            Ok(agreed(stream.into(), Some(Format::LATEST))?.split(FRAME_BYTES_MAX))
+        };
+        self.addresses.reach(server, address, self.proxy.as_ref(), shake).await
     }
 }
 

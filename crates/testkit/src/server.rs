@@ -29,6 +29,7 @@ impl Server {
             listen: None,
             admin: None,
             proxy: None,
+            addresses: Default::default(),
             real_time: false,
         };
         let (stop, stopped) = oneshot::channel();

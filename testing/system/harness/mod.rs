@@ -17,7 +17,7 @@ use seamline_device::{Commit, Device, Error};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
-pub use self::cluster::Cluster;
+pub use self::cluster::{Cluster, free_addresses};
 pub use self::raw::{RUN, RawDevice, RawSession, add, blind_write, hello};
 pub use self::shop::{Answer, Events, Gateway, Shop};
 pub use self::staff::{Staff, assert_has, has, line, sale};

@@ -42,7 +42,9 @@ pub fn progress(overview: &Overview, order: &Order) -> String {
         | Order::AddStockScope(scope, _)
         | Order::Move(scope, _)
         | Order::ForceSeam(scope, _) => vec![scope],
-        Order::Access(_) | Order::ShutOut(_) => return "agreed, and on its way to every server".to_owned(),
+        Order::Access(_) | Order::ShutOut(_) | Order::SetAddresses(_) => {
+            return "agreed, and on its way to every server".to_owned();
+        }
         _ => Vec::new(),
     };
     let lines: Vec<_> =

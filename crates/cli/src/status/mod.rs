@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use seamline_console::{Attention, Cluster, Console, DeviceFilter, Headcount, ItemFilter};
 use seamline_core::Scope;
-use seamline_link::{Dialer, Proxy};
+use seamline_link::Proxy;
 use serde::Serialize;
 
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
@@ -79,7 +79,7 @@ struct Summary {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<()> {
     let directory = ClusterDirectory(&cluster);
-    let dialer = Dialer::new(&directory.authority()?.operator_credentials(), proxy)?;
+    let dialer = directory.dialer(proxy)?;
     let console = Console::new(dialer, directory.topology()?);
     match view {
         None => {

@@ -88,6 +88,8 @@ impl Lobby {
             }
             match listener.accept().await {
                 Ok((stream, address)) => {
+                    // A listener for both families gives an IPv4 caller an IPv6 address.
+                    let address = SocketAddr::new(address.ip().to_canonical(), address.port());
                     if let Some(place) = self.enter(address.ip(), Instant::now()) {
                         return (stream, address, place);
                     }

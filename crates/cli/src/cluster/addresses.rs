@@ -1,0 +1,37 @@
+//! `seamline cluster set-addresses`: has the cluster agree the addresses in cluster.toml, and so tell every device.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use seamline_core::{Format, ServerId, Topology};
+use seamline_server::Order;
+use seamline_server::shell::OperatorCall;
+
+use super::operator::Operator;
+
+/// The members that `configured` has at other addresses than the cluster does.
+pub fn moved(configured: &Topology, agreed: &Topology) -> BTreeMap<ServerId, String> {
+    let is_moved = |server, address: &str| agreed.servers.get(server).is_some_and(|it| it.address != address);
+    let moved = configured.servers.iter().filter(|(server, info)| is_moved(server, &info.address));
+    moved.map(|(&server, info)| (server, info.address.clone())).collect()
+}
+
+/// Every server must answer at its new address first. Devices that were told a wrong one could not be told again.
+pub async fn order_for(configured: &Topology, operator: &Operator<'_>) -> Result<Order> {
+    ensure!(
+        operator.format() >= Format::V34,
+        "this needs `seamline cluster finalize`. Until then, servers go by their files too"
+    );
+    let agreed = &operator.overview().placement.topology;
+    let moved = moved(configured, agreed);
+    for (&server, address) in &moved {
+        operator.ask_once(server, address, &OperatorCall::Health).await.with_context(|| {
+            format!("nothing was changed, since server {server} does not answer at {address}. Start it there first")
+        })?;
+        println!("Server {server} moves from {} to {address}.", agreed.servers[&server].address);
+    }
+    if moved.is_empty() {
+        println!("The cluster already has the addresses that are in cluster.toml.");
+    }
+    Ok(Order::SetAddresses(moved))
+}
