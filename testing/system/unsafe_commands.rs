@@ -85,6 +85,8 @@ async fn a_vouch_for_a_directory_that_was_put_back_needs_its_flag_even_after_ano
         output_of(Command::new("sh").args(["-c", &script]).current_dir(cluster.path("."))).await;
         for is_last in [false, true] {
             cluster.restart(2);
+            // The others' reports are of the earlier start until they hear from this one.
+            cluster.until_all_serve().await;
             until_vouch_is_advised(&cluster, "2").await;
             assert_fails(&mut order(&cluster, "vouch 2"), "SOLD TWICE").await;
             if !is_last {

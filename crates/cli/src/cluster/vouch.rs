@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use seamline_core::{Format, ServerId};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{Order, OrderRefusal};
+use seamline_server::{Order, OrderRefusal, Unsound};
 
 use super::operator::Operator;
 
@@ -13,9 +13,10 @@ pub async fn run(operator: &mut Operator<'_>, servers: Vec<ServerId>, is_risk_ac
     for server in servers {
         let standing = operator.overview().present.get(&server).ok_or(OrderRefusal::Silent(server))?;
         orders.push((server, Order::Vouch(server, standing.start)));
-        // A server refuses the vouch for a seam in which it knows its disk to be unsound.
-        let is_voter_at_stake = standing.waiting.iter().any(|(_, unsound)| unsound.is_none());
-        let would_act = is_voter_at_stake || (standing.is_unsure && standing.waiting.is_empty());
+        // A server that knows its disk to be unsound refuses the vouch, and says why. One that is recovering may soon take it.
+        let is_refused =
+            |(_, unsound): &(_, Option<Unsound>)| unsound.is_some_and(|it| it != Unsound::Recovering);
+        let would_act = standing.waiting.is_empty() || !standing.waiting.iter().all(is_refused);
         if would_act && let Some(doubt) = doubt_about(operator, server).await {
             eprintln!("Server {server} cannot rule out that its disk is an old one: {doubt}.");
             is_any_in_doubt = true;
