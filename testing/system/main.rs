@@ -41,6 +41,7 @@ mod made_up_rights;
 mod moved_servers;
 mod moving;
 mod mute_logs;
+mod namesakes;
 mod new_scopes;
 mod newer_app;
 mod off_sale;

@@ -225,7 +225,6 @@ async fn no_command_succeeds_by_leaving_out_a_devices_home() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the namesake was revoked")]
 async fn a_name_is_refused_while_a_home_is_out_of_reach_whatever_directory_has_made_the_tokens() {
     let mut cluster = Cluster::start(6).await;
     fs::create_dir(cluster.path("copy")).unwrap();
@@ -244,6 +243,8 @@ async fn a_name_is_refused_while_a_home_is_out_of_reach_whatever_directory_has_m
     let advice = format!("give its id, {}", namesake.identity().device);
     assert!(String::from_utf8_lossy(&output.stderr).contains(&advice));
     assert!(!cluster.order("devices").await.contains("revoked"));
+    output_of(&mut cluster.command("cluster", "revoke north/till --cluster copy")).await;
+    assert!(cluster.order("devices").await.contains("revoked"));
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! `seamline token`: prints one-time tokens, one a line. It needs no running server.
 
+mod names;
+
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -19,15 +21,15 @@ pub struct Arguments {
     /// The scope whose hosts the device syncs through
     #[arg(long, value_name = "SCOPE")]
     home: Scope,
-    /// What people call the device. Several are numbered NAME-1, NAME-2 and so on
+    /// What people call the device. Several are numbered NAME-1, NAME-2 and so on, after any that this directory has named so
     #[arg(long)]
     name: String,
     /// How many tokens to make
     #[arg(long, value_name = "N", default_value_t = 1)]
     count: u32,
-    /// What the device may do: one of the cluster's own roles, such as till or gate; member, who reads, writes, sells
-    /// and refunds anywhere; or operator, who also changes stock
-    #[arg(long)]
+    /// What the device may do: till, gate, supervisor, inspector, gateway, or a role of your own. Give no handheld
+    /// member or operator, which can change and erase any row. An operator also changes stock
+    #[arg(long, default_value = "till")]
     role: Role,
     /// For how many days an unused token is good
     #[arg(long, value_name = "N", default_value_t = 30)]
@@ -40,15 +42,14 @@ pub fn run(&Arguments { ref cluster, home, ref name, count, role, days }: &Argum
     ensure!(!topology.stock_scopes.contains(&home), "{home} is a stock scope: choose a site as the home");
     let expires = SystemTime::now() + DAY * days.into();
     let mut output = io::stdout().lock();
-    let numbered = |number| if count == 1 { name.clone() } else { format!("{name}-{number}") };
-    let (names, devices) = (Vec::from_iter((1..=count).map(numbered)), cluster.new_devices(count as usize)?);
+    let names = if count == 1 { vec![name.clone()] } else { cluster.next_names(home, name, count)? };
+    let devices = cluster.new_devices(count as usize)?;
+    let sign =
+        |(name, device)| authority.token_for(&topology, Identity { device, name, home, role }, expires);
+    let tokens = names.iter().cloned().zip(devices).map(sign).collect::<Result<Vec<_>, _>>()?;
     cluster.note_names(home, &names)?;
-    for (name, device) in names.into_iter().zip(devices) {
-        writeln!(
-            output,
-            "{}",
-            authority.token_for(&topology, Identity { device, name, home, role }, expires)?
-        )?;
+    for token in tokens {
+        writeln!(output, "{token}")?;
     }
     Ok(())
 }

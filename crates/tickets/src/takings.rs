@@ -5,7 +5,7 @@
 //!
 //! A till need not watch the ledger to know its own. It leaves a memo of each payment, saved with that group or not at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::Scope;
 use seamline_device::{Device, Entry, Read, Transaction, View};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::books::row::{self, Nested};
 use crate::books::{PaymentRow, payment_of_day, writer_of};
+use crate::roster::tagged;
 use crate::{Error, Money, Name, Roster, Sample};
 
 pub(crate) const DRAWER_BYTES_MAX: usize = 64;
@@ -29,7 +30,7 @@ pub struct Drawer {
 /// The payments of one trading day.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Takings {
-    /// By the till's name, and the drawer.
+    /// By the till's name, and the drawer. Tills that share a name are each `NAME~TAG`.
     pub sums: BTreeMap<(String, Drawer), Sum>,
     /// How many rows of the ledger make no sense, and are left out. No honest till writes one.
     pub unreadable: u64,
@@ -56,10 +57,19 @@ impl Takings {
     pub async fn of_site(device: &Device, site: Scope, day: Name) -> Result<Self, Error> {
         let by_tag = Self::of_each_writer(device, site, day).await?;
         let (roster, mut takings) = (Roster::fetch(device, site).await?, Self::default());
+        // The roster is empty for a role that may not read it, and lacks the devices that a restore has lost.
+        let mut bearers = BTreeMap::<_, BTreeSet<_>>::new();
+        for (tag, Self { sums, .. }) in &by_tag {
+            for (claimed, _) in sums.keys() {
+                bearers.entry(roster.name(tag, claimed.clone())).or_default().insert(tag.clone());
+            }
+        }
         for (tag, Self { sums, unreadable }) in by_tag {
             takings.unreadable += unreadable;
             for ((claimed, drawer), part) in sums {
-                let sum = takings.sums.entry((roster.name(&tag, claimed), drawer)).or_default();
+                let name = roster.name(&tag, claimed);
+                let till = if bearers[&name].len() > 1 { tagged(&name, &tag) } else { name };
+                let sum = takings.sums.entry((till, drawer)).or_default();
                 sum.payments += part.payments;
                 (sum.taken, sum.paid_out) = (sum.taken + part.taken, sum.paid_out + part.paid_out);
             }

@@ -54,10 +54,13 @@ pub fn unstamped(name: &str) -> &str {
 impl Staff {
     /// Joins, and watches nothing.
     pub async fn join_as(cluster: &Cluster, name: &str, home: Scope, role: &str) -> Self {
-        let token = cluster.token_as(name, home, role).await.to_string();
+        Self::with_token(cluster, name, &cluster.token_as(name, home, role).await.to_string()).await
+    }
+
+    /// The same with a token of any name. `name` is that of its folder.
+    pub async fn with_token(cluster: &Cluster, name: &str, token: &str) -> Self {
         let mut command = cluster.device_command(name);
-        let handheld =
-            in_time("enrolment", Handheld::start(command.args(["--token", &token]))).await.unwrap();
+        let handheld = in_time("enrolment", Handheld::start(command.args(["--token", token]))).await.unwrap();
         Self { name: name.to_owned(), handheld }
     }
 

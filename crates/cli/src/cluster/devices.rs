@@ -16,7 +16,7 @@ use crate::config::parse_roles;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the enrolled devices. Other commands take a device by its id or its name
+    /// List the enrolled devices. Other commands take a device by its id, as SITE/NAME, or by a name that no other has
     Devices {
         /// For programs
         #[arg(long)]
@@ -127,13 +127,24 @@ pub async fn roster(operator: &mut Operator<'_>) -> Result<(Vec<Identity>, Homes
 ///
 /// Also returns where its home may be. A restore can lose an enrolment, and the home is then found by what it has of the device.
 async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Homes)> {
-    let (mut found, homes) = roster(operator).await?;
-    found.retain(|identity| identity.name == name || identity.device.to_string() == name);
+    let (all, homes) = roster(operator).await?;
+    let is_exact =
+        |it: &&Identity| it.device.to_string() == name || format!("{}/{}", it.home, it.name) == name;
+    let found = Vec::from_iter(all.iter().filter(|it| is_exact(it) || it.name == name));
     match (&found[..], name.parse::<DeviceId>()) {
-        ([Identity { device, home, .. }], _) => {
-            if let Some(other) = operator.directory().home_with_name(name, &homes.unserved)? {
-                bail!(
-                    "{other} may have a device named {name:?} too. If you mean the one of {home}, give its id, {device}"
+        ([identity @ Identity { device, home, .. }], _) => {
+            if let Some(&unheard) = homes.unserved.first().filter(|_| !is_exact(identity)) {
+                // A site enrols with no uplink, so only the directory can rule a namesake out there.
+                let directory = operator.directory();
+                let unknown = (!directory.has_made(&all)?).then_some(unheard);
+                if let Some(other) = directory.home_with_name(name, &homes.unserved)?.or(unknown) {
+                    bail!(
+                        "{other} may have a device named {name:?} too. If you mean {home}/{name}, say that or give its id, \
+                         {device}, and run this again"
+                    );
+                }
+                eprintln!(
+                    "That is {home}/{name}, {device}. This directory has given the name at no other site."
                 );
             }
             Ok((*device, Homes { served: vec![*home], unserved: Vec::new() }))
@@ -146,8 +157,16 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
             }
             Ok((device, homes))
         }
+        ([], _) if !homes.unserved.is_empty() => {
+            bail!(
+                "no device is named {name:?} at the sites in reach: give its id, or run this again when its site is served"
+            )
+        }
         ([], _) => bail!("no device is named {name:?}: see `seamline cluster devices`"),
-        _ => bail!("{} devices are named {name:?}: give an id from `seamline cluster devices`", found.len()),
+        _ => bail!(
+            "{} devices are named {name:?}: give SITE/NAME, or an id from `seamline cluster devices`",
+            found.len()
+        ),
     }
 }
 

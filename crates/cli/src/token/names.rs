@@ -1,0 +1,47 @@
+//! The list of the names that a cluster's directory has given to devices.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::Write;
+
+use anyhow::{Context, Result};
+use seamline_core::{Identity, Scope};
+
+use crate::config::{ClusterDirectory, read_list};
+
+impl ClusterDirectory<'_> {
+    /// Numbered names that this directory has given to no device of a home.
+    pub fn next_names(&self, home: Scope, name: &str, count: u32) -> Result<Vec<String>> {
+        let list = read_list(&self.names_path())?.unwrap_or_default();
+        let taken: HashSet<_> = list.lines().collect();
+        let numbered = (1_u64..).map(|number| format!("{name}-{number}"));
+        Ok(numbered.filter(|name| !taken.contains(&*name_line(home, name))).take(count as usize).collect())
+    }
+
+    /// Notes what a home's new devices are called, since nothing else can say so while that home is out of reach.
+    pub fn note_names(&self, home: Scope, names: &[String]) -> Result<()> {
+        // The line break comes first, so that a line which a crash cut short spoils no other.
+        let lines: String = names.iter().map(|name| format!("\n{}", name_line(home, name))).collect();
+        let path = self.names_path();
+        let file = File::options().append(true).create(true).open(&path);
+        file.and_then(|mut file| file.write_all(lines.as_bytes()).and_then(|()| file.sync_all()))
+            .with_context(|| format!("cannot add to {}", path.display()))
+    }
+
+    /// One of these homes for which it has made a token with that name.
+    pub fn home_with_name(&self, name: &str, homes: &[Scope]) -> Result<Option<Scope>> {
+        let names = read_list(&self.names_path())?.unwrap_or_default();
+        Ok(homes.iter().copied().find(|&home| names.lines().any(|line| line == name_line(home, name))))
+    }
+
+    /// Whether it has made the tokens of all these devices. If not, another copy of it gives out names too.
+    pub fn has_made(&self, devices: &[Identity]) -> Result<bool> {
+        let list = read_list(&self.tags_path())?.unwrap_or_default();
+        let tags: HashSet<_> = list.lines().collect();
+        Ok(devices.iter().all(|identity| tags.contains(&*identity.device.tag())))
+    }
+}
+
+fn name_line(home: Scope, name: &str) -> String {
+    format!("{home} {name:?}")
+}

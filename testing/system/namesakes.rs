@@ -1,0 +1,42 @@
+//! Devices that share a name.
+
+use seamline_link::Token;
+use serde_json::json;
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn a_second_batch_of_tokens_goes_on_numbering() {
+    let cluster = Cluster::configure(3).await;
+    let names = async |home: &str| {
+        let arguments = format!("--cluster . --home {home} --name bar --role member --count 2");
+        let tokens = output_of(&mut cluster.command("token", &arguments)).await;
+        Vec::from_iter(tokens.lines().map(|it| it.parse::<Token>().unwrap().identity().name.clone()))
+    };
+    assert_eq!(names("north").await, ["bar-1", "bar-2"]);
+    assert_eq!(names("north").await, ["bar-3", "bar-4"]);
+    assert_eq!(names("south").await, ["bar-1", "bar-2"]);
+}
+
+#[tokio::test]
+async fn tills_of_one_name_have_a_cash_up_each_whoever_asks() {
+    let roles = format!("{SHIPPED_ROLES}\n[role.accountant]\nread = [\"@home:ledger/\"]\n");
+    let cluster = Cluster::start_with(3, &roles).await;
+    let mut sums = Vec::new();
+    for (folder, price) in [("old", 6), ("new", 7)] {
+        let token = cluster.token_as("bar", north(), "till").await;
+        sums.push((format!("bar~{}", token.identity().device.tag()), price));
+        let mut till = Staff::with_token(&cluster, folder, &token.to_string()).await;
+        till.sell(folder, &[json!({ "item": "beer", "price": price, "unlimited": true })]).await;
+        till.sync().await;
+    }
+    sums.sort();
+    let lines = Vec::from_iter(sums.iter().map(|(till, taken)| json!({ "till": till, "taken": taken })));
+    for role in ["supervisor", "accountant"] {
+        let mut reader = Staff::join_as(&cluster, role, north(), role).await;
+        let request = json!({ "op": "takings", "day": "fri", "site": "north" });
+        assert_has(&reader.until(request, json!({ "total": 13 })).await["takings"], json!(lines));
+    }
+    let export = output_of(&mut cluster.command("export", "north --cluster . --ledger - --format csv")).await;
+    assert!(sums.iter().all(|(till, _)| export.contains(till)), "{export}");
+}
