@@ -114,9 +114,7 @@ async fn a_bad_configuration_is_explained() {
     assert_fails(&mut cluster.command("init", ". --config draft.toml"), "already holds a cluster").await;
     let token = |arguments| cluster.command("token", &format!("--cluster . --name till {arguments}"));
     assert_fails(&mut token("--home west --role member"), "no scope named west").await;
-    let without_a_role = token("--home north").output().await.unwrap();
-    assert!(without_a_role.stdout.is_empty());
-    assert!(String::from_utf8_lossy(&without_a_role.stderr).contains("--role <ROLE>"));
+    assert_fails(&mut token("--home north"), "no role named till").await;
 }
 
 #[tokio::test]

@@ -59,6 +59,7 @@ mod restoring;
 mod retries;
 mod revocation;
 mod roles;
+mod safe_roles;
 mod salvage;
 mod selling;
 mod shipped_roles;

@@ -83,19 +83,29 @@ impl Area {
             && self
                 .form
                 .as_ref()
-                .is_none_or(|form| has_form(&key[self.prefix.len()..], form, identity.device))
+                .is_none_or(|form| has_form(&key[self.prefix.len()..], form, Some(identity.device)))
+    }
+
+    /// Whether a key has this form for some device or other, in whatever scope.
+    pub(crate) fn gives_to_a_device(&self, key: &str) -> bool {
+        let form = self.form.as_ref().filter(|_| key::has_prefix(key, &self.prefix));
+        form.is_some_and(|form| form.contains(DEVICE) && has_form(&key[self.prefix.len()..], form, None))
     }
 }
 
-fn has_form(key: &str, form: &str, device: DeviceId) -> bool {
+/// With no device, any tag will do.
+fn has_form(key: &str, form: &str, device: Option<DeviceId>) -> bool {
     let mut parts = key.split(SEPARATOR);
     form.split(SEPARATOR).all(|form| parts.next().is_some_and(|part| part_has_form(part, form, device)))
         && parts.next().is_none()
 }
 
-fn part_has_form(part: &str, form: &str, device: DeviceId) -> bool {
+fn part_has_form(part: &str, form: &str, device: Option<DeviceId>) -> bool {
     if let Some(form) = form.strip_suffix(DEVICE) {
-        return part.strip_suffix(&device.tag()).is_some_and(|part| part_has_form(part, form, device));
+        let split = part.len().checked_sub(DeviceId::TAG_BYTES).and_then(|at| part.split_at_checked(at));
+        return split.is_some_and(|(part, tag)| {
+            device.is_none_or(|device| device.tag() == tag) && part_has_form(part, form, device)
+        });
     }
     match form.split_once(WILDCARD) {
         Some((start, end)) => part.strip_prefix(start).is_some_and(|rest| rest.ends_with(end)),

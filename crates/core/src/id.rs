@@ -35,6 +35,9 @@ pub struct WriterId(pub [u8; 10]);
 pub struct HolderId(pub [u8; 10]);
 
 impl DeviceId {
+    /// The length of a [`Self::tag`].
+    pub const TAG_BYTES: usize = 6;
+
     /// A short form for keys. A device that ends its keys with this cannot write under another device's.
     pub fn tag(self) -> String {
         tag(self.0)
@@ -189,7 +192,9 @@ fn write_hex(bytes: &[u8; 10], f: &mut fmt::Formatter<'_>) -> fmt::Result {
 /// Six letters or digits, which keep 35 bits of a random number.
 fn tag(number: u64) -> String {
     const DIGITS: &[u8; 62] = b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
-    (0..6).map(|place| char::from(DIGITS[(number / 62_u64.pow(place) % 62) as usize])).collect()
+    (0..DeviceId::TAG_BYTES as u32)
+        .map(|place| char::from(DIGITS[(number / 62_u64.pow(place) % 62) as usize]))
+        .collect()
 }
 
 impl fmt::Display for WriterId {

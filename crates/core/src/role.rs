@@ -170,6 +170,11 @@ impl Roles {
         self.0.keys().map(|&role| (role, self.current(role)))
     }
 
+    /// Whether a defined role gives a key to one device, to write once. The books of ticketing have such keys.
+    pub fn is_written_once(&self, key: &str) -> bool {
+        self.defined().flat_map(|(_, it)| &it.create).any(|area| area.gives_to_a_device(key))
+    }
+
     /// The roles of a cluster that is restored as `incarnation`: these, then the editions that `later` has had since, and
     /// then its current ones where they still differ.
     pub fn followed_by(&self, later: &Self, incarnation: Incarnation) -> Self {

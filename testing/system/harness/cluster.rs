@@ -74,6 +74,10 @@ impl Cluster {
             Self { running: BTreeMap::new(), addresses, network, directory: TempDir::new().unwrap() };
         fs::write(cluster.path("draft.toml"), config).unwrap();
         output_of(&mut cluster.command("init", ". --config draft.toml")).await;
+        // Each test says which roles it wants.
+        let mut config: toml::Table = toml::from_str(&cluster.secret("cluster.toml")).unwrap();
+        config.remove("role");
+        fs::write(cluster.path("cluster.toml"), config.to_string()).unwrap();
         cluster
     }
 

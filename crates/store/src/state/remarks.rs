@@ -1,7 +1,7 @@
 //! What the server that takes a device's group tells the hosts that will merge it.
 //!
 //! Only that server knows whose the group is, what its role allows, and its salt. It says so in one more edit, after the
-//! device's own and before any [late marker](super::late). That edit is never merged. A group with no write needs none.
+//! device's own and before any [late marker](super::late). That edit is never merged. A group with no write and no creation needs none.
 
 use seamline_core::{DeviceId, Edit, Group, Op, Salt, Scope, codec};
 use serde::{Deserialize, Serialize};

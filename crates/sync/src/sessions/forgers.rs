@@ -42,7 +42,7 @@ impl Forgers {
     /// only a merge can notice.
     pub fn on_cut(&mut self, applied: &Applied, outbox: &mut Outbox) {
         for (device, scope, key) in &applied.recreated {
-            tracing::error!(%device, %scope, ?key, "alarm: a device has created a key that exists");
+            tracing::error!(%device, %scope, ?key, "alarm: a device has written again or removed a key that is written once");
             outbox.counts.second_creations += 1;
         }
         for same_dot in applied.forged.chunk_by(|one, other| one.1 == other.1) {
