@@ -1,4 +1,4 @@
-# ops-6: commands succeeded by leaving out a device's home (partly fixed)
+# ops-6: commands succeeded by leaving out a device's home
 
 **How it showed.** While no host of a site served, `accept` of one of its devices said "Merged 0 groups", `release` said "Released 0 units", and `quarantine` said that nothing was there. `revoke till-1` revoked the `till-1` of another site. Each exited with 0, after one line on standard error.
 In the first second of such an outage, `revoke` of any device waited 30 s for that site's list of devices, and failed.
@@ -16,3 +16,6 @@ We first refused every name while any home was left out. That got in the way of 
 **Still open.** A namesake whose token came from another copy of the directory is not known while its home is out of reach, so `revoke NAME` revokes the other device. A site enrols with no uplink, so nothing outside it can know its names.
 Refusing every name then does close this, and we built that a second time. But a site with no uplink is ordinary, and the runbook's first step for any stolen till then failed, as did our own test of a revocation in a partition. We took it out again.
 An id is always safe, and `reinstate` undoes the mistake. `a_name_is_refused_while_a_home_is_out_of_reach_whatever_directory_has_made_the_tokens` is expected to fail.
+
+**Ending.** Commands take `SITE/NAME`, which means one device wherever the others are. While a home is out of reach, a bare name is taken only if this directory has made the token of every device in reach, and gave that name at no other site.
+The command then says which device it has taken. The test is an ordinary one. No command can know of a second directory whose devices are all out of reach, short of refusing every bare name in every outage.
