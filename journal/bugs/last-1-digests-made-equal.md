@@ -1,4 +1,4 @@
-# last-1: a forger can make hosts differ while their digests agree (partly fixed)
+# last-1: a forger can make hosts differ while their digests agree
 
 This was left of [security-5](security-5-equal-digests.md).
 
@@ -23,3 +23,8 @@ That would be paid on the store's thread, for each group in each of its scopes, 
 
 **Tests.** `hosts_notice_that_they_differ_however_many_groups_a_forger_splits`, in the store's `state/tests/collisions.rs`. `identity::fingerprints_are_made_with_a_secret_of_the_clusters_own_which_a_restore_keeps`, on processes.
 `an_identity_whose_fingerprint_key_is_damaged_is_refused`, in `link`. `hosts_notice_that_they_differ_although_the_forger_has_a_servers_identity` is expected to fail.
+
+**Ending.** Both hosts notice such a forgery, so each now hashes what it kept of every forged dot into a chain, whose end is one more term of the sum. The search needs terms that each depend on one choice, and this one depends on all.
+The chain is stored as fingerprints are, so copies, backups and scrubs need no new code. Honest groups cost nothing more. A forged dot leaves about 40 bytes for good. It is kept from format 34 on, and the test is an ordinary one.
+
+Copying the scope after every forgery, whatever the digests say, was weighed. Any tampered till could then have had every server copy the root.

@@ -1,4 +1,4 @@
-# limits-19: two devices can share the tag that makes a key their own (partly fixed)
+# limits-19: two devices can share the tag that makes a key their own
 
 **How it showed.** By arithmetic: in a fleet of 18,000, some two devices share a tag with a chance of 0.3%. If one of them is tampered with, it can create keys in the other's name, and the audit may name the wrong one.
 
@@ -20,3 +20,6 @@ in a fleet of 18,000. That would only have made the test pass, and was not built
 
 **Tests.** `no_two_devices_share_a_tag`, in `crates/cli/src/tags.rs`, draws 1,200,000 ids from four threads. It replaces a test of that name which asserted that two chosen ids have different tags, which no tag of six characters can promise.
 `identity::a_directory_lists_the_tags_that_it_has_given_out_and_so_does_a_restored_one`, on processes. `no_two_devices_share_a_tag_although_two_copies_of_a_directory_make_them` is expected to fail.
+
+**Ending.** Two enrolled devices with one tag raise the alarm `SharedTag`, which names both, until one is revoked. Tags stay at six characters. A device of format 33 may enrol with any token and connect for ever, and writes six.
+So servers must always take a key that ends in the short tag, and a tampered twin would simply write those. `namesakes::two_devices_with_one_tag_raise_an_alarm_until_one_is_revoked` replaces the expected failure, which asked that two independent draws never meet.

@@ -1,4 +1,4 @@
-# trust-3: a gate could not always tell a removed server's true badges from its false ones (partly fixed)
+# trust-3: a gate could not always tell a removed server's true badges from its false ones
 
 This was left of [security-11](security-11-removed-server.md).
 
@@ -45,3 +45,8 @@ On processes, a thief with the token that the till had used read the site's orde
 
 **Tests.** In `stolen_servers::`, `a_gate_that_has_not_heard_admits_no_forged_code`, `the_codes_of_a_till_whose_enrolment_is_lost_admit_although_its_issuer_is_shut_out` and `after_a_restore_a_used_token_vouches_only_for_the_key_that_used_it`.
 In `link`, `a_badge_counts_only_if_its_own_token_has_endorsed_it` and `no_server_is_shown_a_tokens_secret`. In `core`, `an_enrolment_passes_for_lost_only_if_a_restore_came_first_and_no_other_key_can_have_used_its_token`.
+
+**Ending.** No shut-out makes gates refuse true codes unasked. `replace` leaves the server heard, with an alarm, and `shut-out` fails without `--accept-refusing-tickets`.
+An unproven till still waits for a person, since a thief shows a server the same bytes. It is now in `cluster devices` and has an alarm, and `reinstate` merges its outbox.
+Having the authority sign each device's key would end both. It was not built: enrolment would take two steps, and all of the present mechanism would have to stay for the devices and tickets of format 33.
+The two expected failures became `a_shut_out_that_would_refuse_true_codes_needs_a_flag` and `a_till_whose_enrolment_is_lost_before_the_shut_out_is_named_and_delivers_once_reinstated`.
