@@ -1,6 +1,6 @@
 //! A running summary of a scope, by which its hosts would notice if they diverged.
 
-use seamline_core::{Dot, Group, Scope, codec};
+use seamline_core::{Dot, Fingerprint, Group, Scope, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -19,7 +19,7 @@ pub struct Digest {
     pub marks: Sum,
     pub rows: Sum,
     /// The sum of its groups' [fingerprints](super::fingerprints). A device can make other sums collide, since their hash
-    /// is quick and public. These have a secret key. Those that are forgotten still count.
+    /// is quick and public. These have a secret key, and a [chain](super::forgeries) among them. Those that are forgotten still count.
     groups: [u8; 16],
     /// The sum over each [`Drawer`], by which a copy or a scrub notices damage there.
     drawers: [Sum; Drawer::ALL.len()],
@@ -82,6 +82,12 @@ impl Digest {
                 self.turn = turn;
             }
         }
+    }
+
+    /// Undoes [`Self::add`] for an entry of [`Drawer::Late`].
+    pub(super) fn subtract_late(&mut self, stored: &[u8], value: Fingerprint) {
+        self.drawer_mut(Drawer::Late).subtract(stored, &value);
+        add_fingerprint(&mut self.groups, &u128::from_le_bytes(value).wrapping_neg().to_le_bytes());
     }
 
     pub(super) fn drawer(&self, drawer: Drawer) -> Sum {

@@ -69,11 +69,26 @@ fn hosts_notice_that_they_differ_however_many_groups_a_forger_splits() {
     split_between_hosts(FingerprintKey([1; 16]));
 }
 
-/// What is left of last-1.
 #[test]
-#[should_panic(expected = "the hosts differ, and their digests do not")]
 fn hosts_notice_that_they_differ_although_the_forger_has_a_servers_identity() {
     split_between_hosts(FORGERS_KEY);
+}
+
+/// Otherwise a host that replays its log over a copy would be outvoted again and again.
+#[test]
+fn hosts_that_kept_the_same_groups_agree_however_often_they_meet_the_others() {
+    let [kept, others] = [0, 1].map(|side| [filler(side, 0), filler(side + 2, 0)]);
+    let [mut one, mut other] = [(); 2].map(|()| Host::new(Incarnation::FIRST));
+    for host in [&mut one, &mut other] {
+        host.merge(&kept);
+    }
+    let before = one.digest();
+    one.merge(&[others.clone(), others.clone()].concat());
+    for step in others.chunks(1).chain([&others[..]]) {
+        other.merge(step);
+    }
+    assert_ne!(one.digest(), before);
+    assert_eq!(one.digest(), other.digest());
 }
 
 fn split_between_hosts(key: FingerprintKey) {
