@@ -15,6 +15,7 @@ mod delivery;
 mod device_limits;
 mod disks;
 mod early_versions;
+mod expiry;
 mod export;
 mod false_alarms;
 mod faults;

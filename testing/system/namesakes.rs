@@ -1,6 +1,9 @@
-//! Devices that share a name.
+//! Devices that share a name or a tag.
 
-use seamline_link::Token;
+use std::time::{Duration, SystemTime};
+
+use seamline_core::{DeviceId, Identity};
+use seamline_link::{Authority, Token};
 use serde_json::json;
 
 use crate::harness::*;
@@ -39,4 +42,23 @@ async fn tills_of_one_name_have_a_cash_up_each_whoever_asks() {
     }
     let export = output_of(&mut cluster.command("export", "north --cluster . --ledger - --format csv")).await;
     assert!(sums.iter().all(|(till, _)| export.contains(till)), "{export}");
+}
+
+/// The second token is what another copy of the directory may draw.
+#[tokio::test]
+async fn two_devices_with_one_tag_raise_an_alarm_until_one_is_revoked() {
+    let cluster = Cluster::start(3).await;
+    let first = cluster.device("first", north()).await;
+    let device = DeviceId(first.identity().device.0 % 62_u64.pow(6));
+    let twin = Identity { device, name: "twin".into(), home: south(), ..first.identity().clone() };
+    let authority = Authority::from_pem(&cluster.secret("authority.pem")).unwrap();
+    let expires = SystemTime::now() + Duration::from_secs(3600);
+    let token = authority.token_for(&first.topology().unwrap(), twin, expires).unwrap();
+    assert!(!cluster.alarms().await.contains("Shared Tag"));
+    let _twin = cluster.bare_device("twin", token).await;
+    let names_both =
+        |line: &str| ["Shared Tag", "north/first", "south/twin"].iter().all(|it| line.contains(it));
+    eventually("the alarm", async || cluster.alarms().await.lines().any(names_both)).await;
+    cluster.order("revoke south/twin").await;
+    assert!(!cluster.alarms().await.contains("Shared Tag"));
 }

@@ -45,14 +45,29 @@ async fn a_running_server_is_shut_out_once_the_members_have_all_that_it_holds() 
 }
 
 #[tokio::test]
-async fn a_silent_server_is_heard_until_an_operator_shuts_it_out() {
+async fn a_dead_server_is_shut_out_once_every_member_is_repaired() {
     let mut cluster = Cluster::start(4).await;
     cluster.kill(4).await;
     let said = cluster.order("replace 4").await;
+    assert!(said.contains("is shut out") && said.contains("DESTROY"), "{said}");
+    eventually("its links to be refused", async || !is_taken_for_a_peer(&cluster, 4).await).await;
+    assert!(!cluster.alarms().await.contains("Removed Server"));
+}
+
+/// The two may have the only copies of a sale.
+#[tokio::test]
+async fn a_silent_server_is_heard_while_another_is_silent_until_an_operator_shuts_it_out() {
+    let mut cluster = Cluster::start(7).await;
+    cluster.kill(4).await;
+    cluster.kill(7).await;
+    let said = cluster.order("replace 4").await;
     assert!(said.contains("seamline cluster shut-out 4") && said.contains("DESTROY"), "{said}");
+    assert!(cluster.order("replace 7").await.contains("STILL TAKEN FOR A PEER"));
     assert!(is_taken_for_a_peer(&cluster, 4).await);
+    assert!(cluster.alarms().await.contains("Removed Server Heard: server 4"));
     cluster.order("shut-out 4").await;
     eventually("its links to be refused", async || !is_taken_for_a_peer(&cluster, 4).await).await;
+    assert!(!cluster.alarms().await.contains("Removed Server Heard: server 4"));
 }
 
 async fn version(cluster: &Cluster, server: u16) -> Option<u64> {
@@ -105,11 +120,12 @@ async fn a_removed_server_that_is_started_again_can_be_shut_out() {
     let mut cluster = Cluster::start(4).await;
     let its_own = cluster.secret("cluster.toml");
     cluster.kill(4).await;
-    assert!(cluster.order("replace 4").await.contains("STILL TAKEN FOR A PEER"));
+    assert!(cluster.order("replace 4 --no-wait").await.contains("STILL TAKEN FOR A PEER"));
     std::fs::write(cluster.path("old.toml"), its_own).unwrap();
     let files = "--config old.toml --identity server-4.pem --data data-4";
     let mut server = cluster.command("server", &format!("{files} --admin {}", cluster.admin_address(4)));
     cluster.spawn(4, &mut server);
+    eventually("it to answer", async || cluster.report(4).await.is_some()).await;
     eventually("it to be shut out", async || cluster.order("remove-server 4").await.contains("is shut out"))
         .await;
 }

@@ -417,7 +417,7 @@ async fn a_server_that_a_restore_has_left_out_can_be_shut_out() {
     let token = cluster.token("victim", north()).await;
     let Enrolled { topology, .. } = enrol(&token).await;
     cluster.kill(3).await;
-    cluster.order("replace 3").await;
+    cluster.order("replace 3 --no-wait").await;
     back_up(&cluster).await;
     restore_onto(&mut cluster, &[1, 2, 4]).await;
     let impostor = impersonate(&identity_of(&cluster, 3), &token, &topology).await;
@@ -623,10 +623,8 @@ fn fill_bindings(cluster: &Cluster) {
     fs::write(cluster.path("cluster.toml"), config.to_string()).unwrap();
 }
 
-/// A known bug, what is left of trust-3.
 #[tokio::test]
-#[should_panic(expected = "an honest ticket is refused")]
-async fn the_codes_of_a_till_whose_enrolment_is_lost_admit_however_many_devices_have_enrolled() {
+async fn a_shut_out_that_would_refuse_true_codes_needs_a_flag() {
     let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
     Staff::open_shop(&cluster, "office", north()).await.sync().await;
     back_up(&cluster).await;
@@ -637,15 +635,18 @@ async fn the_codes_of_a_till_whose_enrolment_is_lost_admit_however_many_devices_
     fill_bindings(&cluster);
     restore(&mut cluster, 4, "old").await;
     found(&mut cluster, &[1, 2, 3, 4]).await;
-    shut_out(&mut cluster).await;
+    cluster.kill(3).await;
+    assert!(cluster.order("replace 3").await.contains("STILL TAKEN FOR A PEER"));
+    assert_fails(&mut cluster.command("cluster", "shut-out 3 --cluster ."), "--accept-refusing-tickets")
+        .await;
     let scan = scan(&mut open_gate(&cluster).await, &code).await;
     assert!(scan["verdict"] == "admitted", "an honest ticket is refused: {scan}");
+    assert!(cluster.order("shut-out 3 --accept-refusing-tickets").await.contains("is shut out"));
 }
 
-/// A known bug, what is left of trust-3. Gates take its endorsed badge, and servers do not.
+/// No server can tell it from a thief who has the shut-out key and the till's used token, so a person must say.
 #[tokio::test]
-#[should_panic(expected = "it waits for an operator")]
-async fn a_till_whose_enrolment_is_lost_before_the_shut_out_needs_no_operator() {
+async fn a_till_whose_enrolment_is_lost_before_the_shut_out_is_named_and_delivers_once_reinstated() {
     let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
     Staff::open_shop(&cluster, "office", north()).await.sync().await;
     back_up(&cluster).await;
@@ -657,12 +658,14 @@ async fn a_till_whose_enrolment_is_lost_before_the_shut_out_needs_no_operator() 
     found(&mut cluster, &[1, 2, 3, 4]).await;
     shut_out(&mut cluster).await;
     cluster.let_name_reach("till", &[1, 2, 4]);
-    eventually("a verdict", async || {
-        let status = till.ask(json!({ "op": "status" })).await;
-        assert!(status["barred"].is_null(), "it waits for an operator: {status}");
-        status["synced"] == true
-    })
-    .await;
+    till.until(json!({ "op": "status" }), json!({ "barred": "unproven" })).await;
+    eventually("the alarm", async || cluster.alarms().await.contains("Unproven Device")).await;
+    let list = cluster.order("devices").await;
+    let line = list.lines().find(|line| line.ends_with("unproven")).unwrap();
+    cluster.order(&format!("reinstate {}", line.split(' ').next().unwrap())).await;
+    till.until(json!({ "op": "status" }), json!({ "barred": null, "synced": true })).await;
+    let mut office = Staff::join(&cluster, "later", north()).await;
+    office.until(json!({ "op": "order", "sale": sale("dark") }), json!({})).await;
 }
 
 /// For all that this gate has heard, server 3 is a member and has enrolled a new till.

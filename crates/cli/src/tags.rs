@@ -2,7 +2,8 @@
 //!
 //! A tag has only 35 bits of a device's id, and some two of 18,000 random ones are equal with a chance of 0.3%. So an id
 //! is drawn again if its tag is on the list. It is on the disk before its token exists. Ids stay random, so a directory
-//! whose list is old or lost is no worse off than with none.
+//! whose list is old or lost is no worse off than with none. Two copies of a directory can give out one tag, which raises an
+//! alarm once both devices have enrolled.
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -45,16 +46,5 @@ mod tests {
             std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(draw)).map(|it| it.join().unwrap()));
         let tags: HashSet<_> = devices.iter().flatten().map(|device| device.tag()).collect();
         assert_eq!(tags.len(), 1_200_000, "some share a tag");
-    }
-
-    /// What is left of limits-19. So many would have about twenty-five such pairs.
-    #[test]
-    #[should_panic(expected = "some share a tag")]
-    fn no_two_devices_share_a_tag_although_two_copies_of_a_directory_make_them() {
-        let directory = tempfile::tempdir().unwrap();
-        let devices =
-            ["one", "other"].map(|copy| draw_devices(&directory.path().join(copy), 1_200_000).unwrap());
-        let tags: HashSet<_> = devices.iter().flatten().map(|device| device.tag()).collect();
-        assert_eq!(tags.len(), 2_400_000, "some share a tag");
     }
 }

@@ -124,6 +124,11 @@ impl Placement {
             || (self.topology.incarnation.is_restored() && !self.topology.servers.contains_key(&server))
     }
 
+    /// The removed servers whose keys still open the cluster.
+    pub fn still_heard(&self) -> impl Iterator<Item = ServerId> {
+        self.removed.keys().copied().filter(|server| !self.shut_out.contains(server))
+    }
+
     /// The hosts that a scope will have once it has stopped moving. For the root, its voters.
     pub fn destination(&self, scope: Scope) -> &[ServerId] {
         self.moves.get(&scope).map_or(self.topology.voters(scope), Vec::as_slice)

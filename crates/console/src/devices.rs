@@ -4,17 +4,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use seamline_core::protocol::Read;
 use seamline_core::rights::{Enrolment, Right};
 use seamline_core::{DeviceId, HolderId, Identity, Role, Scope, ServerId, codec};
-use seamline_server::{Contact, Finding, Inquiry, Presence, Ruling};
+use seamline_link::unix_seconds;
+use seamline_server::{Contact, Finding, Inquiry, Placement, Presence, Ruling};
 use seamline_stock_report::RowSource;
 use serde::{Deserialize, Serialize};
 
-use crate::{Console, Error};
+use crate::{Console, Error, Standing, Terms};
 
 const FLEET_LIFE: Duration = Duration::from_secs(2);
 const PAGE_DEVICES: usize = 50;
@@ -78,6 +79,9 @@ pub struct DeviceRow {
     pub slowest_sale_ms: Option<u64>,
     /// Whether an operator has discarded what it has in quarantine.
     pub discarded: bool,
+    /// What bars it, and when it expires.
+    #[serde(flatten)]
+    pub terms: Terms,
 }
 
 pub(crate) struct Fleet {
@@ -89,6 +93,8 @@ pub(crate) struct Fleet {
     holders: OnceLock<BTreeMap<String, DeviceId>>,
     /// The holders that a recall would reach.
     reachable: BTreeSet<HolderId>,
+    /// The devices that are connected, and barred for want of an enrolment.
+    pub unproven: Vec<DeviceId>,
     unserved: Vec<Scope>,
 }
 
@@ -98,7 +104,10 @@ impl Console {
         let (fleet, search) = (self.fleet().await?, filter.search.to_lowercase());
         let passes = |device: &&DeviceRow| {
             filter.home.is_none_or(|home| home == device.home)
-                && (!filter.troubled || device.server.is_none() || !device.waiting_for.is_empty())
+                && (!filter.troubled
+                    || device.server.is_none()
+                    || !device.waiting_for.is_empty()
+                    || device.terms.standing == Standing::Expired)
                 && (device.id.contains(&search) || device.name.to_lowercase().contains(&search))
         };
         let matching: Vec<_> = fleet.devices.iter().filter(passes).collect();
@@ -130,25 +139,46 @@ impl Console {
         let contacts: BTreeMap<_, _> = contacts.iter().map(|contact| (contact.1.device, contact)).collect();
 
         let unserved = scopes.iter().zip(&rosters).filter(|(_, roster)| roster.is_err());
-        let unserved = unserved.map(|(&scope, _)| scope).collect();
-        let mut identities: Vec<_> = rosters.into_iter().flatten().flatten().collect();
-        identities
-            .sort_by(|one, other| (one.home, numbered(&one.name)).cmp(&(other.home, numbered(&other.name))));
-        let places = identities.iter().map(|identity| identity.device).zip(0..).collect();
+        let unserved: Vec<_> = unserved.map(|(&scope, _)| scope).collect();
+        let mut enrolments: Vec<_> = rosters.into_iter().flatten().flatten().collect();
+        enrolments.sort_by(|Enrolment { identity: one, .. }, Enrolment { identity: other, .. }| {
+            (one.home, numbered(&one.name)).cmp(&(other.home, numbered(&other.name)))
+        });
+        let places: BTreeMap<_, _> = enrolments.iter().map(|it| it.identity.device).zip(0..).collect();
         let mut tagged = BTreeMap::<_, Vec<_>>::new();
-        identities.iter().for_each(|it| tagged.entry(it.device.tag()).or_default().push(it.device));
-        let rulings = &roll_call.overview.placement.rulings;
-        let row = |it: Identity| DeviceRow::new(rulings.on(it.device), contacts.get(&it.device).copied(), it);
-        let (devices, holders) = (identities.into_iter().map(row).collect(), OnceLock::new());
-        Ok(Fleet { devices, places, tagged, holders, reachable, unserved })
+        enrolments
+            .iter()
+            .map(|it| it.identity.device)
+            .for_each(|it| tagged.entry(it.tag()).or_default().push(it));
+        let Placement { rulings, topology, .. } = &roll_call.overview.placement;
+        // Only a barred session stays without a holder, and only those two causes leave a device unproven.
+        let may_be_unproven = topology.incarnation.is_restored()
+            && !topology.distrust.servers.is_empty()
+            && unserved.is_empty();
+        let is_unproven = |Contact { device, presence, .. }: &Contact| {
+            presence.as_ref().is_some_and(|it| it.holder.is_none() && !it.is_ahead)
+                && !places.contains_key(device)
+                && rulings.on(*device).is_none()
+        };
+        let unproven = contacts.values().map(|(_, it)| it).filter(|it| may_be_unproven && is_unproven(it));
+        let unproven = unproven.map(|contact| contact.device).collect();
+        let unix_s = unix_seconds(SystemTime::now());
+        let row = |enrolment: Enrolment| {
+            let (device, contact) =
+                (enrolment.identity.device, contacts.get(&enrolment.identity.device).copied());
+            let is_served = contact.and_then(|(_, it)| it.presence.as_ref()?.holder).is_some();
+            let terms = Terms::new(&enrolment, rulings, is_served, unix_s);
+            DeviceRow::new((rulings.on(device), terms), contact, enrolment.identity)
+        };
+        let (devices, holders) = (enrolments.into_iter().map(row).collect(), OnceLock::new());
+        Ok(Fleet { devices, places, tagged, holders, reachable, unproven, unserved })
     }
 
-    async fn roster(&self, scope: Scope) -> Result<Vec<Identity>, Error> {
+    async fn roster(&self, scope: Scope) -> Result<Vec<Enrolment>, Error> {
         let read =
             Read { scope, keys: Vec::new(), prefixes: vec![Enrolment::PREFIX.to_owned()], after: None };
         let entries = self.read_all(read).await?;
-        let enrolments = entries.iter().filter_map(|it| codec::decode::<Enrolment>(it.row.value()?).ok());
-        Ok(enrolments.map(|enrolment| enrolment.identity).collect())
+        Ok(entries.iter().filter_map(|it| codec::decode(it.row.value()?).ok()).collect())
     }
 
     /// A server that does not answer is taken to have no devices.
@@ -165,6 +195,14 @@ impl Console {
 impl Fleet {
     pub fn get(&self, device: DeviceId) -> Option<&DeviceRow> {
         self.places.get(&device).map(|&place| &self.devices[place])
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (DeviceId, &DeviceRow)> {
+        self.places.iter().map(|(&device, &place)| (device, &self.devices[place]))
+    }
+
+    pub fn sharing_tags(&self) -> impl Iterator<Item = &[DeviceId]> {
+        self.tagged.values().map(Vec::as_slice).filter(|devices| devices.len() > 1)
     }
 
     /// By its id as text.
@@ -193,7 +231,11 @@ impl Fleet {
 }
 
 impl DeviceRow {
-    fn new(ruling: Option<Ruling>, contact: Option<&(ServerId, Contact)>, identity: Identity) -> Self {
+    fn new(
+        (ruling, terms): (Option<Ruling>, Terms),
+        contact: Option<&(ServerId, Contact)>,
+        identity: Identity,
+    ) -> Self {
         let session = contact.and_then(|(server, contact)| Some((*server, contact.presence.as_ref()?)));
         Self {
             id: identity.device.to_string(),
@@ -206,6 +248,7 @@ impl DeviceRow {
             waiting_for: session.map(|(_, presence)| waits(presence)).unwrap_or_default(),
             slowest_sale_ms: session.and_then(|(_, presence)| presence.slowest_sale_ms),
             discarded: ruling == Some(Ruling::Discarded),
+            terms,
         }
     }
 }

@@ -7,6 +7,7 @@
 //! | --- | --- | --- |
 //! | `cluster` | servers, lag, scopes and seams | one call to each server |
 //! | `devices` | last contact, and what each waits for | each server's sessions, and each scope's enrolments |
+//! | `access` | what bars a device, and when it expires | those enrolments, and the rulings |
 //! | `device` | one device's stock, and its quarantine, with each group told as a `deed` | its rights and groups |
 //! | `trade` | sales and takings over time | the ledger |
 //! | `tap_to_gate` | tap to gate over time | what tills have told each server |
@@ -16,6 +17,7 @@
 //! Only `trade`, the `survey` and the `audit` must read many rows. They do so slowly, in the background.
 //! `web` serves all this as JSON, with the pages in `assets/` that draw it.
 
+mod access;
 mod alarms;
 mod audit;
 mod axis;
@@ -40,6 +42,7 @@ use seamline_core::{Role, Scope, ServerId, Topology};
 use seamline_link::Dialer;
 use seamline_server::Span;
 
+pub use self::access::{Standing, Terms};
 pub use self::alarms::{Alarm, AlarmKind, Attention};
 pub use self::audit::Unordered;
 pub use self::axis::Axis;

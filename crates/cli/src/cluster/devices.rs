@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
+use seamline_console::{Standing, Terms};
 use seamline_core::{DeviceId, Identity, Permissions, Role};
 use seamline_link::unix_seconds;
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
@@ -16,7 +17,7 @@ use crate::config::parse_roles;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the enrolled devices. Other commands take a device by its id, as SITE/NAME, or by a name that no other has
+    /// List the enrolled devices, with what bars each and when it expires. Other commands take a device by its id, as SITE/NAME, or by a name that no other has
     Devices {
         /// For programs
         #[arg(long)]
@@ -59,7 +60,7 @@ pub enum Command {
         #[arg(long)]
         unordered: bool,
     },
-    /// Set how long a device may stay away before its certificate expires. At first, 365 days
+    /// Set how long a device may stay away before its certificate expires. At first, 548 days
     CertificateLife {
         #[arg(value_parser = clap::value_parser!(u64).range(1..))]
         seconds: u64,
@@ -174,15 +175,31 @@ async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     if !is_json {
         println!("{:<17} {:<24} {:<12} {:<12} standing", "device", "name", "home", "role");
     }
-    for Identity { device, name, home, role } in roster(operator).await?.0 {
-        let (standing, device) = (standing(operator, device), device.to_string());
+    let identities = roster(operator).await?.0;
+    let mut terms = operator.console().terms().await?;
+    for Identity { device, name, home, role } in identities {
+        // Its home has stopped serving since the roster, or it has only just enrolled.
+        let ruled = || (standing(operator, device).to_owned(), None);
+        let known = |terms: Terms| (terms.standing.to_string(), terms.expires_unix_s);
+        let (standing, expires_unix_s) = terms.remove(&device).map_or_else(ruled, known);
+        let device = device.to_string();
         if is_json {
-            println!(
-                "{}",
-                json!({ "device": device, "name": name, "home": home, "role": role, "standing": standing })
-            );
+            let line = json!({
+                "device": device, "name": name, "home": home, "role": role, "standing": standing,
+                "expires_unix_s": expires_unix_s,
+            });
+            println!("{line}");
         } else {
             println!("{device:<17} {name:<24} {home:<12} {role:<12} {standing}");
+        }
+    }
+    for (device, Terms { standing, .. }) in
+        terms.into_iter().filter(|(_, it)| it.standing == Standing::Unproven)
+    {
+        if is_json {
+            println!("{}", json!({ "device": device.to_string(), "standing": standing }));
+        } else {
+            println!("{:<17} {:<24} {:<12} {:<12} {standing}", device.to_string(), "?", "?", "?");
         }
     }
     Ok(())

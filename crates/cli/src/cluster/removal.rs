@@ -1,14 +1,18 @@
 //! What follows a server's removal: shutting it out, and saying what its key can still do.
 //!
-//! A removed server is heard until it is shut out, since it may hold sales that no member has. So that is done unasked
-//! only if it answers, knows that it takes no more devices, and has nothing that two members lack.
+//! A removed server is heard until it is shut out, since it may hold sales that no member has. So that is done unasked in
+//! two cases only:
+//!
+//! - The server answers, knows that it takes no more devices, and has nothing that two members lack.
+//! - The server is silent, every member is repaired, and no other removed server is still heard. Each receipt was on a second
+//!   disk, which is then a member's.
 //!
 //! Gates then distrust its badges, but for those on the roll. So the devices that it has enrolled are put on that first.
 //! After a restore, which may have lost some of those, gates are also told which keys have used which tokens.
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use seamline_core::{Binding, Distrust, KeyPrint, Position, RollDay, Scope, ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
@@ -19,16 +23,18 @@ use super::operator::{Operator, POLL_INTERVAL};
 
 /// How long a running server has to learn of its removal, and the members to fetch its last batches.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long the members have to be repaired. One that has taken over from the removed server may still be copying.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(12);
 
 /// Call it once the removal is agreed.
 pub async fn finish(operator: &mut Operator<'_>, server: ServerId, may_wait: bool) -> Result<()> {
     let is_shut_out = |operator: &Operator<'_>| operator.overview().placement.shut_out.contains(&server);
     if !is_shut_out(operator)
         && may_wait
-        && has_left_nothing(operator, server).await
+        && can_do_without(operator, server).await
         && call_the_roll(operator, server).await?
         // That may have taken seconds.
-        && has_left_nothing(operator, server).await
+        && can_do_without(operator, server).await
     {
         let order = Order::ShutOut(server);
         operator.until_agreed(&order).await?;
@@ -46,18 +52,35 @@ pub async fn finish(operator: &mut Operator<'_>, server: ServerId, may_wait: boo
         );
     } else {
         println!(
-            "Server {server} is STILL TAKEN FOR A PEER, since it may hold sales that no member has. If it can be \
-             started, do that and run this again. If its disk is gone or its key may be stolen:\n\n  \
+            "Server {server} is STILL TAKEN FOR A PEER, since it may hold sales that no member has. Once it or \
+             all the other servers are running, run this again. If its disk is gone or its key may be stolen:\n\n  \
              seamline cluster shut-out {server}\n\n\
-             Until then, whoever has its key can read and write every row. Afterwards, DESTROY server-{server}.pem, here \
+             Until then an alarm stands, and whoever has its key can read and write every row. Afterwards, DESTROY server-{server}.pem, here \
              and on that machine."
         );
     }
     Ok(())
 }
 
+/// Calls the roll before a shut-out that was asked for. Fails if gates would then refuse true codes, unless that is accepted.
+pub async fn prepare_shut_out(
+    operator: &mut Operator<'_>,
+    server: ServerId,
+    is_accepted: bool,
+) -> Result<()> {
+    if operator.overview().placement.is_former(server) {
+        let is_whole = call_the_roll(operator, server).await?;
+        ensure!(
+            is_whole || is_accepted || operator.overview().placement.shut_out.contains(&server),
+            "server {server} was not shut out, since gates would refuse some true tickets. If its key may be stolen, add \
+             --accept-refusing-tickets"
+        );
+    }
+    Ok(())
+}
+
 /// Puts the devices that a server has enrolled on the roll. Returns whether that is all of them, and says so if not.
-pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Result<bool> {
+async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Result<bool> {
     let (mut more, began_at) = (Distrust::default(), Instant::now());
     let mut unheard = Vec::from_iter(operator.overview().placement.topology.scopes.keys().copied());
     loop {
@@ -87,7 +110,8 @@ pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Res
     if after != *topology.distrust {
         operator.until_agreed(&Order::Access(AccessOrder::Distrust(more.clone()))).await?;
     }
-    if !after.has_room_for_bindings() {
+    let has_room = after.has_room_for_bindings();
+    if !has_room {
         println!(
             "Too many devices have enrolled for gates to be told of them all. Once server {server} is shut out, they refuse \
              the codes of any device whose enrolment there a restore has lost."
@@ -104,7 +128,7 @@ pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Res
             "The roll is full. Once server {server} is shut out, gates refuse the codes of some devices that enrolled there."
         );
     }
-    Ok(unheard.is_empty() && is_on_it(operator))
+    Ok(has_room && unheard.is_empty() && is_on_it(operator))
 }
 
 /// Asks every host, since any one may be behind.
@@ -123,6 +147,30 @@ async fn rolls_of(
     };
     let hosts = overview.placement.topology.servers.iter().filter(|(id, _)| overview.serves(**id, home));
     join_all(hosts.map(ask)).await.into_iter().flatten().collect()
+}
+
+async fn can_do_without(operator: &Operator<'_>, server: ServerId) -> bool {
+    let placement = &operator.overview().placement;
+    let Some(address) = placement.removed.get(&server) else { return false };
+    if operator.ask_once(server, address, &OperatorCall::Health).await.is_ok() {
+        return has_left_nothing(operator, server).await;
+    }
+    placement.still_heard().eq([server]) && are_all_repaired(operator).await
+}
+
+async fn are_all_repaired(operator: &Operator<'_>) -> bool {
+    let (topology, began_at) = (&operator.overview().placement.topology, Instant::now());
+    let is_repaired = async |(&member, info): (&ServerId, &ServerInfo)| {
+        let health = operator.ask_once(member, &info.address, &OperatorCall::Health).await;
+        matches!(health, Ok(OperatorAnswer::Health(status, _)) if status.repaired)
+    };
+    while began_at.elapsed() < REPAIR_PATIENCE {
+        if join_all(topology.servers.iter().map(is_repaired)).await.into_iter().all(|it| it) {
+            return true;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    false
 }
 
 async fn has_left_nothing(operator: &Operator<'_>, server: ServerId) -> bool {

@@ -8,7 +8,7 @@ use comfy_table::Table;
 use comfy_table::presets::NOTHING;
 use indicatif::{HumanBytes, HumanDuration};
 use seamline_console::{
-    Attention, DevicePage, DeviceRow, ItemDetail, ItemPage, ItemRow, ScopeRow, ServerRow,
+    Attention, DevicePage, DeviceRow, ItemDetail, ItemPage, ItemRow, ScopeRow, ServerRow, Standing,
 };
 use seamline_device::{Need, Want};
 
@@ -71,7 +71,11 @@ pub fn attention(
 
 pub fn devices(page: &DevicePage, skipped: usize) -> Vec<String> {
     let device = |it: &DeviceRow| {
-        let role = if it.revoked { "REVOKED".to_owned() } else { it.role.to_string() };
+        let role = match it.terms.standing {
+            Standing::Enrolled | Standing::Reinstated => it.role.to_string(),
+            Standing::Revoked | Standing::Discarded => "REVOKED".to_owned(),
+            other => format!("{} ({other})", it.role),
+        };
         let server = it.server.map_or("-".to_owned(), |server| server.to_string());
         let waits = list(&it.waiting_for, ", ");
         [it.name.clone(), it.id.clone(), it.home.to_string(), role, server, last_contact(it.silent_ms), waits]

@@ -1,0 +1,35 @@
+//! What an operator is shown of devices that have been away.
+
+use serde_json::Value;
+
+use crate::harness::*;
+
+async fn listed(cluster: &Cluster, name: &str) -> Value {
+    let lines = cluster.order("devices --json").await;
+    let mut devices = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    devices.find(|device| device["name"] == name).unwrap_or_default()
+}
+
+#[tokio::test]
+async fn a_device_in_its_box_is_listed_and_named_before_and_after_it_expires() {
+    const LIFE_S: u64 = 40;
+    let cluster = Cluster::start(3).await;
+    let _online = cluster.device("online", north()).await;
+    cluster.device("boxed", north()).await.close().await;
+    cluster.order(&format!("certificate-life {LIFE_S}")).await;
+    for (standing, alarm) in
+        [("expiring", "Expiring Device: boxed, of"), ("expired", "Expired Device: boxed, of")]
+    {
+        let is_listed =
+            eventually(standing, async || listed(&cluster, "boxed").await["standing"] == standing);
+        tokio::join!(is_listed, eventually(alarm, async || cluster.alarms().await.contains(alarm)));
+    }
+    assert_eq!(listed(&cluster, "online").await["standing"], "enrolled");
+
+    let expired_unix_s = listed(&cluster, "boxed").await["expires_unix_s"].as_u64().unwrap();
+    cluster.order("reinstate boxed").await;
+    let boxed = listed(&cluster, "boxed").await;
+    assert_eq!(boxed["standing"], "reinstated");
+    assert!(boxed["expires_unix_s"].as_u64().unwrap() >= expired_unix_s + LIFE_S);
+    assert!(!cluster.alarms().await.contains("Expir"));
+}
