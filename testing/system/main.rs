@@ -59,6 +59,7 @@ mod restored_books;
 mod restoring;
 mod retries;
 mod revocation;
+mod revoking_in_outages;
 mod roles;
 mod safe_roles;
 mod salvage;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use seamline_core::{Scope, ServerId, Topology, codec, fail_point};
+use seamline_core::{DeviceId, Scope, ServerId, Topology, codec, fail_point};
 use seamline_escrow::Guard;
 use seamline_store::State;
 use seamline_store::disk::Result;
@@ -21,6 +21,9 @@ use crate::settings::Settings;
 pub struct ClusterMap {
     pub placement: Placement,
     pub charters: BTreeMap<Scope, Charter>,
+    /// The number of each signed revocation in this server's own cut.
+    #[serde(skip)]
+    pub(crate) revocations: BTreeMap<DeviceId, u32>,
 }
 
 /// Changes whenever a cluster map does, so that servers can tell cheaply whether theirs differ.
@@ -47,8 +50,12 @@ impl ClusterMap {
 
     /// What a configuration file amounts to.
     pub fn seed(configured: Topology) -> Self {
-        let placement = Placement::seed(configured);
-        Self { charters: placement.births.clone(), placement }
+        Self::at_birth(Placement::seed(configured))
+    }
+
+    /// A placement whose seams have the charters that they were born with.
+    pub fn at_birth(placement: Placement) -> Self {
+        Self { charters: placement.births.clone(), placement, revocations: BTreeMap::new() }
     }
 
     pub fn topology(&self) -> &Topology {

@@ -21,6 +21,7 @@ mod outbox;
 mod placement;
 mod pressure;
 mod probe;
+mod revocations;
 mod rulings;
 mod settings;
 

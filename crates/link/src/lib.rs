@@ -5,7 +5,7 @@
 //!                             ──signs──▶  each server's device issuer  ──signs──▶  devices' keys
 //!                             ──signs──▶  each Token, and a warrant for the device that it names
 //!                             ──signs──▶  each token's secret key  ──signs──▶  its device's badge
-//!                             ──signs──▶  each later scope, and each edition of a role
+//!                             ──signs──▶  each later scope, each edition of a role, and each revocation
 //! ```
 //!
 //! A device makes a [`DeviceKey`], saves it, and trades a [`Token`] for [`Credentials`] with [`enrol`].

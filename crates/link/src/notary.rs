@@ -16,8 +16,8 @@
 //! left lying about once it is used, and only a server knows that it has been.
 
 use seamline_core::{
-    Binding, DeviceId, Distrust, EditionId, Identity, Incarnation, Issuance, Issuer, KeyPrint, Role, Scope,
-    codec,
+    Binding, DeviceId, Distrust, EditionId, Identity, Incarnation, Issuance, Issuer, KeyPrint, Revocation,
+    Role, Scope, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,7 @@ const BADGE_PREFIX: &str = "seamline badge 2";
 const MANDATE_PREFIX: &str = "seamline mandate 1";
 const ENDORSEMENT_PREFIX: &str = "seamline endorsement 1";
 const STATEMENT_PREFIX: &str = "seamline statement 3";
+pub(crate) const REVOCATION_PREFIX: &str = "seamline revocation 1";
 
 /// The start of a key's hash. It says which of the keys that fit a signature has signed, and so tells a statement
 /// that was altered from one by a stranger.
@@ -117,6 +118,11 @@ impl Notary {
     pub fn sign(&self, purpose: &str, statement: &[u8]) -> Vec<u8> {
         let signature = self.key.sign(&(STATEMENT_PREFIX, purpose, statement, &self.endorsement));
         codec::encode(&(statement, &self.endorsement, signature, hint(self.key.public())))
+    }
+
+    /// Whether this cluster's authority has signed a revocation. The device may have been reinstated since.
+    pub fn is_true(&self, Revocation { device, number, seal }: &Revocation) -> bool {
+        codec::decode(seal).is_ok_and(|seal| self.root.has_signed(&(REVOCATION_PREFIX, device, number), seal))
     }
 
     /// Checks what [`Self::sign`] made on any device, and returns the statement.

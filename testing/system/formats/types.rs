@@ -67,7 +67,8 @@ fn entry(item: Item) -> Option<String> {
     Some(match item {
         Item::Struct(it) => {
             let kind = if matches!(it.fields, Fields::Unit) { "unit" } else { "struct" };
-            let fields = it.fields.iter().filter(|field| !text(field).contains("json_only"));
+            let is_encoded = |field: &str| !field.contains("json_only") && !field.contains("serde (skip)");
+            let fields = it.fields.iter().filter(|field| is_encoded(&text(field)));
             definition(&it.ident, kind, &it.attrs, fields)
         }
         Item::Enum(it) => definition(&it.ident, "enum", &it.attrs, it.variants.iter()),
@@ -127,6 +128,7 @@ fn a_type_may_only_grow_in_ways_that_keep_its_bytes() {
         ("enum E {", "pub enum E { /// Why.\n"),
         ("y: u8 }", "y: u8, }, C"),
         ("z: u8", "z: u8, #[serde(default, with = \"json_only\")] w: u8"),
+        ("z: u8", "z: u8, #[serde(skip)] w: u8"),
     ] {
         assert!(is_kept(old, new), "{new}");
     }

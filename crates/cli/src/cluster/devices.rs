@@ -12,7 +12,7 @@ use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
 use serde_json::json;
 
 use super::operator::{Homes, Operator};
-use super::{erasure, quarantine, release};
+use super::{erasure, quarantine, release, revocation};
 use crate::config::parse_roles;
 
 #[derive(clap::Subcommand)]
@@ -25,7 +25,7 @@ pub enum Command {
     },
     /// Define or change the roles in a file's [role.NAME] tables. Other roles stay as they are
     SetRoles { file: PathBuf },
-    /// Stop a device from reading and claiming, and quarantine whatever it uploads
+    /// Stop a device from reading and claiming, and quarantine whatever it uploads. It works in an outage too
     Revoke { device: String },
     /// Let a revoked, expired or unlisted device in again. Its outbox is then merged, quarantined or not
     Reinstate { device: String },
@@ -89,7 +89,11 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
                 .map(|()| None);
         }
         Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
-        Command::Revoke { device } => AccessOrder::Rule(find(operator, &device).await?.0, Ruling::Revoked),
+        Command::Revoke { device } => {
+            let (device, _) = find(operator, &device).await?;
+            let Some(order) = revocation::run(operator, device).await? else { return Ok(None) };
+            order
+        }
         Command::Discard { device, accept_losing_edits } => {
             let (device, homes) = find(operator, &device).await?;
             erasure::check_discard(operator, device, &homes, accept_losing_edits).await?;
@@ -102,9 +106,6 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
         Command::CertificateLife { seconds } => AccessOrder::CertificateLife(Duration::from_secs(seconds)),
     };
     operator.turn_to_host_of(operator.overview().placement.topology.root);
-    for server in operator.overview().absent.keys() {
-        println!("Server {server} is silent. It will go by this once it is back in touch.");
-    }
     Ok(Some(Order::Access(order)))
 }
 

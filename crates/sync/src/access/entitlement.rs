@@ -36,7 +36,7 @@ pub struct Presented {
 /// Whether the rulings let a token be traded for a certificate. A revoked device that has enrolled may ask again with
 /// the same key, since its answer may have been lost.
 pub fn may_enrol(enrolment: &Enrolment, current: &Current) -> disk::Result<bool> {
-    Ok(match current.cluster_map.placement.rulings.on(enrolment.identity.device) {
+    Ok(match current.cluster_map.ruling_on(enrolment.identity.device) {
         None | Some(Ruling::Reinstated(_)) => true,
         Some(Ruling::Discarded) => false,
         Some(Ruling::Revoked) => {
@@ -202,7 +202,7 @@ fn bar(
         Some(provenance) => provenance.date(identity, presented.issuance, current)?,
         None => presented.issuance.issued_unix_s,
     };
-    let vouched_unix_s = match (rulings.on(identity.device), proof) {
+    let vouched_unix_s = match (current.cluster_map.ruling_on(identity.device), proof) {
         (Some(Ruling::Discarded), _) => return Ok(Err(Goodbye::Discarded)),
         (Some(Ruling::Revoked), _) => return Ok(Ok(Some(Bar::Revoked))),
         // Only a revocation opens the quarantine to it, or it could plant groups under the name of any device.

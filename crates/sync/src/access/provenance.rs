@@ -64,7 +64,7 @@ pub(crate) fn enrolment_of(identity: &Identity, current: &Current) -> Result<Opt
 impl Provenance {
     pub(crate) fn prove(self, identity: &Identity, issuance: Issuance, current: &Current) -> Result<Proof> {
         let is_believed = self.is_believed(identity, issuance, current);
-        let ruling = current.cluster_map.placement.rulings.on(identity.device);
+        let ruling = current.cluster_map.ruling_on(identity.device);
         Ok(match enrolment_of(identity, current)? {
             Some(it) if it.key_hash == self.key_hash && it.allows(issuance) => Proof::Enrolled,
             Some(_) if is_believed => Proof::Namesake,

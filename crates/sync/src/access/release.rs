@@ -58,7 +58,7 @@ pub(super) fn release(
     clerk: &mut Clerk,
     current: &Current,
 ) -> Result<DeviceAnswer> {
-    match current.cluster_map.placement.rulings.on(device) {
+    match current.cluster_map.ruling_on(device) {
         None | Some(Ruling::Reinstated(_)) => {
             return Ok(DeviceAnswer::Refused(DeviceRefusal::NotRevoked(device)));
         }
@@ -119,7 +119,7 @@ pub(super) fn refund(
     clerk: &mut Clerk,
     current: &Current,
 ) -> Result<DeviceAnswer> {
-    if current.cluster_map.placement.rulings.on(device) != Some(Ruling::Discarded) {
+    if current.cluster_map.ruling_on(device) != Some(Ruling::Discarded) {
         return Ok(DeviceAnswer::Refused(DeviceRefusal::NotDiscarded(device)));
     } else if clerk.is_releasing(current.state)? {
         return Ok(DeviceAnswer::Refund(Progress::Submitted));

@@ -1,6 +1,6 @@
 //! A hold that is under way counts against `hold_max`, whatever else its device does under that hold's number.
 
-use seamline_cluster::{Action, ClusterMap, Placement};
+use seamline_cluster::{Action, ClusterMap};
 use seamline_core::rights::{Grant, Want};
 use seamline_core::{Dot, Op, ServerId, Topology, Units, WriterId, codec};
 use seamline_store::State;
@@ -46,7 +46,7 @@ fn till_with(units_max: Option<u64>) -> (Identity, ClusterMap) {
         .roles
         .define(identity.role, Permissions { sell, units_max, hold_max: 10, ..Permissions::default() })
         .unwrap();
-    let cluster_map = ClusterMap { placement: Placement::seed(topology), charters: BTreeMap::new() };
+    let cluster_map = ClusterMap::seed(topology);
     (identity, cluster_map)
 }
 
