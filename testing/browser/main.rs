@@ -192,19 +192,27 @@ impl Demo {
         String::from_utf8(output.stdout).unwrap().trim().to_owned()
     }
 
-    /// A till that is revoked while it is offline, sells, and comes back.
-    fn steal_a_till(&self) -> Running {
-        let token = self.output(&["token", "--home", "leeds", "--role", "member", "--name", HOSTILE]);
-        let mut command = self.command(&["device", "--json", "--data", "stolen", "--token", &token]);
-        let mut till = Running(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
-        let mut lines = BufReader::new(till.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let mut ask = |mut request: Value| {
+    /// Enrols a device, and returns it with a way to ask it things.
+    fn device(&self, name: &str, directory: &str) -> (Running, impl FnMut(Value) -> Value + use<>) {
+        let token = self.output(&["token", "--home", "leeds", "--role", "member", "--name", name]);
+        let mut command = self.command(&["device", "--json", "--data", directory, "--token", &token]);
+        let mut device = Running(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+        let mut requests = device.0.stdin.take().unwrap();
+        let mut lines = BufReader::new(device.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let ask = move |mut request: Value| {
             request["id"] = 1.into();
-            writeln!(till.0.stdin.as_mut().unwrap(), "{request}").unwrap();
+            writeln!(requests, "{request}").unwrap();
             let mut said = lines.by_ref().map(|line| serde_json::from_str::<Value>(&line).unwrap());
-            let answer = said.find(|line| line["id"] == 1).unwrap();
+            let mut answer = said.find(|line| line["id"] == 1).unwrap();
             assert!(answer["error"].is_null(), "{answer}");
+            answer["ok"].take()
         };
+        (device, ask)
+    }
+
+    /// A till that is revoked while it is offline, sells, and comes back. It runs until the result is dropped.
+    fn steal_a_till(&self) -> impl Sized + use<> {
+        let (till, mut ask) = self.device(HOSTILE, "stolen");
         ask(json!({ "op": "set_offline", "offline": true }));
         self.output(&["cluster", "revoke", HOSTILE]);
         let beer = json!({ "item": HOSTILE, "count": 3, "price": 650, "unlimited": true });
@@ -212,7 +220,7 @@ impl Demo {
             json!({ "op": "sell", "sale": "leeds/saturday/bar/1", "lines": [beer], "cashier": HOSTILE, "tender": "cash" }),
         );
         ask(json!({ "op": "set_offline", "offline": false }));
-        till
+        (till, ask)
     }
 
     /// Kills a server other than the one that serves the console.
@@ -308,4 +316,26 @@ fn the_console_says_that_its_figures_are_old_while_its_server_hangs() {
     drop(hung);
     browser.until_text("1 to 8 of 8");
     browser.until("!document.querySelector('.failure')");
+}
+
+#[test]
+fn an_alarm_stops_asking_for_a_sale_once_that_is_in_quarantine() {
+    let (demo, mut browser) = (start_demo(), Browser::open());
+    let (_till, mut till) = demo.device("stray", "stray");
+    let (_gate, mut gate) = demo.device("door", "door");
+    gate(json!({ "op": "watch_gate", "day": "monday", "events": false }));
+    till(json!({ "op": "set_offline", "offline": true }));
+    let pass = json!({ "item": "guest-pass", "price": 0, "unlimited": true, "admits": true });
+    let sale = till(json!({ "op": "sell", "sale": "leeds/monday/door/1", "lines": [pass], "codes": true }));
+    let scan = gate(json!({ "op": "scan", "code": sale["codes"][0]["code"], "day": "monday" }));
+    assert_eq!(scan["verdict"], "admitted");
+
+    browser.log_in(&demo);
+    browser.click("nav [href='#alarms']");
+    browser.until_text(r"Ticket without sale\s+stray[^]*Get it to sync");
+    demo.output(&["cluster", "revoke", "stray"]);
+    till(json!({ "op": "set_offline", "offline": false }));
+    browser.until_text(r"Ticket without sale\s+stray[^]*uploaded into quarantine");
+    assert_eq!(browser.run("/no server has|Get it to sync/.test(document.body.innerText)"), false);
+    browser.check_on_a_phone("quarantined-sale");
 }

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::Scope;
+use seamline_core::{Scope, spelling};
 use seamline_device::{Device, Entry, Read, Transaction, View};
 use serde::{Deserialize, Serialize};
 
@@ -113,7 +113,9 @@ impl Takings {
     }
 
     fn add(&mut self, till: String, drawer: Drawer, amount: Money) {
-        let sum = self.sums.entry((till, drawer)).or_default();
+        let [cashier, tender] =
+            [&drawer.cashier, &drawer.tender].map(|it| spelling::composed(it).into_owned());
+        let sum = self.sums.entry((till, Drawer { cashier, tender })).or_default();
         sum.payments += 1;
         if amount.0 < 0 {
             sum.paid_out = sum.paid_out - amount;

@@ -79,3 +79,18 @@ async fn a_till_holds_prepares_and_sells_offline_in_its_own_spelling() {
         assert_has(&till.event(json!({ "event": "settled" })).await, json!({ "outcome": "confirmed" }));
     }
 }
+
+#[tokio::test]
+async fn a_cashier_has_one_line_in_the_takings() {
+    let cluster = Cluster::start(3).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    for (id, spell) in ["first", "second"].into_iter().zip(CLASHES[0]) {
+        let mut request = sell(id, json!({ "item": "beer", "price": 5, "unlimited": true }));
+        request["cashier"] = spell("Jürgen").into();
+        till.ask(request).await;
+    }
+    till.sync().await;
+    let one_line = json!({ "takings": [{ "cashier": "Jürgen", "total": 10 }] });
+    till.until(json!({ "op": "takings", "day": "fri" }), one_line.clone()).await;
+    till.until(json!({ "op": "takings", "day": "fri", "site": "north" }), one_line).await;
+}
