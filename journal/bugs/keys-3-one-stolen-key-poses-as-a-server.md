@@ -29,5 +29,8 @@ which may serve a device today. That was too risky for the time left, and was no
 **Since then: the sale arrives.** A device now [names the last group that a cut covered](../decisions/one-way-to-start-over.md) to each server. A member that lacks it raises `LostHistory`, and the device gives up its rights, false ones too, and offers its groups again.
 The second of those tests is an ordinary one. That needs format 34 at both ends.
 
-**Still open.** The receipt is still false when it is given, so the sale is lost if the till is destroyed before it reaches a member. The thief can also keep the till from ever being welcomed again, by a topology with other addresses or a later incarnation,
-or by a cut far ahead in a live lane. None of that is impossible to prevent: it takes the second signature above, which is not built.
+Attacking that fix found two lies that kept a till from ever being welcomed again, and both now fail (`starting_over::false_servers::`). A device believes a later incarnation only from a server whose certificate has it.
+And a server has a device start over whose cut is ahead of that server's own lane.
+
+**Still open.** The receipt is still false when it is given, so the sale is lost if the till is destroyed before it reaches a member. The thief can also keep the till from ever being welcomed again, by a topology with other addresses,
+or by a cut far ahead in the living lane of a server that does not host the till's home. None of that is impossible to prevent: it takes the second signature above, which is not built.

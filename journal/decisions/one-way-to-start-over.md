@@ -16,7 +16,7 @@ That deleted the branch between a restore and a lost cut, and the rounds in whic
 | The flag must reach devices, and a topology can take no new field. Any server sends a topology, also one that has yet to copy the root and cannot know of the flag. | A device always starts over in the same way. It hears of going back only in place of its next welcome, from a server that has the root, and takes the groups out again before it uploads any. |
 | A device sleeps through a restore that went back, and through an ordinary one after it. | The flag is a row of the root, so backups carry it on. The device says which incarnation had covered its groups. To restore a backup from before the flag undoes it, for devices that have not heard. |
 | Comparing marks in the first cut, which needs no new message, comes too late. The device has uploaded by then, and the server rejects a group that skips others. Nor does a greeting name a run that has left the outbox. | A message before the greeting. One group is enough, since every honest server has checked the one before. |
-| A false server says "go back", to make a device drop its groups. | A device does so only between a change of incarnation and its next welcome. |
+| A false server says "go back", to make a device drop its groups. | A device does so only between a change of incarnation and its next welcome, and believes that change only if the server's certificate shows it. |
 | A gap that ends just where a run does leaves no trace in a greeting. | The device stores the name of the last group that it dropped. The greeting's own evidence still serves for devices of format 33. |
 | A till that is restarted daily never sees a nightly backup pass a checkpoint that it holds in memory. | The checkpoint is on the disk. |
 | A backup is taken while the third host is away, devices drop what it has, and both other disks are lost. That is [lostcut-4](../bugs/lostcut-4-sold-in-a-lost-cut.md) again. | A backup is recorded only if three members' logs have its cut. |
@@ -36,6 +36,11 @@ A device's last cut stands for all the causes of its groups, and starting over g
 
 So among devices that are in touch, no refund or upgrade shows before its sale. If the sale's till stays away, the refund shows marked as a lost sale, with an alarm, and both clear when the sale comes.
 A resale does not wait for the refund that freed its seat, since its till never read that. Its seat is out twice, with the alarm, until the refund is back.
+
+## Measured
+
+Five tills made 40,976 sales and two desks 4,094 refunds, nearly all after a backup. Three servers were restored, and one of them was killed and restarted while the devices came back. All shared one busy machine, with their disks in memory.
+Every order was back 9 s after the servers were, and takings and stock were exact. None of 26 reads of all orders showed a refund without its sale. The three servers' counters of double spends rose by 315 in all, which we put down to resales that came before their refunds. No alarm stood at the end.
 
 ## Costs
 

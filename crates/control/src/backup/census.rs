@@ -151,6 +151,20 @@ mod tests {
     }
 
     #[test]
+    fn a_backup_is_recorded_only_if_three_members_hold_its_cut() {
+        let lane = LaneId { server: ServerId(1), nonce: 1 };
+        let through = |number| Frontier::from_iter([Position { lane, number }]);
+        let is_recorded = |members: u16, held: &[u64]| {
+            let answered = (1..).zip(held).map(|(id, &last)| (ServerId(id), (through(last), Vec::new())));
+            let members = (1..=members).map(ServerId).collect();
+            let census = Census { members, removed: Vec::new(), answered: answered.collect() };
+            census.request_to_record(&through(10)).is_some()
+        };
+        assert!(is_recorded(5, &[10, 11, 12]) && is_recorded(1, &[10]));
+        assert!(!is_recorded(3, &[10, 10]) && !is_recorded(3, &[10, 10, 9]));
+    }
+
+    #[test]
     fn it_is_in_doubt_if_another_has_started_since_it_heard_from_that_one() {
         let doubt = Shortfall::Unrepaired(ServerId(3), ServerId(2));
         assert_eq!(shortfall(&[(1, 10, &[2, 3]), (2, 9, &[1])]), Some(doubt));

@@ -117,7 +117,18 @@ async fn talk((sender, receiver): &mut Halves, rest_until: Option<Instant>) -> R
         tokio::select! {
             biased;
             flushed = sender.flush(), if !sender.is_flushed() => flushed?,
-            message = listening => return Ok(message?.map_or(News::Part, News::Message)),
+            message = listening => return message?.map_or(Ok(News::Part), |it| believed(it, receiver)),
         }
+    }
+}
+
+/// A device that follows a restore can never return to the earlier incarnation, and may give up groups. So it takes that
+/// news only from a server that the authority has certified for the new one, and not from a stolen key.
+fn believed(message: ToDevice, receiver: &Receiver<ToDevice>) -> Result<News, LinkError> {
+    match &message {
+        ToDevice::Topology(topology) if Some(topology.incarnation) > receiver.incarnation() => {
+            Err(LinkError::Untrusted("it tells of a restore that its certificate does not show".into()))
+        }
+        _ => Ok(News::Message(message)),
     }
 }

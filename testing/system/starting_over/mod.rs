@@ -1,5 +1,7 @@
 //! After a restore, devices bring back what they had delivered since the backup.
 
+mod false_servers;
+
 use std::time::Duration;
 
 use seamline_device::Device;
