@@ -75,6 +75,8 @@ const servers = (cluster) => table(cluster.servers, [
   ["Server", ({ id, address, region }) => [make("b", id), " ", make("span.faint", { title: address }, region || address)]],
   ["State", ({ condition, trouble }) =>
     [state(...(CONDITIONS[condition] ?? ["bad", "no answer"])), condition && trouble && make(".faint.wide", trouble)]],
+  ["~Format", ({ formats }) => formats &&
+    [String(formats.current), formats.latest > formats.current && make("span.faint", ` ready for ${formats.latest}`)]],
   ["~Leads", (server) => server.leads.join(", ")],
   ["#Lag, batches", (server) => server.condition && count(server.lag_batches)],
   ["#Devices", (server) => server.condition && count(server.sessions)],

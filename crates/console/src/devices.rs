@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::join_all;
 use seamline_core::protocol::Read;
 use seamline_core::rights::{Enrolment, Right};
-use seamline_core::{DeviceId, HolderId, Identity, Role, Scope, ServerId, codec};
+use seamline_core::{DeviceId, Format, HolderId, Identity, Role, Scope, ServerId, codec};
 use seamline_link::unix_seconds;
 use seamline_server::{Contact, Finding, Inquiry, Placement, Presence, Ruling};
 use seamline_stock_report::RowSource;
@@ -54,6 +54,8 @@ pub struct Headcount {
     pub enrolled: usize,
     /// With a session at some server.
     pub connected: usize,
+    /// Last heard from with a release that lacks the latest format.
+    pub outdated: usize,
 }
 
 /// One device.
@@ -82,6 +84,8 @@ pub struct DeviceRow {
     /// What bars it, and when it expires.
     #[serde(flatten)]
     pub terms: Terms,
+    /// The latest format that its release had at its last contact, if a server could tell.
+    pub format: Option<Format>,
 }
 
 pub(crate) struct Fleet {
@@ -112,8 +116,10 @@ impl Console {
         };
         let matching: Vec<_> = fleet.devices.iter().filter(passes).collect();
         let connected = fleet.devices.iter().filter(|device| device.server.is_some()).count();
+        let is_outdated = |device: &&DeviceRow| device.format.is_some_and(|format| format < Format::LATEST);
+        let outdated = fleet.devices.iter().filter(is_outdated).count();
         Ok(DevicePage {
-            fleet: Headcount { enrolled: fleet.devices.len(), connected },
+            fleet: Headcount { enrolled: fleet.devices.len(), connected, outdated },
             matching: matching.len(),
             devices: matching.into_iter().skip(filter.skip).take(PAGE_DEVICES).cloned().collect(),
             unserved: fleet.unserved.clone(),
@@ -249,6 +255,7 @@ impl DeviceRow {
             slowest_sale_ms: session.and_then(|(_, presence)| presence.slowest_sale_ms),
             discarded: ruling == Some(Ruling::Discarded),
             terms,
+            format: contact.and_then(|(_, contact)| contact.format),
         }
     }
 }

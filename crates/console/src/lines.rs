@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use seamline_core::{ServerId, Topology};
+use seamline_core::{Format, ServerId, Topology};
 use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{Finding, Inquiry};
@@ -77,7 +77,7 @@ impl Lines {
             };
             let (line, answer) = match reused {
                 Some(exchanged) => exchanged,
-                None => exchange(self.dialer.connect_noting(server, address, activity).await?, &call).await?,
+                None => exchange(self.dial(server, address, activity).await?, &call).await?,
             };
             *place = Some(line);
             Ok::<_, LinkError>(answer)
@@ -86,7 +86,22 @@ impl Lines {
             if lock(&self.absentees).contains(&server) { PATIENCE_WITH_ABSENTEES } else { PATIENCE };
         let answer =
             activity.unless_silent(patience, answered).await.map_err(|_| unanswered(&"timed out"))?;
-        answer.map_err(|error| unanswered(&error))
+        match answer.map_err(|error| unanswered(&error))? {
+            OperatorAnswer::Json(text) => serde_json::from_str(&text).map_err(|error| unanswered(&error)),
+            answer => Ok(answer),
+        }
+    }
+
+    /// A server of a later release than format 33 has more to report, even while its cluster is still at that format.
+    async fn dial(&self, server: ServerId, address: &str, activity: &Activity) -> Result<Line, LinkError> {
+        match self.dialer.at_least(Format::V34).connect_noting(server, address, activity).await {
+            Ok((mut calls, answers)) => {
+                calls.queue(&OperatorCall::PreferJson);
+                Ok((calls, answers))
+            }
+            Err(LinkError::Version) => self.dialer.connect_noting(server, address, activity).await,
+            Err(error) => Err(error),
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use seamline_core::Scope;
 use seamline_sync::{DeviceAnswer, DeviceCall};
 use serde::{Deserialize, Serialize};
 
-use crate::{Finding, Inquiry, Status};
+use crate::{Finding, Inquiry, Status, UpgradeStep};
 
 /// What an operator says to a server.
 #[derive(Debug, Serialize, Deserialize)]
@@ -22,6 +22,11 @@ pub enum OperatorCall {
     Health,
     /// Why may its data directory be an old one, if it may? Since format 34.
     Provenance,
+    /// Since format 34.
+    Upgrade(UpgradeStep),
+    /// Since format 34. Later answers on this connection are to come as [`OperatorAnswer::Json`] if they are reports, which
+    /// have more in JSON than format 33 could send. This call has no answer.
+    PreferJson,
 }
 
 impl OperatorCall {
@@ -31,6 +36,7 @@ impl OperatorCall {
             self,
             Self::Inquiry(_)
                 | Self::Health
+                | Self::PreferJson
                 | Self::Devices(
                     _,
                     DeviceCall::Quarantine | DeviceCall::QuarantinePage(_) | DeviceCall::Groups(_)
@@ -50,6 +56,9 @@ pub enum OperatorAnswer {
     Inquiry(Finding),
     Health(Box<Status>, DiskReport),
     Provenance(Option<String>),
+    Upgrade,
+    /// Another answer. See [`OperatorCall::PreferJson`].
+    Json(String),
 }
 
 /// A server's disk errors since its process began. After each, the server starts afresh, and so do its counters.

@@ -1,12 +1,15 @@
 //! A server's account of itself, for operators.
 
 use seamline_cluster::Counters;
-use seamline_core::{Identity, ServerId};
+use seamline_core::codec::json_only;
+use seamline_core::{Format, Identity, ServerId};
 use seamline_log::{Condition, PeerStatus};
 use seamline_seam::SeamStatus;
 use seamline_store::ScopeStatus;
 use seamline_sync::SlowedDevice;
 use serde::{Deserialize, Serialize};
+
+use crate::Formats;
 
 /// How a server is doing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -50,11 +53,14 @@ pub struct Status {
     pub bereft: Vec<Identity>,
     /// Totals since it started.
     pub counters: Counters,
+    /// What it and its devices run.
+    #[serde(default, with = "json_only")]
+    pub formats: Formats,
 }
 
 impl Status {
     /// All that can be said of a server between a disk error and its next start.
-    pub fn without_a_disk(id: ServerId) -> Self {
+    pub fn without_a_disk(id: ServerId, format: Format) -> Self {
         Self {
             id,
             condition: Condition::Disk,
@@ -75,6 +81,7 @@ impl Status {
             forgers: Vec::new(),
             bereft: Vec::new(),
             counters: Counters::default(),
+            formats: Formats { current: format, latest: Format::LATEST, outdated_sessions: 0 },
         }
     }
 }

@@ -10,7 +10,9 @@ use indicatif::{HumanBytes, HumanDuration};
 use seamline_console::{
     Attention, DevicePage, DeviceRow, ItemDetail, ItemPage, ItemRow, ScopeRow, ServerRow, Standing,
 };
+use seamline_core::Format;
 use seamline_device::{Need, Want};
+use seamline_server::Formats;
 
 use super::Summary;
 use crate::terminal::printable;
@@ -33,8 +35,30 @@ pub fn summary(Summary { cluster, fleet, attention: found }: &Summary) -> Vec<St
         table(["scope", "voters", "serving", "leader", "data"], cluster.scopes.iter().map(scope)),
         format!("Devices: {} connected, of {}", fleet.connected, fleet.enrolled),
     ];
+    lines.extend(formats(&cluster.servers, fleet.outdated));
     lines.extend(way_out(&cluster.scopes));
     lines.extend(attention(found));
+    lines
+}
+
+/// The cluster's format, and who is behind.
+fn formats(servers: &[ServerRow], outdated_devices: usize) -> Vec<String> {
+    let those = |is_wanted: fn(Formats) -> bool| {
+        list(servers.iter().filter(|it| it.formats.is_some_and(is_wanted)).map(|it| it.id), " ")
+    };
+    let (outdated, latest) = (those(|it| it.latest < Format::LATEST), Format::LATEST);
+    let current = servers.iter().filter_map(|it| Some(it.formats?.current)).max().unwrap_or(latest);
+    let mut lines = vec![format!("Format: {current}")];
+    if !outdated.is_empty() {
+        lines.push(format!("  Servers whose release lacks format {latest}: {outdated}"));
+    }
+    let ready = those(|it| it.current < it.latest);
+    if !ready.is_empty() {
+        lines.push(format!("  Servers that wait for `seamline cluster finalize`: {ready}"));
+    }
+    if outdated_devices > 0 {
+        lines.push(format!("  Devices whose release lacks format {latest}: {outdated_devices}"));
+    }
     lines
 }
 
@@ -77,10 +101,20 @@ pub fn devices(page: &DevicePage, skipped: usize) -> Vec<String> {
             other => format!("{} ({other})", it.role),
         };
         let server = it.server.map_or("-".to_owned(), |server| server.to_string());
+        let format = it.format.map_or("-".to_owned(), |format| format.to_string());
         let waits = list(&it.waiting_for, ", ");
-        [it.name.clone(), it.id.clone(), it.home.to_string(), role, server, last_contact(it.silent_ms), waits]
+        [
+            it.name.clone(),
+            it.id.clone(),
+            it.home.to_string(),
+            role,
+            server,
+            last_contact(it.silent_ms),
+            format,
+            waits,
+        ]
     };
-    let headings = ["device", "id", "home", "role", "server", "last contact", "waits for"];
+    let headings = ["device", "id", "home", "role", "server", "last contact", "format", "waits for"];
     let mut lines = vec![table(headings, page.devices.iter().map(device))];
     let shown = skipped + page.devices.len();
     lines.extend(

@@ -16,6 +16,14 @@ pub(super) fn render(
     metrics.gauge("repaired", "Whether it holds again all that it ever acknowledged", status.repaired)?;
     metrics.gauge("disk_in_trouble", "Whether its disk keeps it from running", disk.trouble.is_some())?;
     metrics.gauge("sessions", "Connected devices", status.sessions as f64)?;
+    metrics.gauge("format", "The format that it uses", u32::from(status.formats.current))?;
+    metrics.gauge("format_latest", "The latest that its release has", u32::from(status.formats.latest))?;
+    let outdated = status.formats.outdated_sessions as f64;
+    metrics.gauge(
+        "outdated_sessions",
+        "Connected devices whose release lacks the latest format",
+        outdated,
+    )?;
     metrics.gauge("backlog_groups", "Their groups that wait for credit", status.backlog_groups as f64)?;
     let pressure = f64::from(status.pressure_percent) / 100.0;
     metrics.gauge("pressure", "How late live work is. Over 1, bulk gives way", pressure)?;

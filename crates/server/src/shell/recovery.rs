@@ -177,7 +177,8 @@ impl Recovery {
                 feeds.deliver(vec![(session, goodbye), (session, Delivery::Close)]);
             }
             Input::Report(reply) => {
-                let (status, disk) = (Status::without_a_disk(self.settings.id), self.report.clone());
+                let (status, disk) =
+                    (Status::without_a_disk(self.settings.id, self.directory.format()), self.report.clone());
                 let report = Report {
                     serving: false,
                     status,
@@ -188,7 +189,7 @@ impl Recovery {
                 reply.send((report, None)).ok();
             }
             Input::Operator(_, OperatorCall::Health, reply) => {
-                let status = Status::without_a_disk(self.settings.id);
+                let status = Status::without_a_disk(self.settings.id, self.directory.format());
                 reply.send(OperatorAnswer::Health(status.into(), self.report.clone())).ok();
             }
             Input::Stop(Ok(())) => return ControlFlow::Break(()),

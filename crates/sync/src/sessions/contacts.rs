@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_cluster::SessionId;
-use seamline_core::{DeviceId, HolderId, Moment};
+use seamline_core::codec::json_only;
+use seamline_core::{DeviceId, Format, HolderId, Moment};
 use seamline_seam::Seams;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,9 @@ pub struct Contact {
     pub silence: Duration,
     /// Its session, unless that has ended.
     pub presence: Option<Presence>,
+    /// The latest format that its release has. A server of format 33 cannot tell.
+    #[serde(default, with = "json_only")]
+    pub format: Option<Format>,
 }
 
 /// A connected device, and what its server still owes it.
@@ -45,16 +49,17 @@ pub struct Presence {
     pub slowest_sale_ms: Option<u64>,
 }
 
-/// When each device whose session has ended was last heard from.
+/// When each device whose session has ended was last heard from, and what it offered then.
 #[derive(Default)]
-pub(super) struct Departures(BTreeMap<DeviceId, Moment>);
+pub(super) struct Departures(BTreeMap<DeviceId, (Moment, Format)>);
 
 impl Departures {
     pub fn note(&mut self, session: &Session) {
         let device = session.identity.device;
         if self.0.len() < DEPARTURES_MAX || self.0.contains_key(&device) {
-            let heard_at = self.0.entry(device).or_default();
-            *heard_at = session.heard_at.max(*heard_at);
+            let departure = (session.heard_at, session.link.offered);
+            let last = self.0.entry(device).or_insert(departure);
+            *last = departure.max(*last);
         }
     }
 }
@@ -66,11 +71,21 @@ impl Sessions {
             device: session.identity.device,
             silence: now - session.heard_at,
             presence: Some(self.presence(id, session, seams, now)),
+            format: Some(session.link.offered),
         });
         let departed = self.departures.0.iter();
-        let departed =
-            departed.map(|(&device, &heard_at)| Contact { device, silence: now - heard_at, presence: None });
+        let departed = departed.map(|(&device, &(heard_at, format))| Contact {
+            device,
+            silence: now - heard_at,
+            presence: None,
+            format: Some(format),
+        });
         connected.chain(departed).collect()
+    }
+
+    /// How many sessions are of a release that lacks the latest format.
+    pub fn count_outdated(&self) -> usize {
+        self.sessions.values().filter(|session| session.link.offered < Format::LATEST).count()
     }
 
     fn presence(&self, id: SessionId, session: &Session, seams: &Seams, now: Moment) -> Presence {

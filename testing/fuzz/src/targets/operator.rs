@@ -37,6 +37,7 @@ fn answer(cluster: &mut Cluster, call: OperatorCall) -> Result<OperatorAnswer> {
         OperatorCall::Devices(home, call) => OperatorAnswer::Devices(server.devices(home, call, now)?),
         OperatorCall::Inquiry(inquiry) => OperatorAnswer::Inquiry(server.inquire(&inquiry, now)?),
         OperatorCall::Health => OperatorAnswer::Health(server.status(now).into(), DiskReport::default()),
+        OperatorCall::Upgrade(_) | OperatorCall::PreferJson => OperatorAnswer::Upgrade,
     })
 }
 

@@ -1,0 +1,77 @@
+//! `seamline cluster finalize`. [`seamline_server::UpgradeStep`] has the steps.
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, try_join_all};
+use seamline_core::{Format, ServerId};
+use seamline_link::LinkError;
+use seamline_server::UpgradeStep;
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
+
+use super::Operator;
+
+const TARGET: Format = Format::LATEST;
+
+pub async fn run(operator: &mut Operator<'_>) -> Result<()> {
+    // An older release then fails the handshake, and is sent no call that it cannot read.
+    operator.insist_on(TARGET);
+    let asked = members(operator);
+    let checks = join_all(asked.iter().map(|(server, address)| check(operator, *server, address))).await;
+    let obstacles: Vec<_> = checks.into_iter().flatten().collect();
+    ensure!(
+        obstacles.is_empty(),
+        "nothing was changed, since every server is needed:\n  {}",
+        obstacles.join("\n  ")
+    );
+
+    take_step(operator, UpgradeStep::Require(TARGET)).await?;
+    println!("No server can be rolled back any more.");
+    operator.refresh().await?;
+    ensure!(members(operator) == asked, "the cluster's servers have changed meanwhile: run this again");
+    take_step(operator, UpgradeStep::Reach(TARGET)).await?;
+    println!("The cluster is at format {TARGET}.");
+    Ok(())
+}
+
+/// With any removed server that still votes.
+fn members(operator: &Operator<'_>) -> Vec<(ServerId, String)> {
+    let overview = operator.overview();
+    let placement = &overview.placement;
+    let address = |server| {
+        placement.topology.servers.get(server).map(|info| &info.address).or(placement.removed.get(server))
+    };
+    let mut members: Vec<_> = overview
+        .present
+        .keys()
+        .chain(overview.absent.keys())
+        .filter_map(|server| Some((*server, address(server)?.clone())))
+        .collect();
+    members.sort();
+    members
+}
+
+/// Why a server cannot take part, if it cannot.
+async fn check(operator: &Operator<'_>, server: ServerId, address: &str) -> Option<String> {
+    match operator.ask_once(server, address, &OperatorCall::Health).await {
+        Ok(OperatorAnswer::Health(_, disk)) => {
+            disk.trouble.map(|trouble| format!("server {server}: {trouble}"))
+        }
+        Ok(_) => Some(format!("server {server} answered another question")),
+        Err(error) if matches!(error.downcast_ref(), Some(LinkError::Version)) => {
+            Some(format!("server {server} runs a release without format {TARGET}: upgrade it"))
+        }
+        Err(error) => Some(format!("server {server} does not answer ({error}): start it, or replace it")),
+    }
+}
+
+async fn take_step(operator: &Operator<'_>, step: UpgradeStep) -> Result<()> {
+    let take = async |(server, address): (ServerId, String)| {
+        let answer = operator.ask_once(server, &address, &OperatorCall::Upgrade(step)).await;
+        match answer
+            .with_context(|| format!("server {server} failed half way: run this again once it is back"))?
+        {
+            OperatorAnswer::Upgrade => Ok(()),
+            _ => bail!("server {server} answered another question"),
+        }
+    };
+    try_join_all(members(operator).into_iter().map(take)).await.map(drop)
+}
