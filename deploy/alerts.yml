@@ -88,3 +88,17 @@ groups:
           increase(seamline_quarantined_groups_total[1h]) > 0
           or (seamline_quarantined_groups_total > 0 unless seamline_quarantined_groups_total offset 1h)
         labels: { severity: ticket }
+      # One server at a time audits the books, and exports these two. Most of its alarms stand for good, so a page is for a rise.
+      - alert: BooksAreWrong
+        expr: >
+          max by (kind) (seamline_alarms{kind=~"double_spend|ticket_without_stock|stock_without_order|order_without_payment|removed_server_heard"})
+          unless max by (kind) (seamline_alarms) <= max by (kind) (max_over_time(seamline_alarms[1h] offset 1h))
+        labels: { severity: page }
+      - alert: AlarmsStand
+        expr: max by (kind) (seamline_alarms{kind!="second_scan"}) > 0
+        for: 15m
+        labels: { severity: ticket }
+      - alert: AuditStale
+        expr: min(seamline_audit_age_seconds) > 6 * 3600 or absent(seamline_audit_age_seconds)
+        for: 15m
+        labels: { severity: ticket }

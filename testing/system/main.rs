@@ -74,6 +74,7 @@ mod takings;
 mod tampering;
 mod true_answers;
 mod unsafe_commands;
+mod unwatched;
 mod up;
 mod upgraded_tickets;
 mod wrong_clocks;

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use seamline_console::Console;
+use seamline_console::{Console, start_patrol};
 use seamline_link::{AddressBook, Dialer, Proxy, ServerIdentity};
 use seamline_server::FOUNDING_VERSION;
 use seamline_server::shell::{self, Addresses, Admin, Options};
@@ -72,8 +72,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let addresses = AddressBook::open(&data).with_members(&topology);
     let observer =
         Dialer::new(&identity.observer_credentials(), proxy.clone())?.with_addresses(addresses.clone());
-    let console = Console::new(observer, topology.clone()).routes();
-    let admin = admin.map(|address| Admin { address, logins: config.logins.unwrap_or_default(), console });
+    let console = Console::new(observer.clone(), topology.clone()).routes();
+    let admin = admin.map(|address| {
+        let alarms = start_patrol(id, observer, topology.clone())?;
+        anyhow::Ok(Admin { address, logins: config.logins.unwrap_or_default(), console, alarms })
+    });
+    let admin = admin.transpose()?;
     let options =
         Options { identity, topology, tuning, data, found, listen, admin, proxy, addresses, real_time };
     Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)

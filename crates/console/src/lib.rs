@@ -15,6 +15,7 @@
 //! | `alarms` | alarms and pending sales | the servers' counters, the `survey` and the `audit` |
 //!
 //! Only `trade`, the `survey` and the `audit` must read many rows. They do so slowly, in the background.
+//! The `patrol` is the one console that looks by itself, for the metrics.
 //! `web` serves all this as JSON, with the pages in `assets/` that draw it.
 
 mod access;
@@ -26,6 +27,7 @@ mod deed;
 mod device;
 mod devices;
 mod lines;
+mod patrol;
 mod recent;
 mod stock;
 mod survey;
@@ -53,6 +55,7 @@ pub use self::device::{DeviceDetail, HeldItem};
 use self::devices::Fleet;
 pub use self::devices::{DeviceFilter, DevicePage, DeviceRow, Headcount};
 use self::lines::Lines;
+pub use self::patrol::start_patrol;
 use self::recent::Recent;
 pub use self::stock::{Holding, ItemDetail, ItemFilter, ItemPage, ItemRow, SeatRow};
 use self::survey::Surveys;

@@ -12,6 +12,7 @@ const STAND_IN_AGE_MAX: Duration = Duration::from_secs(8);
 pub(crate) struct Recent<T> {
     latest: Mutex<Option<(Arc<T>, Instant)>>,
     fetching: tokio::sync::Mutex<()>,
+    life_min: Duration,
 }
 
 impl<T: Send + Sync + 'static> Recent<T> {
@@ -22,7 +23,7 @@ impl<T: Send + Sync + 'static> Recent<T> {
         fetch: impl Future<Output = Result<T, Error>>,
     ) -> Result<Arc<T>, Error> {
         let _fetching = self.fetching.lock().await;
-        if let Some(value) = self.younger_than(life) {
+        if let Some(value) = self.younger_than(life.max(self.life_min)) {
             return Ok(value);
         }
         let value = Arc::new(fetch.await?);
@@ -52,8 +53,15 @@ impl<T: Send + Sync + 'static> Recent<T> {
     }
 }
 
+impl<T> Recent<T> {
+    /// One whose answers are shared for at least so long, whatever life a caller asks for.
+    pub fn lasting(life_min: Duration) -> Self {
+        Self { latest: Mutex::default(), fetching: tokio::sync::Mutex::default(), life_min }
+    }
+}
+
 impl<T> Default for Recent<T> {
     fn default() -> Self {
-        Self { latest: Mutex::default(), fetching: tokio::sync::Mutex::default() }
+        Self::lasting(Duration::ZERO)
     }
 }

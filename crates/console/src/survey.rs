@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::{KeyedRow, Read};
 use seamline_core::rights::{RIGHT_PREFIX, Right, SeatMap, Slice, TWICE_PREFIX};
@@ -25,6 +26,7 @@ use tokio::time::sleep;
 
 use crate::audit::{self, Audit};
 use crate::lines::lock;
+use crate::patrol::{PASS_REST_MIN, Pace};
 use crate::walker::Walker;
 use crate::{Console, Error};
 
@@ -114,6 +116,8 @@ pub(crate) struct Surveys {
     pub audit_so_far: Mutex<Audit>,
     looked_at: Mutex<Option<Instant>>,
     on_look: Notify,
+    /// Only a patrol has one.
+    pub pace: Option<Pace>,
 }
 
 #[derive(Default)]
@@ -176,11 +180,16 @@ impl Console {
     }
 
     async fn run_pass(self: Arc<Self>, scope: Scope) {
+        let _turn = OptionFuture::from(self.surveys.pace.as_ref().map(Pace::survey_turn)).await;
         let began_at = Instant::now();
         let mut surveyor = Surveyor { console: &self, scope, steps: 0 };
         let findings = outcome_of(surveyor.run()).await;
         let mut surveys = lock(&self.surveys.scopes);
-        surveys.entry(scope).or_default().finish(findings, began_at, STEP_PAUSE * surveyor.steps);
+        surveys.entry(scope).or_default().finish(
+            findings,
+            began_at,
+            self.surveys.rest(STEP_PAUSE * surveyor.steps),
+        );
     }
 
     /// What the last audit found, and what that takes from the coverage. Starts the next if it is due.
@@ -209,7 +218,7 @@ impl Console {
         let ended = outcome_of(self.audit(&self.surveys.audit_so_far).map(Ok)).await;
         let mut survey = lock(&self.surveys.audit);
         let audit = std::mem::take(&mut *lock(&self.surveys.audit_so_far));
-        let pauses = audit::STEP_PAUSE * audit.steps;
+        let pauses = self.surveys.rest(audit::STEP_PAUSE * audit.steps);
         survey.finish(ended.map(|()| audit), began_at, pauses);
     }
 }
@@ -481,7 +490,14 @@ impl Surveys {
         tokio::select! { never = look => never, outcome = work => outcome }
     }
 
+    /// How long to rest after a pass that paused for so long.
+    fn rest(&self, pauses: Duration) -> Duration {
+        if self.pace.is_some() { PASS_REST_MIN } else { pauses }
+    }
+
+    /// Waits until the next step of a pass is wanted, and can be afforded.
     pub async fn until_looked_at(&self) {
+        OptionFuture::from(self.pace.as_ref().map(Pace::rest)).await;
         let next_look = self.on_look.notified();
         if lock(&self.looked_at).is_none_or(|looked_at| looked_at.elapsed() > ATTENTION_SPAN) {
             next_look.await;

@@ -4,12 +4,13 @@ use prometheus::core::Collector;
 use prometheus::{GaugeVec, IntCounter, Opts, Registry, Result, TextEncoder};
 use seamline_seam::{SeamCondition, SeamStatus};
 
-use super::Report;
+use super::{AlarmCounts, Report};
 use crate::shell::Meters;
 
 pub(super) fn render(
     Report { serving, status, disk, traffic, longest_turn_cpu_us }: &Report,
     meters: &Meters,
+    alarms: Option<AlarmCounts>,
 ) -> Result<String> {
     let metrics = Metrics(Registry::new_custom(Some("seamline".to_owned()), None)?);
     metrics.gauge("serving", "Whether it takes devices", *serving)?;
@@ -68,6 +69,7 @@ pub(super) fn render(
     for (name, count) in counters.as_object().into_iter().flatten() {
         metrics.counter(name, &format!("counters.{name} of /status"), count.as_u64().unwrap_or(0))?;
     }
+    alarms.map_or(Ok(()), |alarms| metrics.alarms(&alarms))?;
     meters.register(&metrics.0)?;
     TextEncoder::new().encode_to_string(&metrics.0.gather())
 }
@@ -75,6 +77,20 @@ pub(super) fn render(
 struct Metrics(Registry);
 
 impl Metrics {
+    fn alarms(&self, AlarmCounts { by_kind, as_of }: &AlarmCounts) -> Result<()> {
+        let counts = by_kind.iter().map(|(kind, &count)| (kind, count as f64));
+        self.gauges(
+            ("alarms", "kind"),
+            "The cluster's alarms, as `seamline status alarms` lists them",
+            counts,
+        )?;
+        self.gauge(
+            "audit_age_seconds",
+            "Time since the last whole search for alarms began",
+            as_of.elapsed().as_secs_f64(),
+        )
+    }
+
     fn gauge(&self, name: &str, help: &str, value: impl Into<f64>) -> Result<()> {
         let gauge = prometheus::Gauge::new(name, help)?;
         gauge.set(value.into());

@@ -10,9 +10,10 @@
 mod login;
 mod metrics;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
@@ -25,7 +26,7 @@ pub use login::{Logins, Secrets};
 use seamline_core::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use self::login::Door;
@@ -49,6 +50,17 @@ pub struct Admin {
     pub logins: Logins,
     /// The pages behind the login. They know about apps, which a server does not, so they come from outside.
     pub console: Router,
+    /// What the search for alarms has found, while this server is the one that searches.
+    pub alarms: watch::Receiver<Option<AlarmCounts>>,
+}
+
+/// The whole cluster's alarms, for the metrics.
+#[derive(Debug, Clone)]
+pub struct AlarmCounts {
+    /// Only the kinds that are raised.
+    pub by_kind: BTreeMap<String, u64>,
+    /// When the last search of every scope began, or else the first.
+    pub as_of: Instant,
 }
 
 /// The answer to `GET /status`.
@@ -78,8 +90,9 @@ pub(crate) async fn serve(
 ) {
     let _guard = crate::shell::AbortOnPanic;
     let door = Arc::new(Door::new(server, admin.logins));
-    let figures =
-        Router::new().route("/status", get(status)).route("/metrics", get(scrape).layer(Extension(meters)));
+    let figures = Router::new()
+        .route("/status", get(status))
+        .route("/metrics", get(scrape).layer(Extension((meters, admin.alarms))));
     let entrance = Router::new().route("/login", post(login::log_in)).route("/logout", post(login::log_out));
     let routes = Router::new()
         .route("/healthz", get(health))
@@ -117,8 +130,12 @@ async fn status(State(inbox): State<Inbox>) -> Result<Json<Report>, Failure> {
     report(&inbox).await.map(Json)
 }
 
-async fn scrape(State(inbox): State<Inbox>, Extension(meters): Extension<Meters>) -> Result<String, Failure> {
-    metrics::render(&report(&inbox).await?, &meters).map_err(unavailable)
+async fn scrape(
+    State(inbox): State<Inbox>,
+    Extension((meters, alarms)): Extension<(Meters, watch::Receiver<Option<AlarmCounts>>)>,
+) -> Result<String, Failure> {
+    let alarms = alarms.borrow().clone();
+    metrics::render(&report(&inbox).await?, &meters, alarms).map_err(unavailable)
 }
 
 async fn report(inbox: &Inbox) -> Result<Report, Failure> {

@@ -129,7 +129,8 @@ impl Probe for ThreadProbe {
     }
 }
 
-pub(super) fn thread_cpu() -> Duration {
+/// How much processor time the calling thread has used.
+pub fn thread_cpu() -> Duration {
     clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
 }
 

@@ -78,6 +78,12 @@ impl ScopeSnapshot {
         self.scope
     }
 
+    /// Visits one row, if it is there.
+    pub fn visit_row<T>(&self, key: &str, visit: impl FnOnce(StoredRow) -> Result<T>) -> Result<()> {
+        let Some(value) = self.store.get(&layout::row(self.scope, key))? else { return Ok(()) };
+        visit(StoredRow::parse(&*self.store, self.scope, key.as_bytes(), &value)?).map(drop)
+    }
+
     /// As [`State::scan`].
     pub fn scan(
         &self,

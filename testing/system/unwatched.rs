@@ -1,0 +1,41 @@
+//! The books are audited while only a monitor is looking.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::*;
+
+const RAISED: &str = "seamline_alarms{kind=\"ticket_without_stock\"} 1\n";
+
+async fn metrics(cluster: &Cluster, server: u16) -> String {
+    cluster.get(server, "/metrics").send().await.unwrap().text().await.unwrap()
+}
+
+/// A patrol starts late and rests long, so this outlasts the harness's usual patience.
+async fn until_raised(cluster: &Cluster, server: u16) {
+    let raised = async {
+        while !metrics(cluster, server).await.contains(RAISED) {
+            sleep(Duration::from_millis(500)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), raised).await.expect("the alarm reaches the metrics");
+}
+
+#[tokio::test]
+async fn one_server_counts_an_oversold_item_in_its_metrics_and_another_takes_over_when_it_dies() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let _office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    till.sell("1", &[json!({ "item": "arena", "unlimited": true, "admits": true, "price": 1 })]).await;
+    till.sync().await;
+
+    until_raised(&cluster, 3).await;
+    assert!(metrics(&cluster, 3).await.contains("seamline_audit_age_seconds "));
+    for server in [1, 2] {
+        assert!(!metrics(&cluster, server).await.contains("seamline_audit_age_seconds"));
+    }
+    cluster.kill(3).await;
+    until_raised(&cluster, 2).await;
+}
