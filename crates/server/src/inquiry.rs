@@ -1,6 +1,6 @@
 //! What a console can ask a server. No question changes any row, and each costs about one page of a catch-up.
 //!
-//! Nothing but tills' timings is kept in advance, so a server that nobody is looking at does next to no work for this.
+//! Nothing but tills' timings is kept in advance, so a server does no work for this until it is asked.
 
 use std::ops::ControlFlow;
 
