@@ -10,7 +10,8 @@ use crate::harness::*;
 const RAISED: &str = "seamline_alarms{kind=\"ticket_without_stock\"} 1\n";
 
 async fn metrics(cluster: &Cluster, server: u16) -> String {
-    cluster.get(server, "/metrics").send().await.unwrap().text().await.unwrap()
+    let request = cluster.get(server, "/metrics").bearer_auth(cluster.secret("monitor.token"));
+    request.send().await.unwrap().error_for_status().unwrap().text().await.unwrap()
 }
 
 /// A patrol starts late and rests long, so this outlasts the harness's usual patience.
