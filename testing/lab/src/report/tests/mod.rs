@@ -183,7 +183,7 @@ fn steady_voter(scope: &str, seconds: u64) -> ServerTimings {
         let seams = [json!({ "scope": scope, "condition": "leading", "entries": 100 * second })];
         let (counters, traffic) = (Counters::default(), Traffic::default());
         let status = json!({ "serving": true, "sessions": 0, "seams": seams, "counters": counters, "traffic": traffic });
-        json!({ "at_s": second, "cpu_s": 0, "run": 1, "status": status })
+        json!({ "at_s": second, "cpu_s": 0, "syncs": 0, "written_bytes": 0, "run": 1, "status": status })
     };
     let samples: Vec<_> = (0..=seconds).map(sample).collect();
     let timings =
