@@ -17,10 +17,10 @@ from .crowd import run as crowd
 from .power import devices as power_devices, run as power
 from .store import devices as store_devices, run as store
 from .tickets import run as tickets
-from .upgrade import devices as upgrade_devices, run as upgrade
+from .upgrade import devices as upgrade_devices, migration, run as upgrade
 from .verdict import Verdict, catches_all
 
-SCENARIOS = {"upgrade": upgrade, "tickets": tickets, "store": store, "crowd": crowd, "power": power, "soak": soak}
+SCENARIOS = {"upgrade": upgrade, "tickets": tickets, "store": store, "crowd": crowd, "power": power, "soak": soak, "migration": migration}
 DRIVERS = {"store": store_devices, "power": power_devices, "upgrade": upgrade_devices}
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[2] / "target")).resolve()
 

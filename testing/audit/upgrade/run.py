@@ -7,7 +7,6 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from ..rig.cluster import Cluster
 from ..rig.drivers import Driver
@@ -16,6 +15,7 @@ from ..rig.threads import wait_until
 from ..store.run import HOSTS, SMALL
 from .box_office import SITE, BoxOffice
 from .devices import UPGRADE_FLAG
+from .releases import add_old_binary, old_binary
 
 FAULTS = ["kill_briefly", "kill_hosts", "pause", "empty_disk"]
 OLD_FORMAT, NEW_FORMAT = 33, 34
@@ -26,7 +26,7 @@ SHORT = ["--seconds", "5", "--devices", "3", "--small-logs"]
 
 
 def add_options(parser):
-    parser.add_argument("--old-binary", type=Path, help="by default, the one that scripts/build-old-release makes")
+    add_old_binary(parser)
     parser.add_argument("--seconds", type=int, default=30, help="of each of the five stages between the steps")
     parser.add_argument("--devices", type=int, default=9)
     parser.add_argument("--small-logs", action="store_true")
@@ -171,8 +171,7 @@ def report_times(times, verdict):
 
 
 def run(given, verdict):
-    script = Path(__file__).parents[3] / "scripts/build-old-release"
-    old = given.old_binary or Path(subprocess.run([script], check=True, stdout=subprocess.PIPE, text=True).stdout.strip())
+    old = old_binary(given)
     founding = copy.copy(given)
     hosts, tuning = HOSTS | {SITE: [2, 3, 4]}, SMALL if given.small_logs else {}
     founding.binary = old

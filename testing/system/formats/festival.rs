@@ -131,6 +131,11 @@ async fn a_till_opens_offline_with_its_rights_outbox_and_view_however_often_it_i
         till.stop().await;
     }
     Staff::reopen(&cluster, "till").await.sell("held", &[line("2B", 10)]).await;
+
+    // The old release goes by the number in the header, and its salvage by the one in the schema.
+    let database = fs::read(cluster.path("till/device.db")).unwrap();
+    assert_eq!(database[60..64], 34_u32.to_be_bytes());
+    assert!(!String::from_utf8_lossy(&database).contains("/* format 33 */"));
 }
 
 #[tokio::test]
