@@ -210,13 +210,18 @@ async fn a_retired_right_that_copies_have_scattered_is_written_off_and_blocks_no
 }
 
 #[tokio::test]
-async fn a_right_with_more_runs_than_any_retired_one_had_units_is_refused_and_not_written_off() {
-    let (cluster, raw, sale) = scattered_once_retired(1).await;
+async fn a_use_of_more_units_than_any_retired_right_had_is_refused_and_not_written_off() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    let right = right_to_all(&cluster, &office, &raw, north(), 1).await;
+    raw.upload(&cluster, 1, crate::tampering::hand_back(&right)).await.unwrap();
+    let made_up = format!("{}0", right.grant.right_key());
+    let is_taken = async || raw.upload_at(&cluster, 1, 2, vec![scattered_sale(&made_up, 0, 1)]).await.is_ok();
+    eventually("the right to be retired", is_taken).await;
     for _ in 0..3 {
-        let reason = raw.upload(&cluster, 1, sale.clone()).await.unwrap_err();
-        assert!(reason.contains("too many runs") && !reason.contains("written off"), "{reason}");
+        let reason = raw.upload_at(&cluster, 1, 3, vec![scattered_sale(&made_up, 2, 2)]).await.unwrap_err();
+        assert!(reason.contains("never granted") && !reason.contains("written off"), "{reason}");
     }
-    eventually("the alarm", async || cluster.alarms().await.contains("Scattered Rights")).await;
 }
 
 #[tokio::test]
@@ -269,7 +274,7 @@ async fn a_right_that_a_restore_lost_may_have_been_in_any_number_of_runs() {
     restore(&mut cluster, 3, "old").await;
     found(&mut cluster, &[1, 2, 3]).await;
     for (sequence, sale) in scattered_sales(&right) {
-        raw.upload_at(&cluster, 1, sequence, sale).await.unwrap();
+        raw.upload_at(&cluster, 1, sequence, raw.with_seals(&cluster, sale)).await.unwrap();
     }
 }
 
@@ -404,7 +409,8 @@ async fn a_salvaged_outbox_may_have_sold_from_a_right_that_was_lost_with_a_cut()
     let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
     let right = right_to_all(&cluster, &office, &raw, north(), 1).await;
     let lost = Grant { number: right.grant.number + 1, ..right.grant };
-    let (hello, sale) = (hello(vec![RUN]), vec![vec![scattered_sale(&lost.right_key(), 0, 1)]]);
+    let (hello, sale) =
+        (hello(vec![RUN]), vec![raw.with_seals(&cluster, vec![scattered_sale(&lost.right_key(), 0, 1)])]);
     let reason = upload_after((&cluster, &raw), (&hello, false), 1, sale.clone()).await.unwrap_err();
     assert!(reason.contains("never granted"), "{reason}");
     upload_after((&cluster, &raw), (&hello, true), 1, sale).await.unwrap();
@@ -419,8 +425,9 @@ async fn small_groups_that_rewrite_large_rights_are_paid_for_one_by_one() {
     let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
     let Right { grant, .. } = right_to_all(&cluster, &office, &raw, north(), 1).await;
     let keys = [1, 2, 3, 4, 5].map(|more| Grant { number: grant.number + more, ..grant.clone() }.right_key());
-    let sales =
-        |keys: &[String], first, runs| keys.iter().map(|key| scattered_sale(key, first, runs)).collect();
+    let sales = |keys: &[String], first, runs| {
+        raw.with_seals(&cluster, keys.iter().map(|key| scattered_sale(key, first, runs)).collect())
+    };
     let late = Hello { late_runs: vec![Range { start: 1, end: 2 }], ..hello(vec![RUN]) };
     let upload = async |first, groups| upload_after((&cluster, &raw), (&late, false), first, groups).await;
     for sequence in 1..=4 {

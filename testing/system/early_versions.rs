@@ -48,6 +48,11 @@ async fn upload_late_group(cluster: &Cluster, device: &RawDevice, first: u64, ed
     .await;
 }
 
+/// The same for uses of rights that a lost cut did deliver.
+async fn upload_sealed(cluster: &Cluster, device: &RawDevice, first: u64, edits: Vec<Edit>) {
+    upload_late_group(cluster, device, first, device.with_seals(cluster, edits)).await;
+}
+
 async fn until_alarm(cluster: &Cluster, alarm: &str) {
     eventually(alarm, async || cluster.alarms().await.contains(alarm)).await;
 }
@@ -137,7 +142,7 @@ async fn no_group_is_late_in_a_cluster_that_was_never_restored_without_an_alarm_
     until_alarm(&cluster, "Lost History: raw.").await;
 }
 
-/// No server can tell such a sale from an honest one, whose units must come off sale.
+/// No server can tell a small sale with no seal from that of an honest till of format 33, whose units must come off sale.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn units_spent_on_a_made_up_lost_grant_raise_an_alarm_and_can_be_released() {
     let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
@@ -290,14 +295,14 @@ async fn a_till_that_has_split_the_list_of_units_out_twice_can_be_released() {
         let grant = Grant { scope, item, lender: scope, number, holder, claim, incarnation };
         Edit { scope, key: grant.right_key(), op: Op::Spend(units, Vec::new()) }
     };
-    upload_late(&cluster, &raw, 1, spend(1, (0..UNITS).into())).await;
+    upload_sealed(&cluster, &raw, 1, vec![spend(1, (0..UNITS).into())]).await;
     office.until_stock("north", "cup", json!({ "free": 0 })).await;
     for part in 0..20 {
         let units = (part * UNITS / 20..(part + 1) * UNITS / 20).step_by(2).collect();
-        upload_late(&cluster, &raw, 2 + part, spend(2 + part, units)).await;
+        upload_sealed(&cluster, &raw, 2 + part, vec![spend(2 + part, units)]).await;
     }
     let sales = (0..SALES).map(|sale| spend(100 + sale, (2 * sale + 1..2 * sale + 2).into()));
-    upload_late_group(&cluster, &raw, 22, sales.collect()).await;
+    upload_sealed(&cluster, &raw, 22, sales.collect()).await;
     let all = UNITS + UNITS / 2 + SALES;
     until_alarm(&cluster, &format!("Stock Without Order: raw. It spent {all} units")).await;
 
@@ -327,7 +332,8 @@ async fn a_release_says_so_if_a_waiting_sale_has_kept_units_frozen() {
     for (number, units) in (1..).zip(scattered.chain([(UNITS - 1..UNITS).into()])) {
         let (scope, item, incarnation) = (north(), "cup".into(), Incarnation::FIRST);
         let key = Grant { scope, item, lender: scope, number, holder, claim, incarnation }.right_key();
-        upload_late(&cluster, &raw, number, Edit { scope, key, op: Op::Spend(units, Vec::new()) }).await;
+        upload_sealed(&cluster, &raw, number, vec![Edit { scope, key, op: Op::Spend(units, Vec::new()) }])
+            .await;
     }
     office.until_stock("north", "cup", json!({ "sold": 60_001 })).await;
 

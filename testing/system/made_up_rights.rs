@@ -71,11 +71,10 @@ async fn second_uses_on_trust_make_no_row_large() {
     let thief = RawDevice::join_as(&cluster, north(), "till").await;
     let grant = made_up(&thief, "nothing");
     let (key, runs) = (grant.right_key(), 4 * SCATTER_MAX);
-    upload_as_salvaged(&cluster, &thief, 1, vec![using(&grant, Op::Spend((0..1 << 40).into(), Vec::new()))])
-        .await
-        .unwrap();
+    let sale = vec![using(&grant, Op::Spend((0..1 << 40).into(), Vec::new()))];
+    upload_as_salvaged(&cluster, &thief, 1, thief.with_seals(&cluster, sale)).await.unwrap();
     for sequence in 2..=(MERGE_USED_RUNS_MAX / runs + 2) as u64 {
-        let sale = vec![scattered_sale(&key, sequence << 20, runs)];
+        let sale = thief.with_seals(&cluster, vec![scattered_sale(&key, sequence << 20, runs)]);
         let is_taken = async || upload_as_salvaged(&cluster, &thief, sequence, sale.clone()).await.is_ok();
         eventually("a use to be taken", is_taken).await;
     }

@@ -63,6 +63,7 @@ mod revoking_in_outages;
 mod roles;
 mod safe_roles;
 mod salvage;
+mod sealed_rights;
 mod selling;
 mod shipped_roles;
 mod starting_over;

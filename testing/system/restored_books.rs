@@ -513,9 +513,8 @@ async fn a_late_sale_is_booked_although_its_device_has_too_many_others_waiting()
         let (item, claim) = ("arena".into(), ClaimId(number));
         let grant = Grant { scope: north(), item, lender: north(), number, holder, claim, incarnation };
         let op = Op::Spend((0..seats.len() as u64).into(), seats);
-        raw.upload_at(&cluster, 1, number, vec![Edit { scope: north(), key: grant.right_key(), op }])
-            .await
-            .unwrap();
+        let sale = raw.with_seals(&cluster, vec![Edit { scope: north(), key: grant.right_key(), op }]);
+        raw.upload_at(&cluster, 1, number, sale).await.unwrap();
         office.until(json!({ "op": "fetch", "keys": [grant.right_key()] }), json!({ "rows": [{}] })).await;
         if number < 3 {
             office.until(json!({ "op": "fetch", "prefixes": ["$return/"] }), json!({ "rows": [] })).await;

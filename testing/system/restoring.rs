@@ -392,7 +392,7 @@ async fn a_late_sale_is_only_of_what_its_device_may_sell_and_of_stock_from_befor
         assert!(reason.contains("cannot be edited that way"), "{reason}");
     }
     let edits = vec![sell_out(raw.id, north(), "new", 2), sell_out(raw.id, north(), "old", 3)];
-    raw.upload(&cluster, 1, edits).await.unwrap();
+    raw.upload(&cluster, 1, raw.with_seals(&cluster, edits)).await.unwrap();
     office.until_stock("north", "old", json!({ "sold": 5 })).await;
     office.until_stock("north", "new", json!({ "free": 5 })).await;
     office.until_stock("tour", "shirt", json!({ "frozen": 10 })).await;

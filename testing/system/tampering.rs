@@ -144,7 +144,7 @@ impl Filler {
         let (office, raw) =
             (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
         cluster.move_to(&office, 1).await;
-        let right = right_to_all(&cluster, &office, &raw, north(), 1).await;
+        let right = right_to_all(&cluster, &office, &raw, north(), Self::RUNS as u64).await;
         raw.upload(&cluster, 1, hand_back(&right)).await.unwrap();
         let has_retired = async || {
             !office.fetch(north(), &[&Right::retired_key(raw.id)], &[]).await.unwrap().entries.is_empty()

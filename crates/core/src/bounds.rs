@@ -5,8 +5,8 @@
 
 use crate::Shape;
 use crate::limits::{
-    CLAIMS_MAX, KEY_BYTES_MAX, LOST_EDITIONS_MAX, LOST_SCOPES_MAX, READ_TARGETS_MAX, RUNS_MAX, SHAPES_MAX,
-    SHAPES_NESTED_MAX, UPLOAD_WINDOW_GROUPS,
+    CLAIMS_MAX, KEY_BYTES_MAX, LOST_EDITIONS_MAX, LOST_SCOPES_MAX, READ_TARGETS_MAX, RUNS_MAX,
+    SEALS_ASKED_MAX, SHAPES_MAX, SHAPES_NESTED_MAX, UPLOAD_WINDOW_GROUPS,
 };
 use crate::protocol::{Bookmark, Hello, Read, ToServer};
 
@@ -50,6 +50,10 @@ impl ToServer {
             Self::ReadSettlement(_, key) => check_key(key),
             Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),
             Self::TopUps(top_ups) => at_most(CLAIMS_MAX, "top-ups in a message", top_ups.len()),
+            Self::AskForSeals(keys) => {
+                at_most(SEALS_ASKED_MAX, "rights to be sealed", keys.len())?;
+                keys.iter().try_for_each(|key| check_key(key))
+            }
             Self::Lost(lost) => {
                 at_most(LOST_EDITIONS_MAX, "lost editions", lost.editions.len())?;
                 at_most(LOST_SCOPES_MAX, "lost scopes", lost.scopes.len())

@@ -4,6 +4,8 @@
 //! the lender word. The units then go on a closed loan, as after a [restore](super::frozen). One that has been lent again
 //! is on both loans, which raises the alarm and recalls it.
 //!
+//! A sale that no seal proves may be made up, so it takes no unit that may be held firmly.
+//!
 //! A site may have lost the deal too. So it passes on to the item's keeper what it does not have, and refunds likewise.
 //!
 //! A refund can come before the word of its sale. A seam cannot tell that from a repeated refund of a grant that it has
@@ -103,6 +105,19 @@ impl Draft<'_> {
         kept
     }
 
+    /// At least those of an item's units that a till holds for a customer. Listing one as out twice would recall it.
+    fn maybe_held_firmly(&mut self, name: &str) -> Units {
+        let Some(item) = self.item(name) else { return Units::default() };
+        let kept = if item.seated {
+            &(&item.open.seats - &item.idle.seats) - &item.recalled.seats
+        } else if item.open.count > item.idle.count + item.recalled.count {
+            Units::from(0..item.next_unit)
+        } else {
+            Units::default()
+        };
+        &kept | &item.deal.away()
+    }
+
     pub(super) fn take_sale_on_lost_grant(&mut self, word @ Return { grant, .. }: &Return) {
         let name = &self.name_of(grant);
         let unlent = self.item(name).map(|item| &item.free | &item.frozen);
@@ -129,6 +144,8 @@ impl Draft<'_> {
             Some(unlent) => (sold & &unlent, &(sold - &unlent) & &loan.units_at(&self.units_out(name))),
             None => Default::default(),
         };
+        let twice =
+            if word.is_unproven() { &twice - &loan.units_at(&self.maybe_held_firmly(name)) } else { twice };
         let booked = &taken | &twice;
         if !booked.is_empty() {
             // A sale may be made up, and can split a set as finely as a return can.

@@ -5,6 +5,7 @@ mod cluster;
 pub mod handheld;
 mod network;
 mod raw;
+mod seals;
 mod shop;
 mod staff;
 mod tills;

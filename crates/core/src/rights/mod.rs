@@ -27,6 +27,7 @@
 //! | `$released/$right/<grant>` | the holder | a server | the [`crate::Usage`] that it has made for a lost device, on an operator's word |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
+//! | `$sealed/<device>` | the holder | a server | a count, above zero once it has sold on a link that has [seals](SealedRight) |
 //! | `$notice/<item> <scope>/<sequence>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
 //! | `$stocked/<device>/<request>`, `$stocked/key/<hash>` | the items | the seam | the [`StockOutcome`] of that request, or under that idempotency key |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
@@ -42,6 +43,7 @@ mod pages;
 mod parties;
 mod right;
 mod scatter;
+mod seal;
 mod slice;
 mod stock;
 mod top_up;
@@ -59,6 +61,7 @@ pub use right::{
     SeatPrint, Spend, TRUSTED_PREFIX,
 };
 pub use scatter::Scatter;
+pub use seal::{Seal, SealedRight, ShownSeals};
 pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
 pub use stock::{StockChange, StockError, StockOutcome, StockRequest, Supply};
 pub use top_up::{Demand, Level, TopUp, Trim};

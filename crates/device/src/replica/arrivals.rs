@@ -122,6 +122,8 @@ fn follows_cuts(message: &ToDevice) -> bool {
         | ToDevice::Welcome
         | ToDevice::Heartbeat
         | ToDevice::Pong
+        | ToDevice::Seals(_)
+        | ToDevice::SealedRights(_)
         | ToDevice::Credit(_)
         | ToDevice::Receipt(_)
         | ToDevice::Marks(_)

@@ -58,6 +58,10 @@ impl Restores {
         outbox.last_of_runs(|run| self.late_runs.contains(&run))
     }
 
+    pub fn late_runs(&self) -> &[RunId] {
+        &self.late_runs
+    }
+
     /// The sequence numbers of the late groups, for each late run that a greeting names.
     pub fn late_groups(&self, outbox: &Outbox, named: &NamedRuns) -> Vec<Range<u64>> {
         let sequences = outbox.sequences().skip(named.skipped).take(named.runs.len());

@@ -14,6 +14,7 @@ mod pending;
 mod restore;
 mod rights;
 mod salvage;
+mod seals;
 mod shown;
 mod starting_over;
 mod stock;

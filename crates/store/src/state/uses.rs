@@ -22,7 +22,7 @@
 
 use seamline_core::rights::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return, Right};
 use seamline_core::{
-    Dot, Edit, Group, Incarnation, Op, Row, Scope, Units, Usage, WriterId, codec, fail_point,
+    Dot, Edit, FingerprintKey, Group, Incarnation, Op, Row, Scope, Units, Usage, WriterId, codec, fail_point,
 };
 
 use super::{State, StoredRow, late, layout};
@@ -99,15 +99,40 @@ pub fn with_late_sales(edits: Vec<Edit>, incarnation: Incarnation) -> Vec<Edit> 
     told
 }
 
+/// Why a server lacks a right that a device has used.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Absence {
+    /// All its units had come back, so this is a second use.
+    Retired,
+    /// It was lost, as a seal or an operator says.
+    Lost,
+    /// The device says that it was lost, and has no seal for it.
+    Unproven,
+}
+
 impl State {
+    /// The secret of the cluster's servers, which also seals rights.
+    pub fn fingerprint_key(&self) -> FingerprintKey {
+        self.fingerprint_key
+    }
+
+    /// The same as [`Self::after_word_of_absent_rights`], for a group that an operator has accepted. Its rights count as lost
+    /// if it is late, or if it `is_salvaged`, since its device may then have forgotten its last cut.
+    pub fn after_word_of_lost_grants(&self, group: Group, is_salvaged: bool) -> Result<Vec<Group>> {
+        let absence = if is_salvaged || late::is_late(&group) { Absence::Lost } else { Absence::Retired };
+        self.after_word_of_absent_rights(group, |_| absence)
+    }
+
     /// A group for the lane, after a note of each of its uses whose right is not here, and word of those whose right was lost
-    /// with a cut. That may be so if the group is late, or if it is new and `is_salvaged`, since its device may then have
-    /// forgotten its last cut.
+    /// with a cut. `absence_of` says which those are, by their keys.
     ///
     /// The dot of a word or a note comes of what it says, so it is merged once, however many servers send it.
-    pub fn after_word_of_lost_grants(&self, group: Group, is_salvaged: bool) -> Result<Vec<Group>> {
-        let is_salvaged = is_salvaged && !fail_point!("salvaged-sale-stays-on-sale");
-        let (mut groups, is_on_trust) = (Vec::new(), is_salvaged || late::is_late(&group));
+    pub fn after_word_of_absent_rights(
+        &self,
+        group: Group,
+        absence_of: impl Fn(&str) -> Absence,
+    ) -> Result<Vec<Group>> {
+        let mut groups = Vec::new();
         let dot = |kind, said: Vec<u8>| Dot { writer: group.dot.writer.derive(kind, &said), sequence: 1 };
         for Edit { key, op, .. } in &group.edits {
             let (Op::Spend(units, _) | Op::HandBack(units)) = op else { continue };
@@ -120,13 +145,15 @@ impl State {
                 Group { dot, home: group.home, edits: vec![note] }
             };
             groups.push(note(late_uses_key(key)));
-            if let Some(grant) =
-                Grant::of_right_key(key).filter(|it| is_on_trust && !it.is_from_before(self.incarnation))
+            let absence = absence_of(key);
+            if let Some(grant) = Grant::of_right_key(key)
+                .filter(|it| absence != Absence::Retired && !it.is_from_before(self.incarnation))
             {
                 if let Op::Spend(_, seats) = op
                     && !fail_point!("lost-grant-stays-on-sale")
                 {
                     let word = Return::late_sale(grant, units.clone()).of_seats(seats);
+                    let word = Return { closes: absence == Absence::Unproven, ..word };
                     let dot = dot("sale", codec::encode(&word));
                     groups.push(Group { dot, home: word.grant.lender, edits: vec![word.edit()] });
                 }

@@ -10,7 +10,8 @@ use seamline_cluster::{Current, Ruling};
 use seamline_core::protocol::{Bar, Goodbye};
 use seamline_core::rights::Enrolment;
 use seamline_core::{
-    Edit, EditionId, Forbidden, Identity, Issuance, Moment, Negotiated, Op, SealedEdition, key,
+    Edit, EditionId, Forbidden, Format, Identity, Incarnation, Issuance, Moment, Negotiated, Op,
+    SealedEdition, key,
 };
 use seamline_store::disk;
 
@@ -139,6 +140,16 @@ impl Entitlement {
         let Issuance { edition, next_edition, .. } = self.presented.issuance;
         editions.retain(|it| it.role == identity.role && (it.id == edition || it.id >= next_edition));
         self.lost_editions = editions;
+    }
+
+    /// Whether the device's rights come with seals on this link.
+    pub fn has_seals(&self) -> bool {
+        self.presented.link.agreed >= Format::V34
+    }
+
+    /// The incarnation of the cluster in which the device enrolled.
+    pub fn enrolled_in(&self) -> Incarnation {
+        self.presented.issuance.next_edition.incarnation
     }
 
     pub fn lost_editions(&self) -> &[SealedEdition] {

@@ -10,7 +10,7 @@ use seamline_store::disk::Result;
 use seamline_store::{State, write_off};
 
 /// A right that is not here may be made up, so its row gets no more room than one copy of a library can use.
-pub(crate) const ABSENT_RUNS_MAX: usize = GRANT_RUNS_MAX + SCATTER_MAX;
+const ABSENT_RUNS_MAX: usize = GRANT_RUNS_MAX + SCATTER_MAX;
 
 /// Counts the runs of used units in the rights of one group.
 #[derive(Default)]

@@ -84,6 +84,7 @@ impl Cost {
                 Self::of_time(time.sum()) + Self::of_bytes(codec::encoded_len(request))
             }
             ToServer::ReadSettlement(_, key) => Self::of_time(LOOKUP_NS) + Self::of_bytes(key.len()),
+            ToServer::AskForSeals(keys) => Self::of_time(keys.len() * LOOKUP_NS),
             ToServer::Lost(lost) => Self::of_bytes(codec::encoded_len(lost)),
             ToServer::Past(_) | ToServer::IsBackedUp(_) => Self::of_time(LOOKUP_NS),
             ToServer::Timings(_) => Self::of_time(TIMINGS_NS),

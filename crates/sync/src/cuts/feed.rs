@@ -6,7 +6,7 @@ use std::time::Duration;
 use seamline_cluster::{Current, SessionId, TICK_INTERVAL, Wait};
 use seamline_core::limits::HEARTBEAT_INTERVAL;
 use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
-use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point, invariant};
+use seamline_core::{DeviceId, Dot, Moment, Position, Scope, WriterId, codec, fail_point, invariant};
 use seamline_store::disk::Result;
 
 use super::follower::{Age, Follower, Next};
@@ -15,6 +15,7 @@ use super::page::Budget;
 use super::watches::Watches;
 use super::window::Window;
 use crate::outbox::Outbox;
+use crate::sessions::seals::seals_for;
 
 /// One step can change far more than a page, in each of several shapes. Past this much, a cut's rows are staged first,
 /// a shape at a time, so that every message fits a frame.
@@ -23,6 +24,8 @@ const CUT_BYTES_MAX: usize = 4 << 20;
 pub(super) struct Feed {
     session: SessionId,
     pub home: Scope,
+    /// The device, if its link has seals.
+    pub sealed_for: Option<DeviceId>,
     pub followers: BTreeMap<ShapeId, Follower>,
     /// The device's runs, and those of their marks that it has not been told.
     pub writers: Vec<WriterId>,
@@ -70,6 +73,7 @@ impl Feed {
         Self {
             session,
             home,
+            sealed_for: None,
             followers: BTreeMap::new(),
             writers,
             marks: BTreeMap::new(),
@@ -208,9 +212,22 @@ impl Feed {
         Ok(0)
     }
 
+    fn send_seals<'a>(
+        &self,
+        rows: impl Iterator<Item = &'a KeyedRow>,
+        cut: Position,
+        current: &Current,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(seals) = self.sealed_for.and_then(|device| seals_for(rows, (device, cut), current)) {
+            outbox.tell_device(self.session, seals);
+        }
+    }
+
     fn send_stage(&mut self, stage: Stage, current: &Current, outbox: &mut Outbox) {
         self.window.on_sent(current.now);
         outbox.counts.rows_sent += stage.rows.len() as u64;
+        self.send_seals(stage.rows.iter(), stage.progress.latest, current, outbox);
         outbox.tell_device(self.session, ToDevice::Stage(stage));
     }
 
@@ -253,6 +270,7 @@ impl Feed {
         self.window.on_sent(current.now);
         self.cut_at = current.now;
         self.is_owed = false;
+        self.send_seals(cut.shapes.iter().flat_map(|(_, rows)| rows), cut.bookmark.position, current, outbox);
         outbox.tell_device(self.session, ToDevice::Cut(cut));
         self.after_cut.drain(..).for_each(|answer| outbox.tell_device(self.session, answer));
     }

@@ -5,8 +5,8 @@ use seamline_core::limits::MERGE_USED_RUNS_MAX;
 use seamline_core::protocol::Upload;
 use seamline_core::rights::{ClaimId, Grant, Right};
 use seamline_core::{
-    Dot, Edit, Group, HolderId, Identity, LaneId, LifeId, Moment, Op, Position, RunId, ServerId, Units,
-    WriterId, codec,
+    Dot, Edit, Group, HolderId, Identity, LaneId, LifeId, Moment, Op, Permissions, Position, RunId, ServerId,
+    Units, WriterId, codec,
 };
 use seamline_log::ParcelNumber;
 use seamline_store::storage::Database;
@@ -38,7 +38,7 @@ impl Home {
         let mut state = State::open(Box::new(Database::open(directory.path()).unwrap()), 1).unwrap();
         state.start_scope(till.home, Readiness::Replaying(Frontier::default())).unwrap();
         state.replay(till.home, Vec::new(), Frontier::default()).unwrap();
-        let retired = Edit { scope: till.home, key: Right::retired_key(till.device), op: Op::Add(1) };
+        let retired = Edit { scope: till.home, key: Right::retired_key(till.device), op: Op::Add(1 << 20) };
         let mut home = Self { till, cluster_map, state, _directory: directory };
         home.write(vec![retired]);
         home
@@ -152,12 +152,16 @@ fn quarantine_reads_a_groups_large_rights_over_several_turns_and_then_gives_one_
     assert_eq!(outbox.actions.len(), 1);
 }
 
-/// What is left of keyed-3. Each host lets in one such group before it has charged the device.
+/// Each host lets in one such group before it has charged the device, so it must not get to fill rights that it has made up.
 #[test]
-#[should_panic(expected = "one step rewrites them all")]
 fn no_step_rewrites_more_than_one_group_may_although_its_device_uploads_to_every_host() {
     let mut home = Home::new();
-    (1..=3 * RIGHTS).for_each(|number| home.write(vec![home.sale(number, filling())]));
+    let limited = Permissions { units_max: Some(50_000), ..Permissions::default() };
+    home.cluster_map.placement.topology.roles.define(home.till.role, limited).unwrap();
+    for number in 1..=3 * RIGHTS {
+        let taken = home.admit(RunId(100 + number), vec![vec![home.sale(number, filling())]]);
+        home.merge(taken);
+    }
     let at_each_host = (0..3).flat_map(|host| {
         let uses = (1..=RIGHTS).map(|it| home.sale(host * RIGHTS + it, Units::from(1..2)));
         home.admit(RunId(host), vec![uses.collect()])

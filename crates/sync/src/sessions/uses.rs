@@ -3,9 +3,7 @@
 //! A device may use only units that were granted to it. Its rights came in a cut that this server's includes. Using
 //! them *twice* is not refused: both sales have been made, so both are kept, and an alarm is raised.
 //!
-//! A right that is gone cannot be told from one that never existed, without a row for every right there ever was. So a
-//! device that may have had one can make one up. That only raises the alarm against itself, and the row that holds the
-//! alarm is kept as small as any right's.
+//! A right that is not here is judged in [`super::absent_rights`]. Whether it is here or not, its row must stay small.
 //!
 //! A library [counts](Scatter) how small, but only on the uses that it knows of. Another copy of the device may have made
 //! more. So a row that passes the library's limit only raises an alarm. One that would take too long to merge is
@@ -15,15 +13,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::Current;
 use seamline_core::limits::MERGE_USED_RUNS_MAX;
-use seamline_core::rights::{Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right, Scatter};
-use seamline_core::{
-    Edit, Identity, InvalidGroup, Op, Permit, Row, SealedEdition, Units, Usage, codec, fail_point,
-};
-use seamline_store::disk::{Result as DiskResult, Volume};
-use seamline_store::may_be_lost;
+use seamline_core::rights::{GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right, Scatter};
+use seamline_core::{Edit, Identity, InvalidGroup, Op, Row, Units, Usage, codec};
+use seamline_store::disk::Volume;
+use seamline_store::{Absence, may_be_lost};
 
 use super::Trouble;
-use crate::access::{ABSENT_RUNS_MAX, Rewrite, was_released};
+use super::absent_rights::{Claimant, check_prints, never_granted};
+use crate::access::{Rewrite, was_released};
 use crate::outbox::Outbox;
 
 /// A run of units in a right costs as much to merge as reading this many bytes.
@@ -48,12 +45,23 @@ pub(super) struct Uses {
     paused: Option<(Vec<Edit>, Check)>,
 }
 
+/// How the check of a group has ended, short of its rejection.
+pub(super) enum Checked {
+    /// With why each of its rights that is not here is absent, by key.
+    Passed(BTreeMap<String, Absence>),
+    /// It must be called again, in another turn.
+    Paused,
+    /// The group must go into quarantine, and be checked for that.
+    Doubted,
+}
+
 /// The check of one group. It counts the runs of units in its rights, for each limit.
 #[derive(Default)]
 struct Check {
     /// How many edits have passed, and the rights that they use.
     edits: usize,
     used: BTreeSet<String>,
+    absent: BTreeMap<String, Absence>,
     granted: GrantedRuns,
     /// Those that the group itself names. Its library has counted at least these.
     named: Scatter,
@@ -77,18 +85,17 @@ impl Uses {
         self.coming.retain(|_, (_, last)| *last > self.received);
     }
 
-    /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged. The device comes with
-    /// the lost editions of its role that it has shown. Returns false if it must be called again, in another turn.
+    /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged.
     pub fn check(
         &mut self,
         edits: &[Edit],
         is_late: bool,
-        holder @ (Identity { device, name, .. }, _): (&Identity, &[SealedEdition]),
+        claimant: &mut Claimant,
         current: &Current,
         outbox: &mut Outbox,
-    ) -> Result<bool, Trouble> {
-        let was_overscattered = self.is_overscattered;
-        let verdict = self.check_each(edits, is_late, holder, current);
+    ) -> Result<Checked, Trouble> {
+        let (was_overscattered, Identity { device, name, .. }) = (self.is_overscattered, claimant.identity);
+        let verdict = self.check_each(edits, is_late, claimant, current);
         if self.is_overscattered && !was_overscattered {
             tracing::error!(%device, name, "alarm: this device's rights are too scattered for one copy");
             outbox.counts.overscattered_sessions += 1;
@@ -96,15 +103,29 @@ impl Uses {
         verdict
     }
 
-    /// Counts what merging a group from quarantine will rewrite. The rest of its check was made there.
-    pub fn note_kept(&mut self, edits: &[Edit], current: &Current) -> Result<(), Trouble> {
-        let mut rewritten = Rewrite::default();
+    /// Judges the absent rights of a group from quarantine, and counts what merging it will rewrite. The rest of its check
+    /// was made there.
+    pub fn check_kept(
+        &mut self,
+        edits: &[Edit],
+        claimant: &mut Claimant,
+        current: &Current,
+    ) -> Result<Checked, Trouble> {
+        let (mut rewritten, mut absent) = (Rewrite::default(), BTreeMap::new());
         for edit @ Edit { scope, key, op } in edits {
             let (Op::Spend(units, _) | Op::HandBack(units)) = op else { continue };
             let row = self.with_coming(key, current.state.row(*scope, key)?);
+            if row.value().is_none() {
+                // The group has had its receipt, so one that would be rejected now stays where it is.
+                match claimant.judge(edit, units, current) {
+                    Ok(Some(absence)) => absent.insert(key.clone(), absence),
+                    Ok(None) | Err(Trouble::Rejected(_)) => return Ok(Checked::Doubted),
+                    Err(trouble) => return Err(trouble),
+                };
+            }
             self.note_coming((edit, units), row, &mut rewritten, current)?;
         }
-        Ok(())
+        Ok(Checked::Passed(absent))
     }
 
     /// A right's row, as it will be once this session's uses so far are merged.
@@ -144,15 +165,15 @@ impl Uses {
         &mut self,
         edits: &[Edit],
         is_late: bool,
-        holder: (&Identity, &[SealedEdition]),
+        claimant: &mut Claimant,
         current: &Current,
-    ) -> Result<bool, Trouble> {
+    ) -> Result<Checked, Trouble> {
         let paused = self.paused.take().filter(|(paused, _)| self.is_in_custody && paused == edits);
         let mut check = paused.map(|(_, check)| Check { read: 0, ..check }).unwrap_or_default();
         while let Some(edit @ Edit { key, op, .. }) = edits.get(check.edits) {
             if check.read > MERGE_USED_RUNS_MAX {
                 self.paused = Some((edits.to_vec(), check));
-                return Ok(false);
+                return Ok(Checked::Paused);
             }
             check.edits += 1;
             match op {
@@ -163,7 +184,9 @@ impl Uses {
                     return Err(format!("a use of {key} names no units").into());
                 }
                 Op::Spend(units, _) | Op::HandBack(units) => {
-                    let granted_runs = self.check_use((edit, units), is_late, &mut check, holder, current)?;
+                    let granted_runs =
+                        self.check_use((edit, units), is_late, &mut check, claimant, current)?;
+                    let Some(granted_runs) = granted_runs else { return Ok(Checked::Doubted) };
                     check.granted = check.granted.with(granted_runs);
                     if !check.granted.fit_a_group() {
                         return Err(InvalidGroup::RightsTooScattered.to_string().into());
@@ -178,39 +201,50 @@ impl Uses {
                 _ => {}
             }
         }
-        Ok(true)
+        Ok(Checked::Passed(check.absent))
     }
 
-    /// Returns how many runs of units the right was granted in.
+    /// Returns how many runs of units the right was granted in, unless the use is doubted.
     fn check_use(
         &mut self,
-        using @ (Edit { key, .. }, units): (&Edit, &Units),
+        using @ (edit @ Edit { key, .. }, units): (&Edit, &Units),
         is_late: bool,
         check: &mut Check,
-        holder @ (identity, _): (&Identity, &[SealedEdition]),
+        claimant: &mut Claimant,
         current: &Current,
-    ) -> Result<usize, Trouble> {
+    ) -> Result<Option<usize>, Trouble> {
+        let (identity, is_from_before) = (claimant.identity, may_be_lost(key, current.topology.incarnation));
         let row = current.state.row(identity.home, key)?;
         let right = row.value().map(|value| codec::decode::<Right>(value));
         let right = right.transpose().map_err(Volume::State.damaged())?;
         let (granted_runs, allowed_runs) = match &right {
             Some(right) if right.device == identity.device && units.is_subset(&right.units) => {
+                // The lender is told of each sale on a right from before a restore.
+                if is_from_before {
+                    check_prints(edit, || right.prints(units))?;
+                }
                 (right.units.ranges().len(), right.allowed_runs())
             }
-            None if may_be_gone(key, is_late || self.is_salvaged, holder, current)? => (1, 1),
-            _ => return Err(format!("these units of {key} were never granted to this device").into()),
+            Some(_) => return Err(never_granted(key)),
+            None => {
+                match claimant.judge(edit, units, current)? {
+                    Some(absence) => drop(check.absent.insert(key.clone(), absence)),
+                    None if !self.is_in_custody => return Ok(None),
+                    None => {}
+                }
+                (1, 1)
+            }
         };
         let has_hand_back = row.usage.as_ref().is_some_and(|usage| !usage.handed_back.is_empty());
         // The row is not what the device knows if some of its uses are lost or kept apart, or an operator has made one.
         let is_in_doubt = self.is_in_custody
             || is_late
             || (self.is_salvaged && right.is_none())
-            || may_be_lost(key, current.topology.incarnation)
+            || is_from_before
             || ((right.is_none() || has_hand_back) && was_released(identity, current.state)?);
         current.state.meter.count(0, granted_runs * RUN_BYTES);
         let allowed_runs = (!is_in_doubt).then_some(allowed_runs);
         // A right that another copy has had retired may have been granted in any number of runs.
-        let is_absent = right.is_none();
         let named = check.named.add(key, right.and(allowed_runs), &Usage::default(), units);
         named.map_err(|error| error.to_string())?;
         let (row, unused) = (self.with_coming(key, row), Usage::default());
@@ -220,49 +254,10 @@ impl Uses {
             check.read += usage.runs();
         } else {
             self.is_overscattered |= check.known.add(key, allowed_runs, usage, units).is_err();
-            if is_absent && !is_in_doubt && is_surely_made_up(usage, identity, current)? {
-                return Err(InvalidGroup::UsesTooScattered(key.clone()).to_string().into());
-            }
             self.note_coming(using, row, &mut check.rewritten, current)?;
         }
-        Ok(granted_runs)
+        Ok(Some(granted_runs))
     }
-}
-
-/// Whether a device can have had a right under this key, which has since been retired, or lost by a restore or with a cut.
-///
-/// No server can check a sale on a lost right, which takes its units off sale. But it can hold the device to its own
-/// name, and to items that it could sell out anyway.
-fn may_be_gone(
-    key: &str,
-    is_late: bool,
-    (identity, lost): (&Identity, &[SealedEdition]),
-    current: &Current,
-) -> DiskResult<bool> {
-    let topology = current.topology;
-    let is_known =
-        |grant: &Grant| [grant.lender, grant.scope].iter().all(|it| topology.scopes.contains_key(it));
-    let grant = Grant::of_right_key(key).filter(is_known);
-    let Some(grant) = grant.filter(|_| key.starts_with(&Right::prefix_of_device(identity.device))) else {
-        return Ok(false);
-    };
-    if is_late || may_be_lost(key, topology.incarnation) {
-        let permit = |permissions| Permit { permissions, ..topology.permit(identity) };
-        let mut editions =
-            topology.roles.editions(identity.role).iter().chain(lost.iter().map(|it| &it.permissions));
-        return Ok(editions.any(|permissions| permit(permissions).may_sell(grant.scope, &grant.item)));
-    }
-    Ok(!fail_point!("use-of-retired-right-rejected")
-        && current.state.row(identity.home, &Right::retired_key(identity.device))?.count > 0)
-}
-
-/// Whether a row that is due to be written off has more runs than any of its device's retired rights had units. A write-off is
-/// for what honest copies can do, and no number of them can do that.
-fn is_surely_made_up(usage: &Usage, identity: &Identity, current: &Current) -> DiskResult<bool> {
-    let runs = [&usage.spent, &usage.handed_back, &usage.twice].map(|units| units.ranges().len());
-    let runs = runs.into_iter().max().unwrap_or(0);
-    Ok(runs > ABSENT_RUNS_MAX
-        && current.state.row(identity.home, &Right::retired_key(identity.device))?.count < runs as i64)
 }
 
 /// Every return is work for a seam, so it must come with a use.

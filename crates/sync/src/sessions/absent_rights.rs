@@ -1,0 +1,173 @@
+//! What a server makes of a use of a right that it does not have. The right may be retired, lost, or made up.
+//!
+//! | the use comes with | the server |
+//! | --- | --- |
+//! | a true [seal](SealedRight), from a cut that is lost | has the lender book the sale |
+//! | a true seal, from a cut that the server has | takes it for a second use, within the device's [allowance](Allowances). No seam hears of it. |
+//! | no seal, and the device can have had no such right | rejects it |
+//! | no seal, within the allowance | merges it. If the right may be lost, the lender books a sale as [unproven](Absence::Unproven). |
+//! | either of those, beyond the allowance | puts the group into quarantine, with all that follow it. No seam hears of it. |
+//!
+//! The allowance is for copies of a device, and for format 33, which has no seals. It gives a thief no more stock than one claim would.
+//! A device that has once sold on a link with seals is [noted](note_of_seals), and gets no stock that way again, whatever it speaks.
+
+use std::collections::BTreeMap;
+
+use seamline_cluster::Current;
+use seamline_core::limits::SEATS_MAX;
+use seamline_core::rights::{Grant, Right, SealedRight, SeatPrint, ShownSeals};
+use seamline_core::{DeviceId, Dot, Edit, Group, Identity, Op, Permit, Units, WriterId, codec, fail_point};
+use seamline_store::Absence;
+use seamline_store::disk::Result as DiskResult;
+
+use super::Trouble;
+use crate::access::Entitlement;
+
+/// The allowance of a role that may hold any number of units: the largest seat map.
+const UNLIMITED_ROLES_UNITS: u64 = SEATS_MAX as u64;
+
+/// How much each device has used at this server, since it started, of rights that the server lacks and no seal shows to be lost.
+/// That may come to as much as the device's role lets it hold, which is about what its outbox can have sold.
+#[derive(Default)]
+pub(super) struct Allowances(BTreeMap<DeviceId, u64>);
+
+/// What one session has to show for its rights.
+pub(super) struct Claimant<'a> {
+    pub identity: &'a Identity,
+    pub entitlement: &'a Entitlement,
+    pub seals: &'a ShownSeals<SealedRight>,
+    /// Whether the device may have seen a cut that is lost: its group is late, or it has been salvaged.
+    pub may_have_lost_cut: bool,
+    /// None if the group goes into quarantine anyway.
+    pub allowances: Option<&'a mut Allowances>,
+}
+
+/// Takes the seals off an uploaded group, and remembers the true ones.
+pub(super) fn take_seals(
+    edits: &mut Vec<Edit>,
+    device: DeviceId,
+    seals: &mut ShownSeals<SealedRight>,
+    current: &Current,
+) {
+    let shown = SealedRight::take_from(edits);
+    if !shown.is_empty() {
+        seals.forget_oldest();
+    }
+    for right in shown {
+        if right.is_true(device, current.state.fingerprint_key()) {
+            seals.add(right.key.clone(), right);
+        }
+    }
+}
+
+/// The group that notes a device as one that has seals, unless its home knows that. It goes with a sale that is on time, so
+/// whatever loses a later right of the device's and spares this note has spared all the earlier ones too.
+pub(super) fn note_of_seals(identity: &Identity, current: &Current) -> DiskResult<Option<Group>> {
+    let Identity { device, home, .. } = *identity;
+    let dot =
+        Dot { writer: WriterId::of_seam(home).derive("has seals", &codec::encode(&device)), sequence: 1 };
+    let edits = vec![Edit { scope: home, key: sealed_key(device), op: Op::Add(1) }];
+    Ok((!has_had_seals(identity, current)?).then_some(Group { dot, home, edits }))
+}
+
+fn has_had_seals(identity: &Identity, current: &Current) -> DiskResult<bool> {
+    Ok(current.state.row(identity.home, &sealed_key(identity.device))?.count > 0)
+}
+
+fn sealed_key(device: DeviceId) -> String {
+    format!("$sealed/{device}")
+}
+
+/// Checks that a sale names the seats of its own right, if it names any. A lender books a late sale by those alone.
+pub(super) fn check_prints(edit: &Edit, granted: impl FnOnce() -> Vec<SeatPrint>) -> Result<(), Trouble> {
+    match &edit.op {
+        Op::Spend(_, prints) if !prints.is_empty() && *prints != granted() => Err(never_granted(&edit.key)),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn never_granted(key: &str) -> Trouble {
+    format!("these units of {key} were never granted to this device").into()
+}
+
+impl Claimant<'_> {
+    /// Judges a use of a right that is not here. Returns none if only an operator can.
+    pub fn judge(
+        &mut self,
+        edit: &Edit,
+        units: &Units,
+        current: &Current,
+    ) -> Result<Option<Absence>, Trouble> {
+        let grant = self.own_grant(&edit.key, current).ok_or_else(|| never_granted(&edit.key))?;
+        let is_from_before = grant.is_from_before(current.topology.incarnation);
+        let mut may_be_lost = is_from_before || self.may_have_lost_cut;
+        if let Some(right) = self.seals.get(&edit.key).filter(|right| units.is_subset(&right.units)) {
+            check_prints(edit, || right.prints(units))?;
+            may_be_lost &=
+                !(current.state.includes(right.cut) && self.may_have_retired(&right.units, current)?);
+            if may_be_lost {
+                return Ok(Some(Absence::Lost));
+            }
+        }
+        let is_possible = if may_be_lost {
+            self.could_ever_sell(&grant, current)
+        } else {
+            self.may_have_retired(units, current)?
+        };
+        if !is_possible {
+            return Err(never_granted(&edit.key));
+        }
+        let takes_stock = may_be_lost && matches!(edit.op, Op::Spend(..));
+        if takes_stock && (!self.could_claim(&grant, current) || has_had_seals(self.identity, current)?) {
+            return Ok(None);
+        }
+        let permit = current.topology.permit(self.identity);
+        let allowance = permit.permissions.units_max;
+        let is_allowed = if takes_stock {
+            self.pay(units.len(), allowance)
+        } else {
+            // Such a use only takes room in its right's rows, as a role with no limit can with true rights.
+            (allowance.is_none() && permit.may_sell(grant.scope, &grant.item))
+                || self.pay(units.ranges().len() as u64, allowance)
+        };
+        Ok(is_allowed.then_some(if may_be_lost { Absence::Unproven } else { Absence::Retired }))
+    }
+
+    fn own_grant(&self, key: &str, current: &Current) -> Option<Grant> {
+        let is_known = |grant: &Grant| {
+            [grant.lender, grant.scope].iter().all(|scope| current.topology.scopes.contains_key(scope))
+        };
+        let is_own = key.starts_with(&Right::prefix_of_device(self.identity.device));
+        Grant::of_right_key(key).filter(|grant| is_own && is_known(grant))
+    }
+
+    /// Whether any right of the device's that has been retired had so many units.
+    fn may_have_retired(&self, units: &Units, current: &Current) -> DiskResult<bool> {
+        let largest = current.state.row(self.identity.home, &Right::retired_key(self.identity.device))?.count;
+        let least = u32::try_from(units.len()).unwrap_or(u32::MAX);
+        Ok(largest >= least.into() && !fail_point!("use-of-retired-right-rejected"))
+    }
+
+    fn could_ever_sell(&self, grant: &Grant, current: &Current) -> bool {
+        let (topology, lost) = (current.topology, self.entitlement.lost_editions());
+        let permit = |permissions| Permit { permissions, ..topology.permit(self.identity) };
+        let mut editions =
+            topology.roles.editions(self.identity.role).iter().chain(lost.iter().map(|it| &it.permissions));
+        editions.any(|permissions| permit(permissions).may_sell(grant.scope, &grant.item))
+    }
+
+    /// Whether the device may claim the grant's item now, and was enrolled when the grant was made.
+    fn could_claim(&self, grant: &Grant, current: &Current) -> bool {
+        self.entitlement.bar.is_none()
+            && self.entitlement.enrolled_in() <= grant.incarnation
+            && current.topology.permit(self.identity).may_sell(grant.scope, &grant.item)
+    }
+
+    fn pay(&mut self, cost: u64, allowance: Option<u64>) -> bool {
+        let Some(Allowances(used)) = &mut self.allowances else { return false };
+        let used = used.entry(self.identity.device).or_default();
+        let fits = used.saturating_add(cost) <= allowance.unwrap_or(UNLIMITED_ROLES_UNITS);
+        *used += if fits { cost } else { 0 };
+        fits
+    }
+}
