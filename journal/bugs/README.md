@@ -84,6 +84,7 @@
 - [foreign-3: an operator's command failed on a thin link](foreign-3-operator-on-a-thin-link.md)
 - [foreign-4: a very long read never ended while its rows changed](foreign-4-read-outlasts-its-cut.md)
 - [foreign-5: a move gave up on a large group that was on its way](foreign-5-move-on-a-thin-link.md)
+- [fork-1: one edit by a forked child erased its parent's confirmed sale](fork-1-child-erases-a-sale.md)
 - [fresh-1: under steady writes, a host that had restarted kept a forged row](fresh-1-restarted-host-keeps-a-forgery.md)
 - [fresh-2: a sold seat of an item that was lost with a cut went on sale again, with no alarm](fresh-2-word-stops-at-the-root.md)
 - [fresh-3: a late refusal stopped a claim from counting against its role's limit](fresh-3-late-refusal-ends-the-count.md)
@@ -113,8 +114,8 @@
 - [keyed-2: accepting a few small groups from quarantine holds up every host](keyed-2-dear-acceptance.md)
 - [keyed-3: one claim has a server read all the rights that its device has made up (partly fixed)](keyed-3-claim-reads-made-up-rights.md)
 - [keys-1: a gateway that was rolled back in place charged twice under one key](keys-1-gateway-rolled-back-in-place.md)
-- [keys-2: a gateway misses a key that no server in reach has (partly fixed)](keys-2-answer-on-no-server-in-reach.md)
-- [keys-3: one removed server's key gives a device false receipts and rights (open)](keys-3-one-stolen-key-poses-as-a-server.md)
+- [keys-2: a gateway misses a key that no server in reach has](keys-2-answer-on-no-server-in-reach.md)
+- [keys-3: one removed server's key gives a device false receipts and rights (partly fixed)](keys-3-one-stolen-key-poses-as-a-server.md)
 - [keys-4: a lost revocation went unnoticed once the cluster had changed as often again](keys-4-lost-orders-outrun.md)
 - [keys-5: a restore dropped the orders that were waiting to be repeated](keys-5-restore-ignores-lost-orders.md)
 - [keys-6: a discard was repeated while its quarantine could not be seen](keys-6-discard-repeated-unseen.md)
@@ -125,7 +126,7 @@
 - [labels-5: a refund that waited for its sale could be lost in a force](labels-5-refunds-kept-by-the-other-epoch.md)
 - [labels-6: after a restore, a made-up sale and its refund freeze units with no alarm (partly fixed)](labels-6-made-up-sale-and-refund.md)
 - [labels-7: an honest till was accused if its lost item was created again with seats](labels-7-counted-item-with-seats.md)
-- [last-1: a forger can make hosts differ while their digests agree (partly fixed)](last-1-digests-made-equal.md)
+- [last-1: a forger can make hosts differ while their digests agree](last-1-digests-made-equal.md)
 - [last-2: two copies of a device scatter a right until servers refuse an outbox](last-2-scattered-by-twins.md)
 - [late-1: a postponed sale that could never be booked froze its seat, and nothing showed why](late-1-postponed-sale-freezes-a-seat.md)
 - [late-2: each small made-up sale could have 64 MB of postponed ones read again](late-2-large-sales-read-again.md)
@@ -147,7 +148,7 @@
 - [limits-16: devices that flood a shape hold up its watchers' rights (open)](limits-16-one-device-delays-others.md)
 - [limits-17: a server's state grows with every start of a server or a device (open)](limits-17-marks-and-lanes.md)
 - [limits-18: after lost history, an alarm said that an honest till had used a right twice](limits-18-honest-till-used-twice.md)
-- [limits-19: two devices can share the tag that makes a key their own (partly fixed)](limits-19-shared-tag.md)
+- [limits-19: two devices can share the tag that makes a key their own](limits-19-shared-tag.md)
 - [lostcut-1: an early removal in a scope that its server did not host made hosts differ](lostcut-1-unchecked-versions.md)
 - [lostcut-2: a seat that an outbox had sold on a lost grant was sold again](lostcut-2-lost-grant.md)
 - [lostcut-3: a device that enrolled under a lost topology started over at every open](lostcut-3-lost-topology.md)
@@ -166,16 +167,19 @@
 - [ops-3: a backup passed for whole while removed servers held receipts](ops-3-backup-forgets-removed-servers.md)
 - [ops-4: a second restore, of an earlier backup, let a stolen device back in](ops-4-second-restore-loses-rulings.md)
 - [ops-5: a restore kept a discard, and lost the acceptance before it](ops-5-restore-keeps-discard-without-accept.md)
-- [ops-6: commands succeeded by leaving out a device's home (partly fixed)](ops-6-home-left-out.md)
+- [ops-6: commands succeeded by leaving out a device's home](ops-6-home-left-out.md)
 - [ops-7: `replace` went on although its drain was called off](ops-7-cancelled-drain.md)
 - [ops-8: a force of the root that was interrupted let a stolen device back in](ops-8-interrupted-force.md)
 - [ops-9: one `release` raised a false `DoubleSpend` if its host was cut off meanwhile](ops-9-release-at-two-hosts.md)
+- [ops-10: a server said `repaired` while its damaged seam log was still on the disk](ops-10-repaired-too-soon.md)
+- [ops-11: nine alerts missed an event that came before the first scrape](ops-11-alerts-miss-the-first-event.md)
 - [orders-1: a release of units that their till has handed back raises a false `DoubleSpend` (partly fixed)](orders-1-release-and-hand-back.md)
 - [orders-2: a lost revocation went unnoticed if its device had been reinstated before](orders-2-revoked-again.md)
 - [pages-1: a stock report sends all its keys again with every page](pages-1-keys-sent-with-every-page.md)
 - [party-1: every party's claim named all that its till held (partly fixed)](party-1-claims-too-large.md)
 - [party-2: one claim for parties could hold up a server for a third of a second](party-2-claim-holds-up-a-server.md)
 - [patient-1: a move that could not end waited for ever while others traded](patient-1-move-amid-news.md)
+- [phone-1: four things went wrong only on a phone](phone-1-what-differs-on-a-phone.md)
 - [probe-1: with tickets of five large maps from before a restore, the alarms took minutes](probe-1-loans-that-take-turns.md)
 - [probe-2: `revoke` failed if its host had just stopped serving](probe-2-host-stops-serving.md)
 - [probe-3: a lost counted item's sale can raise a false `DoubleSpend` for a seat (open)](probe-3-counted-sale-takes-a-seat.md)
@@ -188,6 +192,7 @@
 - [promises-7: a lone customer heard "none now" because the sites were slow](promises-7-gathering-ends-too-soon.md)
 - [promises-8: a seam went on deciding in an epoch that a force then overruled](promises-8-force-beside-a-takeover.md)
 - [promises-9: a till showed a sale before it was saved](promises-9-shown-before-saved.md)
+- [quoted-1: `"k"` and `k` were two idempotency keys](quoted-1-two-spellings-of-a-key.md)
 - [recovery-1: one death during a move left a seam with no leader](recovery-1-death-in-a-handover.md)
 - [recovery-2: a scope that is added after a restore did not know of it](recovery-2-scope-added-after-a-restore.md)
 - [recovery-3: a forced keeper went on selling twice after it had healed](recovery-3-forced-keeper-sells-twice.md)
@@ -215,6 +220,9 @@
 - [rests-4: a sale on trust that was accepted from quarantine moved no counter](rests-4-accepted-sale-not-counted.md)
 - [rests-5: a salvaged till's sold seat stayed on sale if its outbox went through quarantine](rests-5-salvaged-sale-in-quarantine.md)
 - [room-1: a late sale that came just after its item was created again never reached a stock scope](room-1-sale-just-after-a-creation.md)
+- [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
+- [screens-2: a hung console looked healthy](screens-2-a-hung-console-looked-healthy.md)
+- [seals-1: a claim that had just been granted was refused when its till sent it again](seals-1-granted-claim-is-refused.md)
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
 - [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
 - [second-1: under steady writes, a forged row stayed at hosts and gates until a lull](second-1-forgery-under-load.md)
@@ -261,6 +269,7 @@
 - [slips-4: the gateway threw away a report after 10 s, however well it went](slips-4-gateway-long-reports.md)
 - [slips-5: some of a closure's failures told of a group that was not saved](slips-5-failure-before-saved.md)
 - [slips-6: in Python, a closure that returned its edits as a generator expression sold without them](slips-6-generator-expression.md)
+- [startover-1: a restore made sound tills throw away received sales](startover-1-restore-drops-received-sales.md)
 - [starts-1: a second shut-out made gates believe a stolen key again](starts-1-second-shut-out.md)
 - [starts-2: a leader's unused census grew with every grant](starts-2-unused-census.md)
 - [starts-3: a false alarm of a double spend while a site was out of reach](starts-3-order-out-of-reach.md)
@@ -283,7 +292,7 @@
 - [stock-17: "sold out" was said with nothing sold](stock-17-sold-out-with-units-left.md)
 - [stock-18: an offline refund was refused after a stock scope was added](stock-18-refund-of-unknown-scope.md)
 - [stock-19: a pending sale was declined because a site was out of reach](stock-19-declined-for-a-silent-site.md)
-- [stock-20: a replaced leader, or a router that was behind, said "sold out" after a restock (partly fixed)](stock-20-replaced-leader-says-sold-out.md)
+- [stock-20: a replaced leader, or a router that was behind, said "sold out" after a restock](stock-20-replaced-leader-says-sold-out.md)
 - [stock-21: a pending sale never ended, because tills stocked up between its turns](stock-21-pending-sale-against-top-ups.md)
 - [stock-22: a sale was refused for the units that its own first claim was being granted](stock-22-refused-for-its-own-claim.md)
 - [stock-23: after a force and then a restore, a sold unit could be frozen, and so be released](stock-23-frozen-although-sold.md)
@@ -319,22 +328,26 @@
 - [tickets-17: a restored till said that a confirmed sale was declined](tickets-17-restored-till-says-declined.md)
 - [tickets-18: a till booked its sales to another till](tickets-18-booked-to-another-till.md)
 - [tickets-19: the lab took units that were on their way back for leaked](tickets-19-leak-in-flight.md)
+- [tickets-20: a withdrawn seat was "taken" for ever](tickets-20-withdrawn-seat.md)
 - [till-1: the database's log stayed readable by other users after a restore](till-1-log-open-to-others.md)
 - [together-1: a thief cancelled other devices' future writes](together-1-planted-notes.md)
-- [trade-1: a basket was refused because one of its lines took another's seat (partly fixed)](trade-1-lines-in-each-others-way.md)
-- [trade-2: a till would not sell together the neighbours that it held (partly fixed)](trade-2-held-neighbours.md)
+- [trade-1: a basket was refused because one of its lines took another's seat](trade-1-lines-in-each-others-way.md)
+- [trade-2: a till would not sell together the neighbours that it held](trade-2-held-neighbours.md)
 - [trade-3: a new item was "unavailable" at once, to a customer with time to spare (partly fixed)](trade-3-new-item-unavailable.md)
 - [trade-4: the prompt showed a refunded ticket as valid](trade-4-prompt-hides-refunds.md)
 - [true-1: `release-frozen` said that it had released units which stayed frozen](true-1-release-that-left-units-frozen.md)
 - [true-2: the prompt showed a sale with `\n` in place of a new line](true-2-prompt-escapes-its-own-line.md)
 - [trust-1: two devices could share the prefix of their rights](trust-1-short-prefix.md)
 - [trust-2: a shut-out server's key made an expired device good again](trust-2-made-up-date.md)
-- [trust-3: a gate could not always tell a removed server's true badges from its false ones (partly fixed)](trust-3-badges-on-a-servers-word.md)
+- [trust-3: a gate could not always tell a removed server's true badges from its false ones](trust-3-badges-on-a-servers-word.md)
 - [trust-4: a shut-out server's key lent a lost edition to a stolen device](trust-4-borrowed-edition.md)
 - [trust-5: a device that had enrolled twice was taken for a forgery after a restore](trust-5-second-enrolment.md)
 - [trust-6: one more key in a shipped role ended its alarm for stock with no order](trust-6-widened-role.md)
 - [trust-7: a forced root took a server that had been shut out for a peer again](trust-7-force-loses-shut-out.md)
 - [trust-8: `cluster show --json` failed once a shut-out had put a device on the roll](trust-8-roll-as-json.md)
+- [trust-9: a dead server's key still opened the cluster after `replace`](trust-9-dead-servers-key.md)
+- [trust-10: an expired device was listed as enrolled](trust-10-expired-and-listed-as-enrolled.md)
+- [trust-11: two tills of one name had one cash-up](trust-11-one-cash-up-for-two-tills.md)
 - [turns-1: a full page never got through a thin downlink](turns-1-thin-downlink.md)
 - [turns-2: layers had no bound while a filing was under way](turns-2-layers-during-a-filing.md)
 - [turns-3: a force that had lost a drain too left a shut-out server a member](turns-3-force-loses-a-drain.md)
@@ -342,7 +355,7 @@
 - [turns-5: a console's search or a Node request that panicked was waited for for ever](turns-5-tasks-that-die-unseen.md)
 - [turns-6: a `toJSON` that returned a boxed NaN stored null](turns-6-boxed-nan-from-to-json.md)
 - [twice-1: a sold seat that a restore had lost was sold again when it was added again](twice-1-seat-added-again.md)
-- [twice-2: a copy from the middle of a sale brought back what a power cut had undone (partly fixed)](twice-2-copy-from-the-middle-of-a-sale.md)
+- [twice-2: a copy from the middle of a sale brought back what a power cut had undone](twice-2-copy-from-the-middle-of-a-sale.md)
 - [twice-3: a pending sale that insisted could still miss its recalled seats for ever](twice-3-insisting-turn-too-short.md)
 - [uncovered-1: hosts that start with a newer file all delete their scope](uncovered-1-newer-file.md)
 - [uncovered-2: a host is replaced when its site's uplink returns](uncovered-2-uplink-returns.md)

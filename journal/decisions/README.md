@@ -5,10 +5,12 @@
 - [A busy server, and how it stayed busy](a-busy-server.md)
 - [A hot site: the cost of each sale](a-hot-site.md)
 - [A tampered till, and the rights that it can lie about](a-tampered-till.md)
+- [Addresses are hints](addresses-are-hints.md)
 - [A returning backlog, and the gates behind it](backlog-at-the-gates.md)
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
 - [Bodies to hosts only](bodies-to-hosts.md)
 - [Bulk work only by credit](bulk-by-credit.md)
+- [Reading catalogs as spreadsheets save them](catalogs-from-spreadsheets.md)
 - [Catching a device up](catching-up-a-device.md)
 - [A server must catch up faster than the fleet writes](catching-up-with-the-flood.md)
 - [Causal metadata that does not grow with writers](causal-metadata.md)
@@ -17,6 +19,7 @@
 - [Claims that outlive their customers](claims-that-outlive.md)
 - [Takings and tap to gate, with no trusted clock](console-charts.md)
 - [The console asks, and keeps no books](console.md)
+- [Auditing while nobody looks](continuous-audit.md)
 - [Roles that create and cannot erase](create-only-roles.md)
 - [A bad bit in every log](damaged-logs.md)
 - [Dealing the root's stock out to sites](dealing-stock.md)
@@ -30,6 +33,7 @@
 - [After a disk error, start afresh in the same process](disk-errors.md)
 - [Faults in pairs: three planted bugs that the lab missed](double-faults.md)
 - [Every pending sale must be able to end](ending-pending-sales.md)
+- [An exit follows its entry, whatever the clocks say](exits-and-clocks.md)
 - [Fail points and scenes, in place of mutants and kept seeds](fail-points.md)
 - [A thousand devices fail over at once](failing-over-together.md)
 - [Forgetting, and coming back from below the floor](floor-and-rebuild.md)
@@ -49,12 +53,16 @@
 - [A late leader, and a host of last resort](late-leaders.md)
 - [A register in which the later write wins](later-write-wins.md)
 - [One lead host for a site, and one rule for health](lead-host.md)
+- [An exported ledger is cut as the takings are](ledger-by-payment.md)
 - [Levels: one rule shares stock among tills and sites](levels.md)
 - [Secondary indexes](local-indexes.md)
+- [What a `member` may do to the books](members-and-the-books.md)
 - [One audit, and few ways to start a cluster](one-audit.md)
 - [One beat, and no waiting for far batches](one-beat.md)
 - [One floor, by a majority of all members](one-floor.md)
 - [One sync for a sale](one-sync-for-a-sale.md)
+- [One way to start over](one-way-to-start-over.md)
+- [Own disks in the lab](own-disks.md)
 - [A detached read that has the device's own edits](own-edits-in-detached-reads.md)
 - [The server's parts, and their threads](parts-and-threads.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
@@ -64,6 +72,7 @@
 - [The restart rule](restart-rule.md)
 - [Retiring dead lanes, and why we took it out again](retiring-lanes.md)
 - [Retiring rights](retiring-rights.md)
+- [Rights that prove themselves](sealed-rights.md)
 - [A recall too large to commit, and two answers that came too soon](seam-limits.md)
 - [The seam has no state of its own](seam-without-state.md)
 - [A second attack: work that no budget saw, and ways round the audit](second-attack.md)
@@ -72,6 +81,7 @@
 - [The server's storage engine](server-storage.md)
 - [Shelves, and figures that refusing cannot improve](shelves-and-due-customers.md)
 - [Shortest first, by the pressure on live work](shortest-first.md)
+- [A revocation needs no seam](signed-revocations.md)
 - [Signed tickets, places and takings](signed-tickets.md)
 - [The simulator: how it knows what a view shows, and what it found](simulator.md)
 - [A decision's size follows what it changes](size-of-a-decision.md)
@@ -85,7 +95,11 @@
 - [Names with stamps, and a ledger that is the cash](ticket-stamps.md)
 - [Scripts that print their messages, and assertions that nobody outside can trip](traces-and-invariants.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
+- [Two Unicode spellings are one name](unicode-spellings.md)
+- [Which commands need a flag](unsafe-commands.md)
 - [A seam row that makes no sense](unsound-rows.md)
+- [An upgrade asks, and does not guess](upgrades-ask.md)
 - [Vouching for a disk](vouching.md)
 - [Waking only for what a customer waits for](waking.md)
 - [What servers refuse, and why no honest device meets it](what-servers-refuse.md)
+- [Noticing a backup that is put back in place](witness-marker.md)

@@ -4,6 +4,7 @@
 
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [The audit's runs](audit-runs.md)
+- [The baseline: 0.1.0 on own disks](baseline-on-own-disks.md)
 - [Benchmarks up to 0.1.0](benchmarks-before-0.1.0.md)
 - [The checks before 0.1.0](checks-before-0.1.0.md)
 - [Comparing with PostgreSQL](comparing-with-postgres.md)
