@@ -1,5 +1,7 @@
 # One format number, and golden files that guard it
 
+This held until the first release. [Upgrades](upgrades.md) replaces the one number.
+
 **Problem.** Encodings had changed under `format 1` and `seamline/1`. New servers took an old build's data, looked healthy, and failed at the first sale,
 because encoded values do not describe themselves. There were several version constants, and nothing made anyone raise them.
 

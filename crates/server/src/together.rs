@@ -10,7 +10,7 @@ use seamline_cluster::{Counters, SessionId, Settings};
 use seamline_control::{
     BackupAnswer, BackupRequest, BackupStep, BulkJob, BulkResult, Order, Overview, Verdict,
 };
-use seamline_core::{Moment, Scope, ServerId, Topology};
+use seamline_core::{Format, Moment, Scope, ServerId, Topology};
 use seamline_log::{FromLog, LogEvent, LogPart, ToLog};
 use seamline_store::disk::{Disk, DiskError, Result};
 use seamline_sync::{DeviceAnswer, DeviceCall};
@@ -100,6 +100,11 @@ impl Server {
             }
             Part::Bulk => Ok(Vec::new()),
         }
+    }
+
+    /// Goes on in a later format. Every later start must be given it too. Call [`Self::poll`] afterwards.
+    pub fn reach_format(&mut self, format: Format) {
+        self.store.reach_format(format);
     }
 
     /// Notes how long the store's last turn took. Without that, it lets in bulk as if it had time to spare.

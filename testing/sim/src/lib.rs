@@ -54,6 +54,6 @@ pub use coverage::Coverage;
 pub use fail_points::{Catch, Guard, Miss};
 pub use metadata::{Metadata, measure_metadata};
 pub use script::Script;
-pub use story::{Outcome, run};
+pub use story::{Outcome, run, run_upgrading};
 pub use theme::Theme;
 pub use violation::{Rule, Violation};

@@ -130,6 +130,7 @@ impl World {
             })
             .map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
         self.coverage.note("backup: restored");
+        self.finalize();
         self.has_gone_back |= goes_back;
         (self.plan.topology, self.casualty) = (topology, None);
         self.mend_servers();

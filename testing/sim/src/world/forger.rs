@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use seamline_core::protocol::{Hello, ToServer, Upload};
 use seamline_core::{DeviceId, Edit, Identity, LifeId, Op, Role, RunId, Scope, ServerId};
-use seamline_server::{Event, SessionId};
+use seamline_server::{Event, Presented, SessionId};
 
 use super::World;
 
@@ -47,7 +47,11 @@ impl World {
             topology_version: 0,
         };
         for event in [
-            Event::Connected(session, identity, Default::default()),
+            Event::Connected(
+                session,
+                identity,
+                Presented { link: self.negotiate_latest(), ..Presented::default() },
+            ),
             Event::Device(session, ToServer::Hello(hello)),
             Event::Device(session, message),
         ] {

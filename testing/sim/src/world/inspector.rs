@@ -3,7 +3,7 @@
 use seamline_core::protocol::{Hello, KeyedRow, Page, Read, RequestId, ToDevice, ToServer};
 use seamline_core::rights::{self, Item};
 use seamline_core::{DeviceId, Identity, LifeId, Role, Scope, ServerId, key};
-use seamline_server::{Action, Event, Finding, Inquiry, SessionId};
+use seamline_server::{Action, Event, Finding, Inquiry, Presented, SessionId};
 
 use super::World;
 use crate::oracle::Rows;
@@ -63,7 +63,11 @@ impl World {
             topology_version: self.plan.topology.version,
         };
         let events = [
-            Event::Connected(SESSION, identity, Default::default()),
+            Event::Connected(
+                SESSION,
+                identity,
+                Presented { link: self.negotiate_latest(), ..Presented::default() },
+            ),
             Event::Device(SESSION, ToServer::Insist),
             Event::Device(SESSION, ToServer::Hello(hello)),
             Event::Device(SESSION, ToServer::Read(RequestId(0), read)),

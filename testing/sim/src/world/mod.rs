@@ -17,6 +17,7 @@ mod radio;
 mod servers;
 mod sieges;
 mod threads;
+mod upgrade;
 mod wires;
 
 use std::collections::BTreeMap;
@@ -27,7 +28,7 @@ pub(crate) use access::AccessChange;
 pub(crate) use faults::Fault;
 pub(crate) use forger::FORGER;
 pub(crate) use operator::Change;
-use seamline_core::ServerId;
+use seamline_core::{Format, ServerId};
 use seamline_device::Witness;
 use seamline_server::{Label, PeerMessage, Piece};
 use seamline_store::disk::Volume;
@@ -104,6 +105,7 @@ enum Happening {
     Rush(sieges::Rush),
     /// The next round of a backup.
     Backup(Box<backups::Attempt>),
+    Finalize,
     /// Someone uses a device, or something goes wrong. Each schedules the next.
     Action,
     Fault,
@@ -129,6 +131,9 @@ pub(crate) struct World {
     pub has_gone_back: bool,
     /// The server from which a backup reads every scope, if that is not to be drawn.
     pub backup_host: Option<ServerId>,
+    /// The cluster's.
+    format: Format,
+    has_outdated_devices: bool,
     wires: Vec<Wire>,
     /// The server that has lost data and is not yet whole again. While there is one, no other loses any.
     casualty: Option<ServerId>,
@@ -156,6 +161,8 @@ impl World {
             backup: None,
             has_gone_back: false,
             backup_host: None,
+            format: Format::LATEST,
+            has_outdated_devices: false,
             wires: Vec::new(),
             casualty: None,
             is_ambush_set: false,
@@ -238,6 +245,7 @@ impl World {
             Happening::Amnesia(cast) => self.finish_amnesia(cast),
             Happening::Rush(rush) => self.continue_rush(rush),
             Happening::Backup(attempt) => self.continue_backup(attempt),
+            Happening::Finalize => self.finalize(),
             Happening::Action if self.has_traffic => {
                 self.agenda.schedule(self.now + self.dice.up_to(self.plan.action_gap * 2), Happening::Action);
                 self.use_some_device();

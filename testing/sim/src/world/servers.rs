@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use atomic_refcell::AtomicRefCell;
 use seamline_core::protocol::{Goodbye, ToDevice};
-use seamline_core::{Format, ServerId, Topology, codec};
+use seamline_core::{ServerId, Topology, codec};
 use seamline_server::{
     Action, Condition, Event, FOUNDING_VERSION, Part, SeamCondition, Server, SessionId, Settings, Status,
 };
@@ -164,7 +164,7 @@ impl World {
             found: !std::mem::replace(&mut host.was_founded, true)
                 && host.configured.version == FOUNDING_VERSION,
             seed: self.dice.number(),
-            format: Format::LATEST,
+            format: self.format,
             fingerprint_key: super::FINGERPRINT_KEY,
             tuning: self.plan.tuning.clone(),
         };
