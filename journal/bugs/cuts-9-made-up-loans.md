@@ -45,3 +45,5 @@ On real processes, `a_till_that_makes_up_many_lost_grants_is_slowed` and `a_till
 At a forced seam, `the_audit_that_a_return_brings_about_at_a_forced_seam_is_spread_over_decisions` and `no_census_misses_a_sale_that_overruled_voters_have_booked_meanwhile`.
 `the_audit_of_a_force_itself_is_spread_over_decisions` is expected to fail.
 So is `one_more_unit_that_is_out_twice_is_noted_in_a_small_decision`.
+
+**The ending.** With [sealed rights](../decisions/sealed-rights.md), a till makes up no more loans than its role may hold units, at each host, and none once it has had seals. So no thief can split the list of units that are out twice into more runs than that. The one slow turn after a force is left.

@@ -1,4 +1,4 @@
-# labels-6: after a restore, a made-up sale and its refund freeze units with no alarm (partly fixed)
+# labels-6: after a restore, a made-up sale and its refund freeze units with no alarm
 
 **How it shows.** In a restored cluster, a tampered till makes up a sale from before the restore, of released units or of any seats, and refunds it. They are then frozen. `release-frozen` frees them, but no alarm named the till, which can do it again.
 It can also have a seat frozen as that is added, by a waiting sale that it then keeps from being booked. Nothing is sold twice.
@@ -15,3 +15,5 @@ It was not built: it is too risky for the time left, since a mistake there sells
 **Cost.** After a restore, the audit reads the item of each such spend. If somebody has removed the order of a refunded sale from before the restore, its till is named while that item has frozen units, as it already was for an unrefunded one. No encoding changes.
 
 **Tests.** `off_sale::a_till_that_freezes_units_by_a_made_up_sale_and_its_refund_is_named_and_no_other`. `a_made_up_sale_and_its_refund_freeze_no_seat_that_is_on_sale`, in `escrow`, is expected to fail.
+
+**The ending.** With [sealed rights](../decisions/sealed-rights.md), such a sale goes into quarantine with its refund, if its till has ever sold on a link with seals, or enrolled after the restore. A till that has only spoken format 33 can still do it, for no more units than its role may hold, and the audit names it. The seam cannot tell, so its expected failure is replaced by `sealed_rights::after_a_restore_no_sale_without_a_seal_is_taken_from_a_till_that_had_seals_or_was_not_there`.

@@ -1,4 +1,4 @@
-# late-3: just after an election, a seat whose sale is postponed can be put on sale (open)
+# late-3: just after an election, a seat whose sale is postponed can be put on sale
 
 **How it shows.** By attacking the fix of [waiting-4](waiting-4-made-up-single-sales.md), with a leader in memory. Tampered tills fill the 4 MiB that may wait for a lost item, so an honest late sale is postponed. A new leader is asked to create the item before it has got
 through their sales to the honest one. That seat is on sale until it has, and a second sale would raise `DoubleSpend`. The more they have made up, the longer that takes. The sale is then booked, and is not lost.
@@ -9,3 +9,5 @@ through their sales to the honest one. That seat is on sale until it has, and a 
 The shared bound stays, since without it such tills could make the item's creation larger than a frame.
 
 **Test.** `nor_is_it_just_after_an_election_although_other_tills_have_taken_all_the_room`, in `seam`, is expected to fail.
+
+**The ending.** A leader now reads its scope's late sales once, when it first adds stock, and freezes the seats that they name. That was the first of the two ways. It became cheap when [sealed rights](../decisions/sealed-rights.md) bounded how many can be made up. The test is an ordinary one now.

@@ -1,4 +1,4 @@
-# orders-1: a release of units that their till has handed back raises a false `DoubleSpend` (partly fixed)
+# orders-1: a release of units that their till has handed back raises a false `DoubleSpend`
 
 [The design](../decisions/releasing-units.md) had this as a cost, and the README did not.
 
@@ -25,3 +25,5 @@ Two other ways were weighed, and not built:
 **Cost.** One more row is read for each right that shows a second use. No encoding changes.
 
 **Tests.** In `releasing::`, `a_hand_back_of_released_units_raises_no_alarm_while_their_right_shows_them_unsold`. `a_release_of_units_that_their_till_has_handed_back_raises_no_alarm` is expected to fail.
+
+**The ending.** From format 34 it is the second option, with no change to any merge. A release asks the lender, which hands back to the right just the units that it has freed, and never retires that right. So if the till's hand-back comes first, the release touches nothing, and if it comes second, the right shows that nothing was sold. The host raises the count of the right's row at once, so a reinstated till is sent no more of it, even while the lender has no leader. Each released right keeps three small rows for good. A cluster at format 33 releases as before.

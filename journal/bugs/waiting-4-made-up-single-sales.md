@@ -1,4 +1,4 @@
-# waiting-4: made-up sales of lost seats take megabytes, and one decision took them all (partly fixed)
+# waiting-4: made-up sales of lost seats take megabytes, and one decision took them all
 
 **How it showed.** By checking the change that [labels-2](labels-2-honest-sales-dropped.md) made to `a_till_that_makes_up_sales_of_lost_seats_fills_only_its_own_row`. That kept its limit of 1.25 MiB, but its sales are of 10,000 seats each, and the bound is now on seats.
 In the escrow, 20,000 sales of one seat, each on its own grant, take 2.2 MB in as many rows, or 7.2 MB with a name of 128 bytes. With five such tills the item's creation took 40 MB, and a frame may have 32 MiB. We have not run that on processes.
@@ -13,3 +13,5 @@ A leader keeps the key of each postponed sale. It reads an item's in one turn wh
 A seam cannot tell a made-up sale from an honest one, so any bound on the room drops honest sales. That was waiting-2, which sells a seat twice, and is the worse bug.
 
 **Tests.** In `escrow`, `the_creation_of_an_item_fits_a_frame_however_many_tills_have_made_up_its_sales`. `a_till_that_makes_up_sales_of_single_seats_gets_no_more_room` and `nor_does_one_whose_sales_are_postponed` have the old limit, and are expected to fail.
+
+**The ending.** With [sealed rights](../decisions/sealed-rights.md), made-up sales reach a seam only up to their role's `units_max`, at each host. The rest wait in quarantine. The two expected failures fed the seam directly, so they are replaced by `sealed_rights::small_sales_with_no_seal_add_up_to_no_more_than_their_role_may_hold`.

@@ -185,11 +185,11 @@ async fn no_outbox_waits_for_an_operator_however_many_copies_have_scattered_its_
 }
 
 /// Has copies of a device scatter a right that another copy has handed back, up to the last sale that needs no write-off.
-async fn scattered_once_retired(granted: u64) -> (Cluster, RawDevice, Vec<Edit>) {
+async fn scattered_once_retired() -> (Cluster, RawDevice, Vec<Edit>) {
     let cluster = Cluster::start(3).await;
     let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
     cluster.move_to(&office, 1).await;
-    let right = right_to_all(&cluster, &office, &raw, north(), granted).await;
+    let right = right_to_all(&cluster, &office, &raw, north(), 1 << 20).await;
     raw.upload_from_runs(&cluster, 76..77, |_| hand_back(&right)).await;
     let has_retired = async || {
         !office.fetch(north(), &[&Right::retired_key(raw.id)], &[]).await.unwrap().entries.is_empty()
@@ -204,7 +204,7 @@ async fn scattered_once_retired(granted: u64) -> (Cluster, RawDevice, Vec<Edit>)
 
 #[tokio::test]
 async fn a_retired_right_that_copies_have_scattered_is_written_off_and_blocks_no_outbox() {
-    let (cluster, raw, sale) = scattered_once_retired(1 << 20).await;
+    let (cluster, raw, sale) = scattered_once_retired().await;
     eventually("the sale to be taken", async || raw.upload(&cluster, 1, sale.clone()).await.is_ok()).await;
     eventually("the alarm", async || cluster.alarms().await.contains("is written off")).await;
 }
@@ -251,11 +251,11 @@ async fn a_right_that_was_released_may_have_been_in_any_number_of_runs() {
     let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
     let right = right_to_all(&cluster, &office, &raw, north(), 1 << 20).await;
     cluster.order("revoke raw").await;
-    let is_retired = async || {
+    let is_released = async || {
         cluster.order("release raw --accept-selling-twice").await;
-        !office.fetch(north(), &[&Right::retired_key(raw.id)], &[]).await.unwrap().entries.is_empty()
+        office.item_report(north(), "pass").await.unwrap().unwrap().free == 1 << 20
     };
-    eventually("the right to be retired", is_retired).await;
+    eventually("the right to be released", is_released).await;
     cluster.order("reinstate raw").await;
     eventually("the reinstatement", async || raw.greeted(&cluster, 1).await.1.is_none()).await;
     for (sequence, sale) in scattered_sales(&right) {

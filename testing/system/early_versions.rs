@@ -53,6 +53,11 @@ async fn upload_sealed(cluster: &Cluster, device: &RawDevice, first: u64, edits:
     upload_late_group(cluster, device, first, device.with_seals(cluster, edits)).await;
 }
 
+fn sale_of_first_seats(count: usize) -> Op {
+    let labels = ["1A", "1B", "1C", "1D", "2A", "2B", "2C", "2D"].into_iter().take(count);
+    Op::Spend((0..count as u64).into(), labels.map(SeatPrint::of).collect())
+}
+
 async fn until_alarm(cluster: &Cluster, alarm: &str) {
     eventually(alarm, async || cluster.alarms().await.contains(alarm)).await;
 }
@@ -196,13 +201,7 @@ async fn a_sale_on_a_lost_grant_that_is_accepted_from_quarantine_is_counted() {
     let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
     let (scope, item) = (north(), "arena".into());
     let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
-    upload_late(
-        &cluster,
-        &raw,
-        1,
-        Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into(), Vec::new()) },
-    )
-    .await;
+    upload_late(&cluster, &raw, 1, Edit { scope, key: grant.right_key(), op: sale_of_first_seats(1) }).await;
     let counted = async || {
         let reports = futures::future::join_all((1..=3).map(|server| cluster.report(server))).await;
         reports.into_iter().map(|report| report.unwrap().status.counters.lost_cuts).sum::<u64>()
@@ -227,7 +226,7 @@ async fn a_salvaged_tills_sale_on_a_lost_grant_comes_off_sale_when_it_is_accepte
     let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
     let (scope, item) = (north(), "arena".into());
     let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
-    let spend = Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into(), Vec::new()) };
+    let spend = Edit { scope, key: grant.right_key(), op: sale_of_first_seats(1) };
     let upload = ToServer::Upload(Upload { run: RUN, first: 1, groups: vec![vec![spend]] });
     eventually("a receipt", async || {
         let (mut session, _) = raw.greeted(&cluster, 1).await;
@@ -256,7 +255,7 @@ async fn no_till_puts_frozen_seats_on_sale_through_a_made_up_lost_grant() {
     let (scope, item, incarnation) = (north(), "arena".into(), Incarnation(u32::MAX));
     let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
     let use_of = |op| Edit { scope, key: grant.right_key(), op };
-    upload_late(&cluster, &raw, 1, use_of(Op::Spend((0..7).into(), Vec::new()))).await;
+    upload_late(&cluster, &raw, 1, use_of(sale_of_first_seats(7))).await;
     office.until_stock("north", "arena", json!({ "frozen": 1, "sold": 7 })).await;
     let returned = Return::new(grant.clone(), (0..7).into(), false).edit();
     upload_late_group(&cluster, &raw, 2, vec![returned, use_of(Op::HandBack((0..7).into()))]).await;
@@ -273,7 +272,7 @@ async fn a_till_that_makes_up_many_lost_grants_is_slowed() {
     let spend = |number| {
         let (scope, item, incarnation) = (north(), "arena".into(), Incarnation::FIRST);
         let grant = Grant { scope, item, lender: scope, number, holder, claim, incarnation };
-        Edit { scope, key: grant.right_key(), op: Op::Spend((0..1).into(), Vec::new()) }
+        Edit { scope, key: grant.right_key(), op: sale_of_first_seats(1) }
     };
     upload_late_group(&cluster, &raw, 1, (1..=1000).map(spend).collect()).await;
     let slowed = cluster.report(1).await.unwrap().status.slowed;

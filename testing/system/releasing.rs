@@ -134,21 +134,31 @@ async fn a_release_at_hosts_that_differ_raises_the_alarm_for_no_unit_that_was_on
     assert!(alarms.contains(" 1 unit ") && !alarms.contains("north:shirt"), "{alarms}");
 }
 
-/// The shirt that it has sold keeps its right from being retired.
 #[tokio::test]
-async fn a_hand_back_of_released_units_raises_no_alarm_while_their_right_shows_them_unsold() {
+async fn a_hand_back_of_released_units_raises_no_alarm_even_once_the_rest_of_their_right_is_refunded() {
     let cluster = Cluster::start(3).await;
     let office = cluster.operator("office", north()).await;
     stock_up(&office, north()).await;
     let lost = cluster.device("lost", north()).await;
     hold_shirts(&lost, north(), 10).await;
-    sell_held_shirt(&lost, north()).await;
+    let sold = sell_held_shirt(&lost, north()).await.value;
     in_time("a sync", lost.sync()).await.unwrap();
     cluster.let_reach(&lost, &[]);
     lost.hand_back(north(), "shirt").await.unwrap();
     cluster.order("revoke lost").await;
     let said = change(&cluster, &format!("release lost {FORCE}")).await;
     assert!(said.contains("Released 9 units"), "{said}");
+    let has_out = async |count| {
+        let report = office.item_report(north(), "shirt").await.unwrap().unwrap();
+        report.stock - report.free == count
+    };
+    eventually("the released units", async || has_out(1).await).await;
+    let refund = office.transact(|tx| {
+        tx.refund(&sold);
+        Ok::<_, Error>(())
+    });
+    receipt(&refund.await.unwrap()).await;
+    eventually("the refunded unit", async || has_out(0).await).await;
     cluster.order("reinstate lost").await;
     cluster.let_reach(&lost, &[1, 2, 3]);
     bump(&lost, north(), "back").await;
@@ -165,9 +175,8 @@ async fn a_hand_back_of_released_units_raises_no_alarm_while_their_right_shows_t
     assert_eq!(cluster.report(1).await.unwrap().status.counters.double_spends, 0);
 }
 
-/// What is left of the known bug orders-1: the right is retired, since nothing of it was sold.
+/// Nothing of the right was sold, so whichever of the two reaches the lender first empties its loan.
 #[tokio::test]
-#[should_panic(expected = "it has sold nothing")]
 async fn a_release_of_units_that_their_till_has_handed_back_raises_no_alarm() {
     let hand_back = async |lost: &Device| drop(lost.hand_back(tour(), "shirt").await.unwrap());
     let alarms = alarms_of_a_release_at_hosts_that_differ(hand_back).await;

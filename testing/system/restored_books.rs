@@ -186,8 +186,8 @@ async fn a_late_sale_that_names_the_root_as_lender_of_a_kept_item_is_in_the_keep
     let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
     let grant =
         Grant { scope: tour(), item: "final".into(), lender: tour(), number: 1, holder, claim, incarnation };
-    let spend = Edit { scope: north(), key: grant.right_key(), op: Op::Spend((0..2).into(), Vec::new()) };
-    raw.upload(&cluster, 1, vec![spend]).await.unwrap();
+    let op = Op::Spend((0..2).into(), ["1A", "1B"].map(SeatPrint::of).into());
+    raw.upload(&cluster, 1, vec![Edit { scope: north(), key: grant.right_key(), op }]).await.unwrap();
     office.until_stock("tour", "final", json!({ "frozen": 1 })).await;
     let report =
         office.until(json!({ "op": "stock", "scope": "tour", "item": "final" }), json!({})).await["items"][0]
@@ -437,18 +437,35 @@ async fn nor_is_a_till_accused_whose_lost_seat_was_added_again_and_withdrawn() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nor_one_whose_lost_item_is_created_again_with_seats_in_place_of_a_count() {
+    sell_and_create_again(
+        json!({ "item": "lawn", "count": 2 }),
+        json!({ "item": "lawn", "seats": [["A", "B"]] }),
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_one_whose_lost_item_is_created_again_with_a_count_in_place_of_seats() {
+    sell_and_create_again(
+        json!({ "item": "lawn", "seats": [["A", "B"]] }),
+        json!({ "item": "lawn", "count": 2 }),
+    )
+    .await;
+}
+
+async fn sell_and_create_again(lost: serde_json::Value, again: serde_json::Value) {
     let mut cluster = Cluster::start(3).await;
     let mut till = Staff::open_shop(&cluster, "till", north()).await;
     till.sync().await;
     back_up(&cluster).await;
     let create = |item| json!({ "op": "create_items", "items": [item] });
-    till.until(create(json!({ "item": "lawn", "count": 2 })), json!({})).await;
+    till.until(create(lost), json!({})).await;
     till.until(json!({ "op": "hold", "item": "lawn", "count": 1 }), json!({ "outcome": "held" })).await;
     till.go_offline(&cluster).await;
     till.sell("late", &[json!({ "item": "lawn", "count": 1, "price": 5 })]).await;
     restore_all(&mut cluster, 3, "old").await;
     let mut office = Staff::join(&cluster, "office", north()).await;
-    office.until(create(json!({ "item": "lawn", "seats": [["A", "B"]] })), json!({})).await;
+    office.until(create(again), json!({})).await;
     till.go_online(&cluster, &[1]).await;
     till.sync().await;
     eventually("the alarm", async || {

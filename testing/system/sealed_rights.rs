@@ -79,6 +79,24 @@ async fn claim(cluster: &Cluster, raw: &RawDevice, item: &str, want: Want) -> Se
     SealedRight { seal, ..SealedRight::among(rows, raw.id, cut.bookmark.position).remove(0) }
 }
 
+/// Returns the sealed right to some cups, once it is retired.
+async fn claim_and_hand_back(cluster: &Cluster, raw: &RawDevice, count: u64) -> SealedRight {
+    let right = claim(cluster, raw, "cup", Want::Count(count)).await;
+    let (grant, units) = (grant_of(&right), right.units.clone());
+    let hand_back = Edit { scope: north(), key: right.key.clone(), op: Op::HandBack(units.clone()) };
+    raw.upload(cluster, 1, vec![Return::new(grant.clone(), units.clone(), true).edit(), hand_back])
+        .await
+        .unwrap();
+    let is_retired = |it: ToDevice| matches!(it, ToDevice::SealedRights(rights) if rights.is_empty());
+    eventually("its retirement", async || {
+        let (mut session, ask) =
+            (raw.welcomed(cluster, 1).await, ToServer::AskForSeals(vec![right.key.clone()]));
+        is_retired(session.ask(ask, |it| matches!(it, ToDevice::SealedRights(_))).await)
+    })
+    .await;
+    right
+}
+
 fn grant_of(right: &SealedRight) -> Grant {
     Grant::of_right_key(&right.key).unwrap()
 }
@@ -180,20 +198,8 @@ async fn after_a_restore_no_sale_without_a_seal_is_taken_from_a_till_that_had_se
 async fn a_seal_from_a_cut_that_the_servers_have_takes_nothing_off_sale() {
     let (cluster, mut office) = shop().await;
     let raw = RawDevice::join_as(&cluster, north(), "till").await;
-    let right = claim(&cluster, &raw, "cup", Want::Count(5000)).await;
+    let right = claim_and_hand_back(&cluster, &raw, 5000).await;
     let (grant, units) = (grant_of(&right), right.units.clone());
-    let hand_back = Edit { scope: north(), key: right.key.clone(), op: Op::HandBack(units.clone()) };
-    raw.upload(&cluster, 1, vec![Return::new(grant.clone(), units.clone(), true).edit(), hand_back])
-        .await
-        .unwrap();
-    let is_retired = |it: ToDevice| matches!(it, ToDevice::SealedRights(rights) if rights.is_empty());
-    eventually("its retirement", async || {
-        let (mut session, ask) =
-            (raw.welcomed(&cluster, 1).await, ToServer::AskForSeals(vec![right.key.clone()]));
-        is_retired(session.ask(ask, |it| matches!(it, ToDevice::SealedRights(_))).await)
-    })
-    .await;
-
     upload_late(&cluster, &raw, 2, vec![vec![sale_of(&grant, units, &[]), right.edit(north())]])
         .await
         .unwrap();
@@ -243,4 +249,18 @@ async fn a_library_proves_a_large_sale_on_a_right_that_a_restore_has_lost() {
     let mut till = till.restart(&cluster, || ()).await;
     till.go_online(&cluster, &[1, 2, 3]).await;
     office.until_stock("north", "cup", json!({ "sold": 50_000 })).await;
+}
+
+/// The first of the two sales is within what the till may sell with no seal at all.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_seal_of_a_right_that_was_retired_before_the_backup_proves_nothing_after_the_restore() {
+    let (mut cluster, _) = shop().await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    let right = claim_and_hand_back(&cluster, &raw, 5000).await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    let sale = vec![sale_of(&grant_of(&right), right.units.clone(), &[]), right.edit(north())];
+    upload_late(&cluster, &raw, 2, vec![sale; 2]).await.unwrap();
+    until_quarantined(&cluster, "raw", 1).await;
 }

@@ -436,10 +436,10 @@ fn late_sales_and_their_refunds_stand_whichever_epoch_of_a_restored_keeper_took_
     let mut old = Side::with(row("A B C D E"));
     let grants = ["A B C", "D E"].map(|it| old.claim(root(), Want::Seats(seats(it))).unwrap().grant);
     old.restore();
-    old.upload(late_sale(&grants[1], (3..5).into()));
+    old.upload(old.late_sale(&grants[1], (3..5).into()));
     let mut forced = old.divide();
-    old.upload(late_sale(&grants[0], (0..1).into()));
-    forced.upload(late_sale(&grants[0], (1..2).into()));
+    old.upload(old.late_sale(&grants[0], (0..1).into()));
+    forced.upload(forced.late_sale(&grants[0], (1..2).into()));
     old.refund(&grants[1], (3..5).into());
     forced.refund(&grants[1], (3..4).into());
     forced.heal(old);
@@ -447,8 +447,15 @@ fn late_sales_and_their_refunds_stand_whichever_epoch_of_a_restored_keeper_took_
     assert_eq!((item.free, item.frozen), (Units::default(), (2..5).into()));
 }
 
-fn late_sale(grant: &Grant, units: Units) -> Vec<Edit> {
-    vec![Return::late_sale(grant.clone(), units).edit()]
+impl Side {
+    /// Word of a late sale of some units. If the item has seats, it names those with these numbers.
+    fn late_sale(&self, grant: &Grant, units: Units) -> Vec<Edit> {
+        let map = self.rows[&root()].row(&SeatMap::key(ITEM));
+        let SeatMap(rows) = map.value().map(|value| codec::decode(value).unwrap()).unwrap_or_default();
+        let labels =
+            (0..).zip(rows.concat()).filter(|(unit, _)| units.contains(*unit)).map(|(_, label)| label);
+        made_up_word(grant, units.clone(), &Vec::from_iter(labels).join(" "))
+    }
 }
 
 /// Word of the sale of all of a right.
@@ -460,7 +467,7 @@ fn word_of(right: &Right) -> Vec<Edit> {
 /// The spend too, as a server would take it.
 fn sell_late(side: &mut Side, grant: &Grant, units: Units) {
     let spend = Edit { scope: side.home, key: grant.right_key(), op: Op::Spend(units.clone(), Vec::new()) };
-    side.upload([vec![spend], late_sale(grant, units)].concat());
+    side.upload([vec![spend], side.late_sale(grant, units)].concat());
 }
 
 #[test]
@@ -504,13 +511,11 @@ fn counted_units_that_are_added_after_a_restore_are_not_taken_by_a_late_sale_of_
     side.restore();
     assert!(side.change(StockChange::Add(Supply::Count(4))));
     let new = side.item(root()).free;
-    side.upload(late_sale(&grant, new.clone()));
+    side.upload(side.late_sale(&grant, new.clone()));
     assert_eq!(side.item(root()).free, new);
 }
 
-/// The known bug probe-3.
 #[test]
-#[should_panic(expected = "A has only one buyer")]
 fn a_late_sale_of_a_counted_item_that_is_created_again_with_seats_puts_no_seat_out_twice() {
     let (mut lost, mut side) = (Side::with(Supply::Count(2)), Side::empty(None));
     let sold = lost.claim(root(), Want::Count(1)).unwrap();
@@ -521,17 +526,21 @@ fn a_late_sale_of_a_counted_item_that_is_created_again_with_seats_puts_no_seat_o
     assert_eq!(out_twice(&side), [], "A has only one buyer");
 }
 
-/// The reverse of the known bug probe-3.
+/// The audit names its ticket instead.
 #[test]
-#[should_panic(expected = "one of the two is sold")]
-fn a_late_sale_of_a_seat_is_booked_although_its_item_is_created_again_as_counted_stock() {
-    let (mut lost, mut side) = (Side::with(row("A B")), Side::empty(None));
-    let sold = lost.claim(root(), Want::Seats(seats("A"))).unwrap();
-    side.restore();
-    side.counter = lost.counter;
-    assert!(side.change(StockChange::Create(Supply::Count(2))));
-    side.upload(word_of(&sold));
-    assert_eq!(side.item(root()).free.len(), 1, "one of the two is sold");
+fn a_late_sale_of_a_seat_takes_no_unit_of_an_item_that_is_created_again_as_counted_stock() {
+    for is_restored in [false, true] {
+        let (mut lost, mut side) = (Side::with(row("A B")), Side::empty(None));
+        let sold = lost.claim(root(), Want::Seats(seats("A"))).unwrap();
+        if is_restored {
+            side.restore();
+        }
+        side.counter = lost.counter;
+        assert!(side.change(StockChange::Create(Supply::Count(2))));
+        side.claim(root(), Want::Count(1)).unwrap();
+        side.upload(word_of(&sold));
+        assert_eq!((side.item(root()).free.len(), out_twice(&side)), (1, vec![]), "{is_restored}");
+    }
 }
 
 /// A cluster that is restored from before the seats B and C were added, and the word of the sale of B.
@@ -918,8 +927,8 @@ fn a_made_up_grant_does_not_keep_out_the_late_sale_of_another_with_its_number() 
     let mut side = Side::with(row("A B C"));
     let grant = side.claim(root(), Want::Seats(seats("A"))).unwrap().grant;
     side.restore();
-    side.upload(late_sale(&Grant { holder: HolderId([6; 10]), ..grant.clone() }, (2..3).into()));
-    side.upload(late_sale(&grant, (0..1).into()));
+    side.upload(side.late_sale(&Grant { holder: HolderId([6; 10]), ..grant.clone() }, (2..3).into()));
+    side.upload(side.late_sale(&grant, (0..1).into()));
     assert_eq!(side.item(root()).frozen, (1..2).into());
 }
 
@@ -1012,7 +1021,7 @@ fn a_late_sale_under_an_old_number_is_of_the_seat_that_was_lent() {
     let (mut side, [theirs, ours]) = lend_different_seats_under_one_number();
     side.refund(&ours.grant, (1..2).into());
     side.restore();
-    side.upload(late_sale(&theirs.grant, (1..2).into()));
+    side.upload(made_up_word(&theirs.grant, (1..2).into(), "X"));
     assert_eq!(on_sale(&mut side), "ABDY");
 }
 
@@ -1162,7 +1171,7 @@ fn sell_on_lost_grant(side: &mut Side, lender: Scope, units: Units) -> Grant {
     let (Claimant { holder, .. }, claim) = side.claimant();
     let (item, incarnation) = (ITEM.into(), side.incarnation);
     let grant = Grant { scope: root(), item, lender, number: 1 << 17, holder, claim, incarnation };
-    side.upload(vec![Return::late_sale(grant.clone(), units).edit()]);
+    side.upload(side.late_sale(&grant, units));
     grant
 }
 
@@ -1185,7 +1194,7 @@ fn sell_on_a_grant_that_is_yet_to_be_made(side: &mut Side) {
     let number = (side.books[&root()].sequence() + 2) << Grant::PLACE_BITS | 1;
     let (item, incarnation) = (ITEM.into(), side.incarnation);
     let grant = Grant { scope: root(), item, lender: root(), number, holder, claim, incarnation };
-    side.upload(vec![Return::late_sale(grant.clone(), (0..1).into()).edit()]);
+    side.upload(side.late_sale(&grant, (0..1).into()));
     let claim = Claim::new(claim, root(), ITEM, Want::Seats(seats("C")));
     if side.decide(root(), |draft| draft.claim(claimant, &claim)) == Outcome::Granted {
         assert_eq!(side.rights()[0].0.grant, grant);
@@ -1229,7 +1238,7 @@ fn a_refund_that_comes_before_its_sale_on_a_lost_grant_waits_for_it() {
     let (mut before_loss, mut side) = (Side::with(row("A B")), Side::with(row("A B")));
     let lost = before_loss.claim(root(), Want::Seats(seats("A"))).unwrap().grant;
     side.refund(&lost, (0..1).into());
-    side.upload(vec![Return::late_sale(lost, (0..1).into()).edit()]);
+    side.upload(side.late_sale(&lost, (0..1).into()));
     assert_eq!(side.item(root()).free, (0..2).into(), "a refunded seat stays off sale");
 }
 
@@ -1243,7 +1252,7 @@ fn it_does_so_although_a_later_grant_to_that_holder_has_been_retired() {
     assert!(later.grant.holder == lost.holder && later.grant.claim > lost.claim);
     side.use_up(&later.grant, later.units, false);
     side.refund(&lost, (0..1).into());
-    side.upload(vec![Return::late_sale(lost, (0..1).into()).edit()]);
+    side.upload(side.late_sale(&lost, (0..1).into()));
     assert_eq!(side.item(root()).free, (0..2).into(), "a refunded seat stays off sale");
 }
 
@@ -1291,7 +1300,7 @@ fn an_early_refund_on_a_sites_lost_grant_waits_wherever_the_sale_is_booked() {
     let (refunded, unsold): (Units, Units) = (sold.iter().step_by(2).collect(), (399..400).into());
     let lost = sell_on_lost_grant(&mut side, north, Units::default());
     side.refund(&lost, &refunded | &unsold);
-    side.upload(late_sale(&lost, sold.clone()));
+    side.upload(side.late_sale(&lost, sold.clone()));
     assert_eq!(free(&mut side), &Units::from(0..400) - &(&sold - &refunded));
     assert!(side.rows.values().all(|rows| rows.scan(RETURN_PREFIX).is_empty()));
 }
@@ -1313,12 +1322,12 @@ fn made_up_late_sales_cannot_scatter_frozen_units_without_end_and_none_that_wait
     let ((mut side, grant), runs) = (restored_with_much(), crate::scatter::FROZEN_RUNS_MAX as u64);
     for part in 0..4 {
         let made_up = Grant { number: 100 + part, ..grant.clone() };
-        side.upload(late_sale(&made_up, every_other(part * runs / 2, runs / 2)));
+        side.upload(side.late_sale(&made_up, every_other(part * runs / 2, runs / 2)));
     }
     assert_eq!(side.item(root()).frozen.ranges().len() as u64, runs);
 
     let honest = Units::from(900_000..900_001);
-    side.upload(late_sale(&grant, honest.clone()));
+    side.upload(side.late_sale(&grant, honest.clone()));
     let (id, changes) = (RequestId(0), vec![(ITEM.into(), StockChange::ReleaseAll)]);
     let release = StockRequest { id, scope: root(), changes, dry_run: false, key: None };
     let resumed = side.decide(root(), |draft| {
@@ -1349,7 +1358,7 @@ fn nor_can_their_refunds() {
     let ((mut side, grant), runs) = (restored_with_much(), crate::scatter::FROZEN_RUNS_MAX as u64);
     for part in 0..4 {
         let made_up = Grant { number: 100 + part, ..grant.clone() };
-        side.upload(late_sale(&made_up, (part * runs..(part + 1) * runs).into()));
+        side.upload(side.late_sale(&made_up, (part * runs..(part + 1) * runs).into()));
         side.refund(&made_up, every_other(part * runs / 2, runs / 2));
     }
     assert!(side.item(root()).frozen.ranges().len() as u64 <= runs);
@@ -1360,10 +1369,10 @@ fn a_made_up_sale_that_waits_keeps_no_other_units_frozen() {
     let ((mut side, grant), runs) = (restored_with_much(), crate::scatter::FROZEN_RUNS_MAX as u64);
     for part in 0..2 {
         let made_up = Grant { number: 100 + part, ..grant.clone() };
-        side.upload(late_sale(&made_up, every_other(part * runs / 2, runs / 2)));
+        side.upload(side.late_sale(&made_up, every_other(part * runs / 2, runs / 2)));
     }
     let both_ends = [1..2, 900_000..900_001, 900_002..900_003, 900_004..900_005, (1 << 20) - 1..1 << 20];
-    side.upload(late_sale(&grant, both_ends.into_iter().collect()));
+    side.upload(side.late_sale(&grant, both_ends.into_iter().collect()));
     let (id, changes) = (RequestId(0), vec![(ITEM.into(), StockChange::ReleaseAll)]);
     let release = StockRequest { id, scope: root(), changes, dry_run: false, key: None };
     side.decide(root(), |draft| draft.change_stock(DeviceId(0), &release)).unwrap();
@@ -1376,7 +1385,7 @@ fn a_grant_that_was_taken_for_lost_and_comes_after_all_is_one_loan() {
     let mut old = Side::with(row("A B C"));
     let mut forced = old.divide();
     let grant = old.claim(root(), Want::Seats(seats("A B"))).unwrap().grant;
-    let word = || vec![Return::late_sale(grant.clone(), (0..1).into()).edit()];
+    let word = || made_up_word(&grant, (0..1).into(), "A");
     forced.upload(word());
     assert!(!sells(&mut forced, "A"));
     forced.heal(old);
@@ -1608,7 +1617,7 @@ proptest! {
                 let number = (side.books[&lender].sequence() + 1 + ahead) << Grant::PLACE_BITS | 1;
                 let (item, incarnation) = (ITEM.into(), side.incarnation);
                 let grant = Grant { scope: root(), item, lender, number, holder, claim, incarnation };
-                side.upload(vec![Return::late_sale(grant.clone(), (unit..unit + 3).into()).edit()]);
+                side.upload(side.late_sale(&grant, (unit..unit + 3).into()));
                 let claim = Claim::new(claim, lender, name_at(lender), Want::Count(1));
                 side.decide(lender, |draft| draft.claim(claimant, &claim));
                 grants.push(grant);

@@ -29,6 +29,7 @@ mod lost_grants;
 mod lost_seats;
 mod recalls;
 mod refunds;
+mod releases;
 mod returns;
 mod rival_stock;
 mod rows;

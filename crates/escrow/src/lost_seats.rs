@@ -7,7 +7,7 @@
 //! The sale of a seat that the map lacks, or that is withdrawn, waits in a row of its own. The decision that adds that seat freezes it, and hands
 //! the sale to the item's keeper again. The root does the same for an item that is lost whole.
 //!
-//! Any till can make sales up. So one more row counts the seats that each device has waiting, and it can use up only its own share.
+//! A till of format 33 can make some thousands of sales up. So one more row counts the seats that each device has waiting, and it can use up only its own share.
 //! And one decision takes all that waits for an item, so that is bounded in bytes too.
 //! A sale beyond either bound is not dropped, since it may be honest. It stays a return, and is [postponed](super::scatter). The
 //! decision that adds its seat freezes that too, and has the leader take the return up again.
@@ -15,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::limits::SEATS_MAX;
-use seamline_core::rights::{Grant, LOST_SEATS_PREFIX, Loan, Return, SeatPrint};
+use seamline_core::rights::{Grant, LOST_SEATS_PREFIX, Loan, RETURN_PREFIX, Return, SeatPrint};
 use seamline_core::{HolderId, Op, Scope, Units, codec};
 
 use super::Draft;
@@ -38,18 +38,16 @@ type Sales = BTreeMap<Grant, BTreeMap<u64, SeatPrint>>;
 
 impl Draft<'_> {
     /// Gives a loan the places of a late sale's seats. Returns those of its units that can be booked so, and the part of
-    /// the sale that is of seats which the map lacks. All counted units can be booked.
+    /// the sale that is of seats which the map lacks. A sale of counted units takes no seat, and one of seats no counted
+    /// unit: its item was lost, and has been created again as the other kind.
     pub(super) fn place_seats(&mut self, name: &str, sale: &Return, loan: &mut Loan) -> (Units, Return) {
         let Some(seating) = self.seating(name) else {
-            return (sale.sold.clone(), sale.part(&Units::default()));
+            let counted = if sale.seats.is_empty() { sale.sold.clone() } else { Units::default() };
+            return (counted, sale.part(&Units::default()));
         };
         let withdrawn = self.item(name).map(|item| item.withdrawn.clone()).unwrap_or_default();
         let in_stock = |print| seating.place(print).filter(|&place| !withdrawn.contains(place));
-        let mut wanted = Vec::from_iter(sale.sold_seats().map(|(unit, print)| (unit, in_stock(print))));
-        if wanted.is_empty() {
-            let numbered = &sale.sold & &Units::from(0..seating.size());
-            wanted.extend(numbered.iter().map(|unit| (unit, Some(loan.place(unit)))));
-        }
+        let wanted = Vec::from_iter(sale.sold_seats().map(|(unit, print)| (unit, in_stock(print))));
         self.note_grant_read(wanted.len() * SEAT_BYTES + codec::encoded_len(&loan.moved));
         // A made-up sale must not put a seat on one loan twice, or each of two refunds would free it.
         // One that is back does not count, since a force may have given its place to another seat.
@@ -115,6 +113,9 @@ impl Draft<'_> {
     pub fn resume_lost_sales(&mut self, name: &str) {
         self.book.waiting_sizes.remove(name);
         let obstacle = Obstacle::Seats(name.to_owned());
+        for key in self.take_inherited_sales(name) {
+            self.book.postponed.entry(obstacle.clone()).or_default().insert(key);
+        }
         if self.keys(&prefix(name)).is_empty() && !self.book.postponed.contains_key(&obstacle) {
             return;
         }
@@ -143,6 +144,21 @@ impl Draft<'_> {
         }
     }
 
+    /// The keys of an item's late sales of seats that this leader has found, and may have yet to take up. It reads them all once.
+    fn take_inherited_sales(&mut self, name: &str) -> Vec<String> {
+        if self.book.inherited_sales.is_none() {
+            let mut by_item = BTreeMap::<_, Vec<_>>::new();
+            for (key, row) in self.cut.scan(&format!("{RETURN_PREFIX}+")) {
+                let sale = row.value().and_then(|value| codec::decode::<Return>(value).ok());
+                if let Some(sale) = sale.filter(|sale| !sale.seats.is_empty()) {
+                    by_item.entry(self.name_of(&sale.grant)).or_default().push(key);
+                }
+            }
+            self.book.inherited_sales = Some(by_item);
+        }
+        self.book.inherited_sales.as_mut().and_then(|by_item| by_item.remove(name)).unwrap_or_default()
+    }
+
     /// Leaves those seats of a grant's sales that can yet be booked. Any other would stay frozen, with no sale to show why.
     fn keep_bookable(&mut self, grant: &Grant, seats: &mut BTreeMap<u64, SeatPrint>) {
         // Another epoch may have booked them, and then their refunds.
@@ -161,7 +177,9 @@ impl Draft<'_> {
         for key in self.book.postponed.remove(&obstacle).unwrap_or_default() {
             let versions = self.cut.row(&key).versions.into_iter();
             let words = Vec::from_iter(versions.filter_map(|it| codec::decode::<Return>(&it.value).ok()));
-            if !words.iter().flat_map(|word| &word.seats).any(|&print| is_due(print)) {
+            if words.is_empty() {
+                continue;
+            } else if !words.iter().flat_map(|word| &word.seats).any(|&print| is_due(print)) {
                 self.book.postponed.entry(obstacle.clone()).or_default().insert(key);
                 continue;
             }

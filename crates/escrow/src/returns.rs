@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{
     CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan,
-    NOTICE_PREFIX, Notice, REFUND_PREFIX, RELAYED_REFUND_PREFIX, Return, Terms,
+    NOTICE_PREFIX, Notice, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX, Return, Terms,
 };
 use seamline_core::{Op, Row, Scope, Units, codec, fail_point};
 
@@ -80,12 +80,14 @@ impl Draft<'_> {
                     self.take_refund(returned);
                 } else if key.starts_with(DOUBTED_RETURN_PREFIX) {
                     self.vouch_if_retired(&returned);
+                } else if key.starts_with(RELEASE_PREFIX) {
+                    self.take_release(&returned);
                 } else if key.starts_with(CHECKED_REFUND_PREFIX) {
                     self.take_return(&returned);
                 } else if let Some((home, freed)) = self.take_return(&returned)
                     && !fail_point!("hand-back-unconfirmed")
                 {
-                    self.confirm_hand_back(home, &returned.grant, &freed);
+                    self.tell_home(home, returned.grant.right_key(), &freed);
                 }
             }
             if !self.note_if_postponed(key) {
@@ -245,19 +247,18 @@ impl Draft<'_> {
         }
 
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);
-        // A right that may be lost is never retired, so only its loan can tell another epoch that all is back.
-        let may_lack_right = self.may_lack_right(&loan);
-        if !loan.out.is_empty() || may_lack_right {
+        let is_settled = loan.out.is_empty() || (fail_point!("right-retired-early") && !is_open);
+        let retires = is_settled && self.may_retire(&loan);
+        if !loan.out.is_empty() || !retires {
             self.write(if is_open { open_key } else { closed_key }, &loan);
         }
-        let is_settled = loan.out.is_empty() || (fail_point!("right-retired-early") && !is_open);
-        if is_settled && !may_lack_right {
+        if retires {
             self.retire(&loan);
         }
         if !self.has_return_in_hand && !fail_point!("unit-out-twice-freed") {
             self.audit_if_out_twice(name, &places);
         }
-        (!freed.is_empty() && !may_lack_right).then_some((loan.home, freed))
+        (!freed.is_empty() && !self.may_lack_right(&loan)).then_some((loan.home, freed))
     }
 }
 

@@ -205,7 +205,7 @@ impl Auditor<'_> {
             valid
                 .iter()
                 .filter_map(|spend| self.flaw_of_spend(case, spend, rows, places))
-                .min_by_key(|it| matches!(it, Flaw::SeatUnbooked | Flaw::Seatless))
+                .min_by_key(|it| matches!(it, Flaw::SeatUnbooked | Flaw::OtherKind))
         }
     }
 
@@ -239,15 +239,18 @@ impl Auditor<'_> {
         places: &Places,
     ) -> Option<Flaw> {
         let maps = self.kept_places(&spend.grant, SeatMap::key);
+        let items = self.kept_places(&spend.grant, Item::key);
+        let head = items.iter().find_map(|place| values::<Head>(rows.get(place)).next());
+        if !spend.seats.is_empty() && head.as_ref().is_some_and(|head| !head.outline.seated) {
+            return Some(Flaw::OtherKind);
+        }
         let places = maps.iter().find_map(|map| places.get(map))?;
         let is_any_in_map = spend.seats.iter().any(|label| places.contains_key(label));
         if spend.seats.is_empty() {
-            return Some(Flaw::Seatless);
+            return Some(Flaw::OtherKind);
         } else if spend.seats.len() as u64 != spend.units.len() && is_any_in_map {
             return Some(Flaw::NotSpent);
         }
-        let items = self.kept_places(&spend.grant, Item::key);
-        let head = items.iter().find_map(|place| values::<Head>(rows.get(place)).next());
         let may_be_unbooked = |place| {
             head.as_ref().is_some_and(|Head { outline, .. }| {
                 // Withdrawn seats that are in many runs are in pages, so only their number is here.

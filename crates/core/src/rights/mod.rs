@@ -19,12 +19,15 @@
 //! | `$return/+<number>/<hash>` | the item | a server | the same, if it tells of a sale from before a restore |
 //! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
 //! | `$return/sold/<number>/<hash>` | the item | the holder's seam | the same, once it has |
+//! | `$return/release/<number>/~<hash>` | the item | a server | the same, for an operator's release |
 //! | `$return/doubted/<number>/<hash>` | the holder | a forced lender | the same, to be vouched for if the right is retired |
 //! | `$return/early/<grant>` | the holder, or after a restore the item | its seam | the same, until the sale has arrived |
 //! | `$unmatched/<grant>` | the item | the seam | the units of refunds that found no loan, in case the grant was lost with a cut, or its item is lost |
 //! | `$right/<grant>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$trusted/$right/<grant>` | the holder | a server | the [`crate::Usage`] that it took on trust, of a right that may be lost with a cut |
 //! | `$released/$right/<grant>` | the holder | a server | the [`crate::Usage`] that it has made for a lost device, on an operator's word |
+//! | `$unretired/$right/<grant>` | the item | the seam | true, if it has freed units of that right for a release |
+//! | `$restored/<incarnation>/<lender>` | a home | a restore | a count: the last of that seam's decisions that the backup had there |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
 //! | `$sealed/<device>` | the holder | a server | a count, above zero once it has sold on a link that has [seals](SealedRight) |
@@ -57,8 +60,8 @@ pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use parties::Parties;
 pub use right::{
     CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns,
-    REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASED_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right,
-    SeatPrint, Spend, TRUSTED_PREFIX,
+    REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX, RELEASED_PREFIX, RETURN_PREFIX, RIGHT_PREFIX,
+    Return, Right, SeatPrint, Spend, TRUSTED_PREFIX,
 };
 pub use scatter::Scatter;
 pub use seal::{Seal, SealedRight, ShownSeals};

@@ -289,32 +289,6 @@ fn late_sales_are_not_held_up_although_their_seats_were_added_again_in_another_o
     }
 }
 
-/// A known bug, waiting-4. The limit is that of `a_till_that_makes_up_sales_of_lost_seats_fills_only_its_own_row`.
-#[test]
-#[should_panic(expected = "one till's sales take")]
-fn a_till_that_makes_up_sales_of_single_seats_gets_no_more_room() {
-    let (mut side, seats) = (Side::empty(None), SEATS_MAX as u64);
-    side.restore();
-    let sale = |number| sale_of_numbered_seat(&lost_grant(ITEM, number), number % seats);
-    side.send((1..=2 * seats).flat_map(sale).collect());
-    let bytes = codec::encoded_len(&side.rows[&root()].scan(LOST_SEATS_PREFIX));
-    assert!(bytes < 5 << 18, "one till's sales take {bytes} bytes");
-}
-
-/// The same bug. That test counts only the sales that have found room to wait.
-#[test]
-#[should_panic(expected = "one till's sales take")]
-fn nor_does_one_whose_sales_are_postponed() {
-    let (mut side, seats) = (Side::empty(None), SEATS_MAX as u64);
-    side.restore();
-    let labels = Vec::from_iter((0..seats).map(|it| it.to_string())).join(" ");
-    side.send(
-        (1..30).flat_map(|it| made_up_word(&lost_grant(ITEM, it), (0..seats).into(), &labels)).collect(),
-    );
-    let bytes = codec::encoded_len(&side.rows[&root()]);
-    assert!(bytes < 5 << 18, "one till's sales take {bytes} bytes");
-}
-
 #[test]
 fn a_sale_that_one_epoch_has_booked_and_refunded_is_not_booked_again_for_the_other() {
     for is_booked_by_old in [true, false] {
@@ -373,18 +347,6 @@ fn a_seat_is_booked_although_a_force_has_given_it_the_place_of_one_that_is_back_
     forced.heal(old);
     forced.upload(made_up_word(&grant, (1..2).into(), "B"));
     assert_eq!(["B", "C"].map(|seat| sells(&mut forced, seat)), [false, true], "B is sold twice");
-}
-
-/// A known bug, labels-6.
-#[test]
-#[should_panic(expected = "the seat is off sale, and on no loan")]
-fn a_made_up_sale_and_its_refund_freeze_no_seat_that_is_on_sale() {
-    let (mut side, grant) = (Side::with(row("A")), lost_grant(ITEM, 1));
-    side.restore();
-    assert!(side.change(StockChange::ReleaseAll));
-    side.upload(made_up_word(&grant, (0..1).into(), "A"));
-    side.refund(&grant, (0..1).into());
-    assert!(sells(&mut side, "A"), "the seat is off sale, and on no loan");
 }
 
 proptest! {

@@ -139,9 +139,7 @@ fn word(device: usize, number: u64, seats: &[SeatPrint]) -> Group {
     Group { dot: Dot { writer: WriterId([1; 10]), sequence: number }, home: scope(), edits }
 }
 
-/// A known bug, late-3.
 #[test]
-#[should_panic(expected = "a sold seat is on sale")]
 fn nor_is_it_just_after_an_election_although_other_tills_have_taken_all_the_room() {
     let (mut rows, mut now) = (BTreeMap::new(), Moment::default());
     let mut leading = leader(1, 0, &rows);

@@ -103,11 +103,12 @@ impl Claimant<'_> {
         let mut may_be_lost = is_from_before || self.may_have_lost_cut;
         if let Some(right) = self.seals.get(&edit.key).filter(|right| units.is_subset(&right.units)) {
             check_prints(edit, || right.prints(units))?;
-            may_be_lost &=
-                !(current.state.includes(right.cut) && self.may_have_retired(&right.units, current)?);
-            if may_be_lost {
+            let has_had = current.state.includes(right.cut) || self.was_backed_up(&grant, current)?;
+            if !(has_had && self.may_have_retired(&right.units, current)?) && may_be_lost {
                 return Ok(Some(Absence::Lost));
             }
+            // The lender is told of every sale on a right from before a restore, so such a one counts as unsealed.
+            may_be_lost = is_from_before;
         }
         let is_possible = if may_be_lost {
             self.could_ever_sell(&grant, current)
@@ -139,6 +140,13 @@ impl Claimant<'_> {
         };
         let is_own = key.starts_with(&Right::prefix_of_device(self.identity.device));
         Grant::of_right_key(key).filter(|grant| is_own && is_known(grant))
+    }
+
+    /// Whether a grant had reached the device's home in the backup that the cluster was restored from.
+    fn was_backed_up(&self, grant: &Grant, current: &Current) -> DiskResult<bool> {
+        let last =
+            current.state.row(self.identity.home, &Right::backed_up_key(grant.incarnation, grant.lender))?;
+        Ok((1..=last.count.cast_unsigned()).contains(&(grant.number >> Grant::PLACE_BITS)))
     }
 
     /// Whether any right of the device's that has been retired had so many units.
