@@ -54,6 +54,13 @@
           <include>libseamline_ffi.*</include>
         </includes>
       </resource>
+      <resource>
+        <directory>${project.basedir}/../..</directory>
+        <targetPath>META-INF</targetPath>
+        <includes>
+          <include>LICENSE</include>
+        </includes>
+      </resource>
     </resources>
 
     <plugins>
@@ -70,16 +77,7 @@
             </goals>
             <configuration>
               <executable>${project.basedir}/../../scripts/bindings</executable>
-              <!-- Not <arguments>, which a -Dexec.args meant for the till would replace. -->
               <commandlineArgs>kotlin "${bindings}"</commandlineArgs>
-            </configuration>
-          </execution>
-          <execution>
-            <id>till</id>
-            <configuration>
-              <mainClass>TillKt</mainClass>
-              <classpathScope>test</classpathScope>
-              <cleanupDaemonThreads>false</cleanupDaemonThreads>
             </configuration>
           </execution>
         </executions>
