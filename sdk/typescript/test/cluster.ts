@@ -15,8 +15,8 @@ export const NO_NETWORK = { proxy: "socks5://nobody:nothing@127.0.0.1:1" };
 const scratch = mkdtempSync(join(tmpdir(), "seamline-"));
 process.on("exit", () => rmSync(scratch, { recursive: true }));
 
-export function token(role = "member"): string {
-  const command = ["token", "--cluster", process.env.SEAMLINE_CLUSTER!, "--home", "north", "--name", "node", "--role", role];
+export function token(role = "member", name = "node"): string {
+  const command = ["token", "--cluster", process.env.SEAMLINE_CLUSTER!, "--home", "north", "--name", name, "--role", role];
   return execFileSync(process.env.SEAMLINE!, command, { encoding: "utf8" });
 }
 
@@ -24,8 +24,8 @@ export function directory(): string {
   return mkdtempSync(join(scratch, "device-"));
 }
 
-export function enrol<Rows = AnyRows>(role = "member", where = directory()): Promise<Device<Rows>> {
-  return Device.open<Rows>(where, { token: token(role) });
+export function enrol<Rows = AnyRows>(role = "member", where = directory(), name?: string): Promise<Device<Rows>> {
+  return Device.open<Rows>(where, { token: token(role, name) });
 }
 
 /** The first thing that passes a test. */

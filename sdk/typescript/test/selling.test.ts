@@ -100,7 +100,7 @@ test("a gate with no network admits by a signed code, and the takings agree", as
   }
   await using offline = await Device.open(where, NO_NETWORK);
   await assert.rejects(Gate.open(offline, `${day}-after`, { timeout_ms: 50 }), { code: "unavailable" });
-  await using device = await enrol("supervisor");
+  await using device = await enrol("supervisor", directory(), "box");
   const [till, gate] = [new Till(device), await Gate.open(offline, day)];
   const drawer = { cashier: "Ada", tender: "cash" };
   const receipt = await till.sell(`north/${day}/box/1`, [{ ...SHIRT, count: 2, admits: true }], { codes: true, ...drawer, ...WAIT });
@@ -116,7 +116,7 @@ test("a gate with no network admits by a signed code, and the takings agree", as
   assert.deepEqual((await till.codes(receipt.sale, PATIENT)).map(({ place }) => place), [1]);
   await device.sync(PATIENT);
   const own = await till.takings(day);
-  assert.deepEqual(own.takings, [{ till: "node", ...drawer, payments: 2, taken: 3000, paid_out: 1500, total: 1500 }]);
+  assert.deepEqual(own.takings, [{ till: "box", ...drawer, payments: 2, taken: 3000, paid_out: 1500, total: 1500 }]);
   assert.deepEqual(await till.takings(day, { site: "north", ...PATIENT }), own);
 });
 
