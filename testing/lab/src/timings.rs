@@ -66,6 +66,8 @@ pub struct DeviceTimings {
     pub actions: Vec<Action>,
     /// The customers who drew an item that was off the shelf, each as a request for it that was refused on the spot.
     pub turned_away: Vec<Action>,
+    /// What its scans, refunds and upgrades did to tickets, by their numbers. Kept only if some site loses its uplink.
+    pub ticket_uses: BTreeMap<u32, TicketUse>,
     /// How many scheduled actions had nothing to act on, such as a scan before any sale.
     pub idle_turns: u64,
     /// When each sale and scan showed, at a timed gate or a device that a fault may strike. One may be here again, with
@@ -111,6 +113,17 @@ pub struct Action {
     pub told_sold_out: Option<(ItemIndex, f64)>,
     /// The site whose gates a sale is for, or whose order is refunded, if that is not the device's own.
     pub other_site: Option<SiteIndex>,
+}
+
+/// A scan, a refund or an upgrade, as it concerns the people of one sale. A scan of a forged code concerns nobody.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TicketUse {
+    pub sale: ActionId,
+    /// Whose code was scanned, if the sale was not looked up by its name.
+    pub code_place: Option<u64>,
+    pub is_exit: bool,
+    /// Whom the device said that it had let in or out, or whose tickets it had ended. None after an error, or with no answer.
+    pub places: Option<Vec<Range<u64>>>,
 }
 
 /// What a device first said to an action.
@@ -205,6 +218,7 @@ impl DeviceTimings {
             device,
             actions,
             turned_away: Vec::new(),
+            ticket_uses: BTreeMap::new(),
             idle_turns: 0,
             sightings,
             welcomes: Vec::new(),

@@ -2,12 +2,14 @@
 //!
 //! Gates print most of the lines, so names are borrowed from the line and never copied.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::timings::{ItemUnits, Reason};
-use crate::world::{Catalog, ItemIndex};
+use crate::world::{Catalog, ItemIndex, Kind};
 
 /// An answer or an event.
 #[derive(Deserialize)]
@@ -52,11 +54,29 @@ pub(super) struct Outcome<'a> {
     pub ended: Vec<Units<'a>>,
     #[serde(default)]
     pub codes: Vec<Code<'a>>,
+    /// Of a scan.
+    verdict: Option<&'a str>,
+    /// Whom the verdict is about, as ranges. A build from before places names none, and means the whole sale.
+    places: Option<Vec<(u64, u64)>>,
+}
+
+impl Outcome<'_> {
+    /// Whom a scan has let in or out, or whose tickets a refund or an upgrade has ended.
+    pub fn places_affected(&self, kind: Kind) -> Vec<Range<u64>> {
+        let places: Vec<_> = match kind {
+            Kind::Scan if matches!(self.verdict, Some("admitted" | "left")) => vec![&self.places],
+            Kind::Refund => self.lines.iter().map(|line| &line.places).collect(),
+            _ => self.ended.iter().map(|line| &line.places).collect(),
+        };
+        let ranges = places.into_iter().flat_map(|places| places.as_deref().unwrap_or(&[(0, u64::MAX)]));
+        ranges.map(|&(first, count)| first..first + count).collect()
+    }
 }
 
 #[derive(Deserialize)]
 pub(super) struct Code<'a> {
     pub code: &'a str,
+    pub place: u64,
 }
 
 /// The event by which the library says that an item is worth offering again.
@@ -108,6 +128,8 @@ pub(super) struct Units<'a> {
     pub units: Vec<(u64, u64)>,
     #[serde(default)]
     pub seats: Vec<&'a str>,
+    /// The people that a line is for, as ranges.
+    places: Option<Vec<(u64, u64)>>,
 }
 
 /// The catalog's items among some units. A seat is an item of its own, whose one unit has the number 0.
@@ -139,7 +161,9 @@ mod tests {
         let catalog = example_world("smoke").catalog;
         let item = catalog.indices().find(|&item| catalog[item].seat.is_none()).unwrap();
         let name = catalog.listing(Line::Item(item)).item;
-        let line = |item, units| [Units { line: None, replaces: None, item, units, seats: Vec::new() }];
+        let line = |item, units| {
+            [Units { line: None, replaces: None, item, units, seats: Vec::new(), places: None }]
+        };
         assert_eq!(unit_of_each(&line(&name, vec![(7, 1)]), &catalog).unwrap(), [(item, 7)]);
         assert!(unit_of_each(&line(&name, Vec::new()), &catalog).is_err());
         assert!(unit_of_each(&line("other", vec![(7, 1)]), &catalog).is_err());

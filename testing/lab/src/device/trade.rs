@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-use super::Queues;
+use super::queue::{Queues, Showing};
 use crate::random::{Stream, seeded};
 use crate::timings::{Action, Source};
 use crate::world::{
@@ -188,14 +188,18 @@ impl Trader {
         (!action.wanted.is_empty()).then_some(request)
     }
 
-    /// The scan of a code that a till has handed out, if this is to be one and someone is waiting.
-    pub fn scan_code(&mut self, world: &World, queues: &Queues, id: ActionId) -> Option<(Value, ActionId)> {
-        self.draws_code(world).then(|| queues.scan(self.site, id, &mut self.random))?
+    /// Who shows a code that a till has handed out, if this scan is to be of one and someone is waiting.
+    pub fn next_code(&mut self, world: &World, queues: &Queues, now_s: f64) -> Option<Showing> {
+        let again = queues.show_again(self.site, self.device, now_s, &mut self.random);
+        again.or_else(|| {
+            self.draws_code(world)
+                .then(|| queues.show_next(self.site, self.device, now_s, &mut self.random))?
+        })
     }
 
     /// A workload with no codes draws nothing for them, so that its other choices stay as they are.
     fn draws_code(&mut self, world: &World) -> bool {
-        let share = world.workload.traffic.codes_share;
+        let share = world.workload.codes_share();
         share > 0.0 && self.random.random_bool(share)
     }
 

@@ -121,7 +121,7 @@ impl Share {
             cluster: Plan::cluster(&self.prepared, &self.seamline),
             recorder: recording.recorder(),
             noticeable: Noticeable::default(),
-            queues: Queues::default(),
+            queues: Queues::new(world.workload.fleet.nearby),
             tally: Tally::default(),
             progress: Progress::new(),
             nursery,

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use super::{Arrivals, Run, catch_up, cost, effort, legs, refusals, sold_out, strain, tills, timeline};
+use super::{Arrivals, Run, catch_up, cost, dark, effort, legs, refusals, sold_out, strain, tills, timeline};
 use crate::workload::Bound;
 
 /// A run in which fewer actions than this were issued on time says more about the lab than about the store.
@@ -47,6 +47,8 @@ pub struct Report {
     pub bystander_p99_rise_ms: Figure,
     pub backlog_received_s: Figure,
     pub backlog_visible_s: Figure,
+    pub dark_entries_wrongly_admitted: Figure,
+    pub dark_entries_wrongly_refused: Option<usize>,
     pub device_moves: u64,
     pub servers_level_s: Figure,
     pub metadata_bytes_per_group: Figure,
@@ -97,6 +99,7 @@ impl Report {
         legs::add_figures(run, arrivals, &mut report);
         refusals::add_figures(run, arrivals, &mut report);
         catch_up::add_figures(run, &mut report);
+        dark::add_figures(run, &mut report);
         cost::add_figures(run, &mut report);
         effort::add_figures(run, &mut report);
         strain::add_figures(run, &mut report);

@@ -7,6 +7,7 @@ mod arrivals;
 mod catch_up;
 mod chart;
 mod cost;
+mod dark;
 mod due;
 mod effort;
 mod figures;

@@ -17,6 +17,8 @@ pub use disks::OwnDisks;
 pub use expect::Bound;
 pub use fault::{Cause, Fault, Harm, Target, draw_faults};
 
+const NEARBY_CODES_SHARE: f64 = 0.8;
+
 /// One run, from the size of the fleet to the figures that it should reach.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -71,6 +73,9 @@ pub struct FleetSize {
     /// Whether tills and gates have the roles of `docs/roles.toml`, with their limits, and are not members.
     #[serde(default)]
     pub shipped_roles: bool,
+    /// Whether a site's devices may talk to each other. Some scans are then of codes that were scanned or refunded before.
+    #[serde(default)]
+    pub nearby: bool,
 }
 
 /// The `[network]` table.
@@ -186,6 +191,12 @@ impl Workload {
         workload.validate()?;
         Ok(workload)
     }
+
+    /// The share of sales and scans that have signed codes. A `nearby` world cannot do without any.
+    pub fn codes_share(&self) -> f64 {
+        let share = self.traffic.codes_share;
+        if self.fleet.nearby && share == 0.0 { NEARBY_CODES_SHARE } else { share }
+    }
 }
 
 impl FleetSize {
@@ -251,6 +262,7 @@ mod tests {
             "slow-disks",
             "doors-open",
             "region-cut",
+            "dark-gates",
         ] {
             let workload = example(name);
             assert_eq!(Workload::parse(&toml::to_string(&workload).unwrap()).unwrap(), workload);

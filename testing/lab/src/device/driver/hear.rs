@@ -8,6 +8,7 @@ use serde_json::value::RawValue;
 
 use super::{Driver, Purpose};
 use crate::device::output::{Code, Failure, Outcome, Output, Rights, items_in, unit_of_each};
+use crate::device::queue::Ticket;
 use crate::host::Count;
 use crate::timings::{Answer, Holdings, Reason};
 use crate::workload::Cause;
@@ -139,7 +140,8 @@ impl Driver {
         if answer != Answer::Pending {
             self.undecided.remove(&number);
         }
-        let is_trade = matches!(action.kind, Kind::Sale | Kind::Upgrade | Kind::Backlog);
+        let kind = action.kind;
+        let is_trade = matches!(kind, Kind::Sale | Kind::Upgrade | Kind::Backlog);
         if answer == Answer::Confirmed && !action.is_confirmed() {
             action.confirmed_s = now_s;
             action.has_claimed = outcome.claimed.or((action.answer == Answer::Pending).then_some(true));
@@ -166,8 +168,14 @@ impl Driver {
                 self.heed_refusal(number, line, reason, now_s);
             }
         }
-        for Code { code } in &outcome.codes {
-            venue.queues.join(self.device().site, sale, code);
+        for &Code { code, place } in &outcome.codes {
+            venue.queues.join(self.device().site, Ticket { sale, place, code: code.into() });
+        }
+        if kind == Kind::Refund && answer == Answer::Confirmed {
+            venue.queues.refund(venue.world.fleet[sale.device].site, sale, self.index, now_s);
+        }
+        if let Some(ticket) = self.timings.ticket_uses.get_mut(&number) {
+            ticket.places = Some(outcome.places_affected(kind));
         }
         if is_trade {
             self.restock(now_s);

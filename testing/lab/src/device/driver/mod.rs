@@ -19,13 +19,14 @@ use tokio::sync::{mpsc, oneshot};
 use self::admission::Admission;
 use self::dialect::Dialect;
 use super::Order;
+use super::queue::Showing;
 use super::receipts::Receipts;
 use super::terminal::Terminal;
 use super::trade::Trader;
 use crate::clock::wake_at;
 use crate::host::{Count, Venue};
 use crate::machine::{Supervisor, usage};
-use crate::timings::{Action, Answer, DeviceTimings, Holdings};
+use crate::timings::{Action, Answer, DeviceTimings, Holdings, TicketUse};
 use crate::workload::{Cause, Harm};
 use crate::world::{ActionId, Device, DeviceIndex, ItemIndex, Job, Kind, Line, Node, Schedule};
 
@@ -194,10 +195,13 @@ impl Driver {
     fn act(&mut self, mut action: Action) {
         let venue = Arc::clone(&self.venue);
         let id = ActionId { device: self.index, number: self.timings.actions.len() as u32 };
-        let code =
-            (action.kind == Kind::Scan).then(|| self.trader.scan_code(&venue.world, &venue.queues, id));
-        let request =
-            code.flatten().or_else(|| self.trader.act(&venue.world, &venue.noticeable, id, &mut action));
+        let showing = (action.kind == Kind::Scan)
+            .then(|| self.trader.next_code(&venue.world, &venue.queues, venue.clock.now_s()))
+            .flatten();
+        let request = match &showing {
+            Some(showing) => Some((showing.request(id), showing.ticket.sale)),
+            None => self.trader.act(&venue.world, &venue.noticeable, id, &mut action),
+        };
         let Some((request, sale)) = request else {
             self.timings.idle_turns += 1;
             return;
@@ -206,9 +210,20 @@ impl Driver {
         if !action.wanted.is_empty() {
             self.undecided.insert(id.number, sale);
         }
+        self.note_ticket_use(id.number, action.kind, sale, showing);
         action.issued_s = venue.clock.now_s();
         venue.progress.add(Count::Issued, 1);
         self.timings.actions.push(action);
+    }
+
+    fn note_ticket_use(&mut self, number: u32, kind: Kind, sale: ActionId, showing: Option<Showing>) {
+        let is_needed = self.venue.world.workload.faults.iter().any(|fault| fault.harm == Harm::Uplink);
+        let is_forged = showing.as_ref().is_some_and(|showing| showing.is_forged);
+        if is_needed && matches!(kind, Kind::Scan | Kind::Refund | Kind::Upgrade) && !is_forged {
+            let code_place = showing.as_ref().map(|showing| showing.ticket.place);
+            let is_exit = showing.is_some_and(|showing| showing.is_exit);
+            self.timings.ticket_uses.insert(number, TicketUse { sale, code_place, is_exit, places: None });
+        }
     }
 
     /// Reads what an action has just changed, so that the record shows whether the device sees its own edits.

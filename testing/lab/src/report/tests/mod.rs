@@ -1,6 +1,7 @@
 //! Each figure's definition, tried on a few hand-made timings.
 
 mod cheats;
+mod dark;
 
 use serde_json::json;
 
