@@ -1,4 +1,4 @@
-//! The checker judges what the lab's tills never do: refunds by place, and passes for several days.
+//! The checker judges what the lab's tills never do: refunds and upgrades by place, and passes for several days.
 //!
 //! One short festival is recorded from real devices. Its record must pass, and each doctored copy must not.
 
@@ -167,9 +167,15 @@ async fn record_a_festival() -> Vec<Entry> {
     recorder.refund(TILL, &trio, &[2]).await;
     recorder.ask(TILL, json!({ "op": "refund", "sale": trio })).await;
 
+    // One of three takes a seat, and the other two keep what they have.
+    let walkers = recorder.sell("walkers", json!([{ "item": "camp", "count": 3, "price": 3 }])).await;
+    let seat = json!({ "item": "arena", "seats": ["H"], "price": 20 });
+    let upgrade = json!({ "op": "upgrade", "sale": walkers, "places": [2], "to": seat });
+    recorder.until(TILL, upgrade, json!({ "outcome": "confirmed" })).await;
+
     recorder.sync_all().await;
     let stock = json!({ "op": "stock" });
-    recorder.until(DESK, stock.clone(), json!({ "items": [{ "sold": 5 }, { "sold": 1 }] })).await;
+    recorder.until(DESK, stock.clone(), json!({ "items": [{ "sold": 6 }, { "sold": 3 }] })).await;
     recorder.sync_all().await;
     recorder.note(None, json!("quiet"));
     recorder.sync_all().await;
@@ -224,6 +230,15 @@ async fn refunds_by_place_and_passes_for_two_days_are_judged() {
     let (audit, saturday) = (json!({ "op": "audit" }), json!({ "op": "gate_list" }));
     assert_caught(&record, audit.clone(), WholeGroups, |read| {
         read["sales"][1]["stock"]["lines"][0]["ended_places"] = json!([]);
+    });
+    // The walkers are the fifth. All their books agree that the wrong one of them gave up a place.
+    assert_caught(&record, audit.clone(), WholeGroups, |read| {
+        for book in ["order", "stock", "gate"] {
+            read["sales"][4][book]["lines"][0]["ended_places"] = json!([[3, 1]]);
+        }
+    });
+    assert_caught(&record, json!({ "op": "upgrade", "places": [2] }), LedgerBalances, |upgrade| {
+        upgrade["total"] = json!(11)
     });
     assert_caught(&record, audit, LedgerBalances, |read| {
         read["sales"][1]["ledger"]["ended"]["1"] = json!(-40)

@@ -1,6 +1,6 @@
 //! Acts: the edits that devices were asked for, and what they answered.
 
-use super::{Change, Changes, Name, SaleId, Units};
+use super::{Change, Changes, Name, Part, SaleId, Units};
 use crate::record::DeviceNumber;
 use crate::record::reader::Moment;
 
@@ -30,6 +30,7 @@ pub enum Deed {
     },
     Upgrade {
         line: Option<Name>,
+        places: Option<Box<[u64]>>,
         new_line: Option<Name>,
     },
     Scan {
@@ -137,19 +138,28 @@ impl Deed {
     /// Whether such a request could lead to `change`.
     pub fn could_make(&self, change: Change) -> bool {
         let fits = |asked: &Option<Name>, id| asked.is_none_or(|asked| asked == id);
+        let is_named = |part: Part| {
+            self.places().zip(part.place()).is_none_or(|(places, place)| places.contains(&place))
+        };
         match (self, change) {
             (Self::Sell { .. }, Change::Sold) => true,
             (Self::Sell { may_pend }, Change::Pending | Change::Declined) => *may_pend,
-            (Self::Refund { lines, places }, Change::Ended(id, part)) => {
-                let is_named = |places: &[u64]| part.place().is_none_or(|place| places.contains(&place));
-                lines.as_ref().is_none_or(|lines| lines.contains(&id))
-                    && places.as_deref().is_none_or(is_named)
+            (Self::Refund { lines, .. }, Change::Ended(id, part)) => {
+                lines.as_ref().is_none_or(|lines| lines.contains(&id)) && is_named(part)
             }
-            (Self::Upgrade { line: asked, .. }, Change::Ended(id, _))
-            | (Self::Upgrade { new_line: asked, .. }, Change::Added(id))
+            (Self::Upgrade { line, .. }, Change::Ended(id, part)) => fits(line, id) && is_named(part),
+            (Self::Upgrade { new_line: asked, .. }, Change::Added(id))
             | (Self::Scan { id: asked, .. }, Change::Scanned(id))
             | (Self::Note { id: asked }, Change::Noted(id)) => fits(asked, id),
             _ => false,
+        }
+    }
+
+    /// The places that a refund or an upgrade was asked for, if not all.
+    pub fn places(&self) -> Option<&[u64]> {
+        match self {
+            Self::Refund { places, .. } | Self::Upgrade { places, .. } => places.as_deref(),
+            _ => None,
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::admissions::wrong_flags;
 use crate::Rule;
 use crate::findings::{Findings, Subject, because};
-use crate::history::{SaleId, unstamped};
+use crate::history::{SaleId, units, unstamped};
 use crate::record::DeviceNumber;
 use crate::record::reader::Moment;
 use crate::record::traffic::{BookLine, Gate, Ledger, Order, Parts, Payment};
@@ -126,8 +126,13 @@ fn missing_half(order: &Order, parts: &Parts) -> Option<String> {
         let mut lines = order.lines.iter().filter(|line| belongs(line));
         lines.clone().count() == rows.len() && lines.all(|line| rows.contains_key(&line.line))
     };
-    let replaced_is_ended =
-        |replaced: &String| order.lines.iter().any(|line| &line.line == replaced && line.ended);
+    // A new line takes over the places that it ends, which may be only some of the old line's.
+    let replaces_only_what_ended = |new: &BookLine| {
+        order.lines.iter().filter(|old| Some(&old.line) == new.replaces.as_ref()).any(|old| {
+            let taken_over = units(&old.places) & units(&new.places);
+            old.ended || (!taken_over.is_empty() && taken_over.is_subset(&units(&old.ended_places)))
+        })
+    };
     let flaw =
         if !agrees(&stock.lines, |line, other| (&line.scope, &line.units) == (&other.scope, &other.units)) {
             "other lines in its stock entry than in its order"
@@ -141,7 +146,7 @@ fn missing_half(order: &Order, parts: &Parts) -> Option<String> {
             || !booked(&ledger.ended, |line| line.ended || line.ended_count() > 0)
         {
             "other lines in its ledger than in its order"
-        } else if !order.lines.iter().filter_map(|line| line.replaces.as_ref()).all(replaced_is_ended) {
+        } else if !order.lines.iter().filter(|line| line.replaces.is_some()).all(replaces_only_what_ended) {
             "an upgrade's new line while the old one is valid"
         } else {
             return None;

@@ -48,8 +48,7 @@ impl Loader {
             self.place(sale, sell);
             self.note_days(sale, sell);
         }
-        if matches!(deed, Deed::Refund { places: Some(_), .. }) && !matches!(outcome, Outcome::Refused { .. })
-        {
+        if deed.places().is_some() && !matches!(outcome, Outcome::Refused { .. }) {
             self.history.sales[sale].is_in_parts = true;
         }
         self.push_act(origin, sale, deed, outcome);
@@ -100,8 +99,9 @@ impl Loader {
                 let lines = lines.as_ref().map(|lines| lines.iter().map(|line| names.intern(line)).collect());
                 (sale, Deed::Refund { lines, places: places.as_deref().map(Box::from) })
             }
-            Request::Upgrade { sale, line, new_line, .. } => {
-                (sale, Deed::Upgrade { line: id(line), new_line: id(new_line) })
+            Request::Upgrade { sale, line, places, new_line, .. } => {
+                let places = places.as_deref().map(Box::from);
+                (sale, Deed::Upgrade { line: id(line), places, new_line: id(new_line) })
             }
             Request::Scan { sale, code, day, scan, exit } => {
                 named = sale.clone().or_else(|| codes::sale_of(code.as_ref()?))?;
@@ -141,8 +141,7 @@ impl Loader {
             Deed::Refund { .. } => &written.lines[..],
             _ => written.ended.as_ref().map_or(&[][..], |ended| ended.as_slice()),
         };
-        let mut endings =
-            self.told_endings(group, ended, matches!(deed, Deed::Refund { places: Some(_), .. }));
+        let mut endings = self.told_endings(group, ended, deed.places().is_some());
         let names = &mut self.history.names;
         let changes: Changes = match (deed, written.outcome.as_deref()) {
             (Deed::Sell { .. } | Deed::Settle, Some("confirmed")) => Changes::from_elem(Change::Sold, 1),

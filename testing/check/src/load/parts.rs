@@ -1,6 +1,6 @@
-//! Refunds by place.
+//! Refunds and upgrades by place.
 //!
-//! Most lines end whole, and one fact says so. But a line of a sale that anyone asked to refund by place may end a
+//! Most lines end whole, and one fact says so. But a line of a sale that anyone asked to refund or upgrade by place may end a
 //! place at a time, by different tills. Once the whole record has shown which sales those are, their lines and their
 //! endings are split into places. Every rule about a line then holds for each place, with no case of its own.
 

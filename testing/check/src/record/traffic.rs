@@ -29,6 +29,7 @@ pub enum Request {
     Upgrade {
         sale: String,
         line: Option<String>,
+        places: Option<Vec<u64>>,
         to: WantedLine,
         new_line: Option<String>,
     },
