@@ -19,6 +19,9 @@ use tokio::signal::unix::{SignalKind, signal};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Where own disks are kept.
+const MEMORY: &str = "/dev/shm";
+
 /// Runs workloads on real Seamline processes, under faults, and judges them
 #[derive(Parser)]
 #[command(version)]
@@ -226,7 +229,8 @@ impl Machine {
         record: &Path,
         reserved: Reserved,
     ) -> Result<()> {
-        let scratch = self.make_scratch()?;
+        let scratch = make_scratch(&self.scratch)?;
+        let memory = make_scratch(MEMORY.as_ref())?;
         let share = Share {
             prepared: prepared.to_owned(),
             host,
@@ -234,6 +238,7 @@ impl Machine {
             seamline: find_seamline(self.seamline.as_deref())?,
             server_cores: reserved.server_cores,
             scratch: scratch.path().to_owned(),
+            memory: memory.path().to_owned(),
             record: record.to_owned(),
         };
         make_record_folder(record)?;
@@ -244,17 +249,17 @@ impl Machine {
     }
 
     fn saturate(&self, options: saturate::Options) -> Result<saturate::Report> {
-        let (seamline, scratch) = (find_seamline(self.seamline.as_deref())?, self.make_scratch()?);
+        let (seamline, scratch) = (find_seamline(self.seamline.as_deref())?, make_scratch(&self.scratch)?);
         let cores = saturate::reserve_cores(&options)?;
         supervise(async |nursery| {
             Bench::new(options, cores, seamline, scratch.path().canonicalize()?, nursery)?.run().await
         })
     }
+}
 
-    fn make_scratch(&self) -> Result<TempDir> {
-        let scratch = tempfile::Builder::new().prefix("seamline-lab-").tempdir_in(&self.scratch);
-        scratch.with_context(|| format!("cannot use {}", self.scratch.display()))
-    }
+fn make_scratch(parent: &Path) -> Result<TempDir> {
+    let scratch = tempfile::Builder::new().prefix("seamline-lab-").tempdir_in(parent);
+    scratch.with_context(|| format!("cannot use {}", parent.display()))
 }
 
 /// Does some work until it ends or is interrupted. All the processes that it started are gone on return, so their

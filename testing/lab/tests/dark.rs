@@ -1,17 +1,12 @@
 //! Entries at a site with no uplink, on real processes.
 
-use std::process::Command;
+mod running;
 
-use serde_json::Value;
+use running::run;
 
 #[test]
 fn gates_that_cannot_hear_each_other_admit_repeated_and_refunded_codes() {
-    let directory = tempfile::tempdir().expect("there is a temporary folder");
-    let mut lab = Command::new(env!("CARGO_BIN_EXE_seamline-lab"));
-    lab.args(["run", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/dark.toml"), "--report", "out.json"]);
-    assert!(lab.current_dir(directory.path()).status().expect("the lab starts").success());
-    let report = std::fs::read(directory.path().join("out.json")).expect("there is a report");
-    let report: Value = serde_json::from_slice(&report).expect("the report is JSON");
+    let report = run(include_str!("dark.toml"));
 
     let kinds = report["dark_entries_by_kind"].to_string();
     for kind in ["inside, by code", "inside, by name", "void, by code", "void, by name"] {

@@ -1,17 +1,14 @@
 //! Own disks, and the faults and counts that go with them, on real processes.
 
-use std::process::Command;
+mod running;
 
-use serde_json::Value;
+use running::run;
+
+const WORKLOAD: &str = include_str!("own-disks.toml");
 
 #[test]
 fn own_disks_slow_each_sale_and_the_work_for_it_is_counted() {
-    let directory = tempfile::tempdir().expect("there is a temporary folder");
-    let mut lab = Command::new(env!("CARGO_BIN_EXE_seamline-lab"));
-    lab.args(["run", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/own-disks.toml"), "--report", "out.json"]);
-    assert!(lab.current_dir(directory.path()).status().expect("the lab starts").success());
-    let report = std::fs::read(directory.path().join("out.json")).expect("there is a report");
-    let report: Value = serde_json::from_slice(&report).expect("the report is JSON");
+    let report = run(WORKLOAD);
     let figure = |key: &str| report[key].as_f64().unwrap_or_else(|| panic!("{key} was not measured"));
 
     assert_eq!(report["disks"], "own: devices 30 ms, servers 1 ms");
@@ -26,4 +23,23 @@ fn own_disks_slow_each_sale_and_the_work_for_it_is_counted() {
         assert!(figure(key) > 100.0, "{key} is {}", figure(key));
     }
     assert!(figure("device_cpu_us_per_row") > 0.0);
+}
+
+#[test]
+fn a_server_that_is_gone_for_good_does_not_keep_the_others_from_being_level_or_at_rest() {
+    let (workload, _) = WORKLOAD.split_once("[[fault]]").expect("it has faults");
+    let faults = r#"
+        [[fault]]
+        at_s = 1
+        for_s = 100
+        kind = "split"
+        target = "region"
+
+        [[fault]]
+        at_s = 2
+        kind = "kill"
+        target = "server"
+    "#;
+    let report = run(&(workload.replace("duration_s = 16", "duration_s = 4") + faults));
+    assert!(report["servers_level_s"].as_f64().is_some_and(|level_s| level_s < 60.0), "{report}");
 }

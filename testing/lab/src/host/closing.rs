@@ -40,7 +40,7 @@ type Read<'a> = (&'a DeviceHandle, Value);
 impl Host {
     pub(super) async fn close(&self) -> Result<()> {
         let world = &self.venue.world;
-        let away = self.away();
+        let away = self.away.borrow().clone();
         let is_present = |handle: &&DeviceHandle| match world.fleet[handle.index].job {
             Job::Office { server } => !away.contains(&Node::Server(server)),
             _ => !away.contains(&Node::Device(handle.index)),
@@ -121,13 +121,6 @@ impl Host {
                     .restless(format!("could not ask whether {scope} was mended: {error:#}")),
             }
         }
-    }
-
-    /// The processes that a fault has put out of reach for good.
-    fn away(&self) -> BTreeSet<Node> {
-        let faults = self.plan.workload.faults.iter().zip(&self.timings.targets);
-        let lasting = faults.filter(|(fault, _)| fault.for_s.is_none() && fault.harm.cuts_off());
-        lasting.flat_map(|(_, nodes)| nodes).copied().collect()
     }
 
     /// Whether an office is the first of its site's whose server is there.

@@ -104,6 +104,9 @@ impl Host {
                 Cue::Strike(index) => {
                     let (cause, harm, nodes) = (Cause::Fault(index), faults[index].harm, &targets[&index]);
                     venue.network.impair(cause, harm, nodes.iter().copied());
+                    if faults[index].for_s.is_none() && harm.cuts_off() {
+                        self.away.send_modify(|away| away.extend(nodes));
+                    }
                     self.record_for_servers(nodes, harm, aimed_us[&index], false);
                     self.deal(nodes, Blow::Strike(cause, harm)).await;
                     if faults[index].braced_at_s().is_some() {

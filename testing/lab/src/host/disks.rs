@@ -4,30 +4,25 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tempfile::TempDir;
 
 use crate::machine::{self, Disk, DiskLibrary, DiskModel};
 use crate::world::{Node, World};
 
-const MEMORY: &str = "/dev/shm";
-
 /// Where one host's processes keep their files.
 pub(super) struct Disks {
     real: PathBuf,
-    memory: TempDir,
+    memory: PathBuf,
     library: DiskLibrary,
 }
 
 impl Disks {
-    pub fn new(scratch: &Path) -> Result<Self> {
-        let memory = tempfile::Builder::new().prefix("seamline-lab-").tempdir_in(MEMORY);
-        let memory = memory.with_context(|| format!("cannot use {MEMORY}"))?;
-        Ok(Self { real: scratch.to_owned(), memory, library: DiskLibrary::unpack()? })
+    pub fn new(real: &Path, memory: &Path) -> Result<Self> {
+        Ok(Self { real: real.to_owned(), memory: memory.to_owned(), library: DiskLibrary::unpack()? })
     }
 
     /// A process's directory.
     pub fn directory(&self, world: &World, node: Node) -> PathBuf {
-        let parent = if own_sync_ms(world, node).is_some() { self.memory.path() } else { &self.real };
+        let parent = if own_sync_ms(world, node).is_some() { &self.memory } else { &self.real };
         parent.join(world.fleet.name_of(node))
     }
 
@@ -41,7 +36,7 @@ impl Disks {
             is_serial: !node.is_server(),
             is_in_memory: own_sync_ms.is_some() || machine::is_in_memory(&self.real),
         };
-        let control = self.memory.path().join(format!("{}.disk", world.fleet.name_of(node)));
+        let control = self.memory.join(format!("{}.disk", world.fleet.name_of(node)));
         Disk::new(&self.library, control, model).context("cannot model a disk")
     }
 

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use tokio::sync::watch;
 
 use crate::clock::Clock;
 use crate::cluster::{Cluster, ServerHandle};
@@ -55,6 +56,8 @@ pub struct Share {
     pub server_cores: Option<Cores>,
     /// An empty directory for the processes' disks.
     pub scratch: PathBuf,
+    /// An empty directory in memory, for the disks that are modelled.
+    pub memory: PathBuf,
     /// An empty folder for this host's part of the record.
     pub record: PathBuf,
 }
@@ -85,6 +88,8 @@ struct Host {
     server_cores: Option<Cores>,
     servers: Vec<ServerHandle>,
     devices: BTreeMap<DeviceIndex, DeviceHandle>,
+    /// The processes that a fault has put out of reach for good, so far.
+    away: watch::Sender<BTreeSet<Node>>,
     timings: HostTimings,
 }
 
@@ -125,7 +130,7 @@ impl Share {
             tally: Tally::default(),
             progress: Progress::new(),
             nursery,
-            disks: Disks::new(&self.scratch)?,
+            disks: Disks::new(&self.scratch, &self.memory)?,
             world,
             clock,
             network,
@@ -144,6 +149,7 @@ impl Share {
             server_cores,
             servers,
             devices,
+            away: watch::Sender::default(),
             timings,
         };
 

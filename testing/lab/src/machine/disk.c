@@ -32,6 +32,8 @@ static struct {
 
 // None of the trapped calls uses its fifth argument. The handler puts this there, so that its own call passes.
 #define PASS 0x5ea311feu
+// How soon a waiting write notices that its fault has ended.
+#define NAP_NS_MAX 50000000
 
 #define LOAD(field) BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, field))
 #define RETURN(action) BPF_STMT(BPF_RET | BPF_K, action)
@@ -92,19 +94,27 @@ static int is_durable(int call, int descriptor, long write_flags) {
 }
 
 // The clock is asked directly, since the C library's may have been skewed.
+static uint64_t monotonic_ns(void) {
+    struct timespec time;
+    syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+    return time.tv_sec * 1000000000ull + time.tv_nsec;
+}
+
+// A write that a fault has slowed ends with the fault, if not before.
 static void wait_for_disk(void) {
     uint64_t sync_ns = disk->sync_ns;
     if (!sync_ns) return;
-    struct timespec time;
-    syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
-    uint64_t now_ns = time.tv_sec * 1000000000ull + time.tv_nsec, done_ns = now_ns + sync_ns;
+    uint64_t now_ns = monotonic_ns(), done_ns = now_ns + sync_ns;
     if (disk->is_serial) {
         uint64_t free_at_ns = disk->free_at_ns;
         do done_ns = (free_at_ns > now_ns ? free_at_ns : now_ns) + sync_ns;
         while (!atomic_compare_exchange_weak(&disk->free_at_ns, &free_at_ns, done_ns));
     }
-    time = (struct timespec){done_ns / 1000000000, done_ns % 1000000000};
-    while (syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL) && errno == EINTR) {}
+    for (; now_ns < done_ns && disk->sync_ns >= sync_ns; now_ns = monotonic_ns()) {
+        uint64_t wake_ns = done_ns < now_ns + NAP_NS_MAX ? done_ns : now_ns + NAP_NS_MAX;
+        struct timespec time = {wake_ns / 1000000000, wake_ns % 1000000000};
+        syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL);
+    }
 }
 
 static void on_trap(int signal, siginfo_t *trap, void *interrupted) {
@@ -131,6 +141,8 @@ __attribute__((constructor)) static void start(void) {
     if (mapped == MAP_FAILED) fail(path);
     close(control);
     disk = mapped;
+    // Writes that were waiting have died with the last run.
+    disk->free_at_ns = 0;
     struct sigaction action = {.sa_sigaction = on_trap, .sa_flags = SA_SIGINFO};
     if (sigaction(SIGSYS, &action, NULL) || prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)) fail("the lab cannot trap syncs");
     struct sock_filter filter[] = {

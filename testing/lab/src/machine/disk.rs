@@ -76,7 +76,11 @@ impl Disk {
 
     /// Has each durable write take another time than the model's, or with none that time again.
     pub fn slow_down(&self, sync_time: Option<Duration>) -> io::Result<()> {
-        self.write(Word::SyncNs, sync_time.unwrap_or(self.model.sync_time).as_nanos() as u64)
+        let sync_ns = sync_time.unwrap_or(self.model.sync_time).as_nanos() as u64;
+        let is_quicker = sync_ns < self.read(Word::SyncNs)?;
+        self.write(Word::SyncNs, sync_ns)?;
+        // The writes that are waiting end now, so later ones have none to queue behind.
+        if is_quicker { self.write(Word::FreeAtNs, 0) } else { Ok(()) }
     }
 
     /// How many durable writes all the process's runs have made.
@@ -103,7 +107,7 @@ impl Disk {
 
 #[cfg(test)]
 mod tests {
-    use std::process::Command;
+    use std::process::{Child, Command};
     use std::time::Instant;
 
     use super::*;
@@ -115,15 +119,35 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let library = DiskLibrary::unpack().unwrap();
         let disk = Disk::new(&library, directory.path().join("control"), model).unwrap();
+        let began = Instant::now();
+        assert!(start(&disk, statements).wait().unwrap().success());
+        (disk, began.elapsed(), directory)
+    }
+
+    fn start(disk: &Disk, statements: &str) -> Child {
         let script = format!(
             "import ctypes, mmap, os, threading\nfd = os.open('file', os.O_RDWR | os.O_CREAT)\n{statements}"
         );
-        let began = Instant::now();
         let mut python = Command::new("python3");
-        python.args(["-B", "-c", &script]).current_dir(directory.path());
-        python.env("LD_PRELOAD", &disk.library).env(CONTROL_VARIABLE, &disk.control);
-        assert!(python.status().unwrap().success());
-        (disk, began.elapsed(), directory)
+        python.args(["-B", "-c", &script]).current_dir(disk.control.parent().unwrap());
+        python.env("LD_PRELOAD", &disk.library).env(CONTROL_VARIABLE, &disk.control).spawn().unwrap()
+    }
+
+    #[test]
+    fn a_stalled_write_ends_with_its_fault_and_holds_up_no_later_one() {
+        const STALL: Duration = Duration::from_secs(60);
+        let (directory, library) = (tempfile::tempdir().unwrap(), DiskLibrary::unpack().unwrap());
+        let model = DiskModel { sync_time: SYNC_TIME, is_serial: true, is_in_memory: false };
+        let disk = Disk::new(&library, directory.path().join("control"), model).unwrap();
+        disk.slow_down(Some(STALL)).unwrap();
+        let began = Instant::now();
+        let mut python = start(&disk, "os.fsync(fd); os.fsync(fd)");
+        while disk.read(Word::FreeAtNs).unwrap() == 0 {
+            std::thread::sleep(SYNC_TIME);
+        }
+        disk.slow_down(None).unwrap();
+        assert!(python.wait().unwrap().success());
+        assert!(began.elapsed() < STALL);
     }
 
     #[test]

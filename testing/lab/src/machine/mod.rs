@@ -19,7 +19,7 @@ pub use nursery::Nursery;
 pub use process::{Exposure, Process};
 pub use starvation::{Starvation, StarvationMeter};
 pub(crate) use supervisor::Exit;
-pub use supervisor::{Blow, Supervisor};
+pub use supervisor::{Blow, Supervisor, WITNESS_FOLDER};
 
 /// How a full disk is brought about, for the report.
 pub const DISK_FULL_METHOD: &str = "RLIMIT_FSIZE set to 0 from outside: every write to a file fails";

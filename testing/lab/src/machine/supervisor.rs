@@ -13,6 +13,8 @@ use super::Process;
 use crate::workload::{Cause, Harm};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// Where a device keeps its witness, and whatever else it puts beside that. A wipe erases it, and a rollback does not.
+pub const WITNESS_FOLDER: &str = "secure";
 
 /// One step of a fault, for one process.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -86,7 +88,7 @@ impl Supervisor {
                 }
                 if harm == Harm::Wipe {
                     self.process.erase("data").await?;
-                    self.process.erase("witness").await?;
+                    self.process.erase(WITNESS_FOLDER).await?;
                 } else if harm.loses_data() {
                     self.process.restore_disk(&copy(cause)).await?;
                 }

@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow};
 use super::{Driver, Purpose, Run};
 use crate::device::terminal::Terminal;
 use crate::host::Count;
-use crate::machine::{Blow, Exit};
+use crate::machine::{Blow, Exit, WITNESS_FOLDER};
 use crate::timings::Spell;
 use crate::workload::{Cause, Harm};
 use crate::world::{Job, Node};
@@ -25,7 +25,9 @@ impl Driver {
         let mut arguments = ["device", "--json", "--proxy", &proxy].map(OsString::from).to_vec();
         arguments.extend(self.admission.token.iter().flat_map(|token| ["--token".into(), token.into()]));
         arguments.extend(["--data".into(), process.path("data").into()]);
-        arguments.extend(["--witness".into(), process.path("witness").into()]);
+        let witness_folder = process.path(WITNESS_FOLDER);
+        std::fs::create_dir_all(&witness_folder)?;
+        arguments.extend(["--witness".into(), witness_folder.join("witness").into()]);
         // Real handhelds take no CPU from the servers or from the network, which here is the lab. But a timed gate
         // that waited for a core would add that wait to every sale, and an office would to the final reads.
         let is_instrument = matches!(self.device().job, Job::Gate { is_timed: true } | Job::Office { .. });
