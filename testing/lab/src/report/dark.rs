@@ -41,6 +41,9 @@ enum Standing {
     Welcome,
 }
 
+/// Which entries a figure is over.
+type Choice = fn(Standing, &Entry) -> bool;
+
 pub(super) fn add_figures(run: &Run, report: &mut Report) {
     let mut by_sale = HashMap::<ActionId, Vec<Deed>>::new();
     for timings in &run.devices {
@@ -51,7 +54,7 @@ pub(super) fn add_figures(run: &Run, report: &mut Report) {
     }
     let entries = by_sale.iter().flat_map(|(&sale, deeds)| dark_entries(run, sale, deeds));
     let judged: Vec<_> = entries.filter_map(|entry| Some((entry.standing()?, entry))).collect();
-    let admissions = |test: fn(Standing, &Entry) -> bool| -> Vec<bool> {
+    let admissions = |test: Choice| -> Vec<bool> {
         let chosen = judged.iter().filter(|(standing, entry)| test(*standing, entry));
         chosen.map(|(_, entry)| entry.scan.took(entry.place)).collect()
     };
@@ -65,7 +68,7 @@ pub(super) fn add_figures(run: &Run, report: &mut Report) {
     report.dark_entries_wrongly_refused =
         (!welcome.is_empty()).then(|| welcome.iter().filter(|&&is_admitted| !is_admitted).count());
 
-    let kinds: [(_, fn(Standing, &Entry) -> bool); 4] = [
+    let kinds: [(_, Choice); 4] = [
         ("inside, by code", |standing, entry| standing == Standing::Inside && entry.is_by_code()),
         ("inside, by name", |standing, entry| standing == Standing::Inside && !entry.is_by_code()),
         ("void, by code", |standing, entry| standing == Standing::Void && entry.is_by_code()),
