@@ -30,4 +30,7 @@ rows, full-width characters, and `5.000E+03`, which may have been rounded.
 
 **What was guessed wrong.** The `csv` crate's line numbers leave out blank lines and a pending line feed, and it accepts a
 quote that never closes, which swallowed later items into a seat map. Both are now checked against the text itself.
-`calamine` reads a sheet into a full rectangle, so xlsx is read cell by cell. xls and ods have no such reader.
+`calamine` reads a sheet into a full rectangle, so xlsx is read cell by cell. xls and ods have no such reader, so their sheets are measured first.
+With one stray cell, an ods file of 1.6 kB took 7.5 GB and 7.5 s, and an xls file of 6 kB took 1.6 GB. Each is now refused in 0.03 s and 20 MB.
+
+A range of letters that passes I or O is refused, since many halls leave those out. `A1 -A20` was two seats, and `1-1 - 1-20` or a range with a minus sign was one.

@@ -9,6 +9,7 @@
 mod columns;
 mod count;
 mod create;
+mod extent;
 mod seats;
 #[cfg(test)]
 mod tests;

@@ -75,6 +75,25 @@ fn a_workbook_is_read_from_the_one_sheet_that_is_meant() {
     assert_eq!(read(include_bytes!("../samples/one-sheet.ods")).map(supplies), Ok(clean()));
 }
 
+/// The ods file ends with a million empty rows, as one does whose columns are formatted.
+#[test]
+fn older_kinds_of_workbook_are_read() {
+    assert_eq!(read(include_bytes!("../samples/one-sheet.xls")).map(supplies), Ok(clean()));
+    assert_eq!(read(include_bytes!("../samples/formatted-to-the-end.ods")).map(supplies), Ok(clean()));
+}
+
+#[test]
+fn a_stray_cell_that_would_take_gigabytes_is_refused_and_named() {
+    let files: [(&[u8], _); 2] = [
+        (include_bytes!("../samples/far-corner.xls"), "row 65536 and column 256"),
+        (include_bytes!("../samples/far-corner.ods"), "row 1000000 and column 90"),
+    ];
+    for (file, corner) in files {
+        let error = read(file).unwrap_err().to_string();
+        assert!(error.contains(corner) && error.contains("xlsx or CSV"), "{error}");
+    }
+}
+
 #[test]
 fn a_bad_line_is_named_with_its_cause() {
     let bad_lines = [
@@ -143,6 +162,8 @@ fn seats_are_read_as_they_were_meant() {
         ("A1 - A2 A4 to A5 A7", "A1/A2/A4/A5/A7"),
         ("A10-A08\n14A-14C", "A10/A09/A08|14A/14B/14C"),
         ("9..11|A..B", "9/10/11|A/B"),
+        ("A1 -A2|B1- B2|C1\u{2011}C2|D1\u{2212}D2|E1~E2", "A1/A2|B1/B2|C1/C2|D1/D2|E1/E2"),
+        ("14G-14I 14J-14K|A+ A- B+", "14G/14H/14I/14J/14K|A+/A-/B+"),
         ("A-1-A-3", "A-1/A-2/A-3"),
         ("Box 1 - Box 3", "Box 1/Box 2/Box 3"),
         ("A1,A2|B1; B2;||", "A1/A2|B1/B2"),
@@ -167,6 +188,10 @@ fn seats_with_two_meanings_are_refused() {
         ("A1-20", "one seat or a range"),
         ("1-20", "one seat or a range"),
         ("A1-B20", "one seat or a range"),
+        ("1-1 - 1-20", "one seat or a range"),
+        ("A-1-B-20", "one seat or a range"),
+        ("14A-14K", "may or may not have the letter I"),
+        ("z..j", "may or may not have the letter o"),
         ("A1..B20", "must differ in one"),
         ("'Royal Box", "never closes"),
         ("A1-A5 A5", "two seats labelled \"A5\""),

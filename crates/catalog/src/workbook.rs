@@ -5,7 +5,7 @@ use std::io::Cursor;
 use calamine::{Data, Reader as _, SheetType, SheetVisible, Sheets, open_workbook_auto_from_rs};
 
 use crate::columns::{Cell, Reader};
-use crate::{Catalog, Error};
+use crate::{Catalog, Error, extent};
 
 /// How a zip archive (xlsx, ods) and a compound file (xls) begin.
 const SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
@@ -22,7 +22,11 @@ pub fn is_workbook(file: &[u8]) -> bool {
 
 /// Reads the chosen sheet, or else the one visible sheet that has a header.
 pub fn read(file: &[u8], chosen: Option<&str>) -> Result<Catalog, Error> {
+    extent::check(file)?;
     let mut workbook = open_workbook_auto_from_rs(Cursor::new(file)).map_err(unreadable)?;
+    if let Sheets::Xlsb(_) = workbook {
+        return Err(Error::File("the file is a binary workbook (xlsb): save it as xlsx or CSV".into()));
+    }
     let sheets = Vec::from_iter(
         workbook.sheets_metadata().iter().filter(|it| it.typ == SheetType::WorkSheet).cloned(),
     );

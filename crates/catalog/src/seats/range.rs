@@ -3,7 +3,10 @@
 /// These always mean a range.
 const DOTS: [&str; 3] = ["...", "..", "…"];
 /// These are also found inside labels.
-const DASHES: [&str; 4] = ["-", "–", "—", ":"];
+const DASHES: [&str; 11] =
+    ["-", "\u{2010}", "\u{2011}", "\u{2012}", "–", "—", "\u{2212}", "~", "〜", "～", ":"];
+/// Many halls and most aircraft leave these letters out, since they look like digits.
+const SKIPPED_LETTERS: [u8; 4] = *b"IOio";
 
 /// Labels that differ in one number, or in one letter.
 pub struct Range<'a> {
@@ -26,7 +29,7 @@ impl<'a> Range<'a> {
                     "the ends of the range of seats {text:?} must differ in one number or letter, as in A1..A20"
                 )
             };
-            return Self::between(from, to).map(Some).ok_or_else(hint);
+            return Self::between(from, to).ok_or_else(hint)?.unless_in_doubt(text);
         }
         let splits = DASHES.iter().flat_map(|dash| text.match_indices(dash));
         let splits = Vec::from_iter(splits.map(|(at, dash)| (&text[..at], &text[at + dash.len()..])));
@@ -38,9 +41,9 @@ impl<'a> Range<'a> {
             }
             let is_numbered = from.contains(char::is_numeric) && from.contains(char::is_alphabetic);
             if is_numbered && let Some(range) = Self::between(from, to) {
-                return Ok(Some(range));
+                return range.unless_in_doubt(text);
             }
-            if splits.len() == 1 && could_be_ends(from, to) {
+            if could_be_ends(from, to) && (splits.len() == 1 || could_be_ends(to, from)) {
                 return Err(format!(
                     "{text:?} could be one seat or a range: write the label in quotes, as '{text}', or write both ends \
                      of the range in full with two dots between, as in A1..A20"
@@ -48,6 +51,18 @@ impl<'a> Range<'a> {
             }
         }
         Ok(None)
+    }
+
+    fn unless_in_doubt(self, text: &str) -> Result<Option<Self>, String> {
+        let inside = self.first.min(self.last).saturating_add(1)..self.first.max(self.last);
+        let is_passed = |&letter: &u8| !is_number(self.written) && inside.contains(&letter.into());
+        let Some(letter) = SKIPPED_LETTERS.into_iter().find(is_passed).map(char::from) else {
+            return Ok(Some(self));
+        };
+        Err(format!(
+            "the seats {text:?} may or may not have the letter {letter}: split the range there, as in 14A-14H 14J-14K \
+             or 14A-14I 14J-14K"
+        ))
     }
 
     fn between(from: &'a str, to: &str) -> Option<Self> {
@@ -89,13 +104,19 @@ impl<'a> Range<'a> {
     }
 }
 
-/// Makes one word of `A1 - A20`, and of `A1 to A20`.
+/// Makes one word of `A1 - A20`, of `A1 -A20`, and of `A1 to A20`.
 pub fn join_spaced<'a>(words: impl Iterator<Item = &'a str>) -> Vec<String> {
     let (mut joined, mut is_open) = (Vec::<String>::new(), false);
     for word in words {
         let word = if word == "to" && !joined.is_empty() { ".." } else { word };
         let is_mark = DOTS.contains(&word) || DASHES.contains(&word);
-        match joined.last_mut().filter(|_| is_open || is_mark) {
+        let is_other_end = |last: &str| {
+            // A colon ends the name of a row.
+            let mut marks = DOTS.iter().chain(&DASHES).filter(|mark| **mark != ":");
+            [last, word].iter().all(|end| end.contains(char::is_numeric))
+                && marks.any(|mark| last.ends_with(mark) || word.starts_with(mark))
+        };
+        match joined.last_mut().filter(|last| is_open || is_mark || is_other_end(last)) {
             Some(last) => last.push_str(word),
             None => joined.push(word.to_owned()),
         }
