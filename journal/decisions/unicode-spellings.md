@@ -18,6 +18,7 @@ cashiers split in the same way.
 - `prepare` forecasts each form, and drops the others once one is granted.
 - An exact match always wins, so twins that 0.1.0 stored each still sell.
 - Takings add up by the composed name, which also joins old payments.
+- A gate's list of items is compared in the same way. At first it was not, and a gate turned true tickets away.
 
 **What remains.** An item that 0.1.0 stored with both forms mixed in one name answers to that spelling alone. Roles name
 items byte for byte. A device of 0.1.0 does not recognise a seat that it is granted under another spelling, and refuses the sale.

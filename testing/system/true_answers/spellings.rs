@@ -94,3 +94,42 @@ async fn a_cashier_has_one_line_in_the_takings() {
     till.until(json!({ "op": "takings", "day": "fri" }), one_line.clone()).await;
     till.until(json!({ "op": "takings", "day": "fri", "site": "north" }), one_line).await;
 }
+
+#[tokio::test]
+async fn a_basket_in_both_spellings_is_sold_admitted_and_refunded() {
+    for [stored, typed] in CLASHES {
+        let cluster = Cluster::start(4).await;
+        cluster.order("add-scope shelf --hosts 2,3,4 --stock").await;
+        let mut till = Staff::join(&cluster, "till", north()).await;
+        let seats = json!([[stored("Süd-1"), stored("Süd-2"), stored("Süd-3"), stored("Süd-4")]]);
+        let items =
+            json!([{ "item": stored("bühne"), "seats": seats }, { "item": stored("hüte"), "count": 3 }]);
+        till.until(json!({ "op": "create_items", "scope": "tour", "items": items }), json!({})).await;
+        let lines = json!([
+            { "scope": "tour", "item": typed("bühne"), "together": 2, "price": 1 },
+            { "scope": "tour", "item": stored("bühne"), "seats": [typed("Süd-1")], "price": 1 },
+            { "scope": "tour", "item": typed("bühne"), "seats": [stored("Süd-2")], "price": 1 },
+            { "scope": "tour", "item": typed("hüte"), "count": 2, "price": 1 },
+            { "scope": "tour", "item": stored("hüte"), "price": 1 },
+        ]);
+        let request =
+            json!({ "op": "sell", "sale": sale("all"), "lines": lines, "codes": true, "wait_ms": 30_000 });
+        let sold = till.ask(request).await;
+        assert_has(&sold, json!({ "outcome": "confirmed" }));
+        for item in ["bühne", "hüte"] {
+            let more = sell(
+                &format!("more-{}", item.len()),
+                json!({ "scope": "tour", "item": typed(item), "price": 1 }),
+            );
+            assert_has(&till.ask(more).await, json!({ "outcome": "refused" }));
+        }
+        for (index, spell) in [stored, typed].into_iter().enumerate() {
+            let code = &sold["codes"][index]["code"];
+            let scan = json!({ "op": "scan", "code": code, "day": "fri", "items": [spell("bühne")] });
+            assert_has(&till.ask(scan).await, json!({ "verdict": "admitted" }));
+        }
+        till.ask(json!({ "op": "refund", "sale": sold["sale"] })).await;
+        till.until_stock("tour", &typed("hüte"), json!({ "sold": 0 })).await;
+        assert_eq!(cluster.alarms().await.matches("Without").count(), 0);
+    }
+}
