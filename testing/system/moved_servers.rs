@@ -97,3 +97,33 @@ async fn a_server_that_is_known_by_a_name_listens_on_both_families() {
         eventually(host, async || TcpStream::connect((host, port)).await.is_ok()).await;
     }
 }
+
+#[tokio::test]
+async fn two_servers_swap_addresses_and_a_stale_file_does_not_swap_them_back() {
+    let mut cluster = Cluster::start(3).await;
+    let till = open(&cluster, "till", Some("till")).await;
+    run(&cluster, "replace-after 1000").await;
+    fs::create_dir(cluster.path("stale")).unwrap();
+    for name in ["cluster.toml", "authority.pem"] {
+        fs::copy(cluster.path(name), cluster.path("stale").join(name)).unwrap();
+    }
+    let old_token = cluster.token("late", north()).await;
+    for server in 1..=3 {
+        cluster.stop(server).await;
+    }
+    bump(&till, north(), "sold").await;
+    let [first, second, spare] = [1, 2, 4].map(|server| cluster.address(server));
+    for (old, new) in [(first, spare), (second, first), (spare, second)] {
+        readdress(&cluster, old, &new.to_string());
+    }
+    (1..=3).for_each(|server| start_directly(&mut cluster, server));
+    cluster.until_all_serve().await;
+    run(&cluster, "set-addresses").await;
+    assert_fails(&mut cluster.command("cluster", "set-addresses --cluster stale"), "does not answer").await;
+    let late = Device::open(Options::new(cluster.path("late")).token(old_token)).await.unwrap();
+    in_time("the news", till.sync()).await.unwrap();
+    cluster.stop(3).await;
+    for device in [&till, &late] {
+        receipt(&bump(device, north(), "sold").await).await;
+    }
+}
