@@ -17,5 +17,5 @@ We first refused every name while any home was left out. That got in the way of 
 Refusing every name then does close this, and we built that a second time. But a site with no uplink is ordinary, and the runbook's first step for any stolen till then failed, as did our own test of a revocation in a partition. We took it out again.
 An id is always safe, and `reinstate` undoes the mistake. `a_name_is_refused_while_a_home_is_out_of_reach_whatever_directory_has_made_the_tokens` is expected to fail.
 
-**Ending.** Commands take `SITE/NAME`, which means one device wherever the others are. While a home is out of reach, a bare name is taken only if this directory has made the token of every device in reach, and gave that name at no other site.
-The command then says which device it has taken. The test is an ordinary one. No command can know of a second directory whose devices are all out of reach, short of refusing every bare name in every outage.
+**Ending.** Commands take `SITE/NAME`, which means one device wherever the others are. While a home is out of reach, every bare name is refused, with the full name to give.
+A first fix took the name if this directory had made every token in reach. That guessed wrong when all of a second directory's devices were out of reach.

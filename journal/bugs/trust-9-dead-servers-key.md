@@ -6,7 +6,6 @@
 
 **Fix.** A silent one is shut out too, once every member is repaired, if no other removed server is still heard. Each of its receipts was also on a member's disk. Otherwise the alarm `RemovedServerHeard` stands until it is shut out.
 
-**What we did not do.** Asking the members before the removal would also show whether one had lost its disk since it last heard the dead server. But a newcomer that replaces it looks just the same, and that is the usual case.
-So a receipt is given up if the replaced server's disk *and* the member's that had the only other copy are both gone. `replace --no-wait` shuts nothing out.
+That could give up a receipt after one lost disk: see [trust-12](trust-12-shut-out-with-the-last-copy.md). `replace --no-wait` shuts nothing out.
 
 **Tests.** `removed_servers::a_dead_server_is_shut_out_once_every_member_is_repaired` and `a_silent_server_is_heard_while_another_is_silent_until_an_operator_shuts_it_out`.

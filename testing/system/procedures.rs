@@ -17,7 +17,7 @@ async fn overview(cluster: &Cluster) -> Overview {
     serde_json::from_str(&cluster.order("show --json").await).unwrap()
 }
 
-async fn until_silent(cluster: &Cluster, servers: &[u16], listeners: &[u16]) {
+pub async fn until_silent(cluster: &Cluster, servers: &[u16], listeners: &[u16]) {
     for &listener in listeners {
         cluster.let_name_reach("operator", &[listener]);
         eventually("servers to be missed", async || {
@@ -260,4 +260,24 @@ async fn a_replacement_ends_when_its_drain_is_called_off() {
     cluster.order("drain 6 --cancel").await;
     let output = in_time("the command to end", replacing.wait_with_output()).await.unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("called off"), "{output:?}");
+}
+
+/// The only device that the other directory has made is at the site that is out of reach.
+#[tokio::test]
+async fn a_name_is_refused_in_an_outage_although_nothing_in_reach_shows_another_directory() {
+    let mut cluster = Cluster::start(6).await;
+    fs::create_dir(cluster.path("copy")).unwrap();
+    for name in ["cluster.toml", "authority.pem"] {
+        fs::copy(cluster.path(name), cluster.path("copy").join(name)).unwrap();
+    }
+    let token =
+        output_of(&mut cluster.command("token", "--cluster copy --home south --name till --role member"))
+            .await;
+    let _stolen = cluster.bare_device("stolen", token.parse().unwrap()).await;
+    let _namesake = cluster.device("till", north()).await;
+    for server in [4, 5, 6] {
+        cluster.kill(server).await;
+    }
+    assert_fails(&mut cluster.command("cluster", "revoke till --cluster ."), "north/till").await;
+    assert!(!cluster.order("devices").await.contains("revoked"));
 }

@@ -200,3 +200,45 @@ async fn a_restore_that_has_lost_a_removal_does_not_let_the_old_key_back_in() {
         assert!(in_time("a pulse, or the end", pulses.receive()).await.is_err(), "its old key is a peer's");
     }
 }
+
+/// Server 4 is only cut off, and has the last copy of a sale that server 3 received.
+#[tokio::test]
+async fn a_silent_server_is_not_shut_out_after_a_member_has_lost_its_disk() {
+    let (mut cluster, others) = (Cluster::start(7).await, [1, 2, 5, 6, 7]);
+    cluster.order("replace-after 1000").await;
+    let till = cluster.device_at("till", north(), 3).await;
+    cluster.set_linked(&[3, 4], &others, false);
+    receipt(&till.transact(|tx| tx.put_greatest(north(), "sale", "paid")).await.unwrap()).await;
+    till.close().await;
+    cluster.kill(3).await;
+    fs::remove_dir_all(cluster.path("data-3")).unwrap();
+    cluster.set_linked(&[3], &[4], false);
+    cluster.set_linked(&[3], &others, true);
+    cluster.restart(3);
+    cluster.let_name_reach("operator", &[1, 2, 3, 5, 6, 7]);
+    eventually("server 3 to serve", async || cluster.report(3).await.is_some_and(|it| it.serving)).await;
+
+    // By the second order, server 3 is repaired.
+    for order in ["replace 4", "remove-server 4"] {
+        let said = change(&cluster, order).await;
+        assert!(said.contains("STILL TAKEN FOR A PEER"), "{said}");
+    }
+    cluster.set_linked(&[4], &[1, 2, 3, 5, 6, 7], true);
+    let reader = cluster.device("reader", north()).await;
+    let has_it = async || reader.fetch(north(), &["sale"], &[]).await.is_ok_and(|it| it.entries.len() == 1);
+    eventually("the sale", has_it).await;
+}
+
+/// The newcomer's empty disk is not taken for a lost one.
+#[tokio::test]
+async fn a_dead_server_is_shut_out_when_a_newcomer_replaces_it() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.order("replace-after 1000").await;
+    cluster.kill(3).await;
+    crate::procedures::until_silent(&cluster, &[3], &[1, 2]).await;
+    cluster.order(&format!("--no-wait add-server 4 --address {}", cluster.address(4))).await;
+    cluster.restart(4);
+    cluster.until_all_serve().await;
+    let said = cluster.order("replace 3 --with 4").await;
+    assert!(said.contains("is shut out"), "{said}");
+}

@@ -38,7 +38,7 @@ async fn it_holds_on_site_with_no_uplink_outlasts_a_power_cut_there_and_then_spr
     // The site never hears of this, and the directory is then newer than all that it knows.
     order_at(&cluster, &CLOUD, "replace-after 1000").await;
 
-    let said = order_at(&cluster, &SITE, "revoke stolen").await;
+    let said = order_at(&cluster, &SITE, "revoke south/stolen").await;
     assert!(said.contains("revoked at these servers: 4, 5, 6") && said.contains("those: 1, 2, 3"), "{said}");
     until_bar(&stolen, Some(Bar::Revoked)).await;
     until_told(&gate, id, true).await;
@@ -83,7 +83,7 @@ async fn it_is_not_answered_by_a_reinstatement_that_did_not_know_of_it() {
     cluster.set_linked(&SITE, &CLOUD, false);
     order_at(&cluster, &CLOUD, &format!("reinstate {id}")).await;
     until_told(&far, id, false).await;
-    order_at(&cluster, &SITE, "revoke stolen").await;
+    order_at(&cluster, &SITE, "revoke south/stolen").await;
     cluster.set_linked(&SITE, &CLOUD, true);
     until_told(&far, id, true).await;
 }

@@ -138,3 +138,56 @@ fn every_alert_on_a_rising_counter_also_fires_for_an_event_before_the_first_scra
         assert!(rules.contains(&format!("or ({counter} > 0 unless {counter} offset {window})")), "{counter}");
     }
 }
+
+/// No server knows of the sale, so the discard needs no flag.
+#[tokio::test]
+async fn a_sale_in_the_outbox_of_a_discarded_till_is_not_lost() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    till.sell("1", &[line("1A", 4500)]).await;
+    cluster.order("revoke till").await;
+    cluster.order("discard till").await;
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    till.until(json!({ "op": "status" }), json!({ "barred": "revoked" })).await;
+
+    assert_fails(&mut order(&cluster, "reinstate till"), "--accept-selling-twice").await;
+    cluster.order("reinstate till --accept-selling-twice").await;
+    till.until(json!({ "op": "status" }), json!({ "barred": null, "synced": true })).await;
+    office.until(json!({ "op": "takings", "day": "fri", "site": "north" }), json!({ "total": 4500 })).await;
+    // The directory does not take the discard for a lost order.
+    assert!(cluster.order("devices").await.contains("reinstated"));
+    till.hold("1B").await;
+}
+
+/// The server was given another disk, and is then started on its first directory, which nothing has touched.
+#[tokio::test]
+async fn a_vouch_for_a_directory_that_the_server_had_left_needs_its_flag() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.order("replace-after 1000").await;
+    until_all_are_repaired(&cluster).await;
+    cluster.stop(2).await;
+    let (admin, proxy) = (cluster.admin_address(2), cluster.proxy_for("2"));
+    let moved = format!(
+        "--config cluster.toml --identity server-2.pem --data bigger --admin {admin} --proxy {proxy}"
+    );
+    cluster.spawn(2, &mut cluster.command("server", &moved));
+    until_all_are_repaired(&cluster).await;
+    cluster.order("replace-after 1001").await;
+    cluster.kill(1).await;
+    for _ in 0..2 {
+        cluster.kill(2).await;
+        cluster.restart(2);
+        cluster.until_all_serve().await;
+        until_vouch_is_advised(&cluster, "2").await;
+        assert_fails(&mut order(&cluster, "vouch 2"), "SOLD TWICE").await;
+    }
+    // The witness remembers that too.
+    cluster.kill(3).await;
+    cluster.restart(3);
+    cluster.until_all_serve().await;
+    until_vouch_is_advised(&cluster, "2,3").await;
+    assert_fails(&mut order(&cluster, "vouch 2,3"), "SOLD TWICE").await;
+}

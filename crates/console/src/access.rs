@@ -152,7 +152,7 @@ fn still_heard(server: ServerId) -> Alarm {
         device: None,
         detail: format!(
             "It may hold sales that no member has, so its key still opens the cluster. Run `seamline cluster remove-server \
-             {server}` once it or all the other servers are running. If its disk is gone: `seamline cluster shut-out {server}`."
+             {server}` once it is running. If its disk is gone: `seamline cluster shut-out {server}`."
         ),
     }
 }

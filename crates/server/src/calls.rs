@@ -1,7 +1,11 @@
 //! What passes over an operator's connection, or an observer's.
 
+use std::collections::BTreeMap;
+
+use seamline_control::Start;
 use seamline_control::{BackupAnswer, BackupRequest, Order, Overview, Verdict};
 use seamline_core::Scope;
+use seamline_core::ServerId;
 use seamline_sync::{DeviceAnswer, DeviceCall};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +49,15 @@ impl OperatorCall {
     }
 }
 
+/// What a server can say for its data directory, and of other servers'.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    /// Why its own may be an old one.
+    pub doubt: Option<String>,
+    /// The latest starts that it has heard of each server, oldest first. Its own begin with the last that was repaired.
+    pub starts: BTreeMap<ServerId, Vec<Start>>,
+}
+
 /// The answer to the [`OperatorCall`] of the same name.
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is documented with its call")]
@@ -55,7 +68,7 @@ pub enum OperatorAnswer {
     Devices(DeviceAnswer),
     Inquiry(Finding),
     Health(Box<Status>, DiskReport),
-    Provenance(Option<String>),
+    Provenance(Testimony),
     Upgrade,
     /// Another answer. See [`OperatorCall::PreferJson`].
     Json(String),

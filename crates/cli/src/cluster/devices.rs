@@ -4,9 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use seamline_console::{Standing, Terms};
-use seamline_core::{DeviceId, Identity, Permissions, Role};
+use seamline_core::{DeviceId, Format, Identity, Permissions, Role};
 use seamline_link::unix_seconds;
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
 use serde_json::json;
@@ -28,7 +28,12 @@ pub enum Command {
     /// Stop a device from reading and claiming, and quarantine whatever it uploads. It works in an outage too
     Revoke { device: String },
     /// Let a revoked, expired or unlisted device in again. Its outbox is then merged, quarantined or not
-    Reinstate { device: String },
+    Reinstate {
+        device: String,
+        /// Undo a discard too, although units of its sales may have been released since
+        #[arg(long)]
+        accept_selling_twice: bool,
+    },
     /// List what revoked devices have uploaded, or show one device's groups
     Quarantine {
         device: Option<String>,
@@ -43,7 +48,7 @@ pub enum Command {
         #[arg(long, value_name = "GROUP")]
         through: Option<String>,
     },
-    /// Never merge what a revoked device has in quarantine, and shut it out for good. Its units stay off sale
+    /// Never merge what a revoked device has in quarantine, and shut it out. Its units stay off sale
     Discard {
         device: String,
         /// Go ahead, although its quarantine may have honest sales
@@ -99,10 +104,16 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
             erasure::check_discard(operator, device, &homes, accept_losing_edits).await?;
             AccessOrder::Rule(device, Ruling::Discarded)
         }
-        Command::Reinstate { device } => AccessOrder::Rule(
-            find(operator, &device).await?.0,
-            Ruling::Reinstated(unix_seconds(SystemTime::now())),
-        ),
+        Command::Reinstate { device, accept_selling_twice } => {
+            let (device, now) = (find(operator, &device).await?.0, unix_seconds(SystemTime::now()));
+            let is_discarded = operator.overview().placement.rulings.on(device) == Some(Ruling::Discarded);
+            if is_discarded && accept_selling_twice {
+                ensure!(operator.format() >= Format::V34, "this needs `seamline cluster finalize`");
+                AccessOrder::UndoDiscard(device, now)
+            } else {
+                AccessOrder::Rule(device, Ruling::Reinstated(now))
+            }
+        }
         Command::CertificateLife { seconds } => AccessOrder::CertificateLife(Duration::from_secs(seconds)),
     };
     operator.turn_to_host_of(operator.overview().placement.topology.root);
@@ -135,18 +146,11 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
     let found = Vec::from_iter(all.iter().filter(|it| is_exact(it) || it.name == name));
     match (&found[..], name.parse::<DeviceId>()) {
         ([identity @ Identity { device, home, .. }], _) => {
-            if let Some(&unheard) = homes.unserved.first().filter(|_| !is_exact(identity)) {
-                // A site enrols with no uplink, so only the directory can rule a namesake out there.
-                let directory = operator.directory();
-                let unknown = (!directory.has_made(&all)?).then_some(unheard);
-                if let Some(other) = directory.home_with_name(name, &homes.unserved)?.or(unknown) {
-                    bail!(
-                        "{other} may have a device named {name:?} too. If you mean {home}/{name}, say that or give its id, \
-                         {device}, and run this again"
-                    );
-                }
-                eprintln!(
-                    "That is {home}/{name}, {device}. This directory has given the name at no other site."
+            // A site enrols with no uplink, and any copy of the directory can make its tokens.
+            if let Some(unheard) = homes.unserved.first().filter(|_| !is_exact(identity)) {
+                bail!(
+                    "{unheard} may have a device named {name:?} too. If you mean {home}/{name}, say that or give its id, \
+                     {device}, and run this again"
                 );
             }
             Ok((*device, Homes { served: vec![*home], unserved: Vec::new() }))

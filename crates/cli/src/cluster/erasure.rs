@@ -34,7 +34,10 @@ pub async fn check_discard(
                  serving. Start one, or add {FLAG}"
             );
         }
-        println!("Device {device} has nothing in quarantine. After a discard, its outbox is never taken.");
+        println!(
+            "Device {device} has nothing in quarantine. If it turns up with sales in its outbox, `seamline cluster reinstate \
+             {device} --accept-selling-twice` takes them."
+        );
         return Ok(());
     };
     let (mut kinds, mut takings, mut told) = (BTreeMap::<DeedKind, u64>::new(), Vec::new(), 0);
@@ -57,7 +60,7 @@ pub async fn check_discard(
     let is_gate = operator.overview().placement.topology.roles.editions(role).iter().all(only_scans);
     ensure!(
         is_loss_accepted || is_gate,
-        "nothing was discarded. Those may be honest sales, which would be LOST FOR GOOD. Read them with `seamline \
+        "nothing was discarded. Those may be honest sales, which would be LOST. Read them with `seamline \
          cluster quarantine {device}`, `accept` the honest ones, and then add {FLAG}"
     );
     Ok(())

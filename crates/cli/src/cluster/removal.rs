@@ -4,19 +4,20 @@
 //! two cases only:
 //!
 //! - The server answers, knows that it takes no more devices, and has nothing that two members lack.
-//! - The server is silent, every member is repaired, and no other removed server is still heard. Each receipt was on a second
-//!   disk, which is then a member's.
+//! - The server is silent, no member has lost a disk since it last heard that server, every member is repaired, and no other
+//!   removed server is still heard. Each receipt was on a second disk, which is then a member's.
 //!
 //! Gates then distrust its badges, but for those on the roll. So the devices that it has enrolled are put on that first.
 //! After a restore, which may have lost some of those, gates are also told which keys have used which tokens.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use seamline_core::{Binding, Distrust, KeyPrint, Position, RollDay, Scope, ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Finding, Inquiry, Order};
+use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Finding, Inquiry, Order, Start};
 use tokio::time::sleep;
 
 use super::operator::{Operator, POLL_INTERVAL};
@@ -26,15 +27,23 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How long the members have to be repaired. One that has taken over from the removed server may still be copying.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(12);
 
+/// The members' starts that had [kept all](super::disks::starts_that_kept_all) of a server's just before its removal.
+pub type Heirs = Option<BTreeMap<ServerId, Start>>;
+
 /// Call it once the removal is agreed.
-pub async fn finish(operator: &mut Operator<'_>, server: ServerId, may_wait: bool) -> Result<()> {
+pub async fn finish(
+    operator: &mut Operator<'_>,
+    server: ServerId,
+    heirs: &Heirs,
+    may_wait: bool,
+) -> Result<()> {
     let is_shut_out = |operator: &Operator<'_>| operator.overview().placement.shut_out.contains(&server);
     if !is_shut_out(operator)
         && may_wait
-        && can_do_without(operator, server).await
+        && can_do_without(operator, server, heirs).await
         && call_the_roll(operator, server).await?
         // That may have taken seconds.
-        && can_do_without(operator, server).await
+        && can_do_without(operator, server, heirs).await
     {
         let order = Order::ShutOut(server);
         operator.until_agreed(&order).await?;
@@ -52,8 +61,8 @@ pub async fn finish(operator: &mut Operator<'_>, server: ServerId, may_wait: boo
         );
     } else {
         println!(
-            "Server {server} is STILL TAKEN FOR A PEER, since it may hold sales that no member has. Once it or \
-             all the other servers are running, run this again. If its disk is gone or its key may be stolen:\n\n  \
+            "Server {server} is STILL TAKEN FOR A PEER, since it may hold sales that no member has. Once it \
+             is running, run this again. If its disk is gone or its key may be stolen:\n\n  \
              seamline cluster shut-out {server}\n\n\
              Until then an alarm stands, and whoever has its key can read and write every row. Afterwards, DESTROY server-{server}.pem, here \
              and on that machine."
@@ -149,13 +158,17 @@ async fn rolls_of(
     join_all(hosts.map(ask)).await.into_iter().flatten().collect()
 }
 
-async fn can_do_without(operator: &Operator<'_>, server: ServerId) -> bool {
+async fn can_do_without(operator: &Operator<'_>, server: ServerId, heirs: &Heirs) -> bool {
     let placement = &operator.overview().placement;
     let Some(address) = placement.removed.get(&server) else { return false };
     if operator.ask_once(server, address, &OperatorCall::Health).await.is_ok() {
         return has_left_nothing(operator, server).await;
     }
-    placement.still_heard().eq([server]) && are_all_repaired(operator).await
+    let is_running =
+        |(member, start)| operator.overview().present.get(member).map(|it| &it.start) == Some(start);
+    heirs.as_ref().is_some_and(|heirs| heirs.iter().all(is_running))
+        && placement.still_heard().eq([server])
+        && are_all_repaired(operator).await
 }
 
 async fn are_all_repaired(operator: &Operator<'_>) -> bool {

@@ -1,15 +1,17 @@
 //! `seamline cluster vouch`: lets restarted voters go on without a dead one.
 
 use anyhow::{Result, ensure};
-use seamline_core::{Format, ServerId};
-use seamline_server::shell::{OperatorAnswer, OperatorCall};
+use seamline_core::ServerId;
 use seamline_server::{Order, OrderRefusal, Unsound};
 
+use super::disks::Evidence;
 use super::operator::Operator;
 
 /// Vouches for the starts that are running as the command begins, and no later ones.
 pub async fn run(operator: &mut Operator<'_>, servers: Vec<ServerId>, is_risk_accepted: bool) -> Result<()> {
     let (mut orders, mut is_any_in_doubt) = (Vec::new(), false);
+    // A later start may answer, but then the vouch for the earlier one is refused.
+    let evidence = Evidence::gather(operator).await;
     for server in servers {
         let standing = operator.overview().present.get(&server).ok_or(OrderRefusal::Silent(server))?;
         orders.push((server, Order::Vouch(server, standing.start)));
@@ -17,7 +19,7 @@ pub async fn run(operator: &mut Operator<'_>, servers: Vec<ServerId>, is_risk_ac
         let is_refused =
             |(_, unsound): &(_, Option<Unsound>)| unsound.is_some_and(|it| it != Unsound::Recovering);
         let would_act = standing.waiting.is_empty() || !standing.waiting.iter().all(is_refused);
-        if would_act && let Some(doubt) = doubt_about(operator, server).await {
+        if would_act && let Some(doubt) = evidence.doubt_about(server) {
             eprintln!("Server {server} cannot rule out that its disk is an old one: {doubt}.");
             is_any_in_doubt = true;
         }
@@ -33,18 +35,4 @@ pub async fn run(operator: &mut Operator<'_>, servers: Vec<ServerId>, is_risk_ac
         println!("Server {server} has rejoined all its seams.");
     }
     Ok(())
-}
-
-/// A later start may answer, but then the vouch for the earlier one is refused.
-async fn doubt_about(operator: &Operator<'_>, server: ServerId) -> Option<String> {
-    let Some(info) = operator.overview().placement.topology.servers.get(&server) else {
-        return Some("it is not a member".to_owned());
-    };
-    if operator.format() < Format::V34 {
-        return Some("servers check that only after `seamline cluster finalize`".to_owned());
-    }
-    match operator.ask_once(server, &info.address, &OperatorCall::Provenance).await {
-        Ok(OperatorAnswer::Provenance(doubt)) => doubt,
-        _ => Some("it is out of this command's reach".to_owned()),
-    }
 }

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::Write;
 
 use anyhow::{Context, Result};
-use seamline_core::{Identity, Scope};
+use seamline_core::Scope;
 
 use crate::config::{ClusterDirectory, read_list};
 
@@ -18,7 +18,7 @@ impl ClusterDirectory<'_> {
         Ok(numbered.filter(|name| !taken.contains(&*name_line(home, name))).take(count as usize).collect())
     }
 
-    /// Notes what a home's new devices are called, since nothing else can say so while that home is out of reach.
+    /// Notes what a home's new devices are called, so that the next batch goes on numbering.
     pub fn note_names(&self, home: Scope, names: &[String]) -> Result<()> {
         // The line break comes first, so that a line which a crash cut short spoils no other.
         let lines: String = names.iter().map(|name| format!("\n{}", name_line(home, name))).collect();
@@ -26,19 +26,6 @@ impl ClusterDirectory<'_> {
         let file = File::options().append(true).create(true).open(&path);
         file.and_then(|mut file| file.write_all(lines.as_bytes()).and_then(|()| file.sync_all()))
             .with_context(|| format!("cannot add to {}", path.display()))
-    }
-
-    /// One of these homes for which it has made a token with that name.
-    pub fn home_with_name(&self, name: &str, homes: &[Scope]) -> Result<Option<Scope>> {
-        let names = read_list(&self.names_path())?.unwrap_or_default();
-        Ok(homes.iter().copied().find(|&home| names.lines().any(|line| line == name_line(home, name))))
-    }
-
-    /// Whether it has made the tokens of all these devices. If not, another copy of it gives out names too.
-    pub fn has_made(&self, devices: &[Identity]) -> Result<bool> {
-        let list = read_list(&self.tags_path())?.unwrap_or_default();
-        let tags: HashSet<_> = list.lines().collect();
-        Ok(devices.iter().all(|identity| tags.contains(&*identity.device.tag())))
     }
 }
 

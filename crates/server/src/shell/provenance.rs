@@ -19,6 +19,9 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use super::starts::Starts;
+use crate::Testimony;
+
 const NOTE_FILE: &str = "provenance";
 const MARKER_FILE: &str = "provenance.marker";
 const BOOT_PATH: &str = "/proc/sys/kernel/random/boot_id";
@@ -26,6 +29,7 @@ const BOOT_PATH: &str = "/proc/sys/kernel/random/boot_id";
 pub(super) struct Provenance {
     directory: PathBuf,
     doubt: Option<&'static str>,
+    pub starts: Starts,
 }
 
 impl Provenance {
@@ -36,12 +40,11 @@ impl Provenance {
         if doubt.is_some() {
             fs::remove_file(directory.join(NOTE_FILE)).ok();
         }
-        Self { directory: directory.to_owned(), doubt }
+        Self { directory: directory.to_owned(), doubt, starts: Starts::read(directory) }
     }
 
-    /// Why the directory may be an old one.
-    pub fn doubt(&self) -> Option<&'static str> {
-        self.doubt
+    pub fn testimony(&self) -> Testimony {
+        Testimony { doubt: self.doubt.map(str::to_owned), starts: self.starts.latest() }
     }
 
     /// Says that the directory has all that the server ever promised.

@@ -45,6 +45,8 @@ pub(super) type Run = (StorePart, LogPart, [(Volume, Syncer); 3]);
 pub(super) struct Recovery {
     directory: DataDirectory,
     pub provenance: Provenance,
+    /// Since the server last started, within this process too.
+    was_repaired: bool,
     settings: Settings,
     clock: Clock,
     report: DiskReport,
@@ -62,6 +64,7 @@ impl Recovery {
         Self {
             directory,
             provenance,
+            was_repaired: false,
             settings,
             clock,
             report,
@@ -84,7 +87,7 @@ impl Recovery {
         if std::mem::take(&mut self.settings.found) {
             self.provenance.settle();
         }
-        self.report.trouble = None;
+        (self.report.trouble, self.was_repaired) = (None, false);
         let counted = self.damaged.take();
         for damage in server.damage() {
             tracing::error!(%damage, "going on from a damaged log");
@@ -105,12 +108,14 @@ impl Recovery {
     }
 
     pub fn awaits_repair(&self) -> bool {
-        self.report.has_state_set_aside || self.provenance.doubt().is_some()
+        !self.was_repaired
     }
 
     /// Deletes a state that was set aside. Until the server is whole again, it might have been the last copy.
     pub fn on_repaired(&mut self) -> Result<()> {
+        self.was_repaired = true;
         self.provenance.settle();
+        self.provenance.starts.note_repaired(self.settings.id);
         if !self.report.has_state_set_aside {
             return Ok(());
         }

@@ -1,0 +1,107 @@
+//! Whether servers run on the disks that they had before. A vouch rests on that, and so does shutting a silent server out.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use futures::future::join_all;
+use seamline_core::{Format, ServerId};
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
+use seamline_server::{Start, Testimony};
+
+use super::operator::Operator;
+use crate::config::read_list;
+
+/// In the cluster's directory. Each line has a server's id, and when it was added, in milliseconds since 1970.
+const NEWCOMERS_FILE: &str = "newcomers";
+
+/// What the members in reach say of their own disks, and of each other's starts.
+pub struct Evidence(Option<BTreeMap<ServerId, Testimony>>);
+
+impl Evidence {
+    pub async fn gather(operator: &Operator<'_>) -> Self {
+        if operator.format() < Format::V34 {
+            return Self(None);
+        }
+        let answers = ask_present_members(operator, &OperatorCall::Provenance).await;
+        let testimony = |(server, answer)| match answer {
+            OperatorAnswer::Provenance(testimony) => Some((server, testimony)),
+            _ => None,
+        };
+        Self(Some(answers.into_iter().filter_map(testimony).collect()))
+    }
+
+    /// Why a server's disk may be an old or an empty one.
+    pub fn doubt_about(&self, server: ServerId) -> Option<String> {
+        let Some(all) = &self.0 else {
+            return Some("servers check that only after `seamline cluster finalize`".to_owned());
+        };
+        let Some(own) = all.get(&server) else { return Some("it is out of this command's reach".to_owned()) };
+        if own.doubt.is_some() {
+            return own.doubt.clone();
+        } else if all.len() == 1 {
+            return Some("no other server is in this command's reach".to_owned());
+        }
+        let starts = own.starts.get(&server).map_or(&[][..], Vec::as_slice);
+        let has_heard_another = |testimony: &Testimony| {
+            let heard = testimony.starts.get(&server).into_iter().flatten().rev();
+            heard.take_while(|&start| Some(start) != starts.first()).any(|start| !starts.contains(start))
+        };
+        let (witness, _) = all.iter().find(|(_, testimony)| has_heard_another(testimony))?;
+        Some(format!("server {witness} has since heard it run on another data directory"))
+    }
+}
+
+/// The other members' starts, if each member has all that it ever received from `leaver`.
+///
+/// Ask before the removal. After it, a member that has lost its disk is repaired without hearing from the leaver.
+pub async fn starts_that_kept_all(
+    operator: &Operator<'_>,
+    leaver: ServerId,
+) -> Option<BTreeMap<ServerId, Start>> {
+    let overview = operator.overview();
+    if !overview.placement.topology.servers.contains_key(&leaver) {
+        return None;
+    }
+    let (evidence, health) =
+        futures::join!(Evidence::gather(operator), ask_present_members(operator, &OperatorCall::Health));
+    let silence = overview.absent.get(&leaver).copied().unwrap_or_default();
+    let start_of = |&member: &ServerId| {
+        let Some(OperatorAnswer::Health(status, disk)) = health.get(&member) else { return None };
+        let is_same_disk = evidence.doubt_about(member).is_none() && disk.failures == 0;
+        let is_newcomer = time_since_added(operator, member).is_some_and(|time| time < silence);
+        (status.repaired || is_same_disk || is_newcomer).then(|| (member, overview.present[&member].start))
+    };
+    overview.placement.topology.servers.keys().filter(|&&member| member != leaver).map(start_of).collect()
+}
+
+/// Notes that a server is being added now, so that its empty disk is not taken for a lost one.
+pub fn note_newcomer(operator: &Operator<'_>, server: ServerId) -> Result<()> {
+    if !operator.overview().placement.topology.servers.contains_key(&server) {
+        let path = operator.directory().0.join(NEWCOMERS_FILE);
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis();
+        writeln!(File::options().append(true).create(true).open(path)?, "{server} {now_ms}")?;
+    }
+    Ok(())
+}
+
+fn time_since_added(operator: &Operator<'_>, server: ServerId) -> Option<Duration> {
+    let list = read_list(&operator.directory().0.join(NEWCOMERS_FILE)).ok()??;
+    let added_ms = list.lines().rev().find_map(|line| line.strip_prefix(&format!("{server} ")))?;
+    SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(Duration::from_millis(added_ms.parse().ok()?))
+}
+
+async fn ask_present_members(
+    operator: &Operator<'_>,
+    call: &OperatorCall,
+) -> BTreeMap<ServerId, OperatorAnswer> {
+    let overview = operator.overview();
+    let members =
+        overview.placement.topology.servers.iter().filter(|(id, _)| overview.present.contains_key(id));
+    let calls = members.map(|(&member, info)| async move {
+        Some((member, operator.ask_once(member, &info.address, call).await.ok()?))
+    });
+    join_all(calls).await.into_iter().flatten().collect()
+}
