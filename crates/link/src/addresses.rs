@@ -5,9 +5,10 @@
 //! at which a name last answered.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -44,6 +45,7 @@ impl AddressBook {
     /// The book that is kept in a directory. A file that is missing or damaged only leaves the book with fewer hints.
     pub fn open(directory: &Path) -> Self {
         let path = directory.join(FILE_NAME);
+        keep_private(&path); // A copy from a backup may have other permissions.
         let entries = Entries::parse(&fs::read_to_string(&path).unwrap_or_default());
         Self(Arc::new(Shared { entries: entries.into(), path: Some(path.into()) }))
     }
@@ -69,6 +71,7 @@ impl AddressBook {
         let path = path.lock().unwrap_or_else(PoisonError::into_inner);
         let (text, draft) = (self.entries().text(), path.with_extension("new"));
         let mut file = File::create(&draft)?;
+        keep_private(&draft);
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(draft, &*path)
@@ -124,6 +127,11 @@ impl AddressBook {
     fn entries(&self) -> MutexGuard<'_, Entries> {
         self.0.entries.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// All of a device's files are for their owner alone. The file may be missing, or on a file system with no permissions.
+fn keep_private(path: &Path) {
+    fs::set_permissions(path, Permissions::from_mode(0o600)).ok();
 }
 
 enum Way {
