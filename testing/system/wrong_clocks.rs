@@ -1,7 +1,9 @@
 //! What a device had seen counts for more than its clock.
 
+use seamline_core::protocol::ToServer;
 use serde_json::{Value, json};
 
+use crate::console::until_shown;
 use crate::harness::*;
 
 /// The exit is scanned first, so its clock is behind the entry's, as a slow one would be.
@@ -34,4 +36,18 @@ async fn a_guest_whose_exit_is_dated_before_the_entry_comes_in_again_and_just_on
         .map(|verdict| json!({ "verdict": verdict, "flagged": verdict == "duplicate" }))
         .into();
     way_out.until(ticket, json!({ "ticket": { "scans": scans, "inside": [[2, 1]] } })).await;
+}
+
+#[tokio::test]
+async fn a_server_names_a_device_whose_clock_is_far_off_until_it_is_set_right() {
+    let cluster = Cluster::start(3).await;
+    let _punctual = Staff::join(&cluster, "punctual", north()).await;
+    let mut session = RawDevice::join(&cluster, north()).await.welcomed(&cluster, 1).await;
+    for (slow_s, named) in [(3600, json!([{ "identity": { "name": "raw" } }])), (0, json!([]))] {
+        let unix_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - slow_s;
+        session.sender.send(&ToServer::Clock(unix_s)).await.unwrap();
+        until_shown(&cluster, 1, "/status", json!({ "wrong_clocks": named })).await;
+        let is_raised = async || cluster.alarms().await.contains("Wrong Clock: raw");
+        eventually("the alarm to follow the clock", async || is_raised().await == (slow_s > 0)).await;
+    }
 }

@@ -71,6 +71,7 @@ impl ToServer {
             | Self::IsBackedUp(_)
             | Self::Backlog(_)
             | Self::Timings(_)
+            | Self::Clock(_)
             | Self::Consult(..)
             | Self::Cancel(..) => Ok(()),
         }

@@ -51,6 +51,9 @@ pub struct Status {
     pub forgers: Vec<Identity>,
     /// The devices that have seen a cut which no server has any more, since it started.
     pub bereft: Vec<Identity>,
+    /// The devices whose clocks were far from its own, in the last hour.
+    #[serde(default, with = "seamline_core::codec::json_only")]
+    pub wrong_clocks: Vec<crate::WrongClock>,
     /// Totals since it started.
     pub counters: Counters,
     /// What it and its devices run.
@@ -80,6 +83,7 @@ impl Status {
             seams: Vec::new(),
             forgers: Vec::new(),
             bereft: Vec::new(),
+            wrong_clocks: Vec::new(),
             counters: Counters::default(),
             formats: Formats { current: format, latest: Format::LATEST, outdated_sessions: 0 },
         }

@@ -20,4 +20,4 @@ pub use access::{
 };
 pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, read_page, read_page_in, read_page_of};
-pub use sessions::{CanvassMessage, Contact, Legs, Presence, Sessions, Span, TimingSlot};
+pub use sessions::{CanvassMessage, Contact, Legs, Presence, Sessions, Span, TimingSlot, WrongClock};

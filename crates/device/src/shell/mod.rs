@@ -1,6 +1,7 @@
 //! The thin shell that does the I/O for a [`crate::Replica`], and the handle that apps use.
 #![allow(clippy::disallowed_methods, reason = "this is where real clocks, threads and randomness come in")]
 
+mod clock_reports;
 mod connections;
 mod device;
 mod driver;

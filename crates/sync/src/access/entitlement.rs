@@ -110,7 +110,8 @@ impl Entitlement {
         Ok(known.map(|known| Enrolment { certified_unix_s: self.today(current), ..known }))
     }
 
-    fn today(&self, current: &Current) -> u64 {
+    /// The server's clock, in seconds since 1970.
+    pub fn today(&self, current: &Current) -> u64 {
         self.presented.unix_s + (current.now - self.connected_at).as_secs()
     }
 

@@ -94,6 +94,7 @@ impl Cost {
             | ToServer::Cancel(..)
             | ToServer::Consult(..)
             | ToServer::Backlog(_)
+            | ToServer::Clock(_)
             | ToServer::MoreRuns
             | ToServer::Insist => Self::default(),
         };
