@@ -29,11 +29,21 @@ That first left a hole: `rsync --inplace --delete` of a backup from before the u
 - A tool that lists a selling device's files and reads them later may find that the marker has gone. The backup is none the worse.
 - On a file system whose inode numbers change at each mount, such as FAT, a named witness now strands rights as the default one always did. Put the witness elsewhere.
 
+**After a power cut.** The cut takes back the renames that the file system had yet to commit. A backup of the same run, put back in place, then matches the marker again.
+It has overwritten every synced byte, so no content can tell: any file that was durable before the sale may be in the backup. What is left is the witness's `ctime`.
+So each witness also records the boot and the time of its write, in the same sector and the same sync. A close, or the next open, syncs the directory and erases that record.
+A witness that still has it, from another boot, and that has been changed since its write, is taken for a restored one.
+
+- The price is a false verdict, which strands rights and sells nothing twice. It takes all of: a run that never closed, a reboot, and a `chmod`, `chown` or new hard link of the witness before the next open.
+  Those leave exactly what the restore leaves. Where the system does not name its boots, as on macOS, a kill and such a change are enough.
+- An `fsync` in place of the witness's `fdatasync` was not tried. It would commit the file system's journal for each sale, which is what the directory's sync costs.
+
+**Links.** The marker lies beside the file that the witness's path leads to. It first lay beside a symbolic link, so a link in a directory that did not last made every open a restore.
+
 **What it cannot see.**
 
 - A snapshot of the whole disk.
-- A backup of the same run that is put back in place after a power cut, if all the sales that it lacks came in the seconds before the cut, which the file system had yet to commit.
-  The restore has then overwritten every synced byte, and what is left is just what a `chmod` leaves. Only a further sync for each sale would close that.
+- The restore after a power cut that is described below, if the machine's clock has also gone back to before the backup, or if only the disk lost power and the machine ran on.
 - Where the platform gives no time of creation, the fingerprint is the inode number alone, which a file system may give out again.
 
 **Tests.** `crates/device-store/src/restore_tests.rs` runs nine ways of restoring with `cp` and `tar`. Three of them imitate rsync.

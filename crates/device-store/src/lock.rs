@@ -43,13 +43,18 @@ impl Lock {
             Err(error) => Err(failed(path, error.into()).into()),
         }
     }
+
+    /// Whether this process took the lock, and has not merely inherited it by a fork.
+    pub fn is_own(&self) -> bool {
+        self.process == process::id()
+    }
 }
 
 /// Closing the file is not enough: a child that the app is spawning just then shares the lock until it execs.
 /// A forked child shares it too, and must leave it to the parent.
 impl Drop for Lock {
     fn drop(&mut self) {
-        if self.process == process::id() {
+        if self.is_own() {
             flock(&self.file, FlockOperation::Unlock).ok();
         }
     }

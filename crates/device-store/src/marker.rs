@@ -10,8 +10,8 @@
 //! | deletes them | a new file with another fingerprint, or no marker |
 //!
 //! The rename follows the witness's sync, and only a run's first rename is synced. So a kill or a power cut can leave
-//! the marker behind the witness, and never ahead of it. The price is that a power cut makes the marker forget the
-//! renames that the file system had yet to commit.
+//! the marker behind the witness, and never ahead of it. A power cut makes the marker forget the renames that the file
+//! system had yet to commit, so until a close the witness says that it is [unsettled](super::unsettled).
 
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
@@ -56,7 +56,7 @@ pub(super) fn fingerprint(metadata: &Metadata) -> u32 {
 impl Marker {
     /// Looks for the markers of a witness that has `recorded` one. It changes nothing.
     pub fn find(witness_path: &Path, recorded: Option<Mark>) -> io::Result<Self> {
-        let witness_path = std::path::absolute(witness_path)?;
+        let witness_path = fs::canonicalize(witness_path)?;
         let directory_path = witness_path.with_file_name("");
         let mut stem = witness_path.file_name().unwrap_or_default().to_owned();
         stem.push(".at-");
@@ -121,10 +121,14 @@ impl Marker {
             for number in &self.others {
                 unlinkat(&self.directory, self.name(*number), AtFlags::empty()).ok();
             }
-            self.directory.sync_all()?;
+            self.sync()?;
             self.has_moved = mark.number == self.last_number;
         }
         Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.directory.sync_all()
     }
 
     fn name(&self, number: u64) -> OsString {

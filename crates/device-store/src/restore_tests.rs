@@ -1,6 +1,7 @@
 //! However a backup is put back, its witness says nothing. Whatever else happens to the files, the witness stands.
 
 use std::process::Command;
+use std::time::Duration;
 
 use seamline_core::{RunId, codec};
 use tempfile::TempDir;
@@ -21,7 +22,7 @@ const RESTORES: [&str; 9] = [
     "for f in $(ls till); do [ -e backup/$f ] || rm till/$f; done; cp -p backup/* till",
 ];
 
-/// A folder with a device's files in `till`. Dropping a `Disk` writes no witness, so a close stands for a kill too.
+/// A folder with a device's files in `till`.
 struct Folder(TempDir);
 
 impl Folder {
@@ -142,4 +143,117 @@ fn a_power_cut_that_undoes_the_markers_renames_is_no_restore() {
     assert_eq!(Disk::open(&till, &till.join("witness")).unwrap().2, witness(1, 3));
     folder.run(RESTORES[0]);
     assert_eq!(folder.open(2).1, None);
+}
+
+/// Leaves the files as a power cut does that takes back every rename since the backup. Without a backup it takes none.
+fn cut_power(folder: &Folder, disk: Disk) {
+    let path = folder.0.path().join("till/witness");
+    let mut bytes = fs::read(&path).unwrap();
+    drop(disk);
+    witness::date_from_another_boot(&mut bytes);
+    fs::write(path, bytes).unwrap();
+    folder.run("[ ! -e backup ] || mv till/witness.at-* till/$(basename backup/witness.at-*)");
+}
+
+/// A reboot takes longer than this.
+fn wait_for_the_reboot() {
+    std::thread::sleep(Duration::from_millis(2100));
+}
+
+#[test]
+fn a_backup_is_noticed_although_a_power_cut_has_undone_the_renames_of_the_sales_that_it_lacks() {
+    let folders = RESTORES.map(|restore| {
+        let folder = Folder::new();
+        let (disk, _) = folder.open(1);
+        folder.run("cp -a till backup");
+        disk.sync(witness(1, 1)).unwrap();
+        cut_power(&folder, disk);
+        let mut backed_up = fs::read(folder.0.path().join("backup/witness")).unwrap();
+        witness::date_from_another_boot(&mut backed_up);
+        fs::write(folder.0.path().join("backup/witness"), backed_up).unwrap();
+        (folder, restore)
+    });
+    wait_for_the_reboot();
+    for (folder, restore) in folders {
+        folder.run(restore);
+        assert_eq!(folder.open(2).1, None, "{restore}");
+    }
+}
+
+#[test]
+fn a_power_cut_alone_is_no_restore_and_nor_is_a_chmod_after_a_kill_or_a_close() {
+    let [cut, killed, closed] = [(); 3].map(|()| Folder::new());
+    cut_power(&cut, cut.open(1).0);
+    let (disk, _) = killed.open(1);
+    killed.run("cp till/witness at-the-kill");
+    drop(disk);
+    killed.run("cp at-the-kill till/witness");
+    drop(closed.open(1));
+    let path = closed.0.path().join("till/witness");
+    let mut bytes = fs::read(&path).unwrap();
+    witness::date_from_another_boot(&mut bytes);
+    fs::write(path, bytes).unwrap();
+    wait_for_the_reboot();
+
+    // The first open after the cut dies before it has written a witness.
+    let till = cut.0.path().join("till");
+    let (_, disk, said) = Disk::open(&till, &till.join("witness")).unwrap();
+    assert_eq!(said, witness(1, 0));
+    cut.run("cp till/witness at-the-kill");
+    drop(disk);
+    cut.run("cp at-the-kill till/witness");
+    for folder in [cut, killed, closed] {
+        folder.run("chmod -R u+r till");
+        assert_eq!(folder.open(2).1, witness(1, 0));
+    }
+}
+
+#[test]
+fn a_witness_is_the_same_by_any_link_that_leads_to_it() {
+    let folder = Folder::new();
+    drop(folder.open(1));
+    folder.run("mkdir run && ln -s ../till/witness run/link");
+    let [till, link] = ["till", "run/link"].map(|name| folder.0.path().join(name));
+    let (_, disk, said) = Disk::open(&till, &link).unwrap();
+    assert_eq!(said, witness(1, 0));
+    disk.sync(witness(2, 0)).unwrap();
+    drop(disk);
+    folder.run("rm -r run");
+    assert_eq!(folder.open(3).1, witness(2, 0));
+}
+
+/// The witness is out of the backup's reach, and vouches for any database that has the last run's records.
+#[test]
+fn a_database_that_is_put_back_under_an_open_device_takes_none_of_its_later_records() {
+    let put = |store: &mut Store, key: &str, value: Vec<u8>| {
+        store.write(&WriteBatch { changes: [(key.into(), Some(value))].into() }).unwrap();
+    };
+    let restores = ["cp -a backup/. till", "cp backup/device.db till", "rm -r till && cp -a backup till"];
+    for (restore, later_writes) in itertools::iproduct!(restores, [1, 100]) {
+        let folder = Folder::new();
+        let open = || Disk::open(&folder.0.path().join("till"), &folder.0.path().join("witness"));
+        for seat in ["held", "sold"] {
+            let (mut store, disk, _) = open().unwrap();
+            for row in (0..200).filter(|_| seat == "held") {
+                put(&mut store, &format!("row {row}"), rand::random::<[u8; 500]>().into());
+            }
+            put(&mut store, "a seat", seat.into());
+            disk.sync(witness(1, 0)).unwrap();
+            drop((store, disk));
+            folder.run("[ -e backup ] || cp -a till backup");
+        }
+        let (mut store, disk, _) = open().unwrap();
+        put(&mut store, "the run", b"before".into());
+        folder.run(restore);
+        for _ in 0..later_writes {
+            let changes = [(b"the run".into(), Some(b"after".repeat(10)))].into();
+            store.write(&WriteBatch { changes }).ok();
+            disk.sync(witness(2, 0)).unwrap();
+        }
+        drop((store, disk));
+
+        let (store, ..) = open().unwrap();
+        let [seat, run] = ["a seat", "the run"].map(|key| store.get(key.as_bytes()).unwrap());
+        assert!(seat == Some(b"sold".into()) || run.is_none(), "{restore}, then {later_writes} writes");
+    }
 }
