@@ -17,7 +17,11 @@ These were reasoned about. Only the last was built.
 - **Count entries against exits, in any order.** A guest who was never scanned in, leaves and comes back would then count as outside, and a friend could follow.
 - **Move an exit that ends no stay past the next admission, unless that had seen it.** An admission records the exits that its gate had seen: one number for each gate with an exit, and two bytes if there are none.
 
+## An exit that is read twice
+The second reading ended no stay, so it moved past the guest's return at an offline entrance. With every clock right, the guest then counted as outside, and a friend could follow unflagged.
+Now one gate's second exit of the same places within a minute never moves. That needs the gate's own clock, which a scan loses when it is moved on to follow a later-dated one.
+
 ## What it cannot do
-An exit that was scanned twice, followed by an entry at a gate that had heard of nothing, looks like two visits. That holder counts as outside, and can get in once more, as anybody can who has an exit scanned and stays.
+An exit that was scanned at two gates, or twice at a slow one that had seen the entry, followed by an entry at a gate that had heard of nothing, looks like two visits. That holder counts as outside, and can get in once more, as anybody can who has an exit scanned and stays.
 An admission by an older gate does not say what it saw, so no exit moves past it. Older gates go by the clocks, as before.
 A return by an offline entrance whose clock is slow by more than the visit looks exactly like a second person's entry, and is flagged as one.

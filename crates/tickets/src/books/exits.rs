@@ -5,7 +5,8 @@
 //! then be inside for good. But nobody leaves who is not inside. So an exit that ends no stay where the clocks put it
 //! moves to just after the next admission, unless that admission's gate had seen it.
 //!
-//! An exit still ends only one stay, so nobody gets in more often than once, and once more for each exit.
+//! An exit still ends only one stay, so nobody gets in more often than once, and once more for each exit. A code that one
+//! gate reads again within a minute is the same exit.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,6 +17,8 @@ use crate::Name;
 
 /// Only so many of a ticket's latest exits can move, which bounds the work for each admission.
 const RECENT_EXITS_MAX: usize = 64;
+/// Nobody leaves, comes back by another gate and leaves again in less.
+const SECOND_READING_MS_MAX: u64 = 60_000;
 
 /// What an admission's gate had seen of a ticket's exits: by each device's tag, the [`ScanRow::clock_ms`] of its last.
 /// It follows the [`ScanRow`] in the admission's row. An older gate writes none, and may have seen any.
@@ -27,6 +30,17 @@ struct Exit<'a> {
     tag: &'a str,
     row: &'a ScanRow,
     outside: Units,
+    /// Whether its clock is its gate's own, and was not moved on to follow a scan that the gate had seen.
+    is_timed: bool,
+}
+
+impl Exit<'_> {
+    fn is_read_again_by(&self, tag: &str, row: &ScanRow) -> bool {
+        self.is_timed
+            && self.tag == tag
+            && row.clock_ms - self.row.clock_ms <= SECOND_READING_MS_MAX
+            && row.places.is_subset(&self.outside)
+    }
 }
 
 /// The exits among some scans.
@@ -45,7 +59,12 @@ pub(super) fn after_their_entries(
     let (mut exits, mut admitted) = (VecDeque::new(), rangemap::RangeSet::new());
     for (index, (id, row)) in scans.iter().enumerate() {
         if row.verdict == Verdict::Left {
-            exits.push_front(Exit { index, tag: id.device_tag(), row, outside: row.places.clone() });
+            let tag = id.device_tag();
+            if exits.iter().any(|exit: &Exit<'_>| exit.is_read_again_by(tag, row)) {
+                continue;
+            }
+            let is_timed = scans[..index].last().is_none_or(|(_, last)| row.clock_ms - last.clock_ms > 1);
+            exits.push_front(Exit { index, tag, row, outside: row.places.clone(), is_timed });
             exits.truncate(RECENT_EXITS_MAX);
         } else if row.verdict == Verdict::Admitted {
             let seen = if exits.is_empty() { None } else { seen_by(id) };
@@ -127,6 +146,37 @@ mod tests {
         assert_eq!(replayed("x Ax"), "xA");
         assert_eq!(replayed("x A?"), "xA");
         assert_eq!(replayed("A x y Bxy"), "AxyB");
+    }
+
+    /// One gate's exits have these clocks, after an admission at 1000. Then comes one by a gate that has heard of nothing.
+    fn is_inside_after_exits_at(clocks_ms: &[u64]) -> bool {
+        let scan = |id: &str, tag: &str, verdict, clock_ms| {
+            let row = ScanRow { clock_ms, places: (1..2).into(), verdict, trust: None, after: None };
+            (Name::try_from(format!("{id}~aaaaaa0{tag}")).unwrap(), row)
+        };
+        let mut scans = vec![scan("in", "bbbbbb", Verdict::Admitted, 1000)];
+        scans.extend(clocks_ms.iter().map(|ms| scan(&ms.to_string(), "cccccc", Verdict::Left, *ms)));
+        scans.push(scan("back", "dddddd", Verdict::Admitted, 9_000_000));
+        let replayed = after_their_entries(scans, |_| Some(ExitsSeen::new()));
+        replayed.last().unwrap().1.verdict == Verdict::Admitted
+    }
+
+    #[test]
+    fn an_exit_that_is_scanned_twice_ends_only_one_stay() {
+        assert!(is_inside_after_exits_at(&[5000, 5001]));
+        assert!(is_inside_after_exits_at(&[5000, 5300, 9000]));
+        assert!(!is_inside_after_exits_at(&[5000, 3_600_000]), "an hour later it is another visit's");
+        assert!(
+            !is_inside_after_exits_at(&[1001, 1002]),
+            "a slow gate's clock says nothing of the time between"
+        );
+    }
+
+    /// These are also the scans of a friend who came in on the same ticket before its holder left.
+    #[test]
+    fn a_return_that_a_slow_offline_entrance_dates_before_the_exit_stays_a_second_entry() {
+        assert_eq!(replayed("A B x"), "ABx");
+        assert_eq!(replayed("B A x"), "BAx");
     }
 
     #[test]
