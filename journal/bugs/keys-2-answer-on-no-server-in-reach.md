@@ -46,3 +46,5 @@ Both expected failures are ordinary tests now. The one for the middle of a run i
 It was first expected to pass with files alone, but an unlimited sale does not move the witness. Making it do so would add a sync to that sale.
 
 **The limit.** It takes two lost disks: the gateway's, lost or rolled back unnoticed, and that of one server with the answer, while the other server with it is silent. The alarm follows once the answer is back.
+`two_lost_disks_and_a_silent_server_can_give_a_key_a_second_answer_and_that_raises_an_alarm` is the old story, and pins that.
+With only one disk lost, `a_gateway_with_old_files_or_none_keeps_a_key_while_one_server_with_it_is_dead_and_one_is_silent`.

@@ -8,3 +8,5 @@ A reason of its own would have been clearer, but a declined sale stores its reas
 **What the fix opened.** A sale from a lost future, of a seat that is withdrawn now, was left out of the books. Putting that seat back would have sold it twice. Such a sale now waits as that of a lost seat does, and is booked when the seat comes back.
 
 **Tests.** `forced_tests::withdrawn_seats`, in `escrow`.
+
+**After a force.** A seat that only one epoch put back is withdrawn again at the healing, unless it is lent or sold: a merge cannot tell whose word is the later. Adding it once more mends that.

@@ -65,6 +65,8 @@ enum Taken {
     Running,
     /// The same, but as a backup of its files and not of its whole disk. It then sells a seat, which moves its witness.
     RunningAsFiles,
+    /// The same, but it sells only what is unlimited, which leaves its witness as it was.
+    RunningAsFilesWithNoSeat,
     /// It has no files.
     Never,
 }
@@ -81,7 +83,9 @@ impl Snapshot {
             Taken::AtRest | Taken::AtRestBeforeRestore => {
                 gateway = gateway.restart(cluster, Signal::SIGTERM, async { files = copy() }).await
             }
-            Taken::Running | Taken::RunningAsFiles => files = gateway.while_frozen(copy),
+            Taken::Running | Taken::RunningAsFiles | Taken::RunningAsFilesWithNoSeat => {
+                files = gateway.while_frozen(copy)
+            }
             Taken::Never => {}
         }
         (gateway, Self(files, taken))
@@ -95,7 +99,7 @@ impl Snapshot {
             }
         }
         self.0.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-        if !matches!(self.1, Taken::RunningAsFiles) {
+        if !matches!(self.1, Taken::RunningAsFiles | Taken::RunningAsFilesWithNoSeat) {
             seamline_device_store::pass_for_original(&cluster.path("web.witness")).unwrap();
         }
     }
@@ -227,9 +231,19 @@ async fn a_gateway_that_has_sold_since_a_move_starts_again_without_its_former_ho
     assert_eq!(shop.post("/v1/sales", "other", &other).await.body, sold.body);
 }
 
-async fn retry_after_server_1_has_lost_its_disk(taken: Taken) {
-    let mut cluster = Cluster::start(5).await;
-    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, taken).await;
+#[tokio::test]
+async fn a_gateway_with_old_files_or_none_keeps_a_key_while_one_server_with_it_is_dead_and_one_is_silent() {
+    for taken in [Taken::RunningAsFilesWithNoSeat, Taken::Never] {
+        let mut cluster = Cluster::start(5).await;
+        let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, taken).await;
+        cluster.let_name_reach("web", &[2, 3]);
+        let mend = async || give_up_1_and_bring_back_4(&cluster).await;
+        assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
+    }
+}
+
+/// Leaves the sale only on server 4, which stays cut off.
+async fn give_server_1_an_empty_disk(cluster: &mut Cluster) {
     fs::remove_dir_all(cluster.path("data-1")).unwrap();
     cluster.set_linked(&[1], &[4], false);
     cluster.set_linked(&[1], &[2, 3, 5], true);
@@ -237,9 +251,29 @@ async fn retry_after_server_1_has_lost_its_disk(taken: Taken) {
     cluster.restart(1);
     let is_ready = async || cluster.get(1, "/readyz").send().await.is_ok_and(|it| it.status().is_success());
     eventually("server 1 to have its scopes", is_ready).await;
-    let mend = async || cluster.set_linked(&[4], &[1, 2, 3, 5], true);
     cluster.let_name_reach("web", &[2, 3]);
+}
+
+async fn retry_after_server_1_has_lost_its_disk(taken: Taken) {
+    let mut cluster = Cluster::start(5).await;
+    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, taken).await;
+    give_server_1_an_empty_disk(&mut cluster).await;
+    let mend = async || cluster.set_linked(&[4], &[1, 2, 3, 5], true);
     assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
+}
+
+/// The stated limit. Nothing that the gateway can reach differs from an ordinary restart with one server dead.
+#[tokio::test]
+async fn two_lost_disks_and_a_silent_server_can_give_a_key_a_second_answer_and_that_raises_an_alarm() {
+    let mut cluster = Cluster::start(5).await;
+    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, Taken::Running).await;
+    give_server_1_an_empty_disk(&mut cluster).await;
+    let _gateway = gateway.restart(&cluster, Signal::SIGKILL, async { snapshot.roll_back(&cluster) }).await;
+    let again = shop.post("/v1/sales", "key", &beer()).await;
+    assert!(!again.is_replay && again.body["outcome"] == "confirmed", "{again:?} after {sold:?}");
+    cluster.set_linked(&[4], &[1, 2, 3, 5], true);
+    let alarm = "two answers under 1 idempotency key, such as gateway/web/key,";
+    eventually("the alarm", async || cluster.alarms().await.contains(alarm)).await;
 }
 
 #[tokio::test]

@@ -56,3 +56,50 @@ fn a_seat_whose_late_sale_came_while_it_was_withdrawn_is_put_back_as_sold() {
         assert_eq!(verdict, Verdict::Refuse(Refusal::SeatTaken), "restored: {is_restored}");
     }
 }
+
+#[test]
+fn a_seat_that_one_epoch_put_back_and_sold_is_sold_just_once_and_can_be_refunded() {
+    for is_put_back_by_old in [true, false] {
+        let mut old = with_withdrawn("A B C", "B");
+        let mut forced = old.divide();
+        let (seller, other) =
+            if is_put_back_by_old { (&mut old, &mut forced) } else { (&mut forced, &mut old) };
+        assert!(seller.change(StockChange::Add(row("B"))));
+        let sale = seller.sell(root(), Want::Seats(seats("B"))).unwrap();
+        assert!(sells(other, "A"));
+        forced.heal(old);
+        assert!(!forced.change(StockChange::Add(row("B"))));
+        assert!(!sells(&mut forced, "B"));
+        assert_eq!(forced.item(root()).stock, 3);
+        forced.refund(&sale.grant, sale.units);
+        assert_eq!(["A", "B", "B", "C"].map(|seat| sells(&mut forced, seat)), [false, true, false, true]);
+    }
+}
+
+/// A merge cannot tell which epoch's word on an unsold seat is the later, and so keeps the seat off sale.
+#[test]
+fn an_unsold_seat_that_only_one_epoch_put_back_must_be_put_back_again_after_the_healing() {
+    for is_put_back_by_old in [true, false] {
+        let mut old = with_withdrawn("A B C", "B");
+        let mut forced = old.divide();
+        let (adder, other) =
+            if is_put_back_by_old { (&mut old, &mut forced) } else { (&mut forced, &mut old) };
+        assert!(adder.change(StockChange::Add(row("B"))));
+        assert!(sells(other, "A"));
+        forced.heal(old);
+        assert_eq!(judge(&mut forced, Want::Seats(seats("B"))), Verdict::Refuse(Refusal::NoneNow));
+        assert!(forced.change(StockChange::Add(row("B"))));
+        forced.settle();
+        assert_eq!(["B", "B", "C"].map(|seat| sells(&mut forced, seat)), [true, false, true]);
+    }
+}
+
+/// The backup has the seat as withdrawn. The future that the restore lost put it back and sold it.
+#[test]
+fn a_seat_that_is_put_back_after_a_restore_is_taken_by_its_late_sale() {
+    let mut side = with_withdrawn("A B", "B");
+    side.restore();
+    assert!(side.change(StockChange::Add(row("B"))));
+    side.send(made_up_word(&lost_grant(ITEM, 1), (1..2).into(), "B"));
+    assert_eq!(judge(&mut side, Want::Seats(seats("B"))), Verdict::Refuse(Refusal::SeatTaken));
+}
