@@ -136,6 +136,8 @@ class Judge(Verdict):
             return
         if "status" not in entry and (code in STORAGE_ERRORS or act.op in ("note", "scan")):
             self.expect("only a full disk fails an edit, and only while it is full", not code or act.sent_at < self.room_at.get(act.who, 0), act, entry)
+        if act.op == "upgrade":
+            self.expect("an upgrade that costs nobody a ticket is no bad request", code not in ("bad_request", "InvalidArgument"), act, entry)
         if act.fate != "saved" or act.answered_at != entry["at"]:
             return
         if act.sale.startswith(self.home(act.who)):

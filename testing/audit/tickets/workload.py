@@ -8,6 +8,7 @@ import time
 from ..rig.threads import spawn
 from .clients import bulk_value
 from .history import BULK_ROWS, DAY, SEATS, STOCK
+from .views import people
 
 SEASON_S = 15
 
@@ -23,7 +24,7 @@ class Workload:
     def __init__(self, seed, seasons):
         self.draw, self.numbers, self.seasons, self.began = random.Random(seed), itertools.count(1), seasons, time.time()
         self.recent = {site: collections.deque(maxlen=40) for site in ("east", "west")}
-        self.posts, self.bulk_count = collections.defaultdict(list), 0
+        self.posts, self.bulk_count, self.lines = collections.defaultdict(list), 0, {}
 
     def offer(self, home):
         kind = self.draw.choice(["count", "last", "seats", "plenty"])
@@ -40,7 +41,19 @@ class Workload:
         if answer and answer.get("outcome") == "confirmed":
             sale = answer["sale"]
             lines = [line["line"] for line in answer["lines"] if not line["item"].startswith("last")]
+            self.lines |= {(sale, line["line"]): line for line in answer["lines"]}
             self.recent[sale.partition("/")[0]].append((sale, lines))
+
+    def upgrade(self, client, sale, line):
+        """Of a whole line, for as many people or more. Half of those that can also name the line's places."""
+        old, to = self.lines[sale, line], self.offer(client.home)
+        if "count" in to:
+            to["count"] = max(to["count"], old["count"])
+        elif old["count"] > 1:
+            return self.upgrade(client, sale, line)
+        may_name_places = "places" in old and client.kind not in ("python", "kotlin")
+        places = {"places": sorted(people(old["places"]))} if may_name_places and self.draw.random() < 0.5 else {}
+        return client.call("upgrade", sale=sale, line=line, to=to, wait_ms=300, **places)
 
     def pick(self, client, may_be_foreign=True):
         """A recent sale, and some of its lines."""
@@ -65,7 +78,7 @@ class Workload:
         elif op == "refund" and lines:
             client.call(op, sale=sale, lines=lines)
         elif op == "upgrade" and lines:
-            self.remember(client.call(op, sale=sale, line=lines[0], to=self.offer(client.home), wait_ms=300))
+            self.remember(self.upgrade(client, sale, lines[0]))
         elif op == "note" and sale:
             # Staff type a name without its stamp, and that too must work on a device that never saw the sale.
             number = next(self.numbers)
