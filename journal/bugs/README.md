@@ -112,7 +112,7 @@
 - [kept-2: during an upload, one bad bit in each seam log stopped seams that had decided nothing](kept-2-batches-put-the-lull-off.md)
 - [keyed-1: one small group of a revoked device has its server read gigabytes of rights](keyed-1-unbounded-check.md)
 - [keyed-2: accepting a few small groups from quarantine holds up every host](keyed-2-dear-acceptance.md)
-- [keyed-3: one claim has a server read all the rights that its device has made up (partly fixed)](keyed-3-claim-reads-made-up-rights.md)
+- [keyed-3: one claim has a server read all the rights that its device has made up](keyed-3-claim-reads-made-up-rights.md)
 - [keys-1: a gateway that was rolled back in place charged twice under one key](keys-1-gateway-rolled-back-in-place.md)
 - [keys-2: a gateway misses a key that no server in reach has](keys-2-answer-on-no-server-in-reach.md)
 - [keys-3: one removed server's key gives a device false receipts and rights (partly fixed)](keys-3-one-stolen-key-poses-as-a-server.md)
@@ -124,13 +124,13 @@
 - [labels-3: made-up refunds could swell an item's creation without bound, and crowd out honest ones](labels-3-refunds-of-an-item-to-come.md)
 - [labels-4: after a force, the sale of a lost seat could be missed, or booked again](labels-4-lost-seats-and-a-force.md)
 - [labels-5: a refund that waited for its sale could be lost in a force](labels-5-refunds-kept-by-the-other-epoch.md)
-- [labels-6: after a restore, a made-up sale and its refund freeze units with no alarm (partly fixed)](labels-6-made-up-sale-and-refund.md)
+- [labels-6: after a restore, a made-up sale and its refund freeze units with no alarm](labels-6-made-up-sale-and-refund.md)
 - [labels-7: an honest till was accused if its lost item was created again with seats](labels-7-counted-item-with-seats.md)
 - [last-1: a forger can make hosts differ while their digests agree](last-1-digests-made-equal.md)
 - [last-2: two copies of a device scatter a right until servers refuse an outbox](last-2-scattered-by-twins.md)
 - [late-1: a postponed sale that could never be booked froze its seat, and nothing showed why](late-1-postponed-sale-freezes-a-seat.md)
 - [late-2: each small made-up sale could have 64 MB of postponed ones read again](late-2-large-sales-read-again.md)
-- [late-3: just after an election, a seat whose sale is postponed can be put on sale (open)](late-3-postponed-sale-after-an-election.md)
+- [late-3: just after an election, a seat whose sale is postponed can be put on sale](late-3-postponed-sale-after-an-election.md)
 - [limits-1: a refund or an upgrade showed without its lost sale (partly fixed)](limits-1-refund-without-its-sale.md)
 - [limits-2: a restored copy declined a pending sale that was confirmed](limits-2-pending-declined-unread.md)
 - [limits-3: a gateway with a new disk sold again under a key](limits-3-gateway-sells-again.md)
@@ -144,7 +144,7 @@
 - [limits-13: a cluster of one server gave receipts, and nobody had accepted that](limits-13-lone-server.md)
 - [limits-14: a device did not open on a full disk (partly fixed)](limits-14-open-on-a-full-disk.md)
 - [limits-14: large edits are refused, and crowded values are hidden (open)](limits-14-sizes.md)
-- [limits-15: there is no upgrade from one format to the next (open)](limits-15-no-upgrade.md)
+- [limits-15: there is no upgrade from one format to the next](limits-15-no-upgrade.md)
 - [limits-16: devices that flood a shape hold up its watchers' rights (open)](limits-16-one-device-delays-others.md)
 - [limits-17: a server's state grows with every start of a server or a device (open)](limits-17-marks-and-lanes.md)
 - [limits-18: after lost history, an alarm said that an honest till had used a right twice](limits-18-honest-till-used-twice.md)
@@ -173,7 +173,9 @@
 - [ops-9: one `release` raised a false `DoubleSpend` if its host was cut off meanwhile](ops-9-release-at-two-hosts.md)
 - [ops-10: a server said `repaired` while its damaged seam log was still on the disk](ops-10-repaired-too-soon.md)
 - [ops-11: nine alerts missed an event that came before the first scrape](ops-11-alerts-miss-the-first-event.md)
-- [orders-1: a release of units that their till has handed back raises a false `DoubleSpend` (partly fixed)](orders-1-release-and-hand-back.md)
+- [ops-12: `vouch` took a directory that its server had left](ops-12-vouch-for-a-directory-that-was-left.md)
+- [ops-13: `discard` gave up an offline till's sales with no flag](ops-13-discard-strands-an-outbox.md)
+- [orders-1: a release of units that their till has handed back raises a false `DoubleSpend`](orders-1-release-and-hand-back.md)
 - [orders-2: a lost revocation went unnoticed if its device had been reinstated before](orders-2-revoked-again.md)
 - [pages-1: a stock report sends all its keys again with every page](pages-1-keys-sent-with-every-page.md)
 - [party-1: every party's claim named all that its till held (partly fixed)](party-1-claims-too-large.md)
@@ -182,7 +184,7 @@
 - [phone-1: four things went wrong only on a phone](phone-1-what-differs-on-a-phone.md)
 - [probe-1: with tickets of five large maps from before a restore, the alarms took minutes](probe-1-loans-that-take-turns.md)
 - [probe-2: `revoke` failed if its host had just stopped serving](probe-2-host-stops-serving.md)
-- [probe-3: a lost counted item's sale can raise a false `DoubleSpend` for a seat (open)](probe-3-counted-sale-takes-a-seat.md)
+- [probe-3: a lost counted item's sale can raise a false `DoubleSpend` for a seat](probe-3-counted-sale-takes-a-seat.md)
 - [promises-1: a force with one voter missing sold units twice](promises-1-force-forgets-a-decision.md)
 - [promises-2: a till's own top-up made its sale "none now"](promises-2-own-top-up.md)
 - [promises-3: a retry was told that its sale was made, and it never was](promises-3-retry-told-of-no-sale.md)
@@ -208,6 +210,7 @@
 - [recovery-13: restoring a keeper that was ever forced raised false double spends](recovery-13-false-alarm-in-a-restore.md)
 - [recovery-14: a removed server forgets the cluster in a crash](recovery-14-removed-server.md)
 - [reread-1: the steps that a seam log carries along multiplied with each crash](reread-1-waiting-steps-multiply.md)
+- [restore-under-1: a database that was put back under a running device passed for the original](restore-under-1-database-replaced-while-open.md)
 - [restoring-1: a forced seam's recall hid that a right was retired](restoring-1-recall-hides-retirement.md)
 - [restoring-2: late sales that two epochs had booked cancelled each other](restoring-2-late-sales-in-two-epochs.md)
 - [restoring-3: a late sale could be booked where no audit looked](restoring-3-late-sale-on-a-hidden-loan.md)
@@ -223,6 +226,7 @@
 - [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
 - [screens-2: a hung console looked healthy](screens-2-a-hung-console-looked-healthy.md)
 - [seals-1: a claim that had just been granted was refused when its till sent it again](seals-1-granted-claim-is-refused.md)
+- [seals-2: after a restore, a true right could be spent on any seat](seals-2-late-sale-names-any-seat.md)
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
 - [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
 - [second-1: under steady writes, a forged row stayed at hosts and gates until a lull](second-1-forgery-under-load.md)
@@ -348,6 +352,7 @@
 - [trust-9: a dead server's key still opened the cluster after `replace`](trust-9-dead-servers-key.md)
 - [trust-10: an expired device was listed as enrolled](trust-10-expired-and-listed-as-enrolled.md)
 - [trust-11: two tills of one name had one cash-up](trust-11-one-cash-up-for-two-tills.md)
+- [trust-12: `replace` shut out a server that had the last copy of a sale](trust-12-shut-out-with-the-last-copy.md)
 - [turns-1: a full page never got through a thin downlink](turns-1-thin-downlink.md)
 - [turns-2: layers had no bound while a filing was under way](turns-2-layers-during-a-filing.md)
 - [turns-3: a force that had lost a drain too left a shut-out server a member](turns-3-force-loses-a-drain.md)
@@ -390,7 +395,7 @@
 - [waiting-1: with 10,000 tickets of one item from before a restore, the alarms took over a minute](waiting-1-audit-of-a-whole-map.md)
 - [waiting-2: past 20,000 waiting seats, a device's late sales were dropped](waiting-2-sales-past-the-bound.md)
 - [waiting-3: late sales of thousands of seats that had moved were booked slowly](waiting-3-moved-seats-booked-slowly.md)
-- [waiting-4: made-up sales of lost seats take megabytes, and one decision took them all (partly fixed)](waiting-4-made-up-single-sales.md)
+- [waiting-4: made-up sales of lost seats take megabytes, and one decision took them all](waiting-4-made-up-single-sales.md)
 - [waiting-5: the alarm for a seat with two buyers did not lead to its tickets](waiting-5-alarm-names-no-seat.md)
 - [writeoff-1: a server that restarted after a large removal took its own rows for damaged](writeoff-1-stale-digest.md)
 - [writeoff-2: a right that was surely made up was written off, and then took any number of uses](writeoff-2-made-up-right-written-off.md)

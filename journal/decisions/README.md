@@ -64,6 +64,7 @@
 - [One way to start over](one-way-to-start-over.md)
 - [Own disks in the lab](own-disks.md)
 - [A detached read that has the device's own edits](own-edits-in-detached-reads.md)
+- [Packages, and one RocksDB for a clone](packages.md)
 - [The server's parts, and their threads](parts-and-threads.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
 - [Rationing the root's stock to the end, and how much offline fill can be had](rations.md)
@@ -99,6 +100,7 @@
 - [Which commands need a flag](unsafe-commands.md)
 - [A seam row that makes no sense](unsound-rows.md)
 - [An upgrade asks, and does not guess](upgrades-ask.md)
+- [Upgrades: a cluster has a format, and its handshakes spread it](upgrades.md)
 - [Vouching for a disk](vouching.md)
 - [Waking only for what a customer waits for](waking.md)
 - [What servers refuse, and why no honest device meets it](what-servers-refuse.md)

@@ -10,7 +10,9 @@
 - [Comparing with PostgreSQL](comparing-with-postgres.md)
 - [What a device costs](cost-of-a-device.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [Dark gates, before handhelds can hear each other](dark-gates-baseline.md)
 - [Where the promises had exceptions, at `9136af7` and at 0.1.0](exceptions-at-0.1.0.md)
+- [The first check after 0.1.0](first-check-after-0.1.0.md)
 - [Full size, to a verdict](full-size-again.md)
 - [The first run at full size](full-size.md)
 - [Fuzzing before 0.1.0](fuzzing-before-0.1.0.md)
