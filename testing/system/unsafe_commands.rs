@@ -191,3 +191,22 @@ async fn a_vouch_for_a_directory_that_the_server_had_left_needs_its_flag() {
     until_vouch_is_advised(&cluster, "2,3").await;
     assert_fails(&mut order(&cluster, "vouch 2,3"), "SOLD TWICE").await;
 }
+
+#[tokio::test]
+async fn a_vouch_needs_no_flag_for_a_copy_that_has_been_repaired_since() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.order("replace-after 1000").await;
+    until_all_are_repaired(&cluster).await;
+    cluster.kill(2).await;
+    let script = "cp -a data-2 copy && rm -r data-2 && mv copy data-2";
+    output_of(Command::new("sh").args(["-c", script]).current_dir(cluster.path("."))).await;
+    cluster.restart(2);
+    until_all_are_repaired(&cluster).await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.restart(2);
+    cluster.until_all_serve().await;
+    until_vouch_is_advised(&cluster, "2").await;
+    cluster.order("vouch 2").await;
+    cluster.order("replace-after 1001").await;
+}

@@ -65,6 +65,9 @@ fn find_doubt(directory: &Path) -> io::Result<Option<&'static str>> {
     let Some(noted_identity) = note.strip_prefix(&boot()?) else {
         return Ok(Some("its machine has booted since, as it would after a power cut or from a snapshot"));
     };
+    // What an earlier copy left behind stays on a file that the server has not written since. The repair has covered that.
+    let settled_at = change_time(&fs::metadata(directory.join(MARKER_FILE))?);
+    let is_touched = |file: &Metadata| change_time(file) >= settled_at && was_changed_by_another(file);
     let mut is_changed = noted_identity != identity(directory)? || is_touched(&fs::metadata(directory)?);
     for entry in fs::read_dir(directory.join("seams"))? {
         is_changed |= is_touched(&entry?.metadata()?);
@@ -85,6 +88,10 @@ fn identity(directory: &Path) -> io::Result<String> {
 }
 
 /// A server's own writes set both times at once.
-fn is_touched(metadata: &Metadata) -> bool {
-    (metadata.ctime(), metadata.ctime_nsec()) != (metadata.mtime(), metadata.mtime_nsec())
+fn was_changed_by_another(metadata: &Metadata) -> bool {
+    change_time(metadata) != (metadata.mtime(), metadata.mtime_nsec())
+}
+
+fn change_time(metadata: &Metadata) -> (i64, i64) {
+    (metadata.ctime(), metadata.ctime_nsec())
 }
