@@ -32,5 +32,14 @@ The second of those tests is an ordinary one. That needs format 34 at both ends.
 Attacking that fix found two lies that kept a till from ever being welcomed again, and both now fail (`starting_over::false_servers::`). A device believes a later incarnation only from a server whose certificate has it.
 And a server has a device start over whose cut is ahead of that server's own lane.
 
-**Still open.** The receipt is still false when it is given, so the sale is lost if the till is destroyed before it reaches a member. The thief can also keep the till from ever being welcomed again, by a topology with other addresses,
-or by a cut far ahead in the living lane of a server that does not host the till's home. None of that is impossible to prevent: it takes the second signature above, which is not built.
+[Four more such lies](break2-1-a-stolen-server-key-strands-a-till.md) fail too.
+
+**Still open.** All of this needs a removed server's key, its address, and a device that has not heard of the removal.
+
+- A receipt is false when it is given. The sale is lost if the till is destroyed before it reaches a member.
+- A till stays with the thief for as long as the thief keeps answering, since a device that is being served calls nobody else. Its sales arrive once that session ends and it reaches a member.
+- The thief can say that a backup has its false cuts. The till then drops all but the last 4 MiB of what it gave the thief. A member raises `LostHistory` for that gap.
+- Until a member sends a later topology, a false one under the true version stays in force on the till: its roles, and its revocations, the till's own too. False rows in a cut that has a true name stay until they are next written. An edit that only a false role or scope allowed is rejected, and holds up the outbox.
+- A topology that keeps most of the earlier servers strands the till if none of those others ever answers again.
+
+None of that is impossible to prevent. It takes the second signature above, on each session and on each word of a backup. There is no cheaper way: a check that the thief can fail by silence alone stops honest tills too.

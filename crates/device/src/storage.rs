@@ -22,6 +22,8 @@ pub(crate) enum Table {
     Dropped = b'V',
     /// The groups that last went back into the outbox, and the incarnation that had covered them.
     Requeued = b'W',
+    /// The servers' addresses before the last server to send a topology changed them.
+    Whereabouts = b'X',
     Credentials = b'a',
     Topology = b'b',
     Shapes = b'c',

@@ -4,10 +4,13 @@ use std::fmt;
 
 use rcgen::{KeyPair, PublicKeyData};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
-use seamline_core::{Identity, codec};
+use seamline_core::{Identity, Issuance, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::Caller;
+use crate::{Caller, DeviceCertificate, tls};
+
+/// Several times what a device's has, and well within what a handshake can carry.
+const CHAIN_BYTES_MAX: usize = 8 << 10;
 
 /// Keys or certificates that are damaged, or are not what they should be.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -59,13 +62,17 @@ impl Credentials {
         Ok(DeviceKey { private: self.key.clone(), public: key.subject_public_key_info() })
     }
 
-    /// The same key with a renewed certificate; none if that is not for the same device and key.
+    /// The same key with a renewed certificate; none unless that differs only in its date and its issuer, and every server
+    /// would take it. Otherwise a stolen server key could leave a device with a certificate that opens nothing.
     pub fn renewed(&self, certificate: &[u8]) -> Option<Self> {
         let renewed = Self { chain: codec::decode(certificate).ok()?, ..self.clone() };
         let (Caller::Device(old), Caller::Device(new)) = (self.holder()?, renewed.holder()?) else {
             return None;
         };
-        ((old.identity, old.public_key) == (new.identity, new.public_key)).then_some(renewed)
+        let issuance = Issuance { issued_unix_s: new.issuance.issued_unix_s, ..old.issuance };
+        let is_same = *new == DeviceCertificate { issuance, issuer: new.issuer, ..*old };
+        let is_small = renewed.chain.iter().map(Vec::len).sum::<usize>() <= CHAIN_BYTES_MAX;
+        (is_same && is_small && tls::is_certified(&renewed)).then_some(renewed)
     }
 
     pub(crate) fn holder(&self) -> Option<Caller> {

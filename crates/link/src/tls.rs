@@ -13,6 +13,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::{ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -52,6 +53,22 @@ impl TimeProvider for FixedDate {
     fn current_time(&self) -> Option<UnixTime> {
         Some(UnixTime::since_unix_epoch(Duration::from_secs(2_000_000_000)))
     }
+}
+
+fn caller_verifier(root: &[u8]) -> Result<Arc<dyn ClientCertVerifier>, InvalidCredentials> {
+    let builder = WebPkiClientVerifier::builder_with_provider(root_store(root)?, provider());
+    builder.allow_unauthenticated().build().map_err(InvalidCredentials::because)
+}
+
+/// Whether a handshake with a server would pass the credentials' chain.
+pub(crate) fn is_certified(credentials: &Credentials) -> bool {
+    let (chain, verifier) = (credentials.tls_chain(), caller_verifier(&credentials.root));
+    let (Some((own, issuers)), Ok(verifier), Some(now)) =
+        (chain.split_first(), verifier, FixedDate.current_time())
+    else {
+        return false;
+    };
+    verifier.verify_client_cert(own, issuers, now).is_ok()
 }
 
 /// Makes connections to the cluster's servers.
@@ -104,6 +121,11 @@ impl Dialer {
     /// The same dialer, for links of no earlier format than `oldest`. At first a dialer offers every format.
     pub fn at_least(&self, oldest: Format) -> Self {
         self.offering(Format::ALL.into_iter().filter(|&format| format >= oldest).map(protocol).collect())
+    }
+
+    /// The same dialer, for links of no later format than `latest`, as an older release would make.
+    pub fn at_most(&self, latest: Format) -> Self {
+        self.offering(Format::ALL.into_iter().filter(|&format| format <= latest).map(protocol).collect())
     }
 
     pub(crate) fn offering(&self, alpn_protocols: Vec<Vec<u8>>) -> Self {
@@ -169,16 +191,10 @@ impl Acceptor {
     /// An acceptor that proves itself as `identity`.
     pub fn new(identity: &ServerIdentity) -> Result<Self, InvalidCredentials> {
         let credentials = identity.credentials();
-        let provider = provider();
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(root_store(&credentials.root)?, provider.clone())
-                .allow_unauthenticated()
-                .build()
-                .map_err(InvalidCredentials::because)?;
-        let mut config = ServerConfig::builder_with_details(provider, Arc::new(FixedDate))
+        let mut config = ServerConfig::builder_with_details(provider(), Arc::new(FixedDate))
             .with_protocol_versions(&[&TLS13])
             .map_err(InvalidCredentials::because)?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(caller_verifier(&credentials.root)?)
             .with_single_cert(credentials.tls_chain(), credentials.tls_key())
             .map_err(InvalidCredentials::because)?;
         config.send_tls13_tickets = 0;

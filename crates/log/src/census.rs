@@ -10,8 +10,8 @@ use seamline_store::Frontier;
 pub struct Census {
     /// All that any of them has in its log or its state, as last heard. A removed server counts while it is heard from.
     pub held: Frontier,
-    /// The lanes that the other servers are writing.
-    pub live: BTreeSet<LaneId>,
+    /// The lanes that other servers are writing, and whose gossip is too old to say how far they have come.
+    pub stale: BTreeSet<LaneId>,
     /// Whether all have reported against this server's floor. If not, `held` may lack what is below another's.
     pub is_complete: bool,
     /// How long to wait for another server now.

@@ -20,6 +20,7 @@ impl<S: Storage> Replica<S> {
         lost.scopes.retain(|sealed| !topology.scopes.contains_key(&sealed.scope));
         lost.scopes.truncate(LOST_SCOPES_MAX);
         batch.put(Table::Topology.key(), topology);
+        self.note_whereabouts(topology, batch);
         if lost != self.lost {
             batch.put(Table::Lost.key(), &lost);
         }

@@ -54,7 +54,7 @@ impl<S: Storage> Replica<S> {
             return self.take_topology(now, topology);
         }
         if topology.supersedes(&self.topology) && self.can_use(&topology) {
-            self.uplink.set_hosts(&self.identity, &topology);
+            self.dial_by(&topology);
         }
         Ok(())
     }

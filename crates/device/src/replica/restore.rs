@@ -124,7 +124,7 @@ impl<S: Storage> Replica<S> {
         // Receipts were for disks that are gone. And no power cut must undo this once a server has heard of the new holder.
         self.outbox.start_over(&mut self.io, RunId(self.random.random()), epoch, requeued);
         self.restores.late_runs = late_runs;
-        self.uplink.set_hosts(&self.identity, &topology);
+        self.dial_by(&topology);
         self.topology = topology;
         self.lost = lost;
         let awaited = self.await_causes().map_err(Error::from);

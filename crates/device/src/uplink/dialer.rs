@@ -11,7 +11,8 @@
 //! else. So such a host turns it away, and the device *insists* only after it has tried all the others again.
 //!
 //! A device's home may have moved while it was away. So when none of its hosts will have it, it now and then calls
-//! one of the other servers that it knows of. Any of them answers with the latest topology.
+//! one of the other servers that it knows of. Any of them answers with the latest topology. It likewise calls
+//! its *fallbacks*: addresses that it knew before a topology which may be false.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub(super) struct Dialer {
     hosts: Vec<Host>,
     /// The other servers, the next to ask first.
     guides: VecDeque<(ServerId, String)>,
+    /// In the same order. A host may be among them, at another address.
+    fallbacks: VecDeque<(ServerId, String)>,
     ask_at: Moment,
     attempts: Vec<Attempt>,
     connections_made: u64,
@@ -117,11 +120,17 @@ struct Attempt {
     has_reached: bool,
 }
 
+/// Sends the first of a queue to its back, and returns that one.
+fn take_turn(queue: &mut VecDeque<(ServerId, String)>) -> Option<(ServerId, String)> {
+    queue.pop_front().inspect(|first| queue.push_back(first.clone()))
+}
+
 impl Dialer {
-    pub fn new(now: Moment, seed: u64, identity: &Identity, topology: &Topology) -> Self {
-        let mut dialer = Self {
+    pub fn new(now: Moment, seed: u64) -> Self {
+        Self {
             hosts: Vec::new(),
             guides: VecDeque::new(),
+            fallbacks: VecDeque::new(),
             ask_at: now,
             attempts: Vec::new(),
             connections_made: 0,
@@ -131,14 +140,18 @@ impl Dialer {
             is_staying: false,
             offline_at: now + FAILOVER_TIME,
             random: ChaCha8Rng::seed_from_u64(seed),
-        };
-        dialer.set_hosts(identity, topology);
-        dialer
+        }
     }
 
     /// After the usual leader, each device has a lasting order of its own. So when that one fails, the other hosts share
     /// the handshakes, which are most of a failover. Devices whose home is the root have no usual leader.
-    pub fn set_hosts(&mut self, identity: &Identity, topology: &Topology) {
+    pub fn set_hosts(
+        &mut self,
+        identity: &Identity,
+        topology: &Topology,
+        fallbacks: Vec<(ServerId, String)>,
+    ) {
+        self.fallbacks = fallbacks.into();
         let host = |server| Some(Host::new(server, topology.servers.get(&server)?.address.clone()));
         let mut order = topology.succession(identity.home, &topology.hosts(identity.home));
         let leaders = order.len().min(usize::from(identity.home != topology.root));
@@ -167,8 +180,9 @@ impl Dialer {
             self.hedge_at = now + HEDGE_DELAY;
         }
         if self.next_ask_at().is_some_and(|at| at <= now) {
-            self.attempt(self.guides[0].clone(), now + ATTEMPT_TIME, outputs);
-            self.guides.rotate_left(1);
+            for next in [&mut self.guides, &mut self.fallbacks].map(take_turn).into_iter().flatten() {
+                self.attempt(next, now + ATTEMPT_TIME, outputs);
+            }
             self.ask_at = now + ATTEMPT_TIME;
         }
         silent
@@ -227,7 +241,8 @@ impl Dialer {
 
     fn next_ask_at(&self) -> Option<Moment> {
         let is_lost = self.hosts.iter().all(|host| host.failures >= FAILURES_BEFORE_ASKING);
-        (is_lost && self.current.is_none() && !self.guides.is_empty()).then_some(self.ask_at)
+        let knows_others = !self.guides.is_empty() || !self.fallbacks.is_empty();
+        (is_lost && self.current.is_none() && knows_others).then_some(self.ask_at)
     }
 
     /// When [`Self::dial`] next has something to do.

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | a true [seal](SealedRight), from a cut that is lost | has the lender book the sale |
 //! | a true seal, from a cut that the server has | takes it for a second use, within the device's [allowance](Allowances). No seam hears of it. |
-//! | no seal, and the device can have had no such right | rejects it |
+//! | no seal, and the device can have had no such right | rejects it, or [quarantines it](never_granted) if a stolen server key may have made the right up |
 //! | no seal, within the allowance | merges it. If the right may be lost, the lender books a sale as [unproven](Absence::Unproven). |
 //! | either of those, beyond the allowance | puts the group into quarantine, with all that follow it. No seam hears of it. |
 //!
@@ -78,16 +78,23 @@ fn sealed_key(device: DeviceId) -> String {
     format!("$sealed/{device}")
 }
 
-/// Checks that a sale names the seats of its own right, if it names any. A lender books a late sale by those alone.
-pub(super) fn check_prints(edit: &Edit, granted: impl FnOnce() -> Vec<SeatPrint>) -> Result<(), Trouble> {
-    match &edit.op {
-        Op::Spend(_, prints) if !prints.is_empty() && *prints != granted() => Err(never_granted(&edit.key)),
-        _ => Ok(()),
-    }
+/// Whether a sale names other seats than those of its own right. A lender books a late sale by those alone.
+pub(super) fn has_other_prints(edit: &Edit, granted: impl FnOnce() -> Vec<SeatPrint>) -> bool {
+    matches!(&edit.op, Op::Spend(_, prints) if !prints.is_empty() && *prints != granted())
 }
 
-pub(super) fn never_granted(key: &str) -> Trouble {
-    format!("these units of {key} were never granted to this device").into()
+/// Rejects a use that no server has granted, or leaves it to an operator if a server has been removed. Whoever has that
+/// server's key can show an honest till a false right, and a rejection would strand the till's outbox for good.
+pub(super) fn never_granted<T>(
+    key: &str,
+    identity: &Identity,
+    current: &Current,
+) -> Result<Option<T>, Trouble> {
+    let is_own = key.starts_with(&Right::prefix_of_device(identity.device));
+    if !is_own || current.cluster_map.placement.removed.is_empty() {
+        return Err(format!("these units of {key} were never granted to this device").into());
+    }
+    Ok(None)
 }
 
 impl Claimant<'_> {
@@ -98,11 +105,15 @@ impl Claimant<'_> {
         units: &Units,
         current: &Current,
     ) -> Result<Option<Absence>, Trouble> {
-        let grant = self.own_grant(&edit.key, current).ok_or_else(|| never_granted(&edit.key))?;
+        let Some(grant) = self.own_grant(&edit.key, current) else {
+            return never_granted(&edit.key, self.identity, current);
+        };
         let is_from_before = grant.is_from_before(current.topology.incarnation);
         let mut may_be_lost = is_from_before || self.may_have_lost_cut;
         if let Some(right) = self.seals.get(&edit.key).filter(|right| units.is_subset(&right.units)) {
-            check_prints(edit, || right.prints(units))?;
+            if has_other_prints(edit, || right.prints(units)) {
+                return never_granted(&edit.key, self.identity, current);
+            }
             let has_had = current.state.includes(right.cut) || self.was_backed_up(&grant, current)?;
             if !(has_had && self.may_have_retired(&right.units, current)?) && may_be_lost {
                 return Ok(Some(Absence::Lost));
@@ -116,7 +127,7 @@ impl Claimant<'_> {
             self.may_have_retired(units, current)?
         };
         if !is_possible {
-            return Err(never_granted(&edit.key));
+            return never_granted(&edit.key, self.identity, current);
         }
         let takes_stock = may_be_lost && matches!(edit.op, Op::Spend(..));
         if takes_stock && (!self.could_claim(&grant, current) || has_had_seals(self.identity, current)?) {

@@ -19,7 +19,7 @@ use seamline_store::disk::Volume;
 use seamline_store::{Absence, may_be_lost};
 
 use super::Trouble;
-use super::absent_rights::{Claimant, check_prints, never_granted};
+use super::absent_rights::{Claimant, has_other_prints, never_granted};
 use crate::access::{Rewrite, was_released};
 use crate::outbox::Outbox;
 
@@ -115,7 +115,12 @@ impl Uses {
         for edit @ Edit { scope, key, op } in edits {
             let (Op::Spend(units, _) | Op::HandBack(units)) = op else { continue };
             let row = self.with_coming(key, current.state.row(*scope, key)?);
-            if row.value().is_none() {
+            if let Some(right) = row.value() {
+                let right = codec::decode(right).map_err(Volume::State.damaged())?;
+                if !is_granted((edit, units), &right, claimant.identity, current) {
+                    return Ok(Checked::Doubted);
+                }
+            } else {
                 // The group has had its receipt, so one that would be rejected now stays where it is.
                 match claimant.judge(edit, units, current) {
                     Ok(Some(absence)) => absent.insert(key.clone(), absence),
@@ -217,23 +222,18 @@ impl Uses {
         let row = current.state.row(identity.home, key)?;
         let right = row.value().map(|value| codec::decode::<Right>(value));
         let right = right.transpose().map_err(Volume::State.damaged())?;
-        let (granted_runs, allowed_runs) = match &right {
-            Some(right) if right.device == identity.device && units.is_subset(&right.units) => {
-                // The lender is told of each sale on a right from before a restore.
-                if is_from_before {
-                    check_prints(edit, || right.prints(units))?;
-                }
-                (right.units.ranges().len(), right.allowed_runs())
+        let sizes = match &right {
+            Some(right) if is_granted(using, right, identity, current) => {
+                Some((right.units.ranges().len(), right.allowed_runs()))
             }
-            Some(_) => return Err(never_granted(key)),
-            None => {
-                match claimant.judge(edit, units, current)? {
-                    Some(absence) => drop(check.absent.insert(key.clone(), absence)),
-                    None if !self.is_in_custody => return Ok(None),
-                    None => {}
-                }
+            Some(_) => never_granted(key, identity, current)?,
+            None => claimant.judge(edit, units, current)?.map(|absence| {
+                check.absent.insert(key.clone(), absence);
                 (1, 1)
-            }
+            }),
+        };
+        let Some((granted_runs, allowed_runs)) = sizes.or(self.is_in_custody.then_some((1, 1))) else {
+            return Ok(None);
         };
         let has_hand_back = row.usage.as_ref().is_some_and(|usage| !usage.handed_back.is_empty());
         // The row is not what the device knows if some of its uses are lost or kept apart, or an operator has made one.
@@ -258,6 +258,15 @@ impl Uses {
         }
         Ok(Some(granted_runs))
     }
+}
+
+/// Whether a right that is here covers a use.
+fn is_granted((edit, units): (&Edit, &Units), right: &Right, identity: &Identity, current: &Current) -> bool {
+    // The lender is told of each sale on a right from before a restore.
+    let is_told = may_be_lost(&edit.key, current.topology.incarnation);
+    right.device == identity.device
+        && units.is_subset(&right.units)
+        && !(is_told && has_other_prints(edit, || right.prints(units)))
 }
 
 /// Every return is work for a seam, so it must come with a use.
