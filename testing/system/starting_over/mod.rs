@@ -4,6 +4,7 @@ mod false_servers;
 
 use std::time::Duration;
 
+use seamline_core::protocol::{Hello, ToDevice, ToServer};
 use seamline_device::Device;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -188,4 +189,68 @@ async fn it_drops_what_a_backup_has_so_an_earlier_backup_leaves_a_gap_and_an_ala
     let sold = fresh_count(&cluster, "reader").await;
     assert!((7..13).contains(&sold), "{sold}");
     eventually("the alarm", async || cluster.alarms().await.contains("Lost History: till")).await;
+}
+
+/// No allowance for sales without seals would cover one of these.
+async fn sell_many_cups(till: &mut Staff) {
+    let spend = json!({ "op": "spend", "needs": [{ "item": "cup", "count": 20_000 }], "edits": [] });
+    till.until(spend, json!({ "outcome": "confirmed" })).await;
+    till.sync().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sealed_sales_of_two_lost_incarnations_come_back_with_the_refund_of_one() {
+    let mut cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    let mut sleeper = Staff::join(&cluster, "sleeper", north()).await;
+    let cups = json!({ "op": "create_items", "items": [{ "item": "cup", "count": 100_000 }] });
+    till.until(cups, json!({})).await;
+    back_up(&cluster).await;
+    sell_many_cups(&mut till).await;
+    sell_many_cups(&mut sleeper).await;
+    sleeper.sell("refunded", &[line("1A", 10)]).await;
+    sleeper.sync().await;
+    set_offline(&mut sleeper, true).await;
+    till.until(json!({ "op": "refund", "sale": sale("refunded") }), json!({})).await;
+    till.sync().await;
+
+    recover(&mut cluster, "first").await;
+    till.until_stock("north", "cup", json!({ "sold": 20_000 })).await;
+    till.ask(json!({ "op": "add_stock", "items": [{ "item": "cup", "count": 20_000 }] })).await;
+    back_up(&cluster).await;
+    sell_many_cups(&mut till).await;
+    recover(&mut cluster, "second").await;
+    set_offline(&mut sleeper, false).await;
+
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    office.until_stock("north", "cup", json!({ "sold": 60_000, "frozen": 60_000, "alarms": [] })).await;
+    eventually("the sale and its refund", async || order_keys(&mut office).await.len() == 2).await;
+    office.until_stock("north", "arena", json!({ "sold": 0, "frozen": 8, "alarms": [] })).await;
+    assert!(!cluster.alarms().await.contains("Quarantined"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_device_of_format_33_cannot_bring_its_groups_back_so_an_alarm_names_it_unless_the_cluster_went_back()
+ {
+    let mut cluster = Cluster::start(3).await;
+    let old = RawDevice::join(&cluster, north()).await.of_format_33();
+    back_up(&cluster).await;
+    let mut session = old.welcomed(&cluster, 1).await;
+    let Ok(ToDevice::Cut(cut)) = session.answer(|it| matches!(it, ToDevice::Cut(_))).await else {
+        panic!("no cut")
+    };
+    let greeting = ToServer::Hello(Hello { shown: Some(cut.bookmark), ..hello(vec![RUN]) });
+    let hear_of_restore = async |cluster: &Cluster| {
+        old.welcomed(cluster, 1).await;
+        old.connect(cluster, 1).await.ask(greeting.clone(), |it| matches!(it, ToDevice::Topology(_))).await;
+    };
+
+    restore(&mut cluster, 3, "first").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    hear_of_restore(&cluster).await;
+    assert_no_alarm(&cluster).await;
+
+    recover(&mut cluster, "second").await;
+    hear_of_restore(&cluster).await;
+    eventually("the alarm", async || cluster.alarms().await.contains("Lost History: raw")).await;
 }

@@ -39,7 +39,7 @@ impl<S: Storage> Replica<S> {
             self.uplink.skip_through(self.outbox.reached_by(&cut.marks));
         }
         if self.passes_over_cuts() && follows_cuts(&message) && !matches!(message, ToDevice::AllHeard) {
-            return Ok(());
+            return self.pass_over(now, message);
         }
         let waiting = &mut self.arrivals().waiting;
         let must_wait =

@@ -4,8 +4,8 @@
 //! and its refund may then come back from two devices, in either order. So before it uploads a late group, a device reads
 //! the rows that the group rests on. The answer follows a cut that has them, so the group then enters a lane after them.
 //!
-//! The sale's till may never come back, and the refund must still reach the gates. So a device that has found nothing more
-//! for [`PATIENCE`] uploads all that it has.
+//! The sale's till may never come back, and the refund must still reach the gates. So a device that has neither found nor
+//! delivered anything more for [`PATIENCE`] uploads all that it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,8 +30,9 @@ pub(super) struct AwaitedCauses {
     groups: BTreeMap<GroupNumber, Vec<(Scope, String)>>,
     request: Option<(RequestId, Scope)>,
     ask_at: Moment,
-    /// Set by the first read, and put off by each that finds a row.
+    /// Set by the first read, and put off by each that finds a row, and by each receipt.
     give_up_at: Option<Moment>,
+    received: GroupNumber,
 }
 
 impl AwaitedCauses {
@@ -67,6 +68,10 @@ impl AwaitedCauses {
     pub fn wake_at(&self) -> Option<Moment> {
         let give_up_at = self.give_up_at.filter(|_| !self.groups.is_empty())?;
         Some(if self.request.is_some() { give_up_at } else { give_up_at.min(self.ask_at) })
+    }
+
+    pub fn has_asked(&self, id: RequestId) -> bool {
+        self.request.is_some_and(|(asked, _)| asked == id)
     }
 
     /// Waits for none of them any more.
@@ -121,8 +126,10 @@ impl<S: Storage> Replica<S> {
             return;
         }
         self.causes.groups = self.causes.groups.split_off(&GroupNumber(self.outbox.covered().0 + 1));
-        // A session that is shown no cut gets no answer either.
-        if self.passes_over_cuts() || *self.causes.give_up_at.get_or_insert(now + PATIENCE) <= now {
+        if std::mem::replace(&mut self.causes.received, self.outbox.received()) < self.outbox.received() {
+            self.causes.give_up_at = None;
+        }
+        if *self.causes.give_up_at.get_or_insert(now + PATIENCE) <= now {
             self.causes.give_up();
         }
         if self.causes.request.is_none()

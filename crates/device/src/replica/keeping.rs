@@ -19,12 +19,15 @@ use crate::{Error, GroupNumber};
 
 /// Backups are hours apart, and an answer only frees room.
 const ASK_INTERVAL: Duration = Duration::from_secs(10);
+/// Other programs may fill the disk while no cut comes, and an offline till needs the room for its sales.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Keeping {
     /// Whether there may be something to drop.
     pub is_due: bool,
     ask_at: Moment,
+    look_at: Moment,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -37,7 +40,7 @@ struct Progress {
 impl<S: Storage> Replica<S> {
     /// Drops some of the oldest covered groups, or asks whether it may.
     pub(super) fn drop_old_groups(&mut self, now: Moment) -> Result<(), Error> {
-        if !self.keeping.is_due {
+        if !self.keeping.is_due && now < self.keeping.look_at {
             return Ok(());
         }
         let mut recent = Recent::load(self.io.storage())?;
@@ -45,10 +48,11 @@ impl<S: Storage> Replica<S> {
         if let Some(batch) = recent.trim(self.io.storage(), GroupNumber(progress.backed_up))? {
             return self.io.write(&batch);
         }
-        if recent.has_surplus() {
+        if self.keeping.is_due && recent.has_surplus() {
             self.ask_about_backup(now, progress)?;
         }
         self.keeping.is_due = false;
+        self.keeping.look_at = now + LOOK_INTERVAL;
         Ok(())
     }
 

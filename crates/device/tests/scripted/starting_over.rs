@@ -121,3 +121,42 @@ fn it_does_not_wait_for_a_row_of_its_own() {
     hear_of_restore(&mut bench, 1);
     assert_eq!(deliver(&mut bench), [sale, refund]);
 }
+
+#[test]
+fn it_waits_also_if_too_much_is_offered_again_for_a_cut_to_be_shown() {
+    let mut bench = Bench::online();
+    let refund = bench.commit(|tx| tx.rest_on(home(), "sale").and(tx.put(home(), "refund", ""))).unwrap();
+    bench.receipt();
+    let later = [cover_too_much(&mut bench), cover_too_much(&mut bench)].concat();
+    hear_of_restore(&mut bench, 1);
+    assert_eq!(deliver(&mut bench), []);
+    answer_read(&mut bench, &["sale"]);
+    assert_eq!(receive_all(&mut bench), [vec![refund], later].concat());
+}
+
+#[test]
+fn the_time_that_earlier_groups_take_to_upload_does_not_count_as_waiting() {
+    let mut bench = Bench::online();
+    let earlier = Vec::from_iter((0..30).map(|number| commit(&mut bench, &number.to_string())));
+    let refund = bench.commit(|tx| tx.rest_on(home(), "sale").and(tx.put(home(), "refund", ""))).unwrap();
+    hear_of_restore(&mut bench, 1);
+    bench.connect();
+    for dot in earlier {
+        answer_read(&mut bench, &[]);
+        bench.idle_ms(900);
+        bench.receive(ToDevice::Receipt(dot));
+    }
+    assert!(bench.uploads().iter().all(|(dot, _)| *dot != refund));
+    answer_read(&mut bench, &["sale"]);
+    assert_eq!(receive_all(&mut bench), [refund]);
+}
+
+#[test]
+fn an_offline_device_gives_up_kept_groups_when_its_disk_fills() {
+    let mut bench = Bench::online();
+    cover_too_much(&mut bench);
+    bench.go_offline();
+    bench.disk.0.borrow_mut().room_bytes = Some(1 << 20);
+    bench.wait_ms(5000);
+    assert!(bench.disk.0.borrow().written.values().map(Vec::len).sum::<usize>() < 5 << 20);
+}

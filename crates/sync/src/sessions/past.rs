@@ -9,11 +9,12 @@
 //! | keeps it | the device starts over, as after a [lost cut](super::lost_cuts), and offers it again |
 //! | has dropped it | there is a gap that nobody can fill, which raises the same alarm |
 //!
-//! A device of format 33 names nothing, but a gap shows if its first late group follows one that is missing.
+//! A device of format 33 names nothing, and drops its covered groups when it hears of a restore. No server can tell whether the
+//! backup had them all, so that raises the alarm too.
 
 use seamline_cluster::{Action, Current, SessionId};
 use seamline_core::protocol::{Hello, OwnGroup, Past, ToDevice};
-use seamline_core::{Dot, Identity, Position, WriterId};
+use seamline_core::{Dot, Format, Identity, Position, WriterId};
 use seamline_store::disk::Result;
 
 use super::Sessions;
@@ -49,6 +50,15 @@ pub(super) fn judge(past: &Past, hello: &Hello, identity: &Identity, current: &C
     } else {
         Verdict::Whole
     })
+}
+
+/// Whether a device that greets under another incarnation is about to drop groups which no operator has given up.
+pub(super) fn will_drop_groups(link: Format, hello: &Hello, current: &Current) -> Result<bool> {
+    Ok(link < Format::V34
+        && current.format() >= Format::V34
+        && hello.shown.is_some()
+        && hello.incarnation < current.topology.incarnation
+        && current.went_back()? <= Some(hello.incarnation))
 }
 
 impl Sessions {
