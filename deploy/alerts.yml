@@ -48,10 +48,13 @@ groups:
         expr: seamline_repaired == 0
         for: 30m
         labels: { severity: ticket }
+      # After a restore, a resale may come back a moment before its refund. That counts here, and the next audit finds nothing.
       - alert: DoubleSpend
         expr: >
-          increase(seamline_double_spends_total[1h]) > 0
-          or (seamline_double_spends_total > 0 unless seamline_double_spends_total offset 1h)
+          (increase(seamline_double_spends_total[1h]) > 0
+          or (seamline_double_spends_total > 0 unless seamline_double_spends_total offset 1h))
+          unless on () (min(seamline_audit_age_seconds) < 120 unless on () seamline_alarms{kind="double_spend"} > 0)
+        for: 3m
         labels: { severity: ticket }
       - alert: LostHistory
         expr: >
@@ -93,6 +96,7 @@ groups:
         expr: >
           max by (kind) (seamline_alarms{kind=~"double_spend|ticket_without_stock|stock_without_order|order_without_payment|removed_server_heard"})
           unless max by (kind) (seamline_alarms) <= max by (kind) (max_over_time(seamline_alarms[1h] offset 1h))
+        for: 5m
         labels: { severity: page }
       - alert: AlarmsStand
         expr: max by (kind) (seamline_alarms{kind!="second_scan"}) > 0
