@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::delivery::{deliver, set_clerk, write};
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, found};
 
 const CLERK: &str = "[role.clerk]\nwrite = [\"@home:a\"]\n[role.other]\n";
 
@@ -24,7 +24,7 @@ async fn backed_up() -> (Cluster, Vec<u8>) {
 
 async fn restore_with(cluster: &mut Cluster, config: &[u8]) {
     fs::write(cluster.path("cluster.toml"), config).unwrap();
-    restore(cluster, 3, "old").await;
+    crate::restoring::restore_with(cluster, 3, "old", "").await;
     found(cluster, &[1, 2, 3]).await;
 }
 

@@ -9,7 +9,7 @@ use seamline_server::{Overview, Ruling};
 use crate::harness::*;
 use crate::lost_disks::copy_all_disks;
 use crate::placement::{FORCE, change, until_leaderless};
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, found, restore_with};
 
 const WIDE: &str = "[role.clerk]\nread = [\"@home:\"]\n";
 const NARROW: &str = "[role.clerk]\nread = [\"@home:desk/\"]\n";
@@ -191,7 +191,7 @@ async fn a_restore_keeps_orders_that_a_rollback_had_lost_before_the_backup() {
     let devices = enrol_two(&cluster).await;
     let due = lose_orders_and_outrun_them(&mut cluster, &devices).await;
     back_up(&cluster).await;
-    restore(&mut cluster, 3, "before").await;
+    restore_with(&mut cluster, 3, "before", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
     assert_eq!(access(&cluster, &devices).await, due);
 }
@@ -225,7 +225,7 @@ async fn a_restore_keeps_the_orders_that_an_interrupted_force_had_yet_to_repeat(
 
     [1, 2].into_iter().for_each(|server| cluster.restart(server));
     cluster.set_linked(&[1, 2], &[3, 4, 5], true);
-    restore(&mut cluster, 5, "old").await;
+    restore_with(&mut cluster, 5, "old", "").await;
     found(&mut cluster, &[1, 2, 3, 4, 5]).await;
     assert_eq!(access(&cluster, &devices).await, due);
 }
@@ -237,7 +237,7 @@ async fn a_restore_keeps_what_was_ruled_after_the_backup() {
     back_up(&cluster).await;
     clamp_down(&cluster).await;
     let due = access(&cluster, &devices).await;
-    restore(&mut cluster, 3, "old").await;
+    restore_with(&mut cluster, 3, "old", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
     assert_eq!(access(&cluster, &devices).await, due);
 }
@@ -253,7 +253,7 @@ async fn a_directory_from_before_the_backup_neither_widens_a_role_nor_revokes_a_
     let due = access(&cluster, &devices).await;
     back_up(&cluster).await;
     fs::write(cluster.path("cluster.toml"), copy).unwrap();
-    restore(&mut cluster, 3, "old").await;
+    restore_with(&mut cluster, 3, "old", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
     assert_eq!(access(&cluster, &devices).await, due);
 }

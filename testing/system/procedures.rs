@@ -10,7 +10,7 @@ use seamline_server::{Overview, Ruling};
 use crate::harness::*;
 use crate::last_copies::{SHORT_LOGS, back_up_regardless, write_past_floor};
 use crate::lost_disks::copy_all_disks;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, found, restore_with};
 use crate::revocation::until_quarantined;
 
 async fn overview(cluster: &Cluster) -> Overview {
@@ -114,11 +114,11 @@ async fn a_restore_of_an_earlier_backup_keeps_what_the_last_restore_had() {
     let clerk: Role = "clerk".parse().unwrap();
     let editions = overview(&cluster).await.placement.topology.roles.editions(clerk).to_vec();
     back_up(&cluster).await;
-    restore(&mut cluster, 3, "first").await;
+    restore_with(&mut cluster, 3, "first", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
 
     fs::rename(cluster.path("earlier.bin"), cluster.path("backup.bin")).unwrap();
-    restore(&mut cluster, 3, "second").await;
+    restore_with(&mut cluster, 3, "second", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
     let placement = overview(&cluster).await.placement;
     assert_eq!(placement.rulings.on(device), Some(Ruling::Discarded));
@@ -141,7 +141,7 @@ async fn what_was_accepted_before_a_discard_can_be_accepted_again_after_a_restor
     cluster.order("discard stolen --accept-losing-edits").await;
 
     let said = output_of(&mut cluster.command("restore", "backup.bin --cluster . --into trial")).await;
-    restore(&mut cluster, 3, "old").await;
+    restore_with(&mut cluster, 3, "old", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
     cluster.order(&acceptance).await;
     until_count(&cluster.device("watcher", north()).await, north(), "sold", 1).await;

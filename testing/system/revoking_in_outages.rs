@@ -7,7 +7,7 @@ use seamline_link::{Authority, DeviceKey, Notary};
 use serde_json::json;
 
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, found, restore_with};
 
 /// South's hosts, and the root's voters.
 const SITE: [u16; 3] = [4, 5, 6];
@@ -100,7 +100,7 @@ async fn one_that_was_never_agreed_outlasts_a_restore_of_an_earlier_backup() {
     cluster.order("revoke stolen").await;
     cluster.restart(1);
     cluster.until_all_serve().await;
-    restore(&mut cluster, 3, "old").await;
+    restore_with(&mut cluster, 3, "old", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
     assert!(cluster.order("devices").await.contains("revoked"));
     cluster.order("reinstate stolen").await;
