@@ -9,3 +9,5 @@ Five faults of [the one way to start over](../decisions/one-way-to-start-over.md
 - **An honest restore paged.** A resale may come back before its refund, and its seat is then out twice for a moment. The counter still counts that, since the books were so. The alert `DoubleSpend` now keeps quiet while a fresh audit finds none, and `BooksAreWrong` waits five minutes. With `promtool`, a double spend that lasts one scrape fired both before and neither now, and a lasting one fires both.
 
 **Tests.** The last three of the device's scripted `starting_over`, and `starting_over::a_device_of_format_33_cannot_bring_its_groups_back_so_an_alarm_names_it_unless_the_cluster_went_back`.
+
+**Guessed wrong.** That a made-up sale with its refund raised no alarm, if its till had no seals. The audit does name it. `LostHistory` for every sale without a seal was tried first, and also named an honest till of format 33.

@@ -45,5 +45,15 @@ Every order was back 9 s after the servers were, and takings and stock were exac
 ## Costs
 
 One message of about 15 bytes and one lookup for each connection. A device's files grow by its own groups between backups, and it keeps one or two intervals' worth, since a checkpoint is set only when the last has passed.
-With no backup they grow to a third of the free room. Neither that growth nor the time to offer gigabytes again was measured.
+With no backup they grow to a third of the free room. The time to offer gigabytes again was not measured.
 A device that was moved to another site, wiped or never heard from again takes its kept groups with it, and no alarm can tell.
+
+Measured later, on a busy machine with the disk in memory, in a cluster with no backup. The groups were of 600 like bytes each, which the database compresses, so take real files to be up to the groups' own size.
+
+| groups kept | their size | the open | the process's heap | a saved edit, median |
+| --- | --- | --- | --- | --- |
+| 1,000 | 0.6 MB | 34 ms | 7 MB | 2.0 ms |
+| 30,000 | 18 MB | 39 ms | 25 MB | 0.5 ms |
+| 300,000 | 180 MB | 194 ms | 29 MB | 2.0 ms |
+
+Starting over reads all that is kept while the device is locked. With 300,000 groups, the slowest edit during a restore took 0.66 s, and the device was in sync 14 s after the servers began to start. The backup had all of them.

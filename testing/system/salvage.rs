@@ -8,6 +8,7 @@ use seamline_device::{Basket, Device, Error, Need, Options, Outcome, StorageErro
 use serde_json::json;
 
 use crate::harness::*;
+use crate::restoring::{back_up, found, restore_with};
 
 const SALES: i64 = 400;
 
@@ -74,10 +75,8 @@ async fn salvage(cluster: &Cluster, directory: &str) -> i64 {
     sold
 }
 
-#[tokio::test]
-async fn a_flipped_bit_in_the_journal_costs_one_sale() {
-    let cluster = Cluster::start(3).await;
-    let till = sell_offline(&cluster).await;
+/// Leaves the till's files in `killed` as a kill would, with one bit flipped in the middle of the journal.
+async fn kill_and_damage(cluster: &Cluster, till: Device) {
     // What a kill would leave, but without the witness.
     fs::create_dir(cluster.path("killed")).unwrap();
     for file in fs::read_dir(cluster.path("till")).unwrap().map(Result::unwrap) {
@@ -87,6 +86,12 @@ async fn a_flipped_bit_in_the_journal_costs_one_sale() {
     }
     till.close().await;
     flip(&cluster.path("killed/device.journal-0"), |bytes| bytes.len() / 2);
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_journal_costs_one_sale() {
+    let cluster = Cluster::start(3).await;
+    kill_and_damage(&cluster, sell_offline(&cluster).await).await;
     assert_eq!(salvage(&cluster, "killed").await, SALES - 1);
 }
 
@@ -120,6 +125,22 @@ async fn the_block_with_the_devices_key_is_not_the_only_one() {
     let reader = cluster.device("reader", north()).await;
     in_time("a sync", reader.sync()).await.unwrap();
     assert!(count(&reader, north(), "sold") > SALES / 2);
+}
+
+#[tokio::test]
+async fn a_till_that_is_salvaged_after_a_restore_brings_back_its_groups_and_proves_its_sales() {
+    let mut cluster = Cluster::start(3).await;
+    let mut manager = Staff::join(&cluster, "manager", north()).await;
+    let caps = json!({ "op": "create_items", "items": [{ "item": "cap", "count": 500 }] });
+    manager.until(caps, json!({})).await;
+    back_up(&cluster).await;
+    kill_and_damage(&cluster, sell_offline(&cluster).await).await;
+    restore_with(&mut cluster, 3, "old", "").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+
+    assert_eq!(salvage(&cluster, "killed").await, SALES - 1);
+    manager.until_stock("north", "cap", json!({ "sold": SALES - 1, "alarms": [] })).await;
+    assert!(!cluster.alarms().await.contains("Lost History"), "a sale has come without its seal");
 }
 
 #[tokio::test]

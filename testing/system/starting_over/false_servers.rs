@@ -169,5 +169,5 @@ async fn sales_on_false_rights_reach_the_quarantine_once_a_server_has_been_remov
     let upload = Upload { run: RUN, first: 1, groups: sales.into() };
     session.sender.send(&ToServer::Upload(upload)).await.unwrap();
     session.answer(|it| matches!(it, ToDevice::Receipt(dot) if dot.sequence == 2)).await.unwrap();
-    until_quarantined(&cluster, "raw", 2).await;
+    until_quarantined(&cluster, &raw.id.to_string(), 2).await;
 }

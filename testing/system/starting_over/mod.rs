@@ -254,3 +254,23 @@ async fn a_device_of_format_33_cannot_bring_its_groups_back_so_an_alarm_names_it
     hear_of_restore(&cluster).await;
     eventually("the alarm", async || cluster.alarms().await.contains("Lost History: raw")).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revoked_till_brings_back_into_quarantine_just_the_sales_that_the_backup_lacks() {
+    let mut cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.sell("before", &[line("1A", 10)]).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    till.sell("after", &[line("1B", 10)]).await;
+    till.sync().await;
+    cluster.order("revoke till").await;
+    recover(&mut cluster, "old").await;
+
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    crate::revocation::until_quarantined(&cluster, "till", 1).await;
+    assert_eq!(order_keys(&mut office).await.len(), 1);
+    cluster.order("accept till").await;
+    office.until_stock("north", "arena", json!({ "sold": 2, "frozen": 6, "alarms": [] })).await;
+    assert_eq!(order_keys(&mut office).await.len(), 2);
+}
