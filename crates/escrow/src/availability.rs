@@ -60,7 +60,7 @@ pub fn check_claim(claim: &Claim) -> Result<(), Refusal> {
 }
 
 fn is_well_formed(Parties { sizes, own }: &Parties) -> bool {
-    Parties::can_be_searched(sizes)
+    sizes.len() <= Parties::SIZES_MAX
         && !sizes.contains(&0)
         && own.len() <= Parties::OWN_MAX
         && own.iter().all(|label| is_label(label))

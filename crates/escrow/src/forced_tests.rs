@@ -955,6 +955,16 @@ fn seats_that_either_epoch_added_are_all_in_the_map() {
     }
 }
 
+/// A till of format 33 does not refuse such a basket itself.
+#[test]
+fn parties_with_too_many_ways_to_sit_are_seated_if_the_first_way_fits_and_never_hear_of_an_unknown_seat() {
+    let sizes = Vec::from_iter(1..=13);
+    let want = || Want::Parties(Box::new(Parties { sizes: sizes.clone(), own: Vec::new() }));
+    let mut side = Side::with(Supply::Seats(SeatMap(vec![(0..100).map(|it| it.to_string()).collect()])));
+    assert_eq!(check_claim(&Claim::new(ClaimId(1), root(), name_at(root()), want())), Ok(()));
+    assert_eq!(side.sell(root(), want()).unwrap().units.len(), 91);
+}
+
 #[test]
 fn a_merge_lets_one_till_have_more_seats_than_a_claim_can_name() {
     let half = Parties::OWN_MAX as u64 / 2 + 1;
