@@ -132,6 +132,7 @@ impl World {
         self.coverage.note("backup: restored");
         self.finalize();
         self.has_gone_back |= goes_back;
+        self.is_restored_by_default = !goes_back;
         (self.plan.topology, self.casualty) = (topology, None);
         self.mend_servers();
         Ok(())

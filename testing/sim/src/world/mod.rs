@@ -129,6 +129,8 @@ pub(crate) struct World {
     pub backup: Option<(Label, Vec<Piece>)>,
     /// Whether any restore has gone back in time.
     pub has_gone_back: bool,
+    /// Whether there has been a restore, and the last did not.
+    is_restored_by_default: bool,
     /// The server from which a backup reads every scope, if that is not to be drawn.
     pub backup_host: Option<ServerId>,
     /// The cluster's.
@@ -160,6 +162,7 @@ impl World {
             links: Links::default(),
             backup: None,
             has_gone_back: false,
+            is_restored_by_default: false,
             backup_host: None,
             format: Format::LATEST,
             has_outdated_devices: false,

@@ -206,7 +206,9 @@ impl World {
         self.coverage.add("change: overruled decisions turned up", status.counters.overruled_decisions);
         self.coverage.add("server: met a group too late to check it", status.counters.unchecked_groups);
         self.coverage.add(HOSTS_DIFFERED, status.counters.digests_differed);
-        self.coverage.add(DEVICE_NAMED, status.counters.forged_groups + status.counters.lost_cuts);
+        let due = status.bereft.iter().filter(|identity| self.is_due_to_be_named(identity)).count() as u64;
+        self.coverage.add("upgrade: an old device was named after a restore", due);
+        self.coverage.add(DEVICE_NAMED, status.counters.forged_groups + status.counters.lost_cuts - due);
         let removed = std::mem::take(&mut self.hosts[&id].volumes.lanes.borrow_mut().removed);
         self.coverage.add("server: lane log files deleted", removed);
     }

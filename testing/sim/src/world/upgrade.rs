@@ -2,7 +2,7 @@
 //!
 //! All servers rise in one instant, since the handshakes that spread a format belong to the real shell.
 
-use seamline_core::{Format, Negotiated};
+use seamline_core::{Format, Identity, Negotiated};
 
 use super::{Happening, Node, World};
 
@@ -40,5 +40,11 @@ impl World {
     /// The same for a caller of the simulator's own.
     pub(super) fn negotiate_latest(&self) -> Negotiated {
         Negotiated { agreed: self.format, offered: Format::LATEST }
+    }
+
+    /// A library of the oldest format drops its covered groups at a restore, so an alarm names it unless that went back in time.
+    pub(super) fn is_due_to_be_named(&self, identity: &Identity) -> bool {
+        let device = self.handhelds.iter().position(|handheld| handheld.identity == *identity);
+        self.is_restored_by_default && device.is_some_and(|it| self.negotiate(it).offered == Format::OLDEST)
     }
 }
