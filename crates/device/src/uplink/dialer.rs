@@ -38,6 +38,8 @@ const STALL_DOUBLINGS_MAX: u32 = 4;
 const BACKOFF_MIN: Duration = Duration::from_millis(100);
 /// How long a device without a server may still be failing over. After that it counts as offline.
 const FAILOVER_TIME: Duration = Duration::from_secs(2);
+/// A host is dialled, whatever its record, once the others have had this many turns each.
+const PASSED_OVER_ROUNDS_MAX: usize = 2;
 /// A session that lasted this long wipes out all earlier failures.
 const HEALTHY_TIME: Duration = Duration::from_secs(5);
 /// How often every host must have failed before the device asks another server for the way.
@@ -81,6 +83,8 @@ struct Host {
     timeouts: u32,
     /// How many were attempts that reached it, and then ran out of time.
     stalls: u32,
+    /// How many attempts on other hosts have begun since its last turn, or the device's last session.
+    passed_over: usize,
     retry_at: Moment,
     /// Whether an attempt on it has failed since the device was last served.
     is_unreachable: bool,
@@ -102,6 +106,7 @@ impl Host {
             failures: 0,
             timeouts: 0,
             stalls: 0,
+            passed_over: 0,
             retry_at: Moment::default(),
             is_unreachable: false,
             return_at: Moment::default(),
@@ -174,9 +179,15 @@ impl Dialer {
             silent = self.attempt_failed(now, connection);
         }
         let ready = self.candidates().filter(|&(_, ready_at)| ready_at <= now).map(|(host, _)| host);
-        if let Some(host) = ready.min_by_key(|host| (host.timeouts, host.failures)) {
+        // Among many unreachable hosts one is always ready, so a host that has timed out would never come first.
+        let can_wait = |host: &Host| host.passed_over < PASSED_OVER_ROUNDS_MAX * self.hosts.len();
+        if let Some(host) = ready.min_by_key(|host| (can_wait(host), host.timeouts, host.failures)) {
             let time = if host.failures % 3 == 2 { LONG_ATTEMPT_TIME } else { ATTEMPT_TIME };
-            self.attempt((host.server, host.address.clone()), now + time, outputs);
+            let (server, address) = (host.server, host.address.clone());
+            for host in &mut self.hosts {
+                host.passed_over = if host.server == server { 0 } else { host.passed_over + 1 };
+            }
+            self.attempt((server, address), now + time, outputs);
             self.hedge_at = now + HEDGE_DELAY;
         }
         if self.next_ask_at().is_some_and(|at| at <= now) {
@@ -297,6 +308,7 @@ impl Dialer {
             for host in &mut self.hosts {
                 host.is_unreachable = false;
                 host.has_had_chance = false;
+                host.passed_over = 0;
                 if was_healthy {
                     host.failures = 0;
                     host.timeouts = 0;

@@ -95,6 +95,25 @@ fn a_host_that_has_only_refused_is_tried_before_a_paused_one_is_waited_for_again
 }
 
 #[test]
+fn a_host_that_has_timed_out_gets_another_turn_however_many_others_are_unreachable() {
+    let mut bench = Bench::online();
+    let mut topology = bench.replica.topology().clone();
+    topology.version += 1;
+    // Every server is a host of the root.
+    topology.root = home();
+    for id in (4..=15).map(ServerId) {
+        topology.servers.insert(id, ServerInfo { address: format!("server-{id}"), region: String::new() });
+    }
+    bench.receive(ToDevice::Topology(topology));
+    let reachable = bench.dialled.last().unwrap().1;
+    bench.dialled.clear();
+    for _ in 0..6000 {
+        bench.wait_ms(10);
+    }
+    assert!(bench.dialled.iter().any(|&(_, server)| server == reachable), "{:?}", bench.dialled);
+}
+
+#[test]
 fn a_slow_link_stops_flapping() {
     let mut bench = Bench::online();
     let mut reconnections = 0;
