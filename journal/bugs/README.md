@@ -28,6 +28,8 @@
 - [bounds-4: a repeated refund of a retired grant leaves a row for good (open)](bounds-4-repeated-refunds.md)
 - [bounds-5: a version's name lost its group's number after 16 million groups](bounds-5-wide-salt.md)
 - [bounds-6: a pending sale that was settled after a restart kept its pending version](bounds-6-pending-row.md)
+- [break2-1: four more lies of a stolen server key kept a till's sales from the members for good](break2-1-a-stolen-server-key-strands-a-till.md)
+- [break2-2: refunds overtook their sales, and old devices lost groups in silence](break2-2-offering-again.md)
 - [churn-1: a till that had restarted kept its share for good](churn-1-demand-outlives-restart.md)
 - [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
 - [copies-1: putting covered groups back took many times their size in memory](copies-1-requeued-in-memory.md)
@@ -66,6 +68,7 @@
 - [device-15: a salvaged, revoked device was called a forger](device-15-salvaged-forger.md)
 - [device-16: a move on a nearly full disk said "done" and destroyed the device](device-16-move-on-a-full-disk.md)
 - [device-17: a pending sale never settled after its role was narrowed](device-17-pending-after-narrowing.md)
+- [dialer-1: a device never dialled the one host that it could reach](dialer-1-starved-host.md)
 - [disk-1: a damaged till neither opened nor was salvaged](disk-1-neither-opens-nor-is-salvaged.md)
 - [disk-2: a salvaged till could wait for ever for its first cut](disk-2-cut-waits-for-a-covered-group.md)
 - [disk-3: a spare key that came from a backup stayed readable by other users](disk-3-spare-key-open-to-others.md)
@@ -175,6 +178,7 @@
 - [ops-11: nine alerts missed an event that came before the first scrape](ops-11-alerts-miss-the-first-event.md)
 - [ops-12: `vouch` took a directory that its server had left](ops-12-vouch-for-a-directory-that-was-left.md)
 - [ops-13: `discard` gave up an offline till's sales with no flag](ops-13-discard-strands-an-outbox.md)
+- [ops-14: a true vouch was refused for a copy that had been repaired](ops-14-true-vouch-refused-after-a-copy.md)
 - [orders-1: a release of units that their till has handed back raises a false `DoubleSpend`](orders-1-release-and-hand-back.md)
 - [orders-2: a lost revocation went unnoticed if its device had been reinstated before](orders-2-revoked-again.md)
 - [pages-1: a stock report sends all its keys again with every page](pages-1-keys-sent-with-every-page.md)
