@@ -28,8 +28,6 @@
 - [bounds-4: a repeated refund of a retired grant leaves a row for good (open)](bounds-4-repeated-refunds.md)
 - [bounds-5: a version's name lost its group's number after 16 million groups](bounds-5-wide-salt.md)
 - [bounds-6: a pending sale that was settled after a restart kept its pending version](bounds-6-pending-row.md)
-- [break2-1: four more lies of a stolen server key kept a till's sales from the members for good](break2-1-a-stolen-server-key-strands-a-till.md)
-- [break2-2: refunds overtook their sales, and old devices lost groups in silence](break2-2-offering-again.md)
 - [churn-1: a till that had restarted kept its share for good](churn-1-demand-outlives-restart.md)
 - [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
 - [copies-1: putting covered groups back took many times their size in memory](copies-1-requeued-in-memory.md)
@@ -199,6 +197,8 @@
 - [promises-8: a seam went on deciding in an epoch that a force then overruled](promises-8-force-beside-a-takeover.md)
 - [promises-9: a till showed a sale before it was saved](promises-9-shown-before-saved.md)
 - [quoted-1: `"k"` and `k` were two idempotency keys](quoted-1-two-spellings-of-a-key.md)
+- [recheck-1: four more lies of a stolen server key kept a till's sales from the members for good](recheck-1-a-stolen-server-key-strands-a-till.md)
+- [recheck-2: refunds overtook their sales, and old devices lost groups in silence](recheck-2-offering-again.md)
 - [recovery-1: one death during a move left a seam with no leader](recovery-1-death-in-a-handover.md)
 - [recovery-2: a scope that is added after a restore did not know of it](recovery-2-scope-added-after-a-restore.md)
 - [recovery-3: a forced keeper went on selling twice after it had healed](recovery-3-forced-keeper-sells-twice.md)

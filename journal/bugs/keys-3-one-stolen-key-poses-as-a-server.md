@@ -32,7 +32,7 @@ The second of those tests is an ordinary one. That needs format 34 at both ends.
 Attacking that fix found two lies that kept a till from ever being welcomed again, and both now fail (`starting_over::false_servers::`). A device believes a later incarnation only from a server whose certificate has it.
 And a server has a device start over whose cut is ahead of that server's own lane.
 
-[Four more such lies](break2-1-a-stolen-server-key-strands-a-till.md) fail too.
+[Four more such lies](recheck-1-a-stolen-server-key-strands-a-till.md) fail too.
 
 **Still open.** All of this needs a removed server's key, its address, and a device that has not heard of the removal.
 

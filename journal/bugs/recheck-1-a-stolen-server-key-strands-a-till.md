@@ -1,4 +1,4 @@
-# break2-1: four more lies of a stolen server key kept a till's sales from the members for good
+# recheck-1: four more lies of a stolen server key kept a till's sales from the members for good
 
 Found by listing each message that a device believes, after [keys-3](keys-3-one-stolen-key-poses-as-a-server.md) was partly fixed. In each case the till could reach members, and its outbox never arrived.
 

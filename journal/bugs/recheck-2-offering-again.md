@@ -1,4 +1,4 @@
-# break2-2: refunds overtook their sales, and old devices lost groups in silence
+# recheck-2: refunds overtook their sales, and old devices lost groups in silence
 
 Five faults of [the one way to start over](../decisions/one-way-to-start-over.md).
 
