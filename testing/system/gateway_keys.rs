@@ -347,6 +347,8 @@ async fn a_key_is_the_same_with_quotes_and_without_also_if_it_was_stored_with_th
 
 #[tokio::test]
 async fn a_gateway_whose_terminal_hangs_up_hands_back_its_rights() {
+    // If the tests run under `nohup`, the gateway would inherit that. It does not inherit a handler.
+    let _caught = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::hangup()).unwrap();
     let cluster = Cluster::start(3).await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     office
