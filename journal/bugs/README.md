@@ -30,6 +30,7 @@
 - [bounds-6: a pending sale that was settled after a restart kept its pending version](bounds-6-pending-row.md)
 - [churn-1: a till that had restarted kept its share for good](churn-1-demand-outlives-restart.md)
 - [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
+- [clock-1: a wrong clock raised an alarm](clock-1-alarm-for-an-allowed-fault.md)
 - [copies-1: putting covered groups back took many times their size in memory](copies-1-requeued-in-memory.md)
 - [copies-2: a till that held nothing was told that it held too many](copies-2-false-too-many.md)
 - [copies-3: a hold that was still waiting handed its own grant back](copies-3-hold-gives-back-its-own-grant.md)

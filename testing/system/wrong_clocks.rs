@@ -47,7 +47,8 @@ async fn a_server_names_a_device_whose_clock_is_far_off_until_it_is_set_right() 
         let unix_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - slow_s;
         session.sender.send(&ToServer::Clock(unix_s)).await.unwrap();
         until_shown(&cluster, 1, "/status", json!({ "wrong_clocks": named })).await;
-        let is_raised = async || cluster.alarms().await.contains("Wrong Clock: raw");
-        eventually("the alarm to follow the clock", async || is_raised().await == (slow_s > 0)).await;
+        let is_raised = async || cluster.alarms().await.contains("Warning: Wrong Clock: raw");
+        eventually("the warning to follow the clock", async || is_raised().await == (slow_s > 0)).await;
+        assert!(cluster.alarms().await.starts_with("Alarms: 0"));
     }
 }

@@ -77,7 +77,7 @@ fn way_out(scopes: &[ScopeRow]) -> Option<String> {
 }
 
 pub fn attention(
-    Attention { alarm_count, alarms, pending_count, pending, coverage }: &Attention,
+    Attention { alarm_count, alarms, warnings, pending_count, pending, coverage }: &Attention,
 ) -> Vec<String> {
     let mut lines = vec![match alarm_count {
         _ if coverage.searching.is_empty() => format!("Alarms: {alarm_count}"),
@@ -85,6 +85,7 @@ pub fn attention(
         _ => format!("Alarms: {alarm_count} so far"),
     }];
     lines.extend(alarms.iter().map(|it| format!("  {}: {}. {}", it.kind, it.subject, it.detail)));
+    lines.extend(warnings.iter().map(|it| format!("Warning: {}: {}. {}", it.kind, it.subject, it.detail)));
     lines.push(format!("Pending sales: {pending_count}"));
     lines
         .extend(pending.iter().map(|it| format!("  {}: {}", it.sale, list(it.needs.iter().map(need), ", "))));
