@@ -1,4 +1,4 @@
-# Prometheus alerting rules for servers that are scraped as the job `seamline`. docs/runbook.md says what to do about each.
+# Prometheus alerting rules for servers that are scraped as the job `seamline`. docs/monitoring.md says what to do about each.
 #
 # A counter begins again with its server. If an event comes before the first scrape, there is no earlier sample to rise
 # from, and `increase` is 0. The clauses with `unless` fire for such an event.
