@@ -7,3 +7,5 @@
 **Fix.** Wrong clocks are listed as `warnings`, beside the alarms and outside their count. The other choice was to teach the check the new alarm, which would have loosened a fault test.
 
 **Test.** `wrong_clocks::a_server_names_a_device_whose_clock_is_far_off_until_it_is_set_right`.
+
+**The same kind, once more.** The next 20 runs had one in which `replace` rightly left a dead server heard, since another was paused, and that alarm broke the same rule. It is now a warning too. Warnings are exported with the alarms, so it still pages.

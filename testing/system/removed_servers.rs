@@ -64,7 +64,7 @@ async fn a_silent_server_is_heard_while_another_is_silent_until_an_operator_shut
     assert!(said.contains("seamline cluster shut-out 4") && said.contains("DESTROY"), "{said}");
     assert!(cluster.order("replace 7").await.contains("STILL TAKEN FOR A PEER"));
     assert!(is_taken_for_a_peer(&cluster, 4).await);
-    assert!(cluster.alarms().await.contains("Removed Server Heard: server 4"));
+    assert!(cluster.alarms().await.contains("Warning: Removed Server Heard: server 4"));
     cluster.order("shut-out 4").await;
     eventually("its links to be refused", async || !is_taken_for_a_peer(&cluster, 4).await).await;
     assert!(!cluster.alarms().await.contains("Removed Server Heard: server 4"));

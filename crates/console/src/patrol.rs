@@ -95,7 +95,7 @@ impl Console {
                         Instant::now().checked_sub(Duration::from_millis(coverage.age_ms)).unwrap_or(as_of);
                 }
                 let mut by_kind = BTreeMap::new();
-                for alarm in &attention.alarms {
+                for alarm in attention.alarms.iter().chain(&attention.warnings) {
                     *by_kind.entry(alarm.kind.to_string().to_lowercase().replace(' ', "_")).or_default() += 1;
                 }
                 counts.send_replace(Some(AlarmCounts { by_kind, as_of }));
