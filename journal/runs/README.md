@@ -10,6 +10,7 @@
 - [Comparing with PostgreSQL](comparing-with-postgres.md)
 - [What a device costs](cost-of-a-device.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [What the upgrades, the seals and the safe defaults cost](cost-of-the-safe-defaults.md)
 - [Dark gates, before handhelds can hear each other](dark-gates-baseline.md)
 - [Where the promises had exceptions, at `9136af7` and at 0.1.0](exceptions-at-0.1.0.md)
 - [The first check after 0.1.0](first-check-after-0.1.0.md)
