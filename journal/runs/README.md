@@ -21,6 +21,7 @@
 - [What the first full-size runs showed](lab-first-runs.md)
 - [The bugs that were open at 0.1.0](open-at-0.1.0.md)
 - [An hour of random faults](random-faults.md)
+- [The second check after 0.1.0](second-check-after-0.1.0.md)
 - [The sell-out at full size, twice](sellout-at-full-size.md)
 - [What a sale costs a server](server-cost.md)
 - [A verdict at full size](verdict-at-full-size.md)
