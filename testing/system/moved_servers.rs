@@ -81,7 +81,6 @@ async fn peers_and_devices_learn_one_servers_new_address_from_the_cluster_once_i
     run(&cluster, "set-addresses").await;
     eventually("server 3 to be repaired", async || cluster.report(3).await.unwrap().status.repaired).await;
     in_time("the news", till.sync()).await.unwrap();
-    till.close().await;
 
     // A server with no peer turns devices away. So the others live on, at addresses that the till has not been told.
     for server in 1..=3 {
@@ -91,10 +90,14 @@ async fn peers_and_devices_learn_one_servers_new_address_from_the_cluster_once_i
         readdress(&cluster, cluster.address(server), &free_addresses()[0].to_string());
     }
     (1..=3).for_each(|server| start_directly(&mut cluster, server));
-    let till = open(&cluster, "till", None).await;
-    bump(&till, north(), "sold").await;
-    in_time("the till to sync at the new address", till.sync()).await.unwrap();
-    assert_eq!(till.status().unwrap().server, Some(seamline_core::ServerId(3)));
+    let syncs_at_the_new_address = async |till: &Device| {
+        bump(till, north(), "sold").await;
+        in_time("the till to sync at the new address", till.sync()).await.unwrap();
+        assert_eq!(till.status().unwrap().server, Some(seamline_core::ServerId(3)));
+    };
+    syncs_at_the_new_address(&till).await;
+    till.close().await;
+    syncs_at_the_new_address(&open(&cluster, "till", None).await).await;
 }
 
 #[tokio::test]
