@@ -8,4 +8,6 @@
 
 **What is left.** A file system that is rolled back beneath a running kernel, to a snapshot from the server's last run, is not noticed. Nor are the seams' files alone, put back by plain `cp`. Only a flag on every vouch would cover those.
 
+**Later.** Both are [now noticed](../decisions/what-a-vouch-can-check.md), if anybody in reach can know.
+
 **Test.** `unsafe_commands::a_vouch_for_a_directory_that_the_server_had_left_needs_its_flag`.

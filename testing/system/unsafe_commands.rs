@@ -7,6 +7,7 @@ use serde_json::json;
 use tokio::process::Command;
 
 use crate::harness::*;
+use crate::restoring::{back_up, found, restore};
 use crate::stolen_tills::until_alarms;
 
 fn order(cluster: &Cluster, arguments: &str) -> Command {
@@ -209,4 +210,123 @@ async fn a_vouch_needs_no_flag_for_a_copy_that_has_been_repaired_since() {
     until_vouch_is_advised(&cluster, "2").await;
     cluster.order("vouch 2").await;
     cluster.order("replace-after 1001").await;
+}
+
+async fn shell(cluster: &Cluster, script: &str) {
+    output_of(Command::new("sh").args(["-c", script]).current_dir(cluster.path("."))).await;
+}
+
+/// Copies server 2's directory while it runs, as a snapshot would.
+async fn shop_with_a_snapshot() -> (Cluster, Staff) {
+    let cluster = Cluster::start_tuned(3, "checkpoint_interval_ms = 600000").await;
+    cluster.order("replace-after 1000").await;
+    let office = Staff::open_shop(&cluster, "office", north()).await;
+    until_all_are_repaired(&cluster).await;
+    cluster.signal(2, Signal::SIGSTOP);
+    shell(&cluster, "cp -r data-2 copy").await;
+    cluster.signal(2, Signal::SIGCONT);
+    (cluster, office)
+}
+
+/// Puts the old bytes into the same files, and leaves the marker alone. Times and inodes then tell nothing, as when a file
+/// system is rolled back.
+const ROLL_BACK: &str =
+    "rm copy/provenance* && rm -r data-2/state data-2/lanes && rm data-2/seams/* && cp -r copy/. data-2";
+
+async fn assert_vouch_is_doubted(cluster: &mut Cluster, doubt: &str) {
+    // The second start finds a disk that has caught up.
+    for doubt in [doubt, "SOLD TWICE"] {
+        cluster.restart(2);
+        cluster.until_all_serve().await;
+        until_vouch_is_advised(cluster, "2").await;
+        assert_fails(&mut order(cluster, "vouch 2"), doubt).await;
+        cluster.kill(2).await;
+    }
+}
+
+#[tokio::test]
+async fn a_vouch_for_seams_that_were_put_back_by_a_plain_copy_needs_its_flag() {
+    let (mut cluster, mut office) = shop_with_a_snapshot().await;
+    cluster.set_linked(&[3], &[1, 2], false);
+    office.hold("1A").await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.set_linked(&[3], &[1, 2], true);
+    shell(&cluster, "rm data-2/seams/* && cp copy/seams/* data-2/seams").await;
+    assert_vouch_is_doubted(&mut cluster, "older than the rest").await;
+}
+
+#[tokio::test]
+async fn a_vouch_for_a_rollback_that_another_server_can_tell_needs_its_flag_until_the_repair() {
+    let (mut cluster, mut office) = shop_with_a_snapshot().await;
+    cluster.kill(1).await;
+    // Server 2 says in gossip how far its lane has come, ten times a second.
+    let mut edits = 0..;
+    let began = std::time::Instant::now();
+    while edits.next() < Some(20) || began.elapsed().as_secs() < 3 {
+        office.ask(json!({ "op": "commit", "edits": [{ "set": "menu", "value": "tea" }] })).await;
+        office.sync().await;
+    }
+    cluster.kill(2).await;
+    shell(&cluster, ROLL_BACK).await;
+    assert_vouch_is_doubted(&mut cluster, "had told server 3").await;
+
+    cluster.restart(1);
+    cluster.restart(2);
+    until_all_are_repaired(&cluster).await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.restart(2);
+    cluster.until_all_serve().await;
+    until_vouch_is_advised(&cluster, "2").await;
+    assert!(cluster.order("vouch 2").await.contains("rests on your word"));
+}
+
+#[tokio::test]
+async fn a_vouch_for_a_rollback_that_only_a_device_can_tell_needs_its_flag() {
+    let (mut cluster, mut office) = shop_with_a_snapshot().await;
+    cluster.set_linked(&[3], &[1, 2], false);
+    cluster.signal(2, Signal::SIGSTOP);
+    shell(&cluster, "rm -r copy && cp -r data-2 copy").await;
+    cluster.signal(2, Signal::SIGCONT);
+    office.hold("1A").await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.set_linked(&[3], &[1, 2], true);
+    shell(&cluster, ROLL_BACK).await;
+    cluster.restart(2);
+    cluster.until_all_serve().await;
+    until_vouch_is_advised(&cluster, "2").await;
+    // Server 3 waits for nobody, so a vouch for it changes nothing, and shows when the device has called.
+    eventually("the device's word", async || {
+        !order(&cluster, "vouch 3").output().await.unwrap().status.success()
+    })
+    .await;
+    assert_fails(&mut order(&cluster, "vouch 2"), "device \"office\" was shown").await;
+}
+
+#[tokio::test]
+async fn frozen_units_are_not_released_while_a_sale_of_their_item_waits_in_quarantine() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    till.sell("1", &[line("1A", 4500)]).await;
+    cluster.order("revoke till").await;
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    eventually("the sale", async || cluster.order("quarantine till").await.contains("takes 4500")).await;
+    till.stop().await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+
+    let release =
+        |flags| cluster.command("release-frozen", &format!("--cluster . --accept-selling-twice{flags}"));
+    assert_fails(&mut release(""), "has a sale of \"arena\"").await;
+    office.until_stock("tour", "shirt", json!({ "frozen": 10 })).await;
+    assert!(output_of(&mut release(" --except arena")).await.contains("Released 10 units"));
+    cluster.order("accept till").await;
+    office.until_stock("north", "arena", json!({ "sold": 1, "frozen": 7 })).await;
+    assert!(output_of(&mut release("")).await.contains("Released 7 units"));
 }

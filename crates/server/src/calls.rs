@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use seamline_control::Start;
 use seamline_control::{BackupAnswer, BackupRequest, Order, Overview, Verdict};
-use seamline_core::Scope;
-use seamline_core::ServerId;
+use seamline_core::{Position, Scope, ServerId};
 use seamline_sync::{DeviceAnswer, DeviceCall};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +55,21 @@ pub struct Testimony {
     pub doubt: Option<String>,
     /// The latest starts that it has heard of each server, oldest first. Its own begin with the last that was repaired.
     pub starts: BTreeMap<ServerId, Vec<Start>>,
+    /// How far its own earlier lanes went on its disk, before it had fetched any of them from another server.
+    pub found: Vec<Position>,
+    /// How far other servers have said that their own lanes are on their disks.
+    pub announced: Vec<Position>,
+    /// A device that has seen more than any server in reach has.
+    pub device_ahead: Option<DeviceAhead>,
+}
+
+/// A device that waits for a cut which it has been shown.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DeviceAhead {
+    /// The device's name.
+    pub name: String,
+    /// The cut.
+    pub cut: Position,
 }
 
 /// The answer to the [`OperatorCall`] of the same name.

@@ -7,9 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use futures::future::join_all;
-use seamline_core::{Format, ServerId};
+use seamline_core::{Format, Position, ServerId};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{Start, Testimony};
+use seamline_server::{DeviceAhead, Start, Testimony};
 
 use super::operator::Operator;
 use crate::config::read_list;
@@ -17,7 +17,7 @@ use crate::config::read_list;
 /// In the cluster's directory. Each line has a server's id, and when it was added, in milliseconds since 1970.
 const NEWCOMERS_FILE: &str = "newcomers";
 
-/// What the members in reach say of their own disks, and of each other's starts.
+/// What the members in reach say of their own disks, of each other's, and of what devices have seen.
 pub struct Evidence(Option<BTreeMap<ServerId, Testimony>>);
 
 impl Evidence {
@@ -49,8 +49,24 @@ impl Evidence {
             let heard = testimony.starts.get(&server).into_iter().flatten().rev();
             heard.take_while(|&start| Some(start) != starts.first()).any(|start| !starts.contains(start))
         };
-        let (witness, _) = all.iter().find(|(_, testimony)| has_heard_another(testimony))?;
-        Some(format!("server {witness} has since heard it run on another data directory"))
+        if let Some((witness, _)) = all.iter().find(|(_, testimony)| has_heard_another(testimony)) {
+            return Some(format!("server {witness} has since heard it run on another data directory"));
+        }
+        let is_lost =
+            |cut: &Position| own.found.iter().any(|it| it.lane == cut.lane && it.number < cut.number);
+        let (witness, _) = all.iter().find(|(_, testimony)| testimony.announced.iter().any(is_lost))?;
+        Some(format!("it started without writes which it had told server {witness} were on its disk"))
+    }
+
+    /// Why one of the servers in reach has an old disk, although nothing says which.
+    ///
+    /// All that a device is shown is on two disks. If two members are out of reach, those may be the two.
+    pub fn doubt_about_all(&self, member_count: usize) -> Option<String> {
+        let all = self.0.as_ref().filter(|all| all.len() + 2 > member_count)?;
+        let DeviceAhead { name, cut } = all.values().find_map(|it| it.device_ahead.as_ref())?;
+        Some(format!(
+            "device {name:?} was shown cut {cut}, which was on two disks, and no server in reach has it"
+        ))
     }
 }
 

@@ -12,15 +12,16 @@
 //!
 //! A start that finds a difference removes the note, so the doubt outlasts restarts until the server is repaired again.
 //! The note is never synced: losing it only raises doubt. A file system that is rolled back beneath a running kernel
-//! goes unnoticed.
+//! changes none of those, and shows only in the [starts](super::starts) and the [milestones](super::milestones).
 
 use std::fs::{self, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use super::milestones::Milestones;
 use super::starts::Starts;
-use crate::Testimony;
+use crate::{DeviceAhead, Testimony};
 
 const NOTE_FILE: &str = "provenance";
 const MARKER_FILE: &str = "provenance.marker";
@@ -30,21 +31,30 @@ pub(super) struct Provenance {
     directory: PathBuf,
     doubt: Option<&'static str>,
     pub starts: Starts,
+    pub milestones: Milestones,
 }
 
 impl Provenance {
     /// Call it before anything is written to the directory.
     pub fn examine(directory: &Path) -> Self {
+        let milestones = Milestones::read(directory);
         let doubt = find_doubt(directory)
-            .unwrap_or(Some("its data directory has not been whole since it was made or changed"));
+            .unwrap_or(Some("its data directory has not been whole since it was made or changed"))
+            .or(milestones.is_seam_log_cut_short.then_some("its folder `seams` is older than the rest"));
         if doubt.is_some() {
             fs::remove_file(directory.join(NOTE_FILE)).ok();
         }
-        Self { directory: directory.to_owned(), doubt, starts: Starts::read(directory) }
+        Self { directory: directory.to_owned(), doubt, starts: Starts::read(directory), milestones }
     }
 
-    pub fn testimony(&self) -> Testimony {
-        Testimony { doubt: self.doubt.map(str::to_owned), starts: self.starts.latest() }
+    pub fn testimony(&self, device_ahead: Option<DeviceAhead>) -> Testimony {
+        Testimony {
+            doubt: self.doubt.map(str::to_owned),
+            starts: self.starts.latest(),
+            found: self.milestones.found(),
+            announced: self.milestones.announced(),
+            device_ahead,
+        }
     }
 
     /// Says that the directory has all that the server ever promised.

@@ -84,6 +84,7 @@ impl Recovery {
         let settings =
             Settings { seed: rand::random(), format: self.directory.format(), ..self.settings.clone() };
         let (server, log) = StorePart::start(settings, disk, self.clock.now())?;
+        self.provenance.milestones.note_found(self.settings.id, log.held());
         if std::mem::take(&mut self.settings.found) {
             self.provenance.settle();
         }
@@ -96,7 +97,11 @@ impl Recovery {
                 self.report.last_failure = Some(damage.to_string());
             }
         }
-        Ok((server, log, syncers))
+        let follow = |(volume, sync)| match volume {
+            Volume::Seams => (volume, self.provenance.milestones.follow(sync)),
+            _ => (volume, sync),
+        };
+        Ok((server, log, syncers.map(follow)))
     }
 
     pub fn directory(&mut self) -> &mut DataDirectory {
@@ -116,6 +121,7 @@ impl Recovery {
         self.was_repaired = true;
         self.provenance.settle();
         self.provenance.starts.note_repaired(self.settings.id);
+        self.provenance.milestones.note_repaired();
         if !self.report.has_state_set_aside {
             return Ok(());
         }
