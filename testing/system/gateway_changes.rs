@@ -117,3 +117,44 @@ async fn streams_are_limited_and_a_closed_one_frees_its_place() {
     streams.pop();
     eventually("a place", async || another().send().await.unwrap().status() == 200).await;
 }
+
+/// Applies events until the stream has booked the sales to these tills, in the order of the sales' names.
+async fn follow_tills(events: &mut Events, tills: &mut BTreeMap<String, Value>, expected: &[&str]) -> Value {
+    loop {
+        let event = events.next().await.unwrap();
+        for sale in event["sales"].as_array().unwrap() {
+            tills.insert(sale["sale"].to_string(), sale["ledger"]["payments"][0]["till"].clone());
+        }
+        if tills.len() == expected.len() {
+            assert_eq!(json!(Vec::from_iter(tills.values())), json!(expected));
+            return event["token"].clone();
+        }
+    }
+}
+
+#[tokio::test]
+async fn tills_of_one_name_are_told_apart_as_in_takings_also_in_sales_that_were_sent_before() {
+    let cluster = Cluster::start(3).await;
+    let (gateway, shop) = Gateway::start(&cluster).await;
+    let join = async |name: &str, folder: &str| {
+        let token = cluster.token(name, north()).await;
+        let tagged = format!("{name}~{}", token.identity().device.tag());
+        (Staff::with_token(&cluster, folder, &token.to_string()).await, tagged)
+    };
+    let sell = async |name: &str, sale: &str| {
+        let (mut till, tagged) = join(name, sale).await;
+        till.sell(sale, &[json!({ "item": "beer", "price": 6, "unlimited": true })]).await;
+        till.sync().await;
+        tagged
+    };
+    let (mut events, mut tills) = (shop.follow("sales", None).await, BTreeMap::new());
+    let old = sell("bar", "a").await;
+    follow_tills(&mut events, &mut tills, &["bar"]).await;
+    let new = sell("bar", "b").await;
+    let token = follow_tills(&mut events, &mut tills, &[&old, &new]).await;
+
+    join("tent", "idle").await.0.sync().await;
+    let tent = sell("tent", "c").await;
+    let _gateway = gateway.restart(&cluster, Signal::SIGKILL, async {}).await;
+    follow_tills(&mut shop.follow("sales", Some(&token)).await, &mut tills, &[&old, &new, &tent]).await;
+}

@@ -2,16 +2,19 @@
 //! is checked by servers too, and a site's enrolments say whose that is.
 
 use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
 
 use seamline_core::rights::Enrolment;
 use seamline_core::{Scope, codec};
-use seamline_device::Device;
+use seamline_device::{Device, Entry};
 
-use crate::Error;
+use crate::books::{payment_of_day, writer_of};
 use crate::name::STAMP_SIGN;
+use crate::{Account, Books, Broken, Error};
 
 /// The names of one site's devices.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Roster {
     /// Two devices may share a tag.
     by_tag: BTreeMap<String, Vec<String>>,
@@ -29,11 +32,45 @@ impl Roster {
         }
         for entry in device.fetch(site, &[], &[Enrolment::PREFIX]).await?.entries {
             if let Some(Ok(Enrolment { identity, .. })) = entry.value().map(codec::decode) {
-                roster.by_tag.entry(identity.device.tag()).or_default().push(identity.name.clone());
-                *roster.names.entry(identity.name).or_default() += 1;
+                roster.add(identity.device.tag(), identity.name);
             }
         }
         Ok(roster)
+    }
+
+    /// Adds a device.
+    pub fn add(&mut self, tag: String, name: String) {
+        self.by_tag.entry(tag).or_default().push(name.clone());
+        *self.names.entry(name).or_default() += 1;
+    }
+
+    /// Each device's tag and name.
+    pub fn devices(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.by_tag.iter().flat_map(|(tag, names)| names.iter().map(move |name| (&tag[..], &name[..])))
+    }
+
+    /// The tag and the name of the site's till that wrote a row, if the row is a payment with a byline.
+    pub fn till_of(entry: &Entry) -> Option<(String, String)> {
+        let is_in_ledger = entry.key.starts_with(&Books { site: entry.scope, day: None }.ledger().prefix);
+        let (_, name) = is_in_ledger.then(|| payment_of_day(entry))??.ok()?;
+        (!name.contains(STAMP_SIGN)).then(|| (writer_of(&entry.key).to_owned(), name))
+    }
+
+    /// [Names](Self::name) the tills in the account of a sale that was made at this roster's `site`.
+    pub fn name_tills(&self, site: Scope, account: &mut Result<Account, Broken>) {
+        let payments = match account {
+            Ok(Account { sale, later }) => Vec::from_iter(later.iter_mut().chain([sale])),
+            Err(broken) => Vec::from_iter(Arc::make_mut(&mut broken.payments)),
+        };
+        // Another site's till may share a name with one of these.
+        for payment in payments.into_iter().filter(|it| it.site == site || self.has(&it.tag)) {
+            payment.till = self.name(&payment.tag, mem::take(&mut payment.till));
+        }
+    }
+
+    /// Whether a device of the site has this tag and this name.
+    pub fn has_named(&self, tag: &str, name: &str) -> bool {
+        self.by_tag.get(tag).is_some_and(|names| names.iter().any(|known| known == name))
     }
 
     /// Whether a device of the site has this tag.

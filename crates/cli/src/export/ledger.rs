@@ -4,8 +4,6 @@
 //! refund or an upgrade of another day's or site's order, and the paying site's ledger of that day then has a copy.
 
 use std::collections::BTreeSet;
-use std::mem;
-use std::sync::Arc;
 
 use anyhow::Result;
 use seamline_api::show;
@@ -70,14 +68,7 @@ pub fn write_takings(
 /// The accounts in some rows, with their tills named as the site's enrolments have them.
 fn accounts(entries: &[Entry], roster: &Roster) -> impl Iterator<Item = (SaleName, Result<Account, Broken>)> {
     Account::read_all(entries).map(|(sale, mut account)| {
-        let payments = match &mut account {
-            Ok(Account { sale, later }) => Vec::from_iter(later.iter_mut().chain([sale])),
-            Err(broken) => Vec::from_iter(Arc::make_mut(&mut broken.payments)),
-        };
-        // Another site's till may share a name with one of these.
-        for payment in payments.into_iter().filter(|it| it.site == sale.site || roster.has(&it.tag)) {
-            payment.till = roster.name(&payment.tag, mem::take(&mut payment.till));
-        }
+        roster.name_tills(sale.site, &mut account);
         (sale, account)
     })
 }

@@ -6,7 +6,11 @@
 //!
 //! A position also names the run of the gateway that issued it, and each run's last number is kept. A copy of this
 //! file from a backup will use numbers again, but it lacks that run or that much of it, and so knows not to resume.
+//!
+//! The feed also keeps a roster of the site's tills. A till that gains a namesake is called `NAME~TAG` from then on, so
+//! its payments count as changed.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::{self, File, Permissions};
@@ -18,20 +22,25 @@ use anyhow::Result;
 use rusqlite::{Connection, OptionalExtension, Params, params};
 use seamline_core::codec;
 use seamline_device::{Changes, Entry, Row, Scope};
+use seamline_tickets::{Books, Roster};
 
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     CREATE TABLE IF NOT EXISTS rows (key TEXT PRIMARY KEY, row BLOB NOT NULL, number INTEGER NOT NULL);
     CREATE INDEX IF NOT EXISTS rows_by_number ON rows (number);
+    CREATE TABLE IF NOT EXISTS tills (tag TEXT NOT NULL, name TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS runs (run INTEGER PRIMARY KEY, last_number INTEGER NOT NULL);";
 const PUT_ROW: &str = "
     INSERT INTO rows VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET row = ?2, number = ?3 WHERE row != ?2";
+const RENUMBER_ROWS_OF_TAG: &str = "
+    UPDATE rows SET number = ?3 WHERE key >= ?1 AND key < ?1 || x'ff' AND instr(key, ?2)";
 
 pub struct Feed {
     database: Connection,
     scope: Scope,
     position: Position,
+    roster: Roster,
 }
 
 /// One state of the feed. As text, it is a resume token.
@@ -49,7 +58,16 @@ impl Feed {
         database.execute_batch(SCHEMA)?;
         let number =
             database.query_row("SELECT coalesce(max(last_number), 0) FROM runs", [], |row| row.get(0))?;
-        Ok(Self { database, scope, position: Position { run: rand::random(), number } })
+        let mut roster = Roster::default();
+        for till in database.prepare("SELECT tag, name FROM tills")?.query_map([], |row| row.try_into())? {
+            let (tag, name) = till?;
+            roster.add(tag, name);
+        }
+        Ok(Self { database, scope, position: Position { run: rand::random(), number }, roster })
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
     }
 
     pub fn position(&self) -> Position {
@@ -57,7 +75,25 @@ impl Feed {
     }
 
     /// Rows that come again unchanged, as all do after a restart, keep their numbers.
-    pub fn record(&mut self, Changes { reset, entries }: &Changes) -> Result<()> {
+    pub fn record(&mut self, changes: &Changes) -> Result<()> {
+        self.write(changes, changes.entries.iter().filter_map(Roster::till_of))
+    }
+
+    /// Adds the enrolled devices to its roster, which otherwise has only those that have made a payment.
+    pub fn record_enrolled(&mut self, enrolled: &Roster) -> Result<()> {
+        if enrolled.devices().all(|(tag, name)| self.roster.has_named(tag, name)) {
+            return Ok(());
+        }
+        let tills = enrolled.devices().map(|(tag, name)| (tag.to_owned(), name.to_owned()));
+        self.write(&Changes { reset: false, entries: Vec::new() }, tills)
+    }
+
+    /// Moves to the next position, with some changes, and some tills' tags and names.
+    fn write(
+        &mut self,
+        Changes { reset, entries }: &Changes,
+        tills: impl Iterator<Item = (String, String)>,
+    ) -> Result<()> {
         let next = Position { number: self.position.number + 1, ..self.position };
         let transaction = self.database.transaction()?;
         let mut absent = BTreeSet::<String>::new();
@@ -75,9 +111,28 @@ impl Feed {
         for key in absent {
             put(&key, &Row::default())?;
         }
+        let mut roster = Cow::Borrowed(&self.roster);
+        for (tag, name) in tills {
+            if !roster.has_named(&tag, &name) {
+                transaction.execute("INSERT INTO tills VALUES (?1, ?2)", [&tag, &name])?;
+                roster.to_mut().add(tag, name);
+            }
+        }
+        let grown = if let Cow::Owned(grown) = roster { Some(grown) } else { None };
+        if let Some(grown) = &grown {
+            let ledger = Books { site: self.scope, day: None }.ledger().prefix;
+            for (tag, name) in grown.devices() {
+                if grown.name(tag, name.to_owned()) != self.roster.name(tag, name.to_owned()) {
+                    transaction.execute(RENUMBER_ROWS_OF_TAG, params![ledger, tag, next.number])?;
+                }
+            }
+        }
         transaction.execute("REPLACE INTO runs VALUES (?1, ?2)", [next.run, next.number])?;
         transaction.commit()?;
         self.position = next;
+        if let Some(grown) = grown {
+            self.roster = grown;
+        }
         Ok(())
     }
 
