@@ -8,23 +8,18 @@
 //! A site's notice cannot be postponed, since later ones build on it. So it leaves such units on no sale, and writes a row
 //! that asks for the audit. That row is postponed as a return is, and outlasts the leader.
 
-use std::time::Duration;
-
 use seamline_core::rights::DUE_AUDIT_PREFIX;
-use seamline_core::{Incarnation, Moment, Units, codec, fail_point};
+use seamline_core::{Incarnation, Moment, TokenBucket, Units, codec, fail_point};
 
 use super::scatter::Obstacle;
 use super::{Book, Draft};
 
 /// Auditing so much takes about a tenth of a core.
-const AUDIT_BYTES_PER_S: f64 = (2 << 20) as f64;
-/// The budget is saved up for this long.
-const SAVING_TIME: Duration = Duration::from_millis(250);
+const AUDIT_BYTES_PER_S: u64 = 2 << 20;
 
 #[derive(Default)]
 pub(super) struct AuditTurns {
-    /// When the budget will have paid for the audits so far.
-    paid_at: Moment,
+    budget: TokenBucket<250>,
     /// The last item whose postponed returns had a turn.
     last_item: String,
 }
@@ -39,7 +34,7 @@ pub(super) struct DueAudit {
 impl Book {
     /// When the returns that wait for an audit may have their turn.
     pub fn audit_at(&self) -> Option<Moment> {
-        self.items_awaiting_audits().next().map(|_| self.audit_turns.paid_at)
+        self.items_awaiting_audits().next().map(|_| self.audit_turns.budget.due_at())
     }
 
     fn items_awaiting_audits(&self) -> impl Iterator<Item = &String> {
@@ -55,7 +50,7 @@ impl Draft<'_> {
             return true;
         }
         self.audit_returns();
-        let is_paid = self.book.audit_turns.paid_at <= self.book.tallies.now;
+        let is_paid = self.book.audit_turns.budget.due_at() <= self.book.tallies.now;
         let has_turn = self.has_census(name) || (is_paid && self.charged(|draft| draft.advance_census(name)));
         if !has_turn {
             self.obstacle = Some(Obstacle::Audit(name.to_owned()));
@@ -128,9 +123,8 @@ impl Draft<'_> {
     fn charged<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
         let before = self.cut.read_bytes();
         let outcome = work(self);
-        let cost = self.cut.read_bytes().wrapping_sub(before) as f64 / AUDIT_BYTES_PER_S;
-        let (now, paid_at) = (self.book.tallies.now, &mut self.book.audit_turns.paid_at);
-        *paid_at = *paid_at + (now - *paid_at).saturating_sub(SAVING_TIME) + Duration::from_secs_f64(cost);
+        let bytes = self.cut.read_bytes().wrapping_sub(before);
+        self.book.audit_turns.budget.charge_bytes(self.book.tallies.now, bytes, AUDIT_BYTES_PER_S);
         outcome
     }
 

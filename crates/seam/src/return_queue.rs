@@ -8,16 +8,13 @@
 //! turns, within a budget of bytes a second, and each grant's keep their order. They delay no other return.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use seamline_core::Moment;
+use seamline_core::{Moment, TokenBucket};
 
 /// A till's loan and right take a tenth of this between them.
 const HEAVY_BYTES: usize = 2 << 10;
 /// Reading and rewriting so much takes about a fiftieth of a core. It is 50 refunds from a loan in 10,000 runs.
-const HEAVY_BYTES_PER_S: f64 = (2 << 20) as f64;
-/// The budget is saved up for this long, so that one which is used only between decisions is not lost.
-const SAVING_TIME: Duration = Duration::from_millis(250);
+const HEAVY_BYTES_PER_S: u64 = 2 << 20;
 /// With so many, all are forgotten, and found out again.
 const HEAVY_GRANTS_MAX: usize = 1 << 12;
 
@@ -29,8 +26,8 @@ pub(super) struct ReturnQueue {
     heavy_keys: BTreeSet<String>,
     /// The heavy grant that had the last turn.
     last_grant: String,
-    /// When the budget will have paid for the turns so far.
-    paid_at: Moment,
+    /// Deep enough that a budget which is used only between decisions is not lost.
+    budget: TokenBucket<250>,
 }
 
 impl ReturnQueue {
@@ -52,8 +49,7 @@ impl ReturnQueue {
         if bytes < HEAVY_BYTES {
             return;
         }
-        let saved = (now - self.paid_at).saturating_sub(SAVING_TIME);
-        self.paid_at = self.paid_at + saved + Duration::from_secs_f64(bytes as f64 / HEAVY_BYTES_PER_S);
+        self.budget.charge_bytes(now, bytes, HEAVY_BYTES_PER_S);
         if self.heavy_grants.len() >= HEAVY_GRANTS_MAX {
             self.heavy_grants.clear();
             self.keys.append(&mut self.heavy_keys);
@@ -68,7 +64,7 @@ impl ReturnQueue {
 
     /// When the next heavy grant may have its turn.
     pub fn due_at(&self) -> Option<Moment> {
-        (!self.heavy_keys.is_empty()).then_some(self.paid_at)
+        (!self.heavy_keys.is_empty()).then_some(self.budget.due_at())
     }
 
     fn pop_heavy(&mut self, now: Moment) -> Option<String> {
@@ -93,14 +89,22 @@ fn grant_of(key: &str) -> &str {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use seamline_core::rights::{ClaimId, Grant, Return};
     use seamline_core::{HolderId, Incarnation};
 
     use super::*;
 
+    fn with_spent_budget() -> ReturnQueue {
+        let mut queue = ReturnQueue::default();
+        while queue.budget.try_charge(Moment::default(), Duration::from_millis(1)) {}
+        queue
+    }
+
     #[test]
     fn heavy_grants_take_turns_within_the_budget_and_hold_up_no_other() {
-        let (mut queue, start) = (ReturnQueue::default(), Moment::default());
+        let (mut queue, start) = (with_spent_budget(), Moment::default());
         let keys = |grant| (0..100).map(move |number| format!("$return/{grant}/{number:02}"));
         queue.extend(["1", "2", "3"].into_iter().flat_map(keys).chain(["$return/1/~".into()]));
         let mut take_all = |now| {
@@ -130,7 +134,7 @@ mod tests {
                 Grant { scope, item: "cap".into(), lender: scope, number, holder, claim, incarnation };
             Return::new(grant, (unit..unit + 1).into(), false).relayed_refund_key()
         };
-        let (mut queue, now) = (ReturnQueue::default(), Moment::default());
+        let (mut queue, now) = (with_spent_budget(), Moment::default());
         queue.charge(now, &key(1, 0), 256 << 10);
         queue.extend([key(1, 1), key(2, 2)]);
         assert_eq!([queue.pop(now), queue.pop(now)], [Some(key(2, 2)), None]);

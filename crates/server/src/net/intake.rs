@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use seamline_cluster::Tuning;
-use seamline_core::DeviceId;
 use seamline_core::limits::UPLOAD_FRAME_BYTES_MAX;
+use seamline_core::{DeviceId, Moment, TokenBucket};
 use tokio::time::{Instant, sleep_until};
 
 /// How many times its budget of bytes a device may send.
-const BUDGETS: f64 = 2.0;
+const BUDGETS: u64 = 2;
 /// How much of that it may send at once.
 const BURST_BYTES: usize = 4 * UPLOAD_FRAME_BYTES_MAX;
 /// What a frame counts for at least.
@@ -26,9 +26,10 @@ const STEP_BYTES: usize = 64 << 10;
 /// Every device's account, which outlasts its connections.
 #[derive(Clone)]
 pub(crate) struct Intakes {
-    bytes_per_s: f64,
-    /// When all that each has sent will have been paid for.
-    paid_at: Arc<Mutex<HashMap<DeviceId, Instant>>>,
+    bytes_per_s: u64,
+    started_at: Instant,
+    /// Their depth is [`BURST_BYTES`] at any rate, so it is no fixed time.
+    accounts: Arc<Mutex<HashMap<DeviceId, TokenBucket<0>>>>,
 }
 
 /// One connection's use of an account.
@@ -41,7 +42,11 @@ pub(super) struct Intake {
 
 impl Intakes {
     pub fn new(tuning: &Tuning) -> Self {
-        Self { bytes_per_s: BUDGETS * tuning.device_bytes_per_s as f64, paid_at: Arc::default() }
+        Self {
+            bytes_per_s: BUDGETS * tuning.device_bytes_per_s,
+            started_at: Instant::now(),
+            accounts: Arc::default(),
+        }
     }
 
     pub(super) fn open(&self, device: DeviceId) -> Intake {
@@ -50,11 +55,11 @@ impl Intakes {
 
     /// Returns when the device may go on.
     fn charge(&self, device: DeviceId, bytes: usize, now: Instant) -> Instant {
-        let time_for = |bytes: usize| Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
-        let mut accounts = self.paid_at.lock().expect("nothing panics while it holds the accounts");
-        let paid_at = accounts.entry(device).or_insert(now);
-        *paid_at = now.max(*paid_at) + time_for(bytes);
-        now + (*paid_at - now).saturating_sub(time_for(BURST_BYTES))
+        let mut accounts = self.accounts.lock().expect("nothing panics while it holds the accounts");
+        let account = accounts.entry(device).or_default();
+        account.charge_bytes(Moment(now - self.started_at), bytes, self.bytes_per_s);
+        let depth = Duration::from_secs_f64(BURST_BYTES as f64 / self.bytes_per_s as f64);
+        self.started_at + account.due_at().0.saturating_sub(depth)
     }
 }
 

@@ -9,16 +9,12 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use seamline_cluster::Tuning;
-use seamline_core::{DeviceId, Moment, RunId, WriterId};
+use seamline_core::{DeviceId, Moment, RunId, TokenBucket, WriterId};
 use seamline_store::Surcharge;
 use serde::{Deserialize, Serialize};
 
 use super::Cost;
 
-/// A device may spend the time that it is due in this long at once.
-const TIME_BURST: Duration = Duration::from_millis(50);
-/// The same for bytes, which hold nobody up by coming together.
-const BYTES_BURST: Duration = Duration::from_secs(1);
 /// No debt takes longer than this to pay, so that an honest device is never shut out.
 const DEBT_MAX: Duration = Duration::from_secs(30);
 /// A device is named once it has been held up for this long in all. A burst of honest work takes less.
@@ -39,9 +35,9 @@ pub(crate) struct Budgets {
 
 #[derive(Default)]
 struct Account {
-    /// When all that it has spent will have been paid for, at its rates.
-    time_paid_at: Moment,
-    bytes_paid_at: Moment,
+    time: TokenBucket<50>,
+    /// Deeper, since bytes hold nobody up by coming together.
+    bytes: TokenBucket<1000>,
     /// How long it has been over its budget, and until when.
     slowed: Duration,
     slowed_until: Moment,
@@ -79,10 +75,10 @@ impl Budgets {
     /// Adds to what a device owes.
     pub fn charge(&mut self, device: DeviceId, cost: Cost, now: Moment) {
         let account = self.accounts.entry(device).or_default();
-        let time = cost.time * 1000 / self.time_ms_per_s;
-        let bytes = Duration::from_secs_f64(cost.bytes as f64 / self.bytes_per_s as f64);
-        account.time_paid_at = (account.time_paid_at.max(now) + time).min(now + DEBT_MAX);
-        account.bytes_paid_at = (account.bytes_paid_at.max(now) + bytes).min(now + DEBT_MAX);
+        account.time.charge(now, cost.time * 1000 / self.time_ms_per_s);
+        account.bytes.charge_bytes(now, cost.bytes, self.bytes_per_s);
+        account.time.fill_by(now + DEBT_MAX);
+        account.bytes.fill_by(now + DEBT_MAX);
         let due_at = account.due_at();
         if due_at > now {
             let was_named = account.slowed >= NAMED_AFTER;
@@ -130,7 +126,6 @@ impl Budgets {
 
 impl Account {
     fn due_at(&self) -> Moment {
-        let time = self.time_paid_at.0.saturating_sub(TIME_BURST);
-        Moment(time.max(self.bytes_paid_at.0.saturating_sub(BYTES_BURST)))
+        self.time.due_at().max(self.bytes.due_at())
     }
 }
