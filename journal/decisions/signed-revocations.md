@@ -25,3 +25,5 @@ One row of about 100 bytes for each device that was ever revoked, read again whe
 Discards, reinstatements, roles and shut-outs. A reinstatement lets a device in, and a discard is final, so neither should happen on one side only. Those commands now say that the order is not kept, and must be given again.
 
 A signed revocation does not say whether it was answered. Devices that pass them to each other will need the answered number too.
+
+The date as a number lost a revocation that crossed a later one: see [orders-3](../bugs/orders-3-crossed-revocations.md).

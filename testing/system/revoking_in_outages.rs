@@ -89,6 +89,26 @@ async fn it_is_not_answered_by_a_reinstatement_that_did_not_know_of_it() {
 }
 
 #[tokio::test]
+async fn it_is_not_answered_by_the_reinstatement_of_a_later_one_from_the_other_side() {
+    let cluster = Cluster::start(6).await;
+    let (stolen, far) = (cluster.device("stolen", south()).await, cluster.device("far", north()).await);
+    let id = stolen.identity().device;
+    cluster.set_linked(&SITE, &CLOUD, false);
+    order_at(&cluster, &SITE, "revoke south/stolen").await;
+    order_at(&cluster, &CLOUD, &format!("revoke {id}")).await;
+    until_told(&far, id, true).await;
+    order_at(&cluster, &CLOUD, &format!("reinstate {id}")).await;
+    until_told(&far, id, false).await;
+
+    cluster.set_linked(&SITE, &CLOUD, true);
+    until_told(&far, id, true).await;
+    until_bar(&stolen, Some(Bar::Revoked)).await;
+    cluster.order(&format!("reinstate {id}")).await;
+    until_bar(&stolen, None).await;
+    until_told(&far, id, false).await;
+}
+
+#[tokio::test]
 async fn one_that_was_never_agreed_outlasts_a_restore_of_an_earlier_backup() {
     let mut cluster = Cluster::start(3).await;
     let mut stolen = Staff::join(&cluster, "stolen", north()).await;

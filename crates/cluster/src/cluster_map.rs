@@ -23,7 +23,7 @@ pub struct ClusterMap {
     pub charters: BTreeMap<Scope, Charter>,
     /// The number of each signed revocation in this server's own cut.
     #[serde(skip)]
-    pub(crate) revocations: BTreeMap<DeviceId, u32>,
+    pub(crate) revocations: Vec<(DeviceId, u32)>,
 }
 
 /// Changes whenever a cluster map does, so that servers can tell cheaply whether theirs differ.
@@ -55,7 +55,7 @@ impl ClusterMap {
 
     /// A placement whose seams have the charters that they were born with.
     pub fn at_birth(placement: Placement) -> Self {
-        Self { charters: placement.births.clone(), placement, revocations: BTreeMap::new() }
+        Self { charters: placement.births.clone(), placement, revocations: Vec::new() }
     }
 
     pub fn topology(&self) -> &Topology {

@@ -3,26 +3,27 @@
 //! They are laid over the agreed placement wherever a device's standing is asked for. The root's leader decrees whatever the
 //! two differ by, as it does any other step. So a reinstatement answers just those that its own server had.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use seamline_core::{DeviceId, Revocation, Topology};
 use seamline_store::State;
 use seamline_store::disk::Result;
 
+use crate::rulings::numbers_of;
 use crate::{ClusterMap, Placement, Ruling};
 
 impl ClusterMap {
     /// Takes in those of the latest cut. Returns whether there was any news.
     pub fn read_revocations(&mut self, state: &State) -> Result<bool> {
-        let (root, mut revocations) = (self.topology().root, BTreeMap::new());
+        let (root, mut revocations) = (self.topology().root, Vec::new());
         if !state.hosts(root) {
             return Ok(false);
         }
         state.scan(root, Revocation::PREFIX, None, |stored| {
-            revocations.extend(Revocation::of_row(&stored.decode()?).map(|it| (it.device, it.number)));
+            revocations.extend(Revocation::all_of_row(&stored.decode()?).map(|it| (it.device, it.number)));
             Ok(ControlFlow::Continue(()))
         })?;
+        revocations.sort_unstable();
         let is_news = revocations != self.revocations;
         self.revocations = revocations;
         Ok(is_news)
@@ -31,7 +32,9 @@ impl ClusterMap {
     /// The ruling on a device that holds at this server.
     pub fn ruling_on(&self, device: DeviceId) -> Option<Ruling> {
         let agreed = self.placement.rulings.on(device);
-        let is_overruled = self.revocations.get(&device).is_some_and(|&it| self.is_unagreed(device, it));
+        let signed = numbers_of(&self.revocations, device);
+        let is_overruled =
+            signed.iter().any(|&(_, number)| !self.placement.rulings.has_revocation(device, number));
         if is_overruled && agreed != Some(Ruling::Discarded) { Some(Ruling::Revoked) } else { agreed }
     }
 
@@ -58,11 +61,7 @@ impl ClusterMap {
     }
 
     fn unagreed(&self) -> impl Iterator<Item = (DeviceId, u32)> {
-        let all = self.revocations.iter().map(|(&device, &number)| (device, number));
-        all.filter(|&(device, number)| self.is_unagreed(device, number))
-    }
-
-    fn is_unagreed(&self, device: DeviceId, number: u32) -> bool {
-        number > self.placement.rulings.revocations_of(device)
+        let signed = self.revocations.iter().copied();
+        signed.filter(|&(device, number)| !self.placement.rulings.has_revocation(device, number))
     }
 }

@@ -12,8 +12,8 @@ use crate::{Bytes, DeviceId, Row, codec};
 pub struct Revocation {
     /// The device.
     pub device: DeviceId,
-    /// Tells this revocation from earlier ones of the device. It is the date in seconds since 1970, or more if an earlier
-    /// one has that. A count would not do, since the signer may not have heard of them all.
+    /// Tells this revocation from earlier ones of the device. It is above all those that its signer knew of, but says
+    /// nothing of those that were signed across a partition. So a revocation is answered by name, and never by a higher number.
     pub number: u32,
     /// The signature of those two.
     pub seal: Bytes,
@@ -23,13 +23,21 @@ impl Revocation {
     /// What the keys of their rows start with.
     pub const PREFIX: &str = "$revoked/";
 
+    /// The least number. Those below it count the revocations that nobody signed.
+    pub const NUMBER_MIN: u32 = 1 << 20;
+
     /// The key of the row that has a device's latest.
     pub fn key(device: DeviceId) -> String {
         format!("{}{device}", Self::PREFIX)
     }
 
-    /// The latest in such a row. Both sides of a partition may have written one.
+    /// All those in such a row. Both sides of a partition may have written one.
+    pub fn all_of_row(row: &Row) -> impl Iterator<Item = Self> {
+        row.versions.iter().filter_map(|it| codec::decode(&it.value).ok())
+    }
+
+    /// The one with the highest number in such a row.
     pub fn of_row(row: &Row) -> Option<Self> {
-        row.versions.iter().filter_map(|it| codec::decode::<Self>(&it.value).ok()).max_by_key(|it| it.number)
+        Self::all_of_row(row).max_by_key(|it| it.number)
     }
 }

@@ -1,11 +1,10 @@
 //! `seamline cluster revoke`, which needs no seam: the authority signs, and any two servers that are in touch keep that.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use seamline_core::{DeviceId, Format, Revocation, ServerId, ServerInfo};
-use seamline_link::unix_seconds;
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Progress, Ruling};
 use tokio::time::{sleep, timeout};
@@ -21,11 +20,10 @@ pub async fn run(operator: &mut Operator<'_>, device: DeviceId) -> Result<Option
         (operator.overview().placement.topology.root, AccessOrder::Rule(device, Ruling::Revoked));
     operator.turn_to_host_of(root);
     operator.refresh().await?;
-    if operator.format() < Format::V34 {
-        return Ok(Some(order));
-    }
-    let next = operator.overview().placement.rulings.revocations_of(device).saturating_add(1);
-    let number = u32::try_from(unix_seconds(SystemTime::now())).map_or(next, |now| now.max(next));
+    // The step is random, so that the two sides of a partition do not sign the same number.
+    let highest = operator.overview().placement.rulings.revocations_of(device).max(Revocation::NUMBER_MIN);
+    let number = highest.checked_add(rand::random_range(1..Revocation::NUMBER_MIN));
+    let Some(number) = number.filter(|_| operator.format() >= Format::V34) else { return Ok(Some(order)) };
     let revocation = operator.directory().authority()?.revoke(device, number);
     let (call, began_at) = (DeviceCall::Revoke(revocation.clone()), Instant::now());
     while operator.ask_home(root, call.clone()).await? != DeviceAnswer::Revoke(Progress::Agreed) {
@@ -58,7 +56,7 @@ async fn servers_that_hold(operator: &Operator<'_>, revocation: &Revocation) -> 
         while overview.present.contains_key(&server) && began_at.elapsed() < SPREAD_PATIENCE {
             let show = operator.ask_once(server, &info.address, &OperatorCall::Order(Order::Show)).await;
             let Ok(OperatorAnswer::Order(_, its_own)) = show else { break };
-            if its_own.placement.rulings.revocations_of(revocation.device) >= revocation.number {
+            if its_own.placement.rulings.has_revocation(revocation.device, revocation.number) {
                 return (server, true);
             }
             sleep(POLL_INTERVAL).await;
