@@ -23,3 +23,19 @@ in a fleet of 18,000. That would only have made the test pass, and was not built
 
 **Ending.** Two enrolled devices with one tag raise the alarm `SharedTag`, which names both, until one is revoked. Tags stay at six characters. A device of format 33 may enrol with any token and connect for ever, and writes six.
 So servers must always take a key that ends in the short tag, and a tampered twin would simply write those. `namesakes::two_devices_with_one_tag_raise_an_alarm_until_one_is_revoked` replaces the expected failure, which asked that two independent draws never meet.
+
+## Honest twins
+
+**What they could do.** Two honest devices with one tag were enrolled at one site, on processes. No sale was lost or overwritten, since a stamp also has 35 bits of its run. But both gave wrong answers.
+A gate that reused its twin's scan id answered `admitted` for a ticket that was already inside, and saved no scan. A till that reused its twin's sale id was told that its own sale stood `confirmed`.
+
+**Fix.** A site's seam refuses to enrol a device whose tag another of its devices has, as it refuses a used token. That takes no list in the root, so a site with no uplink still enrols. The leader reads the site's enrolments once.
+It covers devices of format 33 too, which a change to tills and gates would not.
+
+That is enough, because every use of a tag as "mine" is within one home: a sale's name begins with its till's home, a gate admits by its home's list, and takings are by site.
+The one exception was the audit, which looked for a line's right in the first twin's home once the loan was gone. It now goes by the right's holder.
+
+**What remains.** Twins of two sites, which `SharedTag` names. A tampered one can create keys in the other's name where its role may write. Two sites that are out of touch cannot prevent that, since neither can know the other's tags.
+Twins of one site can also exist if they enrolled with 0.1.0, or if a restore or a force lost the first one's enrolment before the second enrolled.
+
+**Tests.** In `namesakes::`, `a_site_enrols_only_one_device_with_a_tag` and `twins_of_two_sites_keep_their_sales_and_neither_is_blamed`.

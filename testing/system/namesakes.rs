@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use seamline_core::{DeviceId, Identity};
+use seamline_core::{DeviceId, Identity, Scope};
+use seamline_device::{Device, Options};
 use seamline_link::{Authority, Token};
 use serde_json::json;
 
@@ -44,16 +45,20 @@ async fn tills_of_one_name_have_a_cash_up_each_whoever_asks() {
     assert!(sums.iter().all(|(till, _)| export.contains(till)), "{export}");
 }
 
-/// The second token is what another copy of the directory may draw.
+/// What another copy of the directory may draw: a token for another device with the same tag.
+async fn twin_of(cluster: &Cluster, first: &Identity, home: Scope) -> Token {
+    let device = DeviceId(first.device.0 % 62_u64.pow(6));
+    let twin = Identity { device, name: "twin".into(), home, ..first.clone() };
+    let authority = Authority::from_pem(&cluster.secret("authority.pem")).unwrap();
+    let topology = cluster.device("guide", home).await.topology().unwrap();
+    authority.token_for(&topology, twin, SystemTime::now() + Duration::from_secs(3600)).unwrap()
+}
+
 #[tokio::test]
 async fn two_devices_with_one_tag_raise_an_alarm_until_one_is_revoked() {
     let cluster = Cluster::start(3).await;
     let first = cluster.device("first", north()).await;
-    let device = DeviceId(first.identity().device.0 % 62_u64.pow(6));
-    let twin = Identity { device, name: "twin".into(), home: south(), ..first.identity().clone() };
-    let authority = Authority::from_pem(&cluster.secret("authority.pem")).unwrap();
-    let expires = SystemTime::now() + Duration::from_secs(3600);
-    let token = authority.token_for(&first.topology().unwrap(), twin, expires).unwrap();
+    let token = twin_of(&cluster, first.identity(), south()).await;
     assert!(!cluster.alarms().await.contains("Shared Tag"));
     let _twin = cluster.bare_device("twin", token).await;
     let names_both =
@@ -61,4 +66,39 @@ async fn two_devices_with_one_tag_raise_an_alarm_until_one_is_revoked() {
     eventually("the alarm", async || cluster.alarms().await.lines().any(names_both)).await;
     cluster.order("revoke south/twin").await;
     assert!(!cluster.alarms().await.contains("Shared Tag"));
+}
+
+/// Each twin would take the other's sale or scan for a repeat of its own.
+#[tokio::test]
+async fn a_site_enrols_only_one_device_with_a_tag() {
+    let cluster = Cluster::start(3).await;
+    let first = cluster.token_as("first", north(), "operator").await;
+    let twin = twin_of(&cluster, first.identity(), north()).await;
+    let open = |name, token| Device::open(Options::new(cluster.path(name)).token(token));
+    let (first, twin) = tokio::join!(open("first", first), open("twin", twin));
+    let refusals = Vec::from_iter([first, twin].into_iter().filter_map(Result::err));
+    assert!(matches!(&refusals[..], [one] if one.to_string().contains("ask for a new one")), "{refusals:?}");
+}
+
+#[tokio::test]
+async fn twins_of_two_sites_keep_their_sales_and_neither_is_blamed() {
+    let cluster = Cluster::start(3).await;
+    let mut desk = Staff::open_shop(&cluster, "desk", north()).await;
+    let first = cluster.token_as("first", north(), "operator").await;
+    let twin = twin_of(&cluster, first.identity(), south()).await;
+    for (site, token, price) in [("north", first, 6), ("south", twin, 7)] {
+        let mut till = Staff::with_token(&cluster, &format!("{site}-till"), &token.to_string()).await;
+        let pass = json!({ "scope": "tour", "item": "shirt", "admits": true, "price": price });
+        let sell = json!({ "op": "sell", "sale": format!("{site}/fri/main/1"), "gate_site": "north", "lines": [pass] });
+        till.until(sell, json!({ "outcome": "confirmed" })).await;
+        till.sync().await;
+    }
+    for (site, price) in [("north", 6), ("south", 7)] {
+        desk.until(json!({ "op": "takings", "day": "fri", "site": site }), json!({ "total": price })).await;
+    }
+    // The audit has been through both sales once it has found this later one.
+    desk.sell("careless", &[json!({ "item": "arena", "price": 1, "unlimited": true })]).await;
+    eventually("the true alarm", async || cluster.alarms().await.contains("Without Stock: desk")).await;
+    let alarms = cluster.alarms().await;
+    assert_eq!(alarms.matches("Without Stock").count(), 1, "{alarms}");
 }

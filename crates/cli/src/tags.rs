@@ -2,8 +2,8 @@
 //!
 //! A tag has only 35 bits of a device's id, and some two of 18,000 random ones are equal with a chance of 0.3%. So an id
 //! is drawn again if its tag is on the list. It is on the disk before its token exists. Ids stay random, so a directory
-//! whose list is old or lost is no worse off than with none. Two copies of a directory can give out one tag, which raises an
-//! alarm once both devices have enrolled.
+//! whose list is old or lost is no worse off than with none. Two copies of a directory can give out one tag. One site then
+//! enrols only the first of the two devices, and two sites raise an alarm.
 
 use std::collections::HashSet;
 use std::fs::File;

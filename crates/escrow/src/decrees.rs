@@ -1,7 +1,7 @@
 //! What else needs agreement: that a token is used once, and the servers' own settings.
 
 use seamline_core::rights::Enrolment;
-use seamline_core::{Bytes, Dot, fail_point};
+use seamline_core::{Bytes, DeviceId, Dot, fail_point};
 use serde::{Deserialize, Serialize};
 
 use super::Draft;
@@ -23,6 +23,9 @@ pub struct Decree {
 
 impl Draft<'_> {
     /// Records that a token was used. Says whether it was this key that used it, now or before.
+    ///
+    /// A token also counts as used if another device of its home has its tag. Tills and gates know their own sales and
+    /// scans by the tag, so each of the two would take the other's for a repeat.
     pub fn enrol(&mut self, enrolment: &Enrolment) -> bool {
         let key = Enrolment::key(enrolment.identity.device);
         match self.read::<Enrolment>(&key) {
@@ -33,11 +36,23 @@ impl Draft<'_> {
                 }
                 true
             }
+            None if !self.take_tag(enrolment.identity.device) => false,
             None => {
                 self.write(key, enrolment);
                 true
             }
         }
+    }
+
+    /// Says whether a new device's tag was free.
+    fn take_tag(&mut self, device: DeviceId) -> bool {
+        let mut tags = self.book.tags.take().unwrap_or_else(|| {
+            let device_in = |key: &String| key[Enrolment::PREFIX.len()..].parse::<DeviceId>().ok();
+            self.keys(Enrolment::PREFIX).iter().filter_map(device_in).map(|it| (it.tag(), it)).collect()
+        });
+        let was_free = *tags.entry(device.tag()).or_insert(device) == device;
+        self.book.tags = Some(tags);
+        was_free
     }
 
     /// Makes a decree's writes if its guards hold.

@@ -58,7 +58,10 @@ pub(super) struct Seller {
 impl Seller {
     pub fn of(sold: &Sold, fleet: &Fleet) -> Self {
         let devices = fleet.with_tag(sold.seller());
-        let home = devices.first().and_then(|&device| fleet.get(device)).map_or(sold.sale.site, |it| it.home);
+        let right = sold.line.detail.spends.first().map(|spend| spend.grant.right_key()).unwrap_or_default();
+        let holder = devices.iter().find(|&&device| right.starts_with(&Right::prefix_of_device(device)));
+        let device = holder.or(devices.first()).and_then(|&device| fleet.get(device));
+        let home = device.map_or(sold.sale.site, |it| it.home);
         Self { home, prefixes: devices.iter().map(|&device| Right::prefix_of_device(device)).collect() }
     }
 
