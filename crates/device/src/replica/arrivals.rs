@@ -121,6 +121,7 @@ fn follows_cuts(message: &ToDevice) -> bool {
         ToDevice::Waiting
         | ToDevice::Welcome
         | ToDevice::Heartbeat
+        | ToDevice::AllSlow(_)
         | ToDevice::Pong
         | ToDevice::Seals(_)
         | ToDevice::SealedRights(_)

@@ -59,6 +59,29 @@ fn a_busy_server_is_waited_for_as_long_as_it_says_so() {
 }
 
 #[test]
+fn a_device_is_as_patient_as_all_its_hosts_are_slow_and_not_offline_meanwhile() {
+    let mut bench = Bench::online();
+    bench.receive(ToDevice::AllSlow(4));
+    bench.wait_ms(3900);
+    assert!(bench.is_connected());
+    bench.wait_ms(100);
+    assert!(!bench.is_connected());
+    bench.accept();
+    bench.idle_ms(5000);
+    assert!(bench.is_connected() && !bench.replica.is_offline(bench.now));
+}
+
+#[test]
+fn patience_ends_once_a_server_no_longer_says_that_all_are_slow() {
+    let mut bench = Bench::online();
+    bench.receive(ToDevice::AllSlow(u8::MAX));
+    bench.idle_ms(1600);
+    bench.receive(ToDevice::Heartbeat);
+    bench.wait_ms(1000);
+    assert!(!bench.is_connected());
+}
+
+#[test]
 fn a_device_that_was_asleep_does_not_blame_its_server() {
     let mut bench = Bench::online();
     bench.now = bench.now + Duration::from_secs(5);

@@ -2,9 +2,9 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, books, bounds, bulk, busy_forgeries, catching_up, devices, disks, last_copies, last_units,
-    latecomers, leads, legacies, lost_cuts, orders, outboxes, patience, plenty, pruning, rates, rebuilding,
-    restocks, schisms, shifts, slow_sites, slowness, standstills, thin_links, voters,
+    backups, books, bounds, bulk, busy_forgeries, catching_up, devices, disks, goodput, last_copies,
+    last_units, latecomers, leads, legacies, lost_cuts, orders, outboxes, patience, plenty, pruning, rates,
+    rebuilding, restocks, schisms, shifts, slow_sites, slowness, standstills, thin_links, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -49,6 +49,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("gossip-vouches-for-scopes", disks::two_hosts_do_not_give_a_scope_up_for_a_third_that_has_just_done_so, &[Durability]),
     // Timeouts stretch when every server is slow.
     Guard::scene("timeouts-never-stretch", slowness::the_one_server_with_a_good_disk_stays_in_service, &[Progress]),
+    // Servers that are all slow tell their devices so.
+    Guard::scene("devices-leave-for-no-quicker-host", goodput::devices_stay_with_a_server_that_is_as_slow_as_the_rest, &[Progress]),
     // They also stretch when all of a region's links are slow.
     Guard::scene("slow-links-stretch-nothing", voters::seams_keep_their_leaders_when_all_neighbours_are_equally_slow, &[Quiet]),
     // A server that hears from nobody takes no new devices, however patient it is.
