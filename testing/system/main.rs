@@ -6,6 +6,7 @@ mod admission;
 mod bad_input;
 mod baskets;
 mod battered;
+mod catalog;
 mod commands;
 mod console;
 mod console_trade;

@@ -87,9 +87,13 @@ fn ticket_code(error: &TicketError) -> Code {
     use TicketError as E;
     match error {
         E::Device(error) => device_code(error),
-        E::MayNotSell(..) => Code::Rejected,
+        E::MayNotSell(..) | E::MayNotCharge { .. } | E::HasStock(_) => Code::Rejected,
         E::NoLines
         | E::Price
+        | E::NoPrice(_)
+        | E::NotAsListed { .. }
+        | E::ItemName
+        | E::TitleTooLong
         | E::DrawerTooLarge
         | E::TooManyDays
         | E::TooLargeToRefund
@@ -103,7 +107,7 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::DaysUnsaid { .. }
         | E::CustomerTooLarge
         | E::OtherSite(_) => Code::BadRequest,
-        E::NoSuchSale(_) | E::NoSuchLine(_) => Code::NotFound,
+        E::NoSuchItem(..) | E::NoSuchSale(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)
         | E::NamePending(_)
         | E::NameDeclined(_)

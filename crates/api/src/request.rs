@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use seamline_device::{Need, Scope, SeatMap, StockChange, StockChanges, Supply, Want};
-use seamline_tickets::{Customer, Drawer, Money, Name, Offer, SaleName};
+use seamline_tickets::{Customer, Drawer, Listing, Money, Name, Offer, SaleName};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
@@ -51,6 +51,13 @@ pub enum Op {
     Withdraw(KeyedUnits),
     Release(KeyedUnits),
     Import(Import),
+    Catalog {
+        scope: Option<Scope>,
+    },
+    SetItem(SetItem),
+    DeleteItem(ItemName),
+    Items(ItemPage),
+    SeatMap(ItemName),
     Stock {
         scope: Option<Scope>,
         item: Option<String>,
@@ -243,6 +250,34 @@ pub struct Import {
     pub dry_run: Option<bool>,
     pub encoding: Option<String>,
     pub sheet: Option<String>,
+    #[serde(default, deserialize_with = "number")]
+    pub decimals: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetItem {
+    pub scope: Option<Scope>,
+    pub item: String,
+    #[serde(default, deserialize_with = "number")]
+    pub price: Option<Money>,
+    /// The other fields.
+    #[serde(flatten)]
+    pub change: Listing,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ItemName {
+    pub scope: Option<Scope>,
+    pub item: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ItemPage {
+    pub scope: Option<Scope>,
+    pub after: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -291,7 +326,8 @@ pub struct Sell {
 pub struct Line {
     #[serde(flatten)]
     units: Units,
-    price: Money,
+    #[serde(default, deserialize_with = "number")]
+    price: Option<Money>,
     admits: Option<bool>,
     days: Option<Vec<Name>>,
     unlimited: Option<bool>,
@@ -364,6 +400,7 @@ impl Op {
         match self {
             Self::Fetch(_)
             | Self::Stock { .. }
+            | Self::Catalog { .. }
             | Self::HeldBy { .. }
             | Self::Refund(_)
             | Self::Upgrade(_)

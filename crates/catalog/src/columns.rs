@@ -5,11 +5,11 @@ use std::collections::btree_map::Entry;
 use seamline_core::{Scope, spelling};
 use seamline_device::Supply;
 
-use crate::{Catalog, Error, Listing, count, seats};
+use crate::{Catalog, Error, Listing, count, seats, terms};
 
 /// How far down a header may be, below a title or the like.
 pub const HEADER_LINES_MAX: u64 = 100;
-const NAMES: [&str; 4] = ["scope", "item", "stock", "seats"];
+const NAMES: [&str; 8] = ["scope", "item", "stock", "seats", "title", "price", "admits", "days"];
 const NO_HEADER: &str = "there is no header that names the columns scope and item, and stock or seats";
 
 #[derive(Debug, Clone, Copy)]
@@ -22,6 +22,7 @@ pub enum Cell<'a> {
 /// Takes a file's lines in order.
 pub struct Reader {
     decimal_mark: char,
+    decimals: Option<u32>,
     header: Option<Header>,
     /// The first line above the header that is not blank.
     title_line: Option<u64>,
@@ -30,14 +31,14 @@ pub struct Reader {
 
 struct Header {
     /// The column of each of [`NAMES`].
-    columns: [Option<usize>; 4],
+    columns: [Option<usize>; NAMES.len()],
     /// How many columns there are, up to the last with a name.
     width: usize,
 }
 
 impl Reader {
-    pub fn new(decimal_mark: char) -> Self {
-        Self { decimal_mark, header: None, title_line: None, catalog: Catalog::default() }
+    pub fn new(decimal_mark: char, decimals: Option<u32>) -> Self {
+        Self { decimal_mark, decimals, header: None, title_line: None, catalog: Catalog::default() }
     }
 
     pub fn has_header(&self) -> bool {
@@ -72,7 +73,7 @@ impl Reader {
     }
 
     fn take_header(&mut self, line: u64, cells: &[Cell<'_>]) -> Result<(), String> {
-        let (mut header, mut ignored) = (Header { columns: [None; 4], width: 0 }, Vec::new());
+        let (mut header, mut ignored) = (Header { columns: [None; NAMES.len()], width: 0 }, Vec::new());
         for (column, cell) in cells.iter().enumerate().filter(|(_, cell)| !cell.is_blank()) {
             header.width = column + 1;
             match name_index(cell.text()) {
@@ -95,7 +96,8 @@ impl Reader {
         Ok(())
     }
 
-    fn take_item(&mut self, line: u64, [scope, item, stock, seats]: [&str; 4]) -> Result<(), String> {
+    fn take_item(&mut self, line: u64, texts: [&str; NAMES.len()]) -> Result<(), String> {
+        let [scope, item, stock, seats, terms @ ..] = texts;
         if scope.is_empty() || item.is_empty() {
             return Err(format!("the {} is empty", if item.is_empty() { "item" } else { "scope" }));
         }
@@ -106,14 +108,20 @@ impl Reader {
         }
         let supply = match (stock, seats) {
             ("", "") => return Err("give the item a stock or seats".into()),
-            (_, "") => Supply::Count(count::read(stock, self.decimal_mark)?),
-            ("", _) => Supply::Seats(seats::read(&spelling::composed(seats))?),
+            (_, "") if stock.eq_ignore_ascii_case("unlimited") => None,
+            (_, "") => Some(Supply::Count(count::read(stock, self.decimal_mark)?)),
+            ("", _) => Some(Supply::Seats(seats::read(&spelling::composed(seats))?)),
             _ => return Err(format!("give the item a stock or seats, not both: its stock is {stock:?}")),
         };
+        let mut terms = terms::read(terms, self.decimals)?;
+        if supply.is_none() || terms != seamline_tickets::Listing::default() {
+            terms.unlimited = Some(supply.is_none());
+        }
+        terms.check().map_err(|error| error.to_string())?;
         match self.catalog.items.entry(scope).or_default().entry(spelling::composed(item).into_owned()) {
             Entry::Occupied(earlier) => Err(format!("{item:?} is already on line {}", earlier.get().line)),
             Entry::Vacant(place) => {
-                place.insert(Listing { line, supply });
+                place.insert(Listing { line, supply, terms });
                 Ok(())
             }
         }
@@ -122,12 +130,12 @@ impl Reader {
 
 impl Header {
     /// A line's text under each of [`NAMES`].
-    fn pick<'a>(&self, cells: &[Cell<'a>]) -> Result<[&'a str; 4], String> {
+    fn pick<'a>(&self, cells: &[Cell<'a>]) -> Result<[&'a str; NAMES.len()], String> {
         if let Some(extra) = cells.iter().skip(self.width).find(|cell| !cell.is_blank()) {
             let extra = extra.text();
             return Err(format!("{extra:?} is past the header's last column: quote a cell that has commas"));
         }
-        let mut texts = [""; 4];
+        let mut texts = [""; NAMES.len()];
         for (index, column) in self.columns.iter().enumerate() {
             match column.and_then(|column| cells.get(column)) {
                 Some(Cell::Unusable(why)) => return Err(format!("the cell under {} {why}", NAMES[index])),
@@ -153,9 +161,9 @@ impl<'a> Cell<'a> {
 }
 
 pub fn is_header<'a>(texts: impl Iterator<Item = &'a str>) -> bool {
-    let mut is_named = [false; 4];
+    let mut is_named = [false; NAMES.len()];
     texts.filter_map(name_index).for_each(|index| is_named[index] = true);
-    let [scope, item, stock, seats] = is_named;
+    let [scope, item, stock, seats, ..] = is_named;
     scope && item && (stock || seats)
 }
 

@@ -33,7 +33,7 @@ pub fn read(text: &str, decimal_mark: char) -> Result<u64, String> {
 }
 
 /// The digits of `1234567`, `1,234,567`, `1 234 567` or `12,34,567`.
-fn ungrouped(text: &str) -> Option<String> {
+pub fn ungrouped(text: &str) -> Option<String> {
     let is_separator = |c: &char| c.is_whitespace() || matches!(c, ',' | '.' | '\'' | '’');
     let Some(separator) = text.chars().find(is_separator) else { return Some(text.into()) };
     let groups = Vec::from_iter(text.split(separator));

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use seamline_core::Scope;
 use seamline_device::{Device, Error as DeviceError, StockChange, StockError};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Catalog, Error, Listing};
 
@@ -39,6 +39,13 @@ impl Catalog {
             let line = items.values().map(|listing| listing.line).min().unwrap_or_default();
             return Err(Error::Line { line, reason: StockError::UnknownScope(*scope).to_string() });
         }
+        for (scope, terms) in self.terms() {
+            let outcomes = seamline_tickets::Catalog::new(device.clone()).check(scope, &terms).await?;
+            for (item, outcome) in terms.keys().zip(outcomes) {
+                let line = self.items[&scope][item].line;
+                outcome.map_err(|error| Error::Line { line, reason: error.to_string() })?;
+            }
+        }
         self.send(device, true, progress).await?;
         Ok(Checked(self, device))
     }
@@ -57,9 +64,16 @@ impl Catalog {
 }
 
 impl Checked<'_> {
-    /// Creates the items. Those that already exist with the same supply are left alone.
+    /// Creates the items. Those that already exist with the same supply are left alone, but take the file's terms.
+    ///
+    /// The terms go first, so that no item is on sale without them.
     pub async fn create(self, progress: impl Fn(usize)) -> Result<(), Error> {
-        self.0.send(self.1, false, progress).await
+        let Self(catalog, device) = self;
+        for (scope, terms) in catalog.terms() {
+            let commit = seamline_tickets::Catalog::new(device.clone()).set_all(scope, &terms).await?;
+            timeout(SILENCE_MAX, commit.received()).await.map_err(|_| DeviceError::TimedOut)??;
+        }
+        catalog.send(device, false, progress).await
     }
 }
 
@@ -71,23 +85,25 @@ async fn send_to_seam(
     dry_run: bool,
     advance: impl Fn(usize),
 ) -> Result<(), Error> {
+    let stocked =
+        Vec::from_iter(items.iter().filter_map(|(item, it)| Some((item, it.supply.as_ref()?, it.line))));
+    advance(items.len() - stocked.len());
     let (mut done, mut answered_at) = (0, Instant::now());
     loop {
         let first = done;
-        let create = |(item, listing): (&String, &Listing)| {
-            (item.clone(), StockChange::Create(listing.supply.clone()))
-        };
+        let changes = stocked[first..]
+            .iter()
+            .map(|&(item, supply, _)| (item.clone(), StockChange::Create(supply.clone())));
         let report = |count| {
             advance(first + count - done);
             (done, answered_at) = (first + count, Instant::now());
         };
-        match device.change_stock_in_bulk(scope, items.iter().skip(first).map(create), dry_run, report).await
-        {
+        match device.change_stock_in_bulk(scope, changes, dry_run, report).await {
             Err(DeviceError::Offline | DeviceError::TimedOut) if answered_at.elapsed() < SILENCE_MAX => {
                 sleep(RETRY_INTERVAL).await;
             }
             Err(DeviceError::Stock(StockError::Change { index, reason })) => {
-                let line = items.values().nth(first + index).map_or(0, |listing| listing.line);
+                let line = stocked.get(first + index).map_or(0, |&(.., line)| line);
                 return Err(Error::Line { line, reason });
             }
             outcome => return Ok(outcome?),

@@ -1,16 +1,17 @@
 //! Creating items from a catalog: a CSV file or a workbook, with an item on each line.
 //!
-//! An item cannot be deleted, so a misreading is for good. Whatever has one meaning is read, however it was saved.
+//! An item that has sold cannot be deleted, so a misreading may be for good. Whatever has one meaning is read, however it was saved.
 //! Whatever has two is refused, with its line and the way to write each meaning.
 //!
 //! `text` and `workbook` turn a file into lines of cells. `columns` finds the header among those, and reads each later
-//! line with `count` and `seats`. `create` sends the items to the seams.
+//! line with `count`, `seats` and `terms`. `create` sends the stock to the seams, and the terms to the catalog that tills read.
 
 mod columns;
 mod count;
 mod create;
 mod extent;
 mod seats;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -32,7 +33,9 @@ pub struct Catalog {
 #[derive(Debug, PartialEq)]
 struct Listing {
     line: u64,
-    supply: Supply,
+    /// None if the item has no stock limit.
+    supply: Option<Supply>,
+    terms: seamline_tickets::Listing,
 }
 
 /// What a file cannot say about itself.
@@ -42,6 +45,8 @@ pub struct Options {
     pub encoding: Option<String>,
     /// The sheet to read, if several of a workbook's have a catalog.
     pub sheet: Option<String>,
+    /// How many decimal places the currency has. Without it, each price must be written with two.
+    pub decimals: Option<u32>,
 }
 
 /// Why a catalog was not read, or its items not created.
@@ -58,11 +63,12 @@ pub enum Error {
 
 impl Catalog {
     /// Reads a whole file. Its header names the columns `scope` and `item`, and `stock` or `seats` or both.
+    /// It may also have `title`, `price`, `admits` and `days`.
     pub fn read(file: &[u8], options: &Options) -> Result<Self, Error> {
         if workbook::is_workbook(file) {
-            workbook::read(file, options.sheet.as_deref())
+            workbook::read(file, options.sheet.as_deref(), options.decimals)
         } else {
-            text::read(file, options.encoding.as_deref())
+            text::read(file, options.encoding.as_deref(), options.decimals)
         }
     }
 
@@ -80,14 +86,33 @@ impl Catalog {
     pub fn seat_maps(&self) -> impl Iterator<Item = (Scope, &str, &SeatMap)> {
         self.items.iter().flat_map(|(&scope, items)| {
             items.iter().filter_map(move |(item, listing)| match &listing.supply {
-                Supply::Seats(map) => Some((scope, item.as_str(), map)),
-                Supply::Count(_) => None,
+                Some(Supply::Seats(map)) => Some((scope, item.as_str(), map)),
+                _ => None,
             })
         })
     }
 
-    /// A sentence for each part of the file that was left unread, such as a column of prices.
+    /// The items that have a title, a price or any other terms, by scope and name.
+    pub fn terms(&self) -> impl Iterator<Item = (Scope, BTreeMap<String, seamline_tickets::Listing>)> {
+        let scopes = self.items.iter().map(|(&scope, items)| {
+            let said =
+                items.iter().filter(|(_, listing)| listing.terms != seamline_tickets::Listing::default());
+            (scope, BTreeMap::from_iter(said.map(|(item, listing)| (item.clone(), listing.terms.clone()))))
+        });
+        scopes.filter(|(_, terms)| !terms.is_empty())
+    }
+
+    /// A sentence for each part of the file that was left unread, such as a column of remarks.
     pub fn notes(&self) -> &[String] {
         &self.notes
+    }
+}
+
+impl From<seamline_tickets::Error> for Error {
+    fn from(error: seamline_tickets::Error) -> Self {
+        match error {
+            seamline_tickets::Error::Device(error) => Self::Device(error),
+            other => Self::File(other.to_string()),
+        }
     }
 }

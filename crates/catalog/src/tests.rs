@@ -10,7 +10,7 @@ fn read(file: impl AsRef<[u8]>) -> Result<Catalog, Error> {
 
 fn supplies(catalog: Catalog) -> Vec<(String, Supply)> {
     let of_scope = |(scope, items): (Scope, BTreeMap<String, Listing>)| {
-        items.into_iter().map(move |(item, listing)| (format!("{scope} {item}"), listing.supply))
+        items.into_iter().map(move |(item, listing)| (format!("{scope} {item}"), listing.supply.unwrap()))
     };
     catalog.items.into_iter().flat_map(of_scope).collect()
 }
@@ -36,7 +36,7 @@ fn a_catalog_is_the_same_however_it_was_saved() {
         CLEAN.replace("5000,", "\"5,000\""),
         format!("sep=;\n{}", CLEAN.replace(',', ";").replace("5000", "5.000")),
         format!("Stock for 2027,,,\n\n{CLEAN},,,\n# more to come\nscope,item,stock,seats\n"),
-        ",Item,SEATS,Price,Stock,Scope,\n0,café,,3.50,5000.0,Tour,\n1,arena,\"1A-1B\r\n2A, 2B\",45,,leeds,"
+        ",Item,SEATS,Cost,Stock,Scope,\n0,café,,3.50,5000.0,Tour,\n1,arena,\"1A-1B\r\n2A, 2B\",45,,leeds,"
             .into(),
     ];
     for file in files {
@@ -50,15 +50,15 @@ fn a_catalog_is_the_same_however_it_was_saved() {
 fn another_encoding_must_be_named() {
     let (file, ..) = encoding_rs::WINDOWS_1252.encode(CLEAN);
     assert!(read(&file).unwrap_err().to_string().starts_with("line 2: the text is not UTF-8"));
-    let options = Options { encoding: Some("windows-1252".into()), sheet: None };
+    let options = Options { encoding: Some("windows-1252".into()), ..Options::default() };
     assert_eq!(Catalog::read(&file, &options).map(supplies), Ok(clean()));
 }
 
 #[test]
 fn what_was_not_read_is_said() {
-    let catalog = read("Our stock\nscope,item,stock,price\ntour,cap,5,9.99\n").unwrap();
+    let catalog = read("Our stock\nscope,item,stock,cost\ntour,cap,5,9.99\n").unwrap();
     let notes =
-        ["What is above the header, on line 2, was not read.", "These columns were not read: \"price\"."];
+        ["What is above the header, on line 2, was not read.", "These columns were not read: \"cost\"."];
     assert_eq!(catalog.notes(), notes);
 }
 
@@ -67,7 +67,7 @@ fn what_was_not_read_is_said() {
 #[test]
 fn a_workbook_is_read_from_the_one_sheet_that_is_meant() {
     let file = include_bytes!("../samples/three-sheets.xlsx");
-    let sheet = |name: &str| Catalog::read(file, &Options { encoding: None, sheet: Some(name.into()) });
+    let sheet = |name: &str| Catalog::read(file, &Options { sheet: Some(name.into()), ..Options::default() });
     assert!(read(file).unwrap_err().to_string().starts_with(r#"the sheets ["Stock", "Dates"] each have"#));
     assert_eq!(sheet("Stock").map(supplies), Ok(clean()));
     assert!(sheet("Dates").unwrap_err().to_string().starts_with("line 2: the cell under seats is a date"));

@@ -21,7 +21,7 @@ pub fn is_workbook(file: &[u8]) -> bool {
 }
 
 /// Reads the chosen sheet, or else the one visible sheet that has a header.
-pub fn read(file: &[u8], chosen: Option<&str>) -> Result<Catalog, Error> {
+pub fn read(file: &[u8], chosen: Option<&str>, decimals: Option<u32>) -> Result<Catalog, Error> {
     extent::check(file)?;
     let mut workbook = open_workbook_auto_from_rs(Cursor::new(file)).map_err(unreadable)?;
     if let Sheets::Xlsb(_) = workbook {
@@ -37,7 +37,7 @@ pub fn read(file: &[u8], chosen: Option<&str>) -> Result<Catalog, Error> {
     let mut outcomes = Vec::new();
     for sheet in sheets.iter().filter(is_wanted) {
         let cells = filled_cells(&mut workbook, &sheet.name).map_err(unreadable)?;
-        let mut reader = Reader::new('.');
+        let mut reader = Reader::new('.', decimals);
         let outcome =
             cells.chunk_by(|one, next| one.0 == next.0).try_for_each(|row| take_row(&mut reader, row));
         outcomes.push((reader.has_header(), &sheet.name, outcome.and_then(|()| reader.finish())));

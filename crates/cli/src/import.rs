@@ -27,8 +27,10 @@ const CONNECT_TIME: Duration = Duration::from_secs(30);
 pub struct Arguments {
     /// The catalog: a CSV, xlsx, xls or ods file with the columns scope and item, and stock or seats.
     /// Seats are written as in A1-A20|B1 B2 'Royal Box', with | between rows
+    ///
+    /// A stock may be `unlimited`. The columns title, price, admits and days go into the catalog that tills sell by
     file: PathBuf,
-    /// Check the file against the cluster and show its seat maps, but create nothing
+    /// Check the file against the cluster and show its seat maps and prices, but create nothing
     #[arg(long)]
     dry_run: bool,
     /// The encoding of a CSV file that is not UTF-8, such as windows-1252
@@ -37,15 +39,19 @@ pub struct Arguments {
     /// The sheet to read, if several have a catalog
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
+    /// How many decimal places the currency has, for prices that are not written with two: with 2, 45 is 4500 cents
+    #[arg(long, value_name = "N")]
+    decimals: Option<u32>,
     /// The directory that `seamline init` or `seamline up` made
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
     cluster: PathBuf,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { file, dry_run, encoding, sheet, cluster }: &Arguments) -> Result<()> {
+pub async fn run(Arguments { file, dry_run, encoding, sheet, decimals, cluster }: &Arguments) -> Result<()> {
     let started = Instant::now();
-    let catalog = read(file, &ReadOptions { encoding: encoding.clone(), sheet: sheet.clone() })?;
+    let catalog =
+        read(file, &ReadOptions { encoding: encoding.clone(), sheet: sheet.clone(), decimals: *decimals })?;
     let device = open_operator(cluster).await?;
     let outcome = create(&catalog, &device, *dry_run).await;
     device.close().await;
@@ -54,6 +60,7 @@ pub async fn run(Arguments { file, dry_run, encoding, sheet, cluster }: &Argumen
     if *dry_run {
         println!("{items} items would be on sale, with {seats} seats. Nothing was created.");
         print_seat_maps(&catalog);
+        print_terms(&catalog);
     } else {
         println!(
             "{items} items are on sale, with {seats} seats, after {:.1} s.",
@@ -67,7 +74,7 @@ pub async fn run(Arguments { file, dry_run, encoding, sheet, cluster }: &Argumen
 /// Carries out the `import` request of `seamline device`.
 pub fn answer(
     device: &Device,
-    Import { path, dry_run, encoding, sheet }: Import,
+    Import { path, dry_run, encoding, sheet, decimals }: Import,
 ) -> LocalBoxFuture<'_, Reply> {
     let failure = |error: anyhow::Error| {
         let code = match error.downcast_ref() {
@@ -77,7 +84,7 @@ pub fn answer(
         Failure::new(code, format!("{error:#}"))
     };
     async move {
-        let reading = spawn_blocking(move || read(&path, &ReadOptions { encoding, sheet })).await;
+        let reading = spawn_blocking(move || read(&path, &ReadOptions { encoding, sheet, decimals })).await;
         let catalog = reading.map_err(|error| Failure::new(Code::Failed, error))?.map_err(failure)?;
         let dry_run = dry_run == Some(true);
         create(&catalog, device, dry_run).await.map_err(failure)?;
@@ -115,6 +122,16 @@ fn print_seat_maps(catalog: &Catalog) {
                 [first, _, _, .., last] => println!("  a row of {}: {first:?} to {last:?}", row.len()),
                 _ => println!("  a row of {}: {row:?}", row.len()),
             }
+        }
+    }
+}
+
+fn print_terms(catalog: &Catalog) {
+    for (scope, items) in catalog.terms() {
+        for (item, terms) in items {
+            let mut fields = json!(terms);
+            fields.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
+            println!("{scope} {item}: {fields}");
         }
     }
 }

@@ -19,6 +19,8 @@ pub struct Permissions {
     /// The keys that it may write once, and then neither change nor remove.
     pub create: Vec<Area>,
     /// The items that it may claim, by name. It can always sell or hand back a right that it has.
+    ///
+    /// Ticketing also looks here for `$any-price/ITEM` and `$pay-out/ITEM`, which let a till depart from the catalog.
     pub sell: Vec<Area>,
     /// Whether it may put sold units back on sale.
     pub refund: bool,

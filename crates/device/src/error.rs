@@ -42,6 +42,10 @@ pub enum Error {
     Barred(Bar),
     #[error("{0}")]
     InvalidArgument(String),
+    #[error(
+        "this needs format 34, which no server has shown this device: sync it, or run `seamline cluster finalize`"
+    )]
+    NotFinalized,
     #[error("this needs a server, and the device cannot reach one: try again when it is online")]
     Offline,
     #[error("no answer from a server in time: a change that was asked for may still be made")]

@@ -40,6 +40,12 @@ impl Draft<'_> {
         if let Some(outcome) = self.screen(claimant, &claim.item, claim.id) {
             return outcome;
         }
+        if self.item(&claim.item).is_some_and(Item::is_deleted) {
+            return Outcome::Refused(Refusal::UnknownItem);
+        }
+        if let Some(refusal) = self.refusal_by_switch(&claim.item, claim.for_later) {
+            return Outcome::Refused(refusal);
+        }
         if claim.for_later && !self.can_spare(claimant, claim) {
             let is_owed = self.poll_sites(claimant, claim);
             return if is_owed { Outcome::Waiting } else { Outcome::Refused(Refusal::NoneNow) };

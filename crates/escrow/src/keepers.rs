@@ -104,12 +104,17 @@ impl Draft<'_> {
     /// Refuses a request that changes items which the root only lists, and says where each change belongs.
     pub(super) fn check_keepers(&mut self, request: &StockRequest) -> Result<(), StockError> {
         let here = self.scope();
-        let mut keeper = |(name, change): &(String, StockChange)| match change {
-            StockChange::Create(_) => here,
-            _ => {
-                let name = self.name_requested(name);
-                self.item_or_listing(&name).and_then(|item| item.keeper).unwrap_or(here)
+        let mut keeper = |(name, change): &(String, StockChange)| {
+            let name = self.name_requested(name);
+            let Some(keeper) = self.item_or_listing(&name).and_then(|item| item.keeper) else { return here };
+            // The root never hears whether a deletion was made, so its listing can no longer judge a creation.
+            let relisted = format!("$relisted/{name}");
+            match change {
+                StockChange::Create(_) if self.value(&relisted).is_none() => return here,
+                StockChange::Delete if !request.dry_run => self.write(relisted, &true),
+                _ => {}
             }
+            keeper
         };
         let keepers: Vec<_> = request.changes.iter().map(&mut keeper).collect();
         if keepers.iter().all(|&keeper| keeper == here) || fail_point!("root-changes-listed-stock") {

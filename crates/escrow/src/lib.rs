@@ -44,6 +44,7 @@ mod slice_tests;
 mod slices;
 mod soundness;
 mod stock;
+mod switches;
 mod tally;
 #[cfg(test)]
 mod tests;

@@ -10,8 +10,9 @@
 //! | `loan` | how a foreign closure borrows a transaction: the one subtle part |
 //! | `device`, `rows`, `queries` | the store |
 //! | `limited` | limited transactions, rights and stock |
-//! | `tickets`, `orders` | tills and gates, and what they read |
+//! | `tickets`, `orders`, `catalog` | tills and gates, and what they read |
 
+mod catalog;
 mod device;
 mod error;
 mod gates;

@@ -64,6 +64,8 @@ pub enum Refusal {
     Unwritable,
     /// Only for a pending transaction: its device has been lost or restored.
     Abandoned,
+    /// An operator has closed the item.
+    Closed,
 }
 
 /// Why a basket could not be had. Nothing was written.

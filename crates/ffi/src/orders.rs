@@ -20,12 +20,13 @@ pub struct GateList {
     pub day: Name,
 }
 
-/// Units of one item, at a price.
+/// Units of one item. What is left out comes from the catalog.
 #[derive(uniffi::Record)]
 pub struct Offer {
     pub need: Need,
-    /// The price of each unit, in pence, cents or the like.
-    pub price: i64,
+    /// The price of each unit, in pence, cents or the like. The role must allow one that is not the catalog's.
+    #[uniffi(default = None)]
+    pub price: Option<i64>,
     /// Whether they let their holder in at the gates. By default seats and lines with days do, and the rest do not.
     #[uniffi(default = None)]
     pub admits: Option<bool>,
@@ -159,7 +160,7 @@ impl TryFrom<Offer> for tickets::Offer {
     type Error = SeamlineError;
 
     fn try_from(Offer { need, price, admits, days, unlimited }: Offer) -> Result<Self> {
-        Ok(Self { need: need.try_into()?, price: Money(price), admits, days, is_unlimited: unlimited })
+        Ok(Self { need: need.try_into()?, price: price.map(Money), admits, days, is_unlimited: unlimited })
     }
 }
 

@@ -3,8 +3,9 @@
 use seamline_core::Scope;
 
 use crate::books::CUSTOMER_BYTES_MAX;
+use crate::catalog::TITLE_BYTES_MAX;
 use crate::code::CODES_MAX;
-use crate::sale::{DAYS_MAX, LINES_MAX};
+use crate::sale::{DAYS_MAX, ITEM_BYTES_MAX, LINES_MAX};
 use crate::takings::DRAWER_BYTES_MAX;
 use crate::{Broken, Money, Name, SaleName};
 
@@ -18,8 +19,29 @@ pub enum Error {
     Broken(Box<Broken>),
     #[error("a sale needs 1 to {LINES_MAX} lines")]
     NoLines,
-    #[error("a price cannot be negative, and a line cannot cost more than {}", Money::LINE_MAX.0)]
+    #[error(
+        "a line cannot come to more than {}, and its price can be negative only if it has no stock limit and admits nobody",
+        Money::LINE_MAX.0
+    )]
     Price,
+    #[error("the catalog has no price for {0:?}: give the line one")]
+    NoPrice(String),
+    #[error("the catalog says otherwise of `{field}` for {item:?}: leave that out of the line")]
+    NotAsListed { item: String, field: &'static str },
+    #[error(
+        "this device's role may not sell {item:?} at {}: leave the price out, or ask an operator to add \"{scope}:{entry}\" \
+         to the role's `sell`",
+        price.0
+    )]
+    MayNotCharge { item: String, price: Money, scope: Scope, entry: String },
+    #[error("{0} has no item {1:?}: create it first, or list it as unlimited")]
+    NoSuchItem(Scope, String),
+    #[error("{0:?} has a stock, or once had, so it cannot be unlimited: choose another name")]
+    HasStock(String),
+    #[error("an item's name has 1 to {ITEM_BYTES_MAX} bytes, and no spaces or control characters")]
+    ItemName,
+    #[error("a title has at most {TITLE_BYTES_MAX} bytes")]
+    TitleTooLong,
     #[error("the customer's fields take more than {CUSTOMER_BYTES_MAX} bytes: put the rest in notes")]
     CustomerTooLarge,
     #[error("a cashier and a tender each have at most {DRAWER_BYTES_MAX} bytes")]

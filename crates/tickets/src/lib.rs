@@ -18,6 +18,7 @@
 //! in four books of rows. `docs/tickets.md` has the keys, and the result of every race.
 
 mod books;
+mod catalog;
 mod code;
 mod customers;
 mod error;
@@ -39,6 +40,7 @@ pub use books::{
     Order, Paid, Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust, Unlimited,
     Verdict, rows_around_line,
 };
+pub use catalog::{Catalog, Listing, Seat, SeatState, Shelved};
 pub use code::{BadCode, Code, Pass};
 pub use customers::OrdersByCustomer;
 pub use error::Error;

@@ -21,6 +21,11 @@ impl Money {
         Self(self.0.saturating_mul(i64::try_from(count).unwrap_or(i64::MAX)))
     }
 
+    /// Whether one line may cost this, or pay it out.
+    pub(crate) fn is_a_line_cost(self) -> bool {
+        (-Self::LINE_MAX..=Self::LINE_MAX).contains(&self)
+    }
+
     /// The price at which `count` units cost this.
     pub(crate) fn each_of(self, count: u64) -> Self {
         Self(self.0 / i64::try_from(count.max(1)).unwrap_or(i64::MAX))

@@ -12,15 +12,16 @@ use crate::{Customer, Drawer, Error, GateList, Line, Money, Name, Purchase, Sale
 pub(crate) const LINES_MAX: usize = 256;
 /// Each day is a row in the sale's group.
 pub(crate) const DAYS_MAX: usize = 32;
-const ITEM_BYTES_MAX: usize = 128;
+pub(crate) const ITEM_BYTES_MAX: usize = 128;
 
-/// Units of one item, at a price.
+/// Units of one item. What it leaves out comes from the [catalog](crate::Catalog).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Offer {
     /// The units.
     pub need: Need,
-    /// The price of each.
-    pub price: Money,
+    /// The price of each. The role must allow one that is not the catalog's. A discount or a returned deposit is a line
+    /// with no stock limit and a negative price.
+    pub price: Option<Money>,
     /// Whether they let their holder in at the gates. By default seats and lines with days do, and the rest do not.
     pub admits: Option<bool>,
     /// The days on which they admit. By default, the day of the sale's gate list.
@@ -121,7 +122,12 @@ pub enum Settled {
 impl Offer {
     /// Seats, which admit, or a counted item such as a T-shirt, which does not.
     pub fn new(need: Need, price: Money) -> Self {
-        Self { need, price, admits: None, days: Vec::new(), is_unlimited: false }
+        Self { price: Some(price), ..Self::listed(need) }
+    }
+
+    /// Units on the catalog's terms.
+    pub fn listed(need: Need) -> Self {
+        Self { need, price: None, admits: None, days: Vec::new(), is_unlimited: false }
     }
 
     /// A counted item that admits, such as a day pass.
@@ -139,11 +145,18 @@ impl Offer {
         Self { is_unlimited: true, ..self }
     }
 
-    pub(crate) fn terms(&self) -> Terms {
+    pub(crate) fn terms(&self) -> Result<Terms, Error> {
         let Need { scope, item, want } = &self.need;
         let unlimited =
             self.is_unlimited.then(|| Unlimited { scope: *scope, item: item.clone(), count: want.count() });
-        Terms { price: self.price, admits: self.admits, days: self.days.clone(), unlimited }
+        let price = self.price.ok_or_else(|| Error::NoPrice(item.clone()))?;
+        Ok(Terms { price, admits: self.admits, days: self.days.clone(), unlimited })
+    }
+
+    fn has_a_possible_price(&self) -> bool {
+        let price = self.price.unwrap_or_default();
+        let can_pay_out = self.is_unlimited && !self.admits.unwrap_or(!self.days.is_empty());
+        (price.0 >= 0 || can_pay_out) && price.times(self.need.want.count()).is_a_line_cost()
     }
 
     /// No seam sees a line with no stock limit, so the till makes the checks that one would.
@@ -186,9 +199,7 @@ pub(crate) fn basket(device: &Device, offers: &[Offer], wait: Option<Duration>) 
     if !(1..=LINES_MAX).contains(&offers.len()) {
         return Err(Error::NoLines);
     }
-    let is_priced =
-        |offer: &Offer| offer.price.0 >= 0 && offer.price.times(offer.need.want.count()) <= Money::LINE_MAX;
-    if !offers.iter().all(is_priced) {
+    if !offers.iter().all(Offer::has_a_possible_price) {
         return Err(Error::Price);
     }
     let days: BTreeSet<_> = offers.iter().flat_map(|offer| &offer.days).collect();

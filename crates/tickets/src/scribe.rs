@@ -28,7 +28,7 @@ impl Scribe {
         sale: Sale,
         spends: Spends,
     ) -> Result<Receipt, Error> {
-        let intent = sale.into_intent(&self.stamp(transaction));
+        let intent = sale.into_intent(&self.stamp(transaction))?;
         write_sale(transaction, &self.device, &intent, spends)
     }
 

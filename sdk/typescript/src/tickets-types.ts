@@ -3,10 +3,35 @@
 import type { ErrorCode } from "./errors.js";
 import type { Declined, Need, Refusal, Timeout, Units, Wait } from "./types.js";
 
-/** One line of a basket. */
-export type Offer = Need & {
+/** An item's entry in the catalog. A field that is null or empty is left to each sale. */
+export interface Listing {
+  scope: string;
+  item: string;
+  title: string | null;
   /** For one unit. */
-  price: number;
+  price: number | null;
+  admits: boolean | null;
+  days: string[];
+  unlimited: boolean;
+  /** Whether its sales have stopped. */
+  closed: boolean;
+  /** Whether it is lent to tills only for a sale, and never ahead of need. */
+  on_demand: boolean;
+}
+
+/** Fields that are left out stay as they are. */
+export type ListingChange = { [Field in Exclude<keyof Listing, "scope" | "item">]?: Readonly<NonNullable<Listing[Field]>> };
+
+/** A `held` seat is with a till. One that is `taken` is sold, withdrawn or frozen. */
+export interface Seat {
+  label: string;
+  state: "free" | "held" | "taken";
+}
+
+/** One line of a basket. What it leaves out comes from the catalog. */
+export type Offer = Need & {
+  /** For one unit. The role must allow one that is not the catalog's. Only an unlimited line's can be negative. */
+  price?: number;
   /** By default seats admit, and counted items don't. */
   admits?: boolean;
   /** The days on which it admits, for a pass. */

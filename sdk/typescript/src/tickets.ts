@@ -34,6 +34,26 @@ export class Till {
     return this.#native.follow({ op: "watch_orders", day, stall });
   }
 
+  /** The listings of the home and the root, which the till keeps and sells by offline. Or those of one `scope`. */
+  async catalog(options?: Timeout & { scope?: string }): Promise<tickets.Listing[]> {
+    return (await this.#native.ask<{ items: tickets.Listing[] }>({ op: "catalog", ...options })).items;
+  }
+
+  /** Changes some fields of an item's listing, for every till. The item must have stock, or be `unlimited`. */
+  async setItem(scope: string, item: string, change: tickets.ListingChange): Promise<void> {
+    await this.#native.ask({ op: "set_item", scope, item, ...change });
+  }
+
+  /** Deletes an item whose units are all free. It can then be created again. */
+  async deleteItem(scope: string, item: string): Promise<void> {
+    await this.#native.ask({ op: "delete_item", scope, item });
+  }
+
+  /** An item's rows of seats. It needs a server, and a role that may read stock reports. */
+  async seatMap(scope: string, item: string, options?: Timeout): Promise<tickets.Seat[][]> {
+    return (await this.#native.ask<{ rows: tickets.Seat[][] }>({ op: "seat_map", scope, item, ...options })).rows;
+  }
+
   /** Sells all the offers or none, under a new name. If the name has been used, it throws `conflict` with that sale's `state`, and sells nothing more. */
   sell(sale: string, lines: readonly tickets.Offer[], options?: tickets.SellOptions & { pending?: false }): Promise<tickets.Receipt | Refused>;
   sell(sale: string, lines: readonly tickets.Offer[], options: tickets.SellOptions): Promise<tickets.Receipt | Refused | tickets.PendingSale>;

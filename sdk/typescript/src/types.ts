@@ -75,7 +75,8 @@ export type Refusal =
   | "not_allowed"
   | "holds_too_many"
   | "unwritable"
-  | "abandoned";
+  | "abandoned"
+  | "closed";
 
 /** Not sold. Nothing was written. */
 export interface Refused {

@@ -147,6 +147,9 @@ pub enum Refusal {
     Unwritable,
     #[error("it was left pending by a device that has since been lost or restored")]
     Abandoned,
+    /// Never sent or stored. A seam says [`Self::NotAllowed`], which a device of format 33 understands.
+    #[error("the item is closed")]
+    Closed,
 }
 
 impl Refusal {

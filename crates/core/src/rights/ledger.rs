@@ -130,6 +130,14 @@ pub struct Enrolment {
 }
 
 impl Item {
+    /// In place of [`Self::created`]: the item was deleted. Its row stays, so that no unit's number is used again.
+    pub const DELETED: u64 = u64::MAX;
+
+    /// Whether the item was deleted, and has not been created again.
+    pub fn is_deleted(&self) -> bool {
+        self.created == Self::DELETED
+    }
+
     /// The key of an item's row.
     pub fn key(item: &str) -> String {
         format!("{ITEM_PREFIX}{item}")
@@ -164,6 +172,16 @@ impl Item {
 }
 
 impl SeatMap {
+    /// Gives every seat a label that nobody will ask for, so that an item which is created again can use the old ones.
+    pub fn retire(&mut self) {
+        self.0.iter_mut().flatten().zip(0..).for_each(|(label, unit)| *label = format!("\0{unit}"));
+    }
+
+    /// Whether a row is left from before its item was deleted.
+    pub fn is_retired(row: &[String]) -> bool {
+        row.first().is_some_and(|label| label.starts_with('\0'))
+    }
+
     /// The key of an item's seat map.
     pub fn key(item: &str) -> String {
         format!("$seats/{item}")

@@ -33,6 +33,7 @@
 //! | `$sealed/<device>` | the holder | a server | a count, above zero once it has sold on a link that has [seals](SealedRight) |
 //! | `$notice/<item> <scope>/<sequence>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
 //! | `$stocked/<device>/<request>`, `$stocked/key/<hash>` | the items | the seam | the [`StockOutcome`] of that request, or under that idempotency key |
+//! | `$relisted/<item>` | the root | the seam | true, once the item's keeper may have deleted it, and so must judge its creation |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
 //!
 //! A `<grant>` is `<holder>/<lender>/<number>/<incarnation>/<claim>/<scope>/<item>`.
@@ -49,6 +50,7 @@ mod scatter;
 mod seal;
 mod slice;
 mod stock;
+mod switch;
 mod top_up;
 
 pub use claim::{Claim, ClaimId, Refusal, Shortage, Want, is_settlement};
@@ -67,4 +69,5 @@ pub use scatter::Scatter;
 pub use seal::{Seal, SealedRight, ShownSeals};
 pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
 pub use stock::{StockChange, StockError, StockOutcome, StockRequest, Supply};
+pub use switch::{CATALOG_PREFIX, Switch, catalog_prefix_of};
 pub use top_up::{Demand, Level, TopUp, Trim};

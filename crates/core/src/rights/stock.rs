@@ -82,6 +82,9 @@ pub enum StockChange {
     Release(super::Want),
     /// The same for all of the item's frozen units.
     ReleaseAll,
+    /// Deletes the item, if all its units are free. It can then be created again, with another count or other seats.
+    /// Since format 34.
+    Delete,
 }
 
 impl StockChange {

@@ -7,8 +7,8 @@ use rand::Rng;
 use seamline_core::protocol::{Bar, Hold, Read, ReadError, RequestId, ToServer};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::{
-    Dot, Edit, EditionId, HolderId, Identity, Moment, Op, Permit, Scope, ServerId, Shape, Topology, WriterId,
-    codec, fail_point, invariant,
+    Dot, Edit, EditionId, Format, HolderId, Identity, Moment, Op, Permit, Scope, ServerId, Shape, Topology,
+    WriterId, codec, fail_point, invariant,
 };
 
 use super::status::waiting_for;
@@ -231,6 +231,9 @@ impl<S: Storage> Replica<S> {
         // Most likely a variable that was never set, which would give many requests one key.
         if key.as_deref() == Some("") {
             return Err(Error::InvalidArgument("an idempotency key cannot be empty".into()));
+        }
+        if self.format < Format::V34 && changes.iter().any(|(_, change)| *change == StockChange::Delete) {
+            return Err(Error::NotFinalized);
         }
         self.uplink.check_not_barred()?;
         let id = RequestId(self.random.random());

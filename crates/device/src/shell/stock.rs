@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, stream};
 use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX, STOCK_SEATS_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::rights::{StockChange, StockError, Supply, Want};
-use seamline_core::{Scope, codec, spelling};
+use seamline_core::{Format, Scope, codec, spelling};
 use seamline_stock_report::{ItemReport, report_on_item, report_on_scope};
 
 use super::Device;
@@ -18,6 +18,11 @@ const PIPELINE_REQUESTS: usize = 4;
 pub type StockChanges = Vec<(String, StockChange)>;
 
 impl Device {
+    /// The latest format that the cluster has shown. Some calls need one that `seamline cluster finalize` brings.
+    pub fn format(&self) -> Result<Format, Error> {
+        self.shared().look(|replica| Ok(replica.format()))
+    }
+
     /// Reports on one item. None if there is no such item.
     pub async fn item_report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
         for item in [item.to_owned()].into_iter().chain(spelling::others(item)) {

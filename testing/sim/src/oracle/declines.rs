@@ -55,7 +55,11 @@ impl Declines {
             Refusal::Abandoned => decliner.was_restored,
             Refusal::Unwritable => decliner.has_failed_to_settle,
             // Only items and seats that exist are asked for, and the other two are no answers.
-            Refusal::UnknownItem | Refusal::UnknownSeat | Refusal::Offline | Refusal::Unavailable => false,
+            Refusal::UnknownItem
+            | Refusal::UnknownSeat
+            | Refusal::Closed
+            | Refusal::Offline
+            | Refusal::Unavailable => false,
         };
         Rule::TrueDecline.require(may_be_true, || format!("{key} was declined as {reason:?} for {need:?}"))
     }

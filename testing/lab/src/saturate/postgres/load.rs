@@ -159,8 +159,10 @@ impl Connection {
         let Sale { name, lines, customer, .. } = &sale;
         let (site, key) = (name.site.as_str(), format!("{}/{}/{}", name.day, name.stall, name.id));
         let (scopes, items): (Vec<_>, Vec<_>) = lines.iter().map(place).unzip();
-        let (counts, prices): (Vec<_>, Vec<_>) =
-            lines.iter().map(|offer| (offer.need.want.count() as i32, offer.price.0)).unzip();
+        let (counts, prices): (Vec<_>, Vec<_>) = lines
+            .iter()
+            .map(|offer| (offer.need.want.count() as i32, offer.price.unwrap_or_default().0))
+            .unzip();
         let amount: i64 = counts.iter().zip(&prices).map(|(&count, price)| i64::from(count) * price).sum();
         let customer: Vec<_> = customer.iter().flat_map(|(field, value)| [field, value]).collect();
         self.client

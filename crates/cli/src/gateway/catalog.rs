@@ -1,0 +1,44 @@
+//! The routes of the catalog.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, Request, State};
+use axum::response::Response;
+use seamline_api::request::{ItemName, ItemPage};
+
+use super::Gateway;
+use super::problem::Problem;
+use super::routes::{Answer, keyed};
+
+pub(super) async fn items(
+    State(gateway): State<Arc<Gateway>>,
+    query: Result<Query<ItemPage>, QueryRejection>,
+) -> Answer {
+    let Query(ItemPage { scope, after }) = query?;
+    Ok(Json(gateway.commands.items(scope, after).await?))
+}
+
+pub(super) async fn seat_map(
+    State(gateway): State<Arc<Gateway>>,
+    query: Result<Query<ItemName>, QueryRejection>,
+) -> Answer {
+    Ok(Json(gateway.commands.seat_map(query?.0).await?))
+}
+
+pub(super) async fn set_item(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let (attempt, change) = keyed(&gateway, "set_item", request).await?;
+    gateway.once.answer(&attempt, gateway.commands.set_item(change)).await
+}
+
+pub(super) async fn delete_item(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let (attempt, item) = keyed(&gateway, "delete_item", request).await?;
+    gateway.once.answer(&attempt, gateway.commands.delete_item(item)).await
+}

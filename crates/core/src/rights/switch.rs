@@ -1,0 +1,39 @@
+//! The two entries of an item's catalog that seams obey.
+//!
+//! A catalog is ordinary registers in its items' scope, one for each field, so a role decides who may change it and tills can
+//! watch it. A switch only stops new loans. What a device holds stays that device's, since it may have been sold offline.
+
+use crate::{Row, register, spelling};
+
+/// What the key of every field of a catalog starts with.
+pub const CATALOG_PREFIX: &str = "catalog/";
+
+/// A field that limits the lending of an item while it is `true`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Switch {
+    /// Nothing is lent.
+    Closed,
+    /// Units are lent only for a sale, and not for a forecast or a hold.
+    OnDemand,
+}
+
+impl Switch {
+    /// The key of this switch for an item.
+    pub fn key(self, item: &str) -> String {
+        let field = match self {
+            Self::Closed => "closed",
+            Self::OnDemand => "on_demand",
+        };
+        catalog_prefix_of(item) + field
+    }
+
+    /// Whether the row of a switch says that it is on.
+    pub fn is_on(row: &Row) -> bool {
+        row.value().is_some_and(|stored| register::value_of(stored) == b"true")
+    }
+}
+
+/// What the keys of one item's fields start with. An item's name has no spaces, so a space ends it.
+pub fn catalog_prefix_of(item: &str) -> String {
+    format!("{CATALOG_PREFIX}{} ", spelling::composed(item))
+}
