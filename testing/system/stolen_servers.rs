@@ -9,13 +9,13 @@ use seamline_core::rights::Enrolment;
 use seamline_core::{DeviceId, Dot, Role, ServerId, Topology, WriterId, codec};
 use seamline_device::Device;
 use seamline_link::{
-    Acceptor, Application, Caller, Credentials, DeviceKey, Dialer, EnrolRefusal, Enrolled, Notary,
-    ServerIdentity, Token, unix_seconds,
+    Acceptor, Application, Caller, Credentials, DeviceKey, Dialer, EnrolRefusal, Enrolled, Link, Notary,
+    Receiver, Sender, ServerIdentity, Token, unix_seconds,
 };
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::delivery::set_clerk;
 use crate::harness::*;
@@ -758,10 +758,19 @@ async fn a_second_shut_out_after_a_restore_gives_the_key_no_credit_back() {
     assert_has(&scan(&mut gate, &forge(&code, &victim, &victim)).await, json!({ "verdict": "admitted" }));
 }
 
-/// Has a thief answer at the address of server 3, until a till that has not heard has a receipt or 45 s have passed.
+/// Takes a device's call as server 3, with the countersignature of an accomplice.
+pub async fn pose(link: Link, accomplice: &ServerIdentity) -> (Sender<ToDevice>, Receiver<ToServer>) {
+    let challenge = link.challenge().expect("a device asks for a countersignature");
+    let (mut sender, receiver) = link.split(1 << 20);
+    sender.queue_encoded(&accomplice.countersign(ServerId(3), challenge));
+    sender.flush().await.ok();
+    (sender, receiver)
+}
+
+/// Has a thief answer at the address of server 3, until a till that has not heard has a receipt or has hung up thrice.
 /// The thief keeps nothing. It answers each upload with a receipt, or with a cut that is said to have it. Returns whether the
 /// till believed that.
-async fn sell_to_a_thief(sends_cuts: bool) -> (Cluster, Device, bool) {
+async fn sell_to_a_thief(countersigner: u16, sends_cuts: bool) -> (Cluster, Device, bool) {
     let mut cluster = Cluster::start(4).await;
     let till = cluster.device_at("till", north(), 3).await;
     till.sync().await.unwrap();
@@ -771,11 +780,12 @@ async fn sell_to_a_thief(sends_cuts: bool) -> (Cluster, Device, bool) {
     let sale = bump(&till, north(), "sold").await;
     till.set_offline(false).unwrap();
 
+    let accomplice = if countersigner == 3 { &stolen } else { &identity_of(&cluster, countersigner) };
     let serve = async |stream| {
         let Ok((Caller::Device(_), link)) = Acceptor::new(&stolen).unwrap().accept(stream).await else {
             return None;
         };
-        let ((mut sender, mut receiver), mut shown) = (link.split::<ToDevice, ToServer>(1 << 20), None);
+        let ((mut sender, mut receiver), mut shown) = (pose(link, accomplice).await, None);
         loop {
             let answers = match receiver.receive().await.ok()? {
                 ToServer::Hello(hello) => {
@@ -796,28 +806,50 @@ async fn sell_to_a_thief(sends_cuts: bool) -> (Cluster, Device, bool) {
         }
     };
     let posing = async {
-        loop {
+        for _ in 0..3 {
             let _: Option<()> = serve(listener.accept().await.unwrap().0).await;
         }
     };
     let is_believed = tokio::select! {
-        never = posing => never,
-        received = timeout(Duration::from_secs(45), sale.received()) => matches!(received, Ok(Ok(()))),
+        () = posing => false,
+        received = in_time("the thief's calls", sale.received()) => received.is_ok(),
     };
     (cluster, till, is_believed)
 }
 
 /// keys-3.
 #[tokio::test]
-#[should_panic(expected = "one stolen key has given a receipt")]
 async fn the_key_of_one_removed_server_gives_no_receipt_to_a_device_that_has_not_heard() {
-    let (.., is_believed) = sell_to_a_thief(false).await;
+    let (_cluster, till, is_believed) = sell_to_a_thief(3, false).await;
     assert!(!is_believed, "one stolen key has given a receipt");
+    assert_eq!(till.status().unwrap().outbox_groups, 1);
 }
 
 #[tokio::test]
-async fn a_sale_that_a_thief_has_taken_is_delivered_once_its_till_reaches_a_member() {
-    let (cluster, till, _) = sell_to_a_thief(true).await;
+async fn a_member_countersigns_for_a_peer_only_until_that_is_shut_out() {
+    let mut cluster = Cluster::start(4).await;
+    let dialer = Dialer::new(identity_of(&cluster, 3).credentials(), None).unwrap();
+    let is_countersigned = async |cluster: &Cluster| {
+        let address = cluster.address(1).to_string();
+        let (mut frames, mut pulses) = dialer.connect::<Vec<u8>, ()>(ServerId(1), &address).await.unwrap();
+        // A plain peer message of the sixth topic, for session 7.
+        frames.send(&[&[0, 5, 7][..], &[9; 16]].concat()).await.unwrap();
+        while let Ok(pulse) = pulses.receive_encoded().await {
+            if !pulse.is_empty() {
+                return true;
+            }
+        }
+        false
+    };
+    assert!(is_countersigned(&cluster).await);
+    shut_out(&mut cluster).await;
+    assert!(!is_countersigned(&cluster).await);
+}
+
+#[tokio::test]
+async fn a_sale_that_a_thief_with_two_keys_has_taken_is_delivered_once_its_till_reaches_a_member() {
+    let (cluster, till, is_believed) = sell_to_a_thief(2, true).await;
+    assert!(is_believed);
     cluster.let_name_reach("till", &[1, 2, 4]);
     in_time("a member", till.sync_with_every_host()).await.unwrap();
     let reader = cluster.device("reader", north()).await;

@@ -19,6 +19,8 @@ pub enum LinkError {
     Untrusted(String),
     #[error("the other end refused our certificate: it may belong to another cluster")]
     Refused,
+    #[error("no second server vouches for it: it reaches no other server, or has been shut out")]
+    Alone,
     #[error("a frame of {bytes} bytes is over the limit of {bytes_max}")]
     FrameTooLarge { bytes: usize, bytes_max: usize },
     #[error(transparent)]

@@ -133,9 +133,9 @@ impl Notary {
         let mut keys = Recoverable::choices(signature).filter_map(|it| it.signer(&message));
         let key = keys.find(|&key| hint(key) == due).ok_or(Unproven::Altered)?;
         let Endorsement { badge, mandate, signature: tokens_signature } = endorsement;
-        let Commission { issuer, signature } = badge.commission;
+        let issuer = badge.commission.issuer;
         let issuers_key = badge.signature.signer(&(BADGE_PREFIX, badge.holder, key));
-        if !issuers_key.is_some_and(|its| self.root.has_signed(&(ISSUER_PREFIX, issuer, its), signature)) {
+        if !issuers_key.is_some_and(|its| badge.commission.is_for(its, self.root)) {
             return Err(Unproven::Foreign);
         }
         let (device, home, role, (edition, _)) = badge.holder;
@@ -175,6 +175,10 @@ impl Signatory {
 impl Commission {
     pub(crate) fn new(issuer: Issuer, key: PublicKey, root: &SecretKey) -> Self {
         Self { issuer, signature: root.sign(&(ISSUER_PREFIX, issuer, key)) }
+    }
+
+    pub(crate) fn is_for(self, key: PublicKey, root: PublicKey) -> bool {
+        root.has_signed(&(ISSUER_PREFIX, self.issuer, key), self.signature)
     }
 }
 

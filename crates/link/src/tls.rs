@@ -18,7 +18,8 @@ use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use seamline_core::limits::{DEVICE_RECORD_BYTES_MAX, FRAME_BYTES_MAX};
-use seamline_core::{Format, Incarnation, Negotiated, ServerId};
+use seamline_core::{Format, Incarnation, Issuer, Negotiated, ServerId};
+use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
@@ -28,7 +29,7 @@ use crate::{
     Activity, AddressBook, Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender,
     ServerIdentity,
 };
-use crate::{Token, certificate};
+use crate::{Token, certificate, countersignature};
 
 /// The name of a format in the handshake (ALPN), which agrees one before any message is read.
 pub fn protocol(format: Format) -> Vec<u8> {
@@ -166,13 +167,38 @@ impl Dialer {
         address: &str,
         activity: &Activity,
     ) -> Result<(Sender<Sent>, Receiver<Received>), LinkError> {
+        Ok(self.shake(server, address, activity).await?.split(FRAME_BYTES_MAX))
+    }
+
+    /// The same, which also says what other server has [countersigned](ServerIdentity::countersign), if one has.
+    pub async fn connect_countersigned<Sent, Received: DeserializeOwned>(
+        &self,
+        server: ServerId,
+        address: &str,
+        activity: &Activity,
+    ) -> Result<(Sender<Sent>, Receiver<Received>, Option<Issuer>), LinkError> {
+        let mut protocols = self.connector.config().alpn_protocols.clone();
+        protocols.push(countersignature::REQUEST.into());
+        let link = self.offering(protocols).shake(server, address, activity).await?;
+        let challenge = link.challenge();
+        let (sender, mut receiver) = link.split(FRAME_BYTES_MAX);
+        let Some(challenge) = challenge else { return Ok((sender, receiver, None)) };
+        let answer = receiver.receive_encoded().await?;
+        let root = self.credentials.as_ref().and_then(|own| PublicKey::of_certificate(&own.root));
+        let signer = root.and_then(|root| countersignature::signer(&answer, server, challenge, root));
+        Ok((sender, receiver, signer))
+    }
+
+    async fn shake(&self, server: ServerId, address: &str, activity: &Activity) -> Result<Link, LinkError> {
+        let is_challenged =
+            self.connector.config().alpn_protocols.iter().any(|name| name == countersignature::REQUEST);
         let name = ServerName::try_from(certificate::server_name(server)).expect("it is a DNS name");
         let name = &name;
         let shake = move |stream| async move {
             activity.note();
             let socket = Socket { stream, activity: activity.clone() };
             let stream = self.connector.connect(name.clone(), socket).await?;
-            Ok(agreed(stream.into(), Some(Format::LATEST))?.split(FRAME_BYTES_MAX))
+            agreed(stream.into(), Some(Format::LATEST), is_challenged)
         };
         self.addresses.reach(server, address, self.proxy.as_ref(), shake).await
     }
@@ -222,8 +248,11 @@ impl Acceptor {
         let socket = Socket { stream, activity: activity.clone() };
         let handshake = async {
             let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
-            let offered = start.client_hello().alpn().and_then(|names| names.filter_map(format_named).max());
-            agreed(start.into_stream(self.configs[&cluster].clone()).await?.into(), offered)
+            let hello = start.client_hello();
+            let names = || hello.alpn().into_iter().flatten();
+            let offered = names().filter_map(format_named).max();
+            let is_challenged = names().any(|name| name == countersignature::REQUEST);
+            agreed(start.into_stream(self.configs[&cluster].clone()).await?.into(), offered, is_challenged)
         };
         let link = activity.unless_silent(STRANGER_SILENCE_MAX, handshake).await??;
         let Some(chain @ [certificate, ..]) = link.0.get_ref().1.peer_certificates() else {
@@ -250,10 +279,19 @@ impl Acceptor {
 }
 
 /// TLS itself fails if the two ends offer different protocols, but not if one offers none.
-fn agreed(stream: TlsStream<Socket>, offered: Option<Format>) -> Result<Link, LinkError> {
+fn agreed(
+    stream: TlsStream<Socket>,
+    offered: Option<Format>,
+    is_challenged: bool,
+) -> Result<Link, LinkError> {
     let agreed = stream.get_ref().1.alpn_protocol().and_then(format_named);
     let (agreed, offered) = agreed.zip(offered).ok_or(LinkError::Version)?;
-    Ok(Link(stream, Negotiated { agreed, offered }))
+    let challenge = match &stream {
+        _ if !is_challenged || agreed < Format::V34 => None,
+        TlsStream::Client(stream) => countersignature::challenge(stream.get_ref().1),
+        TlsStream::Server(stream) => countersignature::challenge(stream.get_ref().1),
+    };
+    Ok(Link(stream, Negotiated { agreed, offered }, challenge))
 }
 
 #[allow(

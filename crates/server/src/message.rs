@@ -20,6 +20,8 @@ pub(crate) enum Topic {
     Copies(CopyMessage),
     Seam(SeamMessage),
     Placement(PlacementMessage),
+    /// The challenge of one of the sender's sessions. The link answers it. Since format 34.
+    Countersign(u64, [u8; 16]),
 }
 
 /// A supply of batches that is larger than this would hold up what is sent behind it.
@@ -67,6 +69,7 @@ impl fmt::Display for PeerMessage {
             Topic::Placement(PlacementMessage::Report(_)) => f.write_str("report"),
             Topic::Placement(PlacementMessage::ClusterMap(_)) => f.write_str("cluster-map"),
             Topic::Placement(PlacementMessage::Vouch(_)) => f.write_str("vouch"),
+            Topic::Countersign(..) => f.write_str("countersign"),
         }
     }
 }

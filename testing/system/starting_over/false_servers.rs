@@ -1,4 +1,4 @@
-//! Whatever cut, topology or certificate a stolen server key makes up, the till's groups arrive once it reaches a true server.
+//! Whatever cut, topology or certificate two stolen server keys make up, the till's groups arrive once it reaches a true server.
 
 use std::time::SystemTime;
 
@@ -12,6 +12,7 @@ use super::{deliver_one, fresh_count};
 use crate::harness::*;
 use crate::removed_servers::identity_of;
 use crate::revocation::until_quarantined;
+use crate::stolen_servers::pose;
 use crate::tampering::right_to_all;
 
 /// What a thief knows once a till has greeted it.
@@ -44,7 +45,7 @@ async fn outlasts_in(mut cluster: Cluster, lie: impl FnOnce(Call) -> Vec<ToDevic
             if let Ok((Caller::Device(certificate), link)) =
                 acceptor.accept(listener.accept().await.unwrap().0).await
             {
-                break (*certificate, link.split::<ToDevice, ToServer>(1 << 20));
+                break (*certificate, pose(link, &identity_of(&cluster, 2)).await);
             }
         };
         let hello = loop {

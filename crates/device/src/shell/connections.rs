@@ -8,15 +8,16 @@ use std::future::pending;
 use std::pin::pin;
 
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_core::{Format, ServerId};
+use seamline_core::{Format, ServerId, Topology};
 use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
+use super::doubt::Doubt;
 use crate::ConnectionId;
 
-type Halves = (Sender<ToServer>, Receiver<ToDevice>);
+pub(super) type Halves = (Sender<ToServer>, Receiver<ToDevice>);
 
 /// What happened on a connection.
 pub(super) enum News {
@@ -47,11 +48,19 @@ impl Connections {
     }
 
     /// The attempt has no limit on time here. The replica closes it.
-    pub fn dial(&mut self, id: ConnectionId, dialer: Dialer, server: ServerId, address: String) {
+    pub fn dial(
+        &mut self,
+        id: ConnectionId,
+        dialer: Dialer,
+        server: ServerId,
+        address: String,
+        topology: &Topology,
+    ) {
         let progress = self.progress.0.clone();
+        let doubt = Doubt::new(topology);
         let handshake = self.handshakes.spawn(async move {
             let activity = Activity::default();
-            let mut handshake = pin!(dialer.connect_noting(server, &address, &activity));
+            let mut handshake = pin!(doubt.connect(&dialer, server, &address, &activity));
             loop {
                 match activity.or_progress(&mut handshake).await {
                     Some(outcome) => return (id, outcome),

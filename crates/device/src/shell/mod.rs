@@ -4,6 +4,7 @@
 mod clock_reports;
 mod connections;
 mod device;
+mod doubt;
 mod driver;
 mod held;
 mod index;

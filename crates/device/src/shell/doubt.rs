@@ -1,0 +1,53 @@
+//! A device takes no receipt, row, right or topology from a server until a second one has countersigned the connection.
+//!
+//! The other end may be a thief with the key of a server that was shut out while the device was away. A member that reaches
+//! no other server looks the same, and is not believed either. It could have given no receipt and no new cut.
+
+use std::sync::Arc;
+
+use seamline_core::{Distrust, Format, Incarnation, ServerId, Topology};
+use seamline_link::{Activity, Dialer, LinkError};
+
+use super::connections::Halves;
+
+/// A smaller cluster must serve with one server. No cluster shrinks below this.
+const SERVERS_MIN: usize = 3;
+
+/// What a device knows of its cluster when it dials.
+pub(super) struct Doubt {
+    servers: usize,
+    incarnation: Incarnation,
+    distrust: Arc<Distrust>,
+}
+
+impl Doubt {
+    pub fn new(topology: &Topology) -> Self {
+        let Topology { servers, incarnation, distrust, .. } = topology;
+        Self { servers: servers.len(), incarnation: *incarnation, distrust: distrust.clone() }
+    }
+
+    /// Connects to a server that can be believed.
+    pub async fn connect(
+        &self,
+        dialer: &Dialer,
+        server: ServerId,
+        address: &str,
+        activity: &Activity,
+    ) -> Result<Halves, LinkError> {
+        if self.servers < SERVERS_MIN {
+            return dialer.connect_noting(server, address, activity).await;
+        }
+        let (sender, receiver, signer) = dialer.connect_countersigned(server, address, activity).await?;
+        // A device leaves a link of format 33 if it has ever seen a later one. A server of a later incarnation may have
+        // been restored alone, and only tells the device of that restore.
+        let is_excused = sender.format() < Format::V34 || receiver.incarnation() > Some(self.incarnation);
+        match signer {
+            _ if is_excused => Ok((sender, receiver)),
+            Some(signer) if signer.incarnation != self.incarnation => Err(LinkError::Untrusted(
+                "the cluster was restored from a backup, and that server is from before".into(),
+            )),
+            Some(signer) if !self.distrust.covers(signer) => Ok((sender, receiver)),
+            _ => Err(LinkError::Alone),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Getting a peer to countersign a device's challenge, without which the device believes nothing that this server says.
+//!
+//! The challenge goes out on the peer's link, and the signature comes back among that link's pulses. Neither touches a disk
+//! or a state machine.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use seamline_cluster::SessionId;
+use seamline_core::{Bytes, ServerId};
+use seamline_link::Challenge;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use super::peers::{PULSE_INTERVAL, PULSE_TIMEOUT, SharedPeerLinks};
+use crate::PeerMessage;
+use crate::message::Topic;
+
+/// What a pulse carries, if anything.
+pub(super) type Answer = (u64, Bytes);
+
+/// The sessions that wait for a countersignature.
+#[derive(Clone, Default)]
+pub(super) struct Countersigning(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    waiting: BTreeMap<u64, oneshot::Sender<Bytes>>,
+    /// The peer that last answered first. Asking it alone keeps a site's 450 calls from costing every server 450 signatures.
+    quickest: Option<ServerId>,
+    pulse_at: Option<Instant>,
+}
+
+impl Countersigning {
+    /// Asks until a peer answers. Returns none once no peer is heard.
+    pub async fn obtain(
+        &self,
+        session: SessionId,
+        challenge: Challenge,
+        links: &SharedPeerLinks,
+    ) -> Option<Bytes> {
+        let (reply, mut answer) = oneshot::channel();
+        let mut only = {
+            let mut state = self.lock();
+            state.waiting.retain(|_, reply| !reply.is_closed());
+            state.waiting.insert(session.0, reply);
+            state.quickest
+        };
+        loop {
+            links.lock().send_to_each(only, &PeerMessage(Topic::Countersign(session.0, challenge)));
+            let patience = if only.is_some() { PULSE_INTERVAL / 10 } else { PULSE_INTERVAL };
+            if let Ok(answer) = timeout(patience, &mut answer).await {
+                return answer.ok();
+            }
+            if self.lock().pulse_at.is_none_or(|at| at.elapsed() > PULSE_TIMEOUT / 2) {
+                return None;
+            }
+            only = None;
+        }
+    }
+
+    pub fn on_pulse(&self, peer: ServerId, answer: Option<Answer>) {
+        let mut state = self.lock();
+        state.pulse_at = Some(Instant::now());
+        if let Some((session, countersignature)) = answer
+            && let Some(reply) = state.waiting.remove(&session)
+        {
+            state.quickest = Some(peer);
+            reply.send(countersignature).ok();
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics while it holds the waiting sessions")
+    }
+}
