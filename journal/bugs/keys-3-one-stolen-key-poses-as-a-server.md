@@ -1,4 +1,4 @@
-# keys-3: one removed server's key gives a device false receipts and rights (partly fixed)
+# keys-3: one removed server's key gives a device false receipts and rights
 
 The README had this under what no system could do, after [trust-3](trust-3-badges-on-a-servers-word.md).
 
@@ -34,7 +34,7 @@ And a server has a device start over whose cut is ahead of that server's own lan
 
 [Four more such lies](recheck-1-a-stolen-server-key-strands-a-till.md) fail too.
 
-**Still open.** All of this needs a removed server's key, its address, and a device that has not heard of the removal.
+**What then stayed open.** All of this needs a removed server's key, its address, and a device that has not heard of the removal.
 
 - A receipt is false when it is given. The sale is lost if the till is destroyed before it reaches a member.
 - A till stays with the thief for as long as the thief keeps answering, since a device that is being served calls nobody else. Its sales arrive once that session ends and it reaches a member.
@@ -43,3 +43,5 @@ And a server has a device start over whose cut is ahead of that server's own lan
 - A topology that keeps most of the earlier servers strands the till if none of those others ever answers again.
 
 None of that is impossible to prevent. It takes the second signature above, on each session and on each word of a backup. There is no cheaper way: a check that the thief can fail by silence alone stops honest tills too.
+
+**Ending.** [A second server countersigns each connection](../decisions/countersigned-connections.md). The expected failure is an ordinary test. The tests of the lies now give their thief a second key, so that the till still hears them.
