@@ -12,12 +12,12 @@ use seamline_device::{Device, Signatory, Unproven};
 use serde::{Deserialize, Serialize};
 
 use crate::books::{Book, row};
-use crate::{Error, GateList, Line, Name, Purchase, SaleName};
+use crate::{Error, GateList, Line, Name, Purchase, SaleName, scanners};
 
 const PREFIX: &str = "SL1:";
 const PURPOSE: &str = "ticket";
 /// As many as the largest QR code holds.
-const CODE_BYTES_MAX: usize = 4296;
+const CODE_CHARACTERS_MAX: usize = 4296;
 /// Bounds the work and the size of one answer.
 pub(crate) const CODES_MAX: u64 = 5000;
 
@@ -123,13 +123,7 @@ pub(crate) fn verify(
     list: &GateList,
     text: &str,
 ) -> Result<Verified, BadCode> {
-    // Scanners end what they read with a new line.
-    let encoded = text.trim().strip_prefix(PREFIX).filter(|encoded| encoded.len() <= CODE_BYTES_MAX);
-    let signed = encoded.and_then(|encoded| BASE32_NOPAD.decode(encoded.as_bytes()).ok());
-    let signed = signed.ok_or(BadCode::Unreadable)?;
-    let (signer, statement) = device.verify(PURPOSE, &signed)?;
-    let pass = row::decode::<Pass>(statement).ok().filter(|pass| pass.sale.id.is_stamped());
-    let pass = pass.filter(|pass| pass.place < u64::MAX).ok_or(BadCode::Unreadable)?;
+    let (signer, pass) = read(device, text)?;
     if pass.site != list.site {
         return Err(BadCode::WrongSite);
     }
@@ -138,6 +132,21 @@ pub(crate) fn verify(
     }
     let trust = judge_signer(topology, list, &pass, signer)?;
     Ok(Verified { pass, signer, trust })
+}
+
+/// The first reading of a scanner's text that has a true signature, or else what is wrong with the plainest.
+fn read(device: &Device, text: &str) -> Result<(Signatory, Pass), BadCode> {
+    if text.chars().nth(CODE_CHARACTERS_MAX).is_some() {
+        return Err(BadCode::Unreadable);
+    }
+    let mut outcomes = scanners::readings(text, PREFIX).map(|encoded| {
+        let signed = BASE32_NOPAD.decode(encoded.as_bytes()).map_err(|_| BadCode::Unreadable)?;
+        let (signer, statement) = device.verify(PURPOSE, &signed)?;
+        let pass = row::decode::<Pass>(statement).ok().filter(|pass| pass.sale.id.is_stamped());
+        Ok((signer, pass.filter(|pass| pass.place < u64::MAX).ok_or(BadCode::Unreadable)?))
+    });
+    let plainest = outcomes.next().ok_or(BadCode::Unreadable)?;
+    plainest.or_else(|error| outcomes.find_map(Result::ok).ok_or(error))
 }
 
 /// Fails if none of the signer's codes count. Otherwise returns [`Verified::trust`].

@@ -29,6 +29,7 @@ mod name;
 mod open;
 mod roster;
 mod sale;
+mod scanners;
 mod scribe;
 mod takings;
 mod till;
