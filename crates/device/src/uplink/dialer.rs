@@ -123,6 +123,8 @@ struct Attempt {
     server: ServerId,
     deadline: Moment,
     has_reached: bool,
+    /// When it began, or last got further.
+    moved_at: Moment,
 }
 
 /// Sends the first of a queue to its back, and returns that one.
@@ -187,12 +189,15 @@ impl Dialer {
             for host in &mut self.hosts {
                 host.passed_over = if host.server == server { 0 } else { host.passed_over + 1 };
             }
-            self.attempt((server, address), now + time, outputs);
+            self.attempt((server, address), now, time, outputs);
             self.hedge_at = now + HEDGE_DELAY;
+        }
+        if let Some((host, _)) = self.next_probe().filter(|&(_, at)| at <= now) {
+            self.attempt((host.server, host.address.clone()), now, ATTEMPT_TIME, outputs);
         }
         if self.next_ask_at().is_some_and(|at| at <= now) {
             for next in [&mut self.guides, &mut self.fallbacks].map(take_turn).into_iter().flatten() {
-                self.attempt(next, now + ATTEMPT_TIME, outputs);
+                self.attempt(next, now, ATTEMPT_TIME, outputs);
             }
             self.ask_at = now + ATTEMPT_TIME;
         }
@@ -208,6 +213,7 @@ impl Dialer {
         let silence_max = ATTEMPT_TIME * (1 << host.map_or(0, |host| host.stalls));
         attempt.deadline = attempt.deadline.max(now + silence_max);
         attempt.has_reached = true;
+        attempt.moved_at = now;
     }
 
     /// Notes where the current server says that the device should be.
@@ -241,13 +247,29 @@ impl Dialer {
     fn attempt(
         &mut self,
         (server, address): (ServerId, String),
-        deadline: Moment,
+        now: Moment,
+        time: Duration,
         outputs: &mut Vec<Output>,
     ) {
         let connection = ConnectionId(self.connections_made);
         self.connections_made += 1;
         outputs.push(Output::Connect { connection, server, address });
-        self.attempts.push(Attempt { connection, server, deadline, has_reached: false });
+        self.attempts.push(Attempt {
+            connection,
+            server,
+            deadline: now + time,
+            has_reached: false,
+            moved_at: now,
+        });
+    }
+
+    /// A captive portal takes calls and never answers them, even after somebody has signed in. Those look like attempts on a
+    /// thin link, which must not be ended. So when all have long been silent, another is made beside them.
+    fn next_probe(&self) -> Option<(&Host, Moment)> {
+        let on_hosts = || self.attempts.iter().filter(|attempt| !self.is_guide(attempt.server));
+        let oldest = on_hosts().next()?.server;
+        let moved_at = on_hosts().map(|attempt| attempt.moved_at).max()?;
+        Some((self.hosts.iter().find(|host| host.server == oldest)?, moved_at + LONG_ATTEMPT_TIME))
     }
 
     fn next_ask_at(&self) -> Option<Moment> {
@@ -258,7 +280,7 @@ impl Dialer {
 
     /// When [`Self::dial`] next has something to do.
     pub fn dial_at(&self) -> Option<Moment> {
-        let starts = self.candidates().map(|(_, ready_at)| ready_at);
+        let starts = self.candidates().chain(self.next_probe()).map(|(_, ready_at)| ready_at);
         starts.chain(self.attempts.iter().map(|attempt| attempt.deadline)).chain(self.next_ask_at()).min()
     }
 
@@ -383,5 +405,30 @@ impl Dialer {
         self.hosts.iter().filter(move |host| {
             on_hosts < ATTEMPTS_MAX && self.attempts.iter().all(|attempt| attempt.server != host.server)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn behind_a_portal_that_takes_calls_and_answers_none_a_fresh_call_is_never_far_off() {
+        let mut now = Moment::default();
+        let mut dialer = Dialer::new(now, 1);
+        dialer.hosts = (1..=3).map(|server| Host::new(ServerId(server), String::new())).collect();
+        let mut called_at = now;
+        while now < Moment::default() + Duration::from_secs(600) {
+            let mut outputs = Vec::new();
+            dialer.dial(now, &mut outputs);
+            assert!(now - called_at <= LONG_ATTEMPT_TIME && dialer.attempts.len() <= 8);
+            for output in outputs {
+                if let Output::Connect { connection, .. } = output {
+                    called_at = now;
+                    dialer.note_progress(now, connection);
+                }
+            }
+            now = dialer.dial_at().unwrap().max(now);
+        }
     }
 }
