@@ -28,6 +28,7 @@ mod full_disks;
 mod gateway;
 mod gateway_changes;
 mod gateway_keys;
+mod gateway_monitoring;
 mod growing_rows;
 mod harness;
 mod hostile;
