@@ -14,6 +14,8 @@ The answer is the connection's first frame. No state machine and no disk takes p
 
 The first draft made the challenge and its answer messages of the session. But a server may dismiss a device before it reads any message, and `Discarded` is a goodbye that the device must believe. So the exchange became part of the handshake, and the protocol has no new message.
 
+It also brought back [recovery-14](../bugs/recovery-14-removed-server.md), which only the simulator had covered, and that has no handshakes: a removed server could no longer send a till on. A server with no countersignature now names the members instead, and the device calls one.
+
 **What it gives up.** A member that reaches no other server takes no new connection from a device of format 34. Sessions that it has go on. It could have given no receipt, right or new cut, but it could have shown a returning device what it already had, and kept a second copy of an outbox.
 A rule that believed only rows from such a server was considered. False rows stay on a device until they are next written, so that would have left a wrong answer.
 

@@ -10,7 +10,7 @@ use seamline_core::{DeviceId, Dot, Role, ServerId, Topology, WriterId, codec};
 use seamline_device::Device;
 use seamline_link::{
     Acceptor, Application, Caller, Credentials, DeviceKey, Dialer, EnrolRefusal, Enrolled, Link, Notary,
-    Receiver, Sender, ServerIdentity, Token, unix_seconds,
+    Receiver, Sender, ServerIdentity, Standing, Token, unix_seconds,
 };
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use serde_json::{Value, json};
@@ -762,7 +762,9 @@ async fn a_second_shut_out_after_a_restore_gives_the_key_no_credit_back() {
 pub async fn pose(link: Link, accomplice: &ServerIdentity) -> (Sender<ToDevice>, Receiver<ToServer>) {
     let challenge = link.challenge().expect("a device asks for a countersignature");
     let (mut sender, receiver) = link.split(1 << 20);
-    sender.queue_encoded(&accomplice.countersign(ServerId(3), challenge));
+    sender.queue_encoded(&codec::encode(&Standing::Countersigned(
+        accomplice.countersign(ServerId(3), challenge),
+    )));
     sender.flush().await.ok();
     (sender, receiver)
 }
@@ -857,4 +859,23 @@ async fn a_sale_that_a_thief_with_two_keys_has_taken_is_delivered_once_its_till_
     reader.sync_with_every_host().await.unwrap();
     assert_eq!(reader.read(|view| view.count(north(), "sold")).unwrap(), 1, "the sale is lost");
     eventually("the alarm", async || cluster.alarms().await.contains("Lost History: till")).await;
+}
+
+#[tokio::test]
+async fn a_server_that_is_shut_out_still_sends_a_till_on_to_a_member_that_the_till_does_not_know() {
+    let mut cluster = Cluster::start(3).await;
+    let till = cluster.device_at("till", north(), 3).await;
+    till.sync().await.unwrap();
+    till.set_offline(true).unwrap();
+    let sale = bump(&till, north(), "sold").await;
+    cluster.order(&format!("--no-wait add-server 4 --address {}", cluster.address(4))).await;
+    cluster.restart(4);
+    cluster.until_all_serve().await;
+    cluster.order("replace 3 --with 4").await;
+    cluster.order("shut-out 3").await;
+    until_known(&cluster, &[1, 2, 4]).await;
+
+    cluster.let_name_reach("till", &[3, 4]);
+    till.set_offline(false).unwrap();
+    receipt(&sale).await;
 }

@@ -1,8 +1,8 @@
 //! A second server's word that the server which a device has reached still belongs to the cluster.
 //!
 //! A certificate cannot say that, since a device that has been offline has not heard which servers are shut out. So the
-//! server has a peer sign the connection's [`Challenge`], and sends that as its first frame, or an empty frame if no peer
-//! answers. No member signs for a server that is shut out, so posing as the cluster takes the keys of two. Since format 34.
+//! server has a peer sign the connection's [`Challenge`], and sends that as its first frame.
+//! No member signs for a server that is shut out, so posing as the cluster takes the keys of two. Since format 34.
 
 use rustls::ConnectionCommon;
 use seamline_core::{Bytes, Issuer, ServerId, codec};
@@ -17,6 +17,15 @@ const PREFIX: &str = "seamline countersignature 1";
 
 /// A number that both ends work out from their handshake, and that no other connection has.
 pub type Challenge = [u8; 16];
+
+/// A server's first frame, to a caller that has asked for a countersignature.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Standing {
+    /// What a peer has [signed](crate::ServerIdentity::countersign).
+    Countersigned(Bytes),
+    /// No peer answers. These are the members that it knows of, so that a removed server can still show a device the way.
+    Alone(Vec<(ServerId, String)>),
+}
 
 #[derive(Serialize, Deserialize)]
 struct Countersignature {

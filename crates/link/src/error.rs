@@ -20,7 +20,7 @@ pub enum LinkError {
     #[error("the other end refused our certificate: it may belong to another cluster")]
     Refused,
     #[error("no second server vouches for it: it reaches no other server, or has been shut out")]
-    Alone,
+    Alone(Vec<(seamline_core::ServerId, String)>),
     #[error("a frame of {bytes} bytes is over the limit of {bytes_max}")]
     FrameTooLarge { bytes: usize, bytes_max: usize },
     #[error(transparent)]

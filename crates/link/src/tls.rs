@@ -18,7 +18,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use seamline_core::limits::{DEVICE_RECORD_BYTES_MAX, FRAME_BYTES_MAX};
-use seamline_core::{Format, Incarnation, Issuer, Negotiated, ServerId};
+use seamline_core::{Format, Incarnation, Issuer, Negotiated, ServerId, codec};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
@@ -29,7 +29,7 @@ use crate::{
     Activity, AddressBook, Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender,
     ServerIdentity,
 };
-use crate::{Token, certificate, countersignature};
+use crate::{Standing, Token, certificate, countersignature};
 
 /// The name of a format in the handshake (ALPN), which agrees one before any message is read.
 pub fn protocol(format: Format) -> Vec<u8> {
@@ -170,22 +170,27 @@ impl Dialer {
         Ok(self.shake(server, address, activity).await?.split(FRAME_BYTES_MAX))
     }
 
-    /// The same, which also says what other server has [countersigned](ServerIdentity::countersign), if one has.
+    /// The same, which also says what other server has [countersigned](ServerIdentity::countersign), or else [`LinkError::Alone`].
     pub async fn connect_countersigned<Sent, Received: DeserializeOwned>(
         &self,
         server: ServerId,
         address: &str,
         activity: &Activity,
-    ) -> Result<(Sender<Sent>, Receiver<Received>, Option<Issuer>), LinkError> {
+    ) -> Result<(Sender<Sent>, Receiver<Received>, Result<Issuer, LinkError>), LinkError> {
         let mut protocols = self.connector.config().alpn_protocols.clone();
         protocols.push(countersignature::REQUEST.into());
         let link = self.offering(protocols).shake(server, address, activity).await?;
         let challenge = link.challenge();
         let (sender, mut receiver) = link.split(FRAME_BYTES_MAX);
-        let Some(challenge) = challenge else { return Ok((sender, receiver, None)) };
-        let answer = receiver.receive_encoded().await?;
+        let unproven = || LinkError::Alone(Vec::new());
+        let Some(challenge) = challenge else { return Ok((sender, receiver, Err(unproven()))) };
         let root = self.credentials.as_ref().and_then(|own| PublicKey::of_certificate(&own.root));
-        let signer = root.and_then(|root| countersignature::signer(&answer, server, challenge, root));
+        let signer = match codec::decode(&receiver.receive_encoded().await?)? {
+            Standing::Countersigned(bytes) => root
+                .and_then(|root| countersignature::signer(&bytes, server, challenge, root))
+                .ok_or_else(unproven),
+            Standing::Alone(members) => Err(LinkError::Alone(members)),
+        };
         Ok((sender, receiver, signer))
     }
 

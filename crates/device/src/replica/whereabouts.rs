@@ -9,10 +9,11 @@
 
 use std::collections::BTreeMap;
 
-use seamline_core::{ServerId, Topology};
+use seamline_core::{Moment, ServerId, Topology};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use crate::ConnectionId;
 use crate::storage::{self, Storage, Table, WriteBatch};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -37,6 +38,16 @@ impl Whereabouts {
 }
 
 impl<S: Storage> Replica<S> {
+    /// Tries one of the members that a server has named in place of a countersignature. They are only hints.
+    pub fn follow_directions(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        members: &[(ServerId, String)],
+    ) {
+        self.uplink.follow_directions(now, &mut self.io, connection, members);
+    }
+
     /// Adds to the batch that stores a topology from the current server.
     pub(super) fn note_whereabouts(&self, topology: &Topology, batch: &mut WriteBatch) {
         let teller = self.uplink.peer();

@@ -43,11 +43,11 @@ impl Doubt {
         let is_excused = sender.format() < Format::V34 || receiver.incarnation() > Some(self.incarnation);
         match signer {
             _ if is_excused => Ok((sender, receiver)),
-            Some(signer) if signer.incarnation != self.incarnation => Err(LinkError::Untrusted(
+            Ok(signer) if signer.incarnation != self.incarnation => Err(LinkError::Untrusted(
                 "the cluster was restored from a backup, and that server is from before".into(),
             )),
-            Some(signer) if !self.distrust.covers(signer) => Ok((sender, receiver)),
-            _ => Err(LinkError::Alone),
+            Ok(signer) if self.distrust.covers(signer) => Err(LinkError::Alone(Vec::new())),
+            _ => signer.map(|_| (sender, receiver)),
         }
     }
 }

@@ -17,7 +17,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use seamline_core::{Identity, Moment, ServerId, Topology};
@@ -202,6 +202,29 @@ impl Dialer {
             self.ask_at = now + ATTEMPT_TIME;
         }
         silent
+    }
+
+    /// Calls one of the members that an attempt was told of, and that the device does not know. Only a server that it does know
+    /// can send it on, so there is no chain of calls.
+    pub fn follow_directions(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        members: &[(ServerId, String)],
+        outputs: &mut Vec<Output>,
+    ) {
+        let others = self.guides.iter().chain(&self.fallbacks).map(|(server, _)| *server);
+        let known = Vec::from_iter(self.hosts.iter().map(|host| host.server).chain(others));
+        if self
+            .attempts
+            .iter()
+            .any(|attempt| attempt.connection == connection && known.contains(&attempt.server))
+            && self.current.is_none()
+            && let Some(member) =
+                members.iter().filter(|(server, _)| !known.contains(server)).choose(&mut self.random)
+        {
+            self.attempt(member.clone(), now, ATTEMPT_TIME, outputs);
+        }
     }
 
     /// Gives an attempt that is getting somewhere more time.

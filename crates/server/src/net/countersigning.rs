@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use seamline_cluster::SessionId;
 use seamline_core::{Bytes, ServerId};
-use seamline_link::Challenge;
+use seamline_link::{Challenge, Standing};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
@@ -32,13 +32,13 @@ struct State {
 }
 
 impl Countersigning {
-    /// Asks until a peer answers. Returns none once no peer is heard.
+    /// Asks until a peer answers, or none is heard.
     pub async fn obtain(
         &self,
         session: SessionId,
         challenge: Challenge,
         links: &SharedPeerLinks,
-    ) -> Option<Bytes> {
+    ) -> Standing {
         let (reply, mut answer) = oneshot::channel();
         let mut only = {
             let mut state = self.lock();
@@ -49,11 +49,11 @@ impl Countersigning {
         loop {
             links.lock().send_to_each(only, &PeerMessage(Topic::Countersign(session.0, challenge)));
             let patience = if only.is_some() { PULSE_INTERVAL / 10 } else { PULSE_INTERVAL };
-            if let Ok(answer) = timeout(patience, &mut answer).await {
-                return answer.ok();
+            if let Ok(Ok(answer)) = timeout(patience, &mut answer).await {
+                return Standing::Countersigned(answer);
             }
             if self.lock().pulse_at.is_none_or(|at| at.elapsed() > PULSE_TIMEOUT / 2) {
-                return None;
+                return Standing::Alone(links.lock().addresses());
             }
             only = None;
         }
