@@ -40,11 +40,21 @@ async fn upload_late(
     first: u64,
     groups: Vec<Vec<Edit>>,
 ) -> Result<RawSession<ToServer>, String> {
+    upload_late_at(cluster, 1, raw, first, groups).await
+}
+
+async fn upload_late_at(
+    cluster: &Cluster,
+    server: u16,
+    raw: &RawDevice,
+    first: u64,
+    groups: Vec<Vec<Edit>>,
+) -> Result<RawSession<ToServer>, String> {
     let sequences = first..first + groups.len() as u64;
     let late = Hello { late_runs: vec![sequences.clone()], ..hello(vec![RUN]) };
     let upload = ToServer::Upload(Upload { run: RUN, first, groups });
     loop {
-        let (mut session, _) = raw.greeted_with(cluster, 1, &late).await;
+        let (mut session, _) = raw.greeted_with(cluster, server, &late).await;
         session.sender.send(&upload).await.unwrap();
         match session
             .answer(|it| matches!(it, ToDevice::Receipt(dot) if dot.sequence + 1 == sequences.end))
@@ -263,4 +273,70 @@ async fn a_seal_of_a_right_that_was_retired_before_the_backup_proves_nothing_aft
     let sale = vec![sale_of(&grant_of(&right), right.units.clone(), &[]), right.edit(north())];
     upload_late(&cluster, &raw, 2, vec![sale; 2]).await.unwrap();
     until_quarantined(&cluster, "raw", 1).await;
+}
+
+/// Sells 3,000 cups with no seal, of the 5,000 that a till may.
+async fn sell_unsealed(cluster: &Cluster, server: u16, raw: &RawDevice, number: u64) {
+    let sale = sale_of(&made_up(raw, "cup", number), 3000 * number..3000 * (number + 1), &[]);
+    upload_late_at(cluster, server, raw, number, vec![vec![sale]]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn neither_another_host_nor_a_restart_gives_a_till_a_second_allowance() {
+    let (mut cluster, mut office) = shop().await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    sell_unsealed(&cluster, 1, &raw, 1).await;
+    office.go_offline(&cluster).await;
+    office.go_online(&cluster, &[2]).await;
+    office.until_stock("north", "cup", json!({ "sold": 3000 })).await;
+    sell_unsealed(&cluster, 2, &raw, 2).await;
+    until_quarantined(&cluster, "raw", 1).await;
+
+    cluster.kill(1).await;
+    cluster.restart(1);
+    cluster.until_all_serve().await;
+    sell_unsealed(&cluster, 1, &raw, 3).await;
+    until_quarantined(&cluster, "raw", 2).await;
+    until_booked(&cluster, &mut office).await;
+    assert_stock(&mut office, "cup", json!({ "sold": 3000 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_till_that_uploads_to_every_host_at_once_takes_one_allowance_at_most() {
+    let (cluster, mut office) = shop().await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    let mut sessions = Vec::new();
+    for server in 1..=3 {
+        let late = Hello { late_runs: [1..4].into(), ..hello(vec![RUN]) };
+        sessions.push(raw.greeted_with(&cluster, server, &late).await.0);
+    }
+    for (session, first) in sessions.iter_mut().zip(1..) {
+        let sale = sale_of(&made_up(&raw, "cup", first), 3000 * first..3000 * (first + 1), &[]);
+        let upload = Upload { run: RUN, first, groups: vec![vec![sale]] };
+        session.sender.send(&ToServer::Upload(upload)).await.unwrap();
+    }
+    for (session, number) in sessions.iter_mut().zip(1..) {
+        if session.answer(|it| matches!(it, ToDevice::Receipt(_))).await.is_err() {
+            sell_unsealed(&cluster, number, &raw, number.into()).await;
+        }
+    }
+    until_booked(&cluster, &mut office).await;
+    let stock = office.ask(json!({ "op": "stock", "item": "cup" })).await;
+    assert!(stock["items"][0]["sold"].as_u64().unwrap() <= 5000, "{stock}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sale_with_no_seal_takes_no_seat_that_is_held_firmly_after_a_restore() {
+    let (mut cluster, mut office) = shop().await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    output_of(&mut cluster.command("release-frozen", "--cluster . --accept-selling-twice")).await;
+    office.hold("1A").await;
+    let sale = sale_of(&made_up(&raw, "arena", 1 << 60), 0..2, &["1A", "1B"]);
+    upload_late(&cluster, &raw, 1, vec![vec![sale]]).await.unwrap();
+    until_booked(&cluster, &mut office).await;
+    assert_stock(&mut office, "arena", json!({ "sold": 1, "free": 6 })).await;
+    office.sell("held", &[line("1A", 10)]).await;
 }

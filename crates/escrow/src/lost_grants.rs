@@ -11,7 +11,7 @@
 //! A refund can come before the word of its sale. A seam cannot tell that from a repeated refund of a grant that it has
 //! retired, so it keeps both. Such a row is no return: nothing reads it unless a sale on that grant is booked.
 
-use seamline_core::rights::{Grant, Loan, Return, Terms};
+use seamline_core::rights::{Allowance, Grant, Loan, Return, Terms};
 use seamline_core::{DeviceId, Scope, Units, codec};
 
 use super::{Booked, Draft};
@@ -105,7 +105,24 @@ impl Draft<'_> {
         kept
     }
 
-    /// At least those of an item's units that a till holds for a customer. Listing one as out twice would recall it.
+    /// Whether hosts that had not heard from each other have together taken more from a grant's device than its allowance.
+    /// An honest till offers each host the same groups in the same order, and so never brings that about.
+    pub(super) fn is_overdrawn(&self, grant: &Grant) -> bool {
+        self.cut.root_row(&Allowance::used_key(grant, self.cut.incarnation())).count > Allowance::WHOLE
+    }
+
+    /// Whether a word of a sale is unproven, and does not say so itself.
+    pub(super) fn is_unproven_by_note(&self, word: &Return) -> bool {
+        !word.sold.is_empty() && !word.closes && self.cut.row(&Allowance::unproven_key(&word.grant)).count > 0
+    }
+
+    /// The units that a word's sale may put on a second loan.
+    pub(super) fn units_open_to(&mut self, name: &str, word: &Return) -> Units {
+        let out = self.units_out(name);
+        if word.is_unproven() { &out - &self.maybe_held_firmly(name) } else { out }
+    }
+
+    /// At least those of an item's units that a till holds for a customer.
     fn maybe_held_firmly(&mut self, name: &str) -> Units {
         let Some(item) = self.item(name) else { return Units::default() };
         let kept = if item.seated {
@@ -141,11 +158,11 @@ impl Draft<'_> {
         let (sold, lacking) = &self.place_seats(name, &unbooked, &mut loan);
         let (taken, twice) = match unlent.map(|unlent| loan.units_at(&unlent)) {
             Some(unlent) if sold.is_subset(&unlent) => (sold.clone(), Units::default()),
-            Some(unlent) => (sold & &unlent, &(sold - &unlent) & &loan.units_at(&self.units_out(name))),
+            Some(unlent) => {
+                (sold & &unlent, &(sold - &unlent) & &loan.units_at(&self.units_open_to(name, word)))
+            }
             None => Default::default(),
         };
-        let twice =
-            if word.is_unproven() { &twice - &loan.units_at(&self.maybe_held_firmly(name)) } else { twice };
         let booked = &taken | &twice;
         if !booked.is_empty() {
             // A sale may be made up, and can split a set as finely as a return can.

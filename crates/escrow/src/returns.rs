@@ -99,7 +99,7 @@ impl Draft<'_> {
             if self.grant_bytes >= LARGE_LOAN_BYTES
                 && let Some(sale) = lone_sale_of_seats(key, &row)
             {
-                self.take_sales_after(key, sale.grant);
+                self.take_sales_after(key, sale);
             }
         }
     }
@@ -111,7 +111,7 @@ impl Draft<'_> {
 
     /// Books as one the next few sales of a grant whose seats are all in the map. A loan lists each seat that has moved,
     /// so reading it for each sale would take time in the square of their number. All other rows keep their own turns.
-    fn take_sales_after(&mut self, key: &str, grant: Grant) {
+    fn take_sales_after(&mut self, key: &str, Return { grant, closes, .. }: Return) {
         let Some(seating) = self.seating(&self.name_of(&grant)) else { return };
         let prefix = key.rfind('/').map_or(key, |slash| &key[..=slash]);
         let (mut seats, mut taken) = (BTreeMap::new(), Vec::new());
@@ -122,9 +122,8 @@ impl Draft<'_> {
             let Some((key, row)) = next.flatten() else { break };
             last.clone_from(&key);
             self.note_grant_read(codec::encoded_len(&row));
-            let Some(sale) = lone_sale_of_seats(&key, &row).filter(|sale| sale.grant == grant) else {
-                continue;
-            };
+            let is_alike = |sale: &Return| sale.grant == grant && sale.closes == closes;
+            let Some(sale) = lone_sale_of_seats(&key, &row).filter(is_alike) else { continue };
             let is_plain = |(unit, print)| !seats.contains_key(&unit) && seating.place(print).is_some();
             if seats.len() < SEATS_MAX && !self.is_removed(&key, &row) && sale.sold_seats().all(is_plain) {
                 seats.extend(sale.sold_seats());
@@ -134,7 +133,7 @@ impl Draft<'_> {
         if taken.is_empty() {
             return;
         }
-        let sale = Return::late_sale(grant, seats.keys().copied().collect());
+        let sale = Return { closes, ..Return::late_sale(grant, seats.keys().copied().collect()) };
         let sale = sale.of_seats(&Vec::from_iter(seats.into_values()));
         for (key, replaces) in taken {
             self.edit(self.scope(), key, Op::Remove { replaces });
@@ -159,6 +158,11 @@ impl Draft<'_> {
 
     /// Books a sale whose right may be lost, and then the refunds that have waited for it.
     fn take_word_of_sale(&mut self, word: &Return) {
+        if word.is_unproven() && self.is_overdrawn(&word.grant) {
+            let (holder, item, units) = (word.grant.holder, &word.grant.item, &word.sold);
+            tracing::error!(%holder, item, ?units, "alarm: an unproven sale is past its till's allowance, and is not booked");
+            return;
+        }
         // It goes through the item's unlent units, whether or not it takes any.
         let item = self.item(&self.name_of(&word.grant));
         self.bytes += item.map_or(0, |item| item.free.ranges().len() + item.frozen.ranges().len());
@@ -190,6 +194,9 @@ impl Draft<'_> {
     /// Frees the units that a return names and that are still out on its loan, and closes the loan if it says so.
     /// Returns the holder's home and the units, if it put any on sale.
     pub(super) fn take_return(&mut self, returned: &Return) -> Option<(Scope, Units)> {
+        if self.is_unproven_by_note(returned) {
+            return self.take_return(&Return { closes: true, ..returned.clone() });
+        }
         if let Some(keeper) = self.heir_of(&returned.grant) {
             self.put(keeper, returned.key(), Some(codec::encode(returned).into()));
             return None;

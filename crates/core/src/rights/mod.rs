@@ -31,6 +31,8 @@
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
 //! | `$sealed/<device>` | the holder | a server | a count, above zero once it has sold on a link that has [seals](SealedRight) |
+//! | `$allowance/<incarnation>/$right/<device>` | the root | a server | a count: the share of its [`Allowance`] that the device has used |
+//! | `$unproven/$right/<grant>` | the item | a server | a count, above zero if that right is from before a restore, and was sold from with no proof |
 //! | `$notice/<item> <scope>/<sequence>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
 //! | `$stocked/<device>/<request>`, `$stocked/key/<hash>` | the items | the seam | the [`StockOutcome`] of that request, or under that idempotency key |
 //! | `$relisted/<item>` | the root | the seam | true, once the item's keeper may have deleted it, and so must judge its creation |
@@ -41,6 +43,7 @@
 //! A site's [`Slice`] of one of the root's items counts here as an item of that site. And an item that a stock
 //! scope [keeps](Item::keeper) counts as an item of that scope.
 
+mod allowance;
 mod claim;
 mod ledger;
 mod pages;
@@ -53,6 +56,7 @@ mod stock;
 mod switch;
 mod top_up;
 
+pub use allowance::Allowance;
 pub use claim::{Claim, ClaimId, Refusal, Shortage, Want, is_settlement};
 pub use ledger::{
     CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, LOST_SEATS_PREFIX, Lent, Loan, OPEN_PREFIX, SeatMap,

@@ -10,13 +10,18 @@
 //!
 //! The allowance is for copies of a device, and for format 33, which has no seals. It gives a thief no more stock than one claim would.
 //! A device that has once sold on a link with seals is [noted](note_of_seals), and gets no stock that way again, whatever it speaks.
+//!
+//! A device has one [`Allowance`] in the whole cluster. Each charge goes into the lane ahead of its use. Hosts that have not
+//! heard from each other may together charge too much, and lenders then book no more of that device's unproven sales.
 
 use std::collections::BTreeMap;
 
 use seamline_cluster::Current;
 use seamline_core::limits::SEATS_MAX;
-use seamline_core::rights::{Grant, Right, SealedRight, SeatPrint, ShownSeals};
-use seamline_core::{DeviceId, Dot, Edit, Group, Identity, Op, Permit, Units, WriterId, codec, fail_point};
+use seamline_core::rights::{Allowance, Grant, Right, SealedRight, SeatPrint, ShownSeals};
+use seamline_core::{
+    DeviceId, Dot, Edit, Format, Group, Identity, Op, Permit, Scope, Units, WriterId, codec, fail_point,
+};
 use seamline_store::Absence;
 use seamline_store::disk::Result as DiskResult;
 
@@ -26,10 +31,25 @@ use crate::access::Entitlement;
 /// The allowance of a role that may hold any number of units: the largest seat map.
 const UNLIMITED_ROLES_UNITS: u64 = SEATS_MAX as u64;
 
-/// How much each device has used at this server, since it started, of rights that the server lacks and no seal shows to be lost.
-/// That may come to as much as the device's role lets it hold, which is about what its outbox can have sold.
+/// The share of its [`Allowance`] that each device had used at this server's last charge, which the cut may not show yet.
+/// An allowance is as much as the device's role lets it hold, which is about what its outbox can have sold.
+///
+/// A cluster of format 33 has no row for the count, so there this is all that a host knows.
 #[derive(Default)]
-pub(super) struct Allowances(BTreeMap<DeviceId, u64>);
+pub(super) struct Allowances(BTreeMap<DeviceId, i64>);
+
+/// The edits that record what one group has been charged.
+#[derive(Default)]
+pub(super) struct Charges(Vec<Edit>);
+
+impl Charges {
+    /// The group that must go before the one that was charged. It is merged once, however many hosts take that one.
+    pub fn take_note(&mut self, &Group { dot, home, .. }: &Group) -> Option<Group> {
+        let edits = Some(std::mem::take(&mut self.0)).filter(|edits| !edits.is_empty())?;
+        let writer = dot.writer.derive("charges", &codec::encode(&(dot.sequence, &edits)));
+        Some(Group { dot: Dot { writer, sequence: 1 }, home, edits })
+    }
+}
 
 /// What one session has to show for its rights.
 pub(super) struct Claimant<'a> {
@@ -40,6 +60,7 @@ pub(super) struct Claimant<'a> {
     pub may_have_lost_cut: bool,
     /// None if the group goes into quarantine anyway.
     pub allowances: Option<&'a mut Allowances>,
+    pub charges: Charges,
 }
 
 /// Takes the seals off an uploaded group, and remembers the true ones.
@@ -136,12 +157,15 @@ impl Claimant<'_> {
         let permit = current.topology.permit(self.identity);
         let allowance = permit.permissions.units_max;
         let is_allowed = if takes_stock {
-            self.pay(units.len(), allowance)
+            self.pay(&grant, units.len(), allowance, current)?
         } else {
             // Such a use only takes room in its right's rows, as a role with no limit can with true rights.
             (allowance.is_none() && permit.may_sell(grant.scope, &grant.item))
-                || self.pay(units.ranges().len() as u64, allowance)
+                || self.pay(&grant, units.ranges().len() as u64, allowance, current)?
         };
+        if is_allowed && takes_stock && is_from_before {
+            self.note(grant.lender, Allowance::unproven_key(&grant), 1, current);
+        }
         Ok(is_allowed.then_some(if may_be_lost { Absence::Unproven } else { Absence::Retired }))
     }
 
@@ -182,11 +206,32 @@ impl Claimant<'_> {
             && current.topology.permit(self.identity).may_sell(grant.scope, &grant.item)
     }
 
-    fn pay(&mut self, cost: u64, allowance: Option<u64>) -> bool {
-        let Some(Allowances(used)) = &mut self.allowances else { return false };
-        let used = used.entry(self.identity.device).or_default();
-        let fits = used.saturating_add(cost) <= allowance.unwrap_or(UNLIMITED_ROLES_UNITS);
-        *used += if fits { cost } else { 0 };
-        fits
+    /// Charges the device's allowance, if it has so much left.
+    fn pay(
+        &mut self,
+        grant: &Grant,
+        cost: u64,
+        allowance: Option<u64>,
+        current: &Current,
+    ) -> DiskResult<bool> {
+        let share = Allowance::share(cost, allowance.unwrap_or(UNLIMITED_ROLES_UNITS));
+        let (Some(Allowances(charged)), Some(share)) = (&mut self.allowances, share) else {
+            return Ok(false);
+        };
+        let (root, key) = (current.topology.root, Allowance::used_key(grant, current.topology.incarnation));
+        let charged = charged.entry(self.identity.device).or_default();
+        let used = current.state.row(root, &key)?.count.max(*charged).saturating_add(share);
+        if used > Allowance::WHOLE {
+            return Ok(false);
+        }
+        *charged = used;
+        self.note(root, key, share, current);
+        Ok(true)
+    }
+
+    fn note(&mut self, scope: Scope, key: String, amount: i64, current: &Current) {
+        if current.format() >= Format::V34 {
+            self.charges.0.push(Edit { scope, key, op: Op::Add(amount) });
+        }
     }
 }
