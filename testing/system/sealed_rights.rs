@@ -307,7 +307,7 @@ async fn a_till_that_uploads_to_every_host_at_once_takes_one_allowance_at_most()
     let raw = RawDevice::join_as(&cluster, north(), "till").await;
     let mut sessions = Vec::new();
     for server in 1..=3 {
-        let late = Hello { late_runs: [1..4].into(), ..hello(vec![RUN]) };
+        let late = Hello { late_runs: std::iter::once(1..4).collect(), ..hello(vec![RUN]) };
         sessions.push(raw.greeted_with(&cluster, server, &late).await.0);
     }
     for (session, first) in sessions.iter_mut().zip(1..) {
@@ -338,5 +338,21 @@ async fn a_sale_with_no_seal_takes_no_seat_that_is_held_firmly_after_a_restore()
     upload_late(&cluster, &raw, 1, vec![vec![sale]]).await.unwrap();
     until_booked(&cluster, &mut office).await;
     assert_stock(&mut office, "arena", json!({ "sold": 1, "free": 6 })).await;
+    office.sync().await;
+    office.go_offline(&cluster).await;
     office.sell("held", &[line("1A", 10)]).await;
+}
+
+/// The sale may be an honest old till's.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_seat_that_was_sold_with_no_seal_stays_off_sale_when_its_firm_holder_gives_it_up() {
+    let (cluster, mut office) = shop().await;
+    office.hold("1A").await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    let sale = sale_of(&made_up(&raw, "arena", 1), 0..1, &["1A"]);
+    upload_late(&cluster, &raw, 1, vec![vec![sale]]).await.unwrap();
+    until_booked(&cluster, &mut office).await;
+    office.ask(json!({ "op": "hand_back", "item": "arena" })).await;
+    office.until_stock("north", "arena", json!({ "held": 0 })).await;
+    assert_stock(&mut office, "arena", json!({ "sold": 1, "free": 7 })).await;
 }

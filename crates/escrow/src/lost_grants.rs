@@ -4,7 +4,8 @@
 //! the lender word. The units then go on a closed loan, as after a [restore](super::frozen). One that has been lent again
 //! is on both loans, which raises the alarm and recalls it.
 //!
-//! A sale that no seal proves may be made up, so it takes no unit that may be held firmly.
+//! A sale that no seal proves may be made up. It is booked all the same, within its till's [`Allowance`]. No recall touches a
+//! firm hold, so that stays with its till.
 //!
 //! A site may have lost the deal too. So it passes on to the item's keeper what it does not have, and refunds likewise.
 //!
@@ -116,25 +117,6 @@ impl Draft<'_> {
         !word.sold.is_empty() && !word.closes && self.cut.row(&Allowance::unproven_key(&word.grant)).count > 0
     }
 
-    /// The units that a word's sale may put on a second loan.
-    pub(super) fn units_open_to(&mut self, name: &str, word: &Return) -> Units {
-        let out = self.units_out(name);
-        if word.is_unproven() { &out - &self.maybe_held_firmly(name) } else { out }
-    }
-
-    /// At least those of an item's units that a till holds for a customer.
-    fn maybe_held_firmly(&mut self, name: &str) -> Units {
-        let Some(item) = self.item(name) else { return Units::default() };
-        let kept = if item.seated {
-            &(&item.open.seats - &item.idle.seats) - &item.recalled.seats
-        } else if item.open.count > item.idle.count + item.recalled.count {
-            Units::from(0..item.next_unit)
-        } else {
-            Units::default()
-        };
-        &kept | &item.deal.away()
-    }
-
     pub(super) fn take_sale_on_lost_grant(&mut self, word @ Return { grant, .. }: &Return) {
         let name = &self.name_of(grant);
         let unlent = self.item(name).map(|item| &item.free | &item.frozen);
@@ -158,9 +140,7 @@ impl Draft<'_> {
         let (sold, lacking) = &self.place_seats(name, &unbooked, &mut loan);
         let (taken, twice) = match unlent.map(|unlent| loan.units_at(&unlent)) {
             Some(unlent) if sold.is_subset(&unlent) => (sold.clone(), Units::default()),
-            Some(unlent) => {
-                (sold & &unlent, &(sold - &unlent) & &loan.units_at(&self.units_open_to(name, word)))
-            }
+            Some(unlent) => (sold & &unlent, &(sold - &unlent) & &loan.units_at(&self.units_out(name))),
             None => Default::default(),
         };
         let booked = &taken | &twice;
