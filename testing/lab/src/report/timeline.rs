@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use super::arrivals::Arrival;
 use super::{Arrivals, Report, Run};
+use crate::world::Kind;
 
 pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     let seconds = run.duration_s().ceil() as usize;
@@ -28,6 +29,14 @@ pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
         format!("{second} s: {wait}, {} leads, {} moves", leads[second], moves[second])
     };
     report.note("by_second", (0..seconds).map(describe).collect::<Vec<_>>());
+
+    let sales = || run.actions().map(|(_, action)| action).filter(|action| action.kind == Kind::Sale);
+    let confirmed = sales().filter(|sale| sale.confirmed_s.is_finite());
+    report.note("sales_offered_by_second", count(sales().map(|sale| sale.scheduled_s).collect()));
+    report.note(
+        "sales_received_by_second",
+        count(confirmed.map(|sale| sale.confirmation_received_s).collect()),
+    );
 }
 
 /// The sale at the 99th percentile of those that were tapped in one second.
