@@ -24,7 +24,7 @@ The first design was: no true seal, quarantine; an unsealed right of format 33 f
 | A right delivered by a lost cut, and a power cut | The seal is written before its cut, so the cut's own sync saves it. |
 | A salvage | It numbers the groups again, so a seal cannot be filed under its sale's number. A sweep notes the last group beside each dead right's seal, and distrusts a number from before a salvage. |
 | Slices and forced seams | Nothing: the seal is made where the cut is sent, and not by a seam. |
-| A shut-out server | "Name the server in each seal" is worth nothing with a shared key, since the forger names another. And it would quarantine honest sales just when they matter, since a lost cut's server is dead, and is then shut out. So that rule was dropped. **Whoever has both a server's key and an enrolled device can forge seals.** Ending that takes signatures by each server's own key, with its certificate kept beside each seal. That was not built. |
+| A shut-out server | "Name the server in each seal" is worth nothing with a shared key, since the forger names another. And it would quarantine honest sales just when they matter, since a lost cut's server is dead, and is then shut out. So that rule was dropped. **Whoever has both a server's key and an enrolled device can forge seals.** Ending that takes signatures by each server's own key, with its certificate kept beside each seal. That was built later: see [signed seals](signed-seals.md). |
 
 ## Other options
 

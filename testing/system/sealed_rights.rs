@@ -1,5 +1,7 @@
 //! A sale on a right that the servers lack is booked if a seal proves it. Without one, it takes no more than a claim could.
 
+mod forged_seals;
+
 use seamline_core::protocol::{Goodbye, Hello, ShapeId, ToDevice, ToServer, Upload, Watched};
 use seamline_core::rights::{Claim, ClaimId, Grant, Return, Right, SealedRight, SeatPrint, Want};
 use seamline_core::{Edit, HolderId, Incarnation, LifeId, Op, Shape, Units};
@@ -78,8 +80,8 @@ async fn claim(cluster: &Cluster, raw: &RawDevice, item: &str, want: Want) -> Se
     let is_answer = |it: &ToDevice| matches!(it, ToDevice::Seals(_) | ToDevice::Refused(_));
     let seal = in_time("a seal", async {
         loop {
-            if let ToDevice::Seals(seals) = session.ask(claims.clone(), is_answer).await {
-                return seals[0];
+            if let ToDevice::Seals(seal) = session.ask(claims.clone(), is_answer).await {
+                return Some(seal);
             }
         }
     })

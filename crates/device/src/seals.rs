@@ -8,7 +8,7 @@
 
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{Seal, SealedRight, ShownSeals};
-use seamline_core::{DeviceId, Edit, Op, codec};
+use seamline_core::{Bytes, DeviceId, Distrust, Edit, Op, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
@@ -32,8 +32,10 @@ struct Stored {
 /// What the device has yet to do about its seals.
 #[derive(Default)]
 pub(crate) struct Seals {
-    /// Those for the message that comes next.
-    announced: Vec<Seal>,
+    /// The one for the message that comes next.
+    announced: Option<Seal>,
+    /// The last that a server has sent. Each connection's first seal brings its own.
+    commission: Bytes,
     looks_due: usize,
 }
 
@@ -41,8 +43,14 @@ fn key_of(right_key: &str) -> Vec<u8> {
     [&Table::Seals.key(), right_key.as_bytes()].concat()
 }
 
-pub(crate) fn has_seal(storage: &dyn Storage, right_key: &str) -> Result<bool, StorageError> {
-    Ok(storage.get(&key_of(right_key))?.is_some())
+/// Whether a right has a seal that servers would believe.
+pub(crate) fn has_seal(
+    storage: &dyn Storage,
+    right_key: &str,
+    distrust: &Distrust,
+) -> Result<bool, StorageError> {
+    let stored: Option<Stored> = storage::load(storage, &key_of(right_key))?;
+    Ok(stored.is_some_and(|stored| stored.right.is_believed(distrust)))
 }
 
 /// Adds to a group that is being uploaded the seals that its connection lacks. Returns their size.
@@ -72,32 +80,31 @@ pub(crate) fn show(
 impl Seals {
     /// The batch that stores the seals which a server's message brings or completes, if there are any.
     pub fn take(&mut self, message: &ToDevice, device: DeviceId) -> Option<WriteBatch> {
-        let announced = std::mem::take(&mut self.announced);
-        let with_seals = |rights: Vec<SealedRight>| {
-            rights.into_iter().zip(&announced).map(|(right, &seal)| SealedRight { seal, ..right }).collect()
-        };
-        let rights: Vec<_> = match message {
-            ToDevice::Seals(seals) => {
-                self.announced.clone_from(seals);
-                return None;
+        if let ToDevice::Seals(seal) = message {
+            if !seal.commission.is_empty() {
+                self.commission = seal.commission.clone();
             }
+            self.announced = Some(Seal { commission: self.commission.clone(), ..*seal });
+            return None;
+        }
+        let seal = self.announced.take()?;
+        let mut rights = match message {
             ToDevice::SealedRights(rights) => rights.clone(),
-            _ if announced.is_empty() => return None,
             ToDevice::Cut(cut) => {
                 let rows = cut.shapes.iter().flat_map(|(_, rows)| rows);
-                with_seals(SealedRight::among(rows, device, cut.bookmark.position))
+                SealedRight::among(rows, device, cut.bookmark.position)
             }
-            ToDevice::Stage(stage) => {
-                with_seals(SealedRight::among(stage.rows.iter(), device, stage.progress.latest))
-            }
+            ToDevice::Stage(stage) => SealedRight::among(stage.rows.iter(), device, stage.progress.latest),
             _ => return None,
         };
+        SealedRight::plant(&mut rights, device)?;
         self.looks_due += LOOKS_PER_SEAL * rights.len();
         let mut batch = WriteBatch::default();
         for right in rights {
+            let right = SealedRight { seal: Some(seal.clone()), ..right };
             batch.put(key_of(&right.key), &Stored { right, last_group: None });
         }
-        (!batch.changes.is_empty()).then_some(batch)
+        Some(batch)
     }
 
     pub fn is_sweep_due(&self) -> bool {

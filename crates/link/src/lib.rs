@@ -25,6 +25,7 @@ mod frame;
 mod notary;
 mod proxy;
 mod race;
+mod seals;
 mod signature;
 #[cfg(test)]
 mod tests;

@@ -70,7 +70,7 @@ pub use right::{
     Return, Right, SeatPrint, Spend, TRUSTED_PREFIX,
 };
 pub use scatter::Scatter;
-pub use seal::{Seal, SealedRight, ShownSeals};
+pub use seal::{Seal, SealedRight, SealedRoot, ShownSeals, TreeHash};
 pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
 pub use stock::{StockChange, StockError, StockOutcome, StockRequest, Supply};
 pub use switch::{CATALOG_PREFIX, Switch, catalog_prefix_of};

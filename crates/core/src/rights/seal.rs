@@ -1,30 +1,52 @@
 //! Seals, by which a right proves itself to a cluster that has lost it.
 //!
 //! A restore or a lost cut takes rights away that tills have sold from. Those sales must be booked, and a sale on a right
-//! that a thief has made up must not. So a server sends a MAC with each right, under a key that outlives a restore. The
-//! device keeps that for as long as it keeps any use of the right, and shows it with the groups that it offers after such a loss.
+//! that a thief has made up must not. So a server signs the rights that it sends. The device keeps that seal for as long as it
+//! keeps any use of the right, and shows it with the groups that it offers after such a loss.
+//!
+//! Each server signs with a key of its own, and its seals count for nothing once it is [shut out](crate::Distrust). One
+//! signature covers all the rights of a message, as the root of a Merkle tree, so that stocking up costs no more than a claim.
 //!
 //! A seal names the cut that delivered its right. Without that, a thief could claim and hand back units for days, and then
 //! call all those true grants lost.
 
 use std::collections::VecDeque;
 
-use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
-use sha2::Sha256;
+use sha2::{Digest, Sha256};
 
 use super::{Right, SeatPrint};
 use crate::protocol::KeyedRow;
-use crate::{DeviceId, Edit, FingerprintKey, Op, Position, Row, Scope, Units, codec};
+use crate::{Bytes, DeviceId, Distrust, Edit, Issuer, Op, Position, Row, Scope, Units, codec};
 
 /// The key of the edits that carry seals, after a group's own. A server takes them off, and they are never merged.
 const SHOWN_KEY: &str = "$seal";
 /// How many seals a connection remembers, so that a large right's need not come with each of its sales.
 const REMEMBERED_MAX: usize = 32;
 
-/// The MAC of a [`SealedRight`].
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal(pub [u8; 16]);
+/// A node of the tree over one message's rights.
+pub type TreeHash = [u8; 24];
+
+/// One server's word for some [`SealedRight`]s.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The server's key.
+    pub issuer: Issuer,
+    /// The authority's word for that key. A server sends it with a connection's first seal, and leaves it empty in the rest.
+    pub commission: Bytes,
+    /// What the key has signed.
+    pub root: SealedRoot,
+}
+
+/// The root of a tree of rights. Protocol code holds no key: whoever ends a device's connection signs each seal that goes
+/// out, and drops each false one that comes in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SealedRoot {
+    /// The root itself, on its way to be signed.
+    Unsigned(TreeHash),
+    /// Its signature. The rights give the root.
+    Signed([[u8; 32]; 2]),
+}
 
 /// All that a server must know of a right to book a sale on it, with the seal that vouches for that.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,8 +59,10 @@ pub struct SealedRight {
     pub seats: Vec<SeatPrint>,
     /// A cut that had the right.
     pub cut: Position,
-    /// The MAC of those four, and of the holder's device.
-    pub seal: Seal,
+    /// The siblings on the way from the hash of those four, and of the holder's device, up to the root that was signed.
+    pub path: Vec<TreeHash>,
+    /// None until the device has put the two together.
+    pub seal: Option<Seal>,
 }
 
 /// The seals that were last shown on one connection. Both ends keep this list, and the server's has all of the device's.
@@ -51,30 +75,48 @@ impl SealedRight {
         let right: Right = codec::decode(row.value()?).ok()?;
         let seats = right.seats.iter().map(|(label, _)| SeatPrint::of(label)).collect();
         let is_its_own = right.device == device && !right.units.is_empty();
-        is_its_own.then(|| Self { key: key.into(), units: right.units, seats, cut, seal: Seal::default() })
+        is_its_own.then(|| Self {
+            key: key.into(),
+            units: right.units,
+            seats,
+            cut,
+            path: Vec::new(),
+            seal: None,
+        })
     }
 
-    /// The same for each of the device's unused rights among the rows of a cut or a stage. Those come with seals, in this order.
+    /// The same for each of the device's unused rights among the rows of a cut or a stage. One seal covers those, in this order.
     pub fn among<'a>(rows: impl Iterator<Item = &'a KeyedRow>, device: DeviceId, cut: Position) -> Vec<Self> {
         let unused = rows.filter(|keyed| keyed.0.starts_with(super::RIGHT_PREFIX) && keyed.1.usage.is_none());
         unused.filter_map(|keyed| Self::of_row(&keyed.0, &keyed.1, device, cut)).collect()
     }
 
-    /// The same right with its true seal.
-    #[must_use]
-    pub fn sealed(self, device: DeviceId, key: FingerprintKey) -> Self {
-        let mac = self.mac(device, key).finalize().into_bytes();
-        Self { seal: Seal(std::array::from_fn(|index| mac[index])), ..self }
+    /// Gives each of a message's rights its path, and returns their root, unless there are none.
+    pub fn plant(rights: &mut [Self], device: DeviceId) -> Option<TreeHash> {
+        let mut level = Vec::from_iter(rights.iter().map(|right| right.leaf(device)));
+        let mut height = 0;
+        while level.len() > 1 {
+            for (index, right) in rights.iter_mut().enumerate() {
+                right.path.extend(level.get((index >> height) ^ 1));
+            }
+            level = level.chunks(2).filter_map(|pair| pair.iter().copied().reduce(parent)).collect();
+            height += 1;
+        }
+        level.pop()
     }
 
-    /// Whether a server has sealed just this, for this device.
-    pub fn is_true(&self, device: DeviceId, key: FingerprintKey) -> bool {
-        self.mac(device, key).verify_truncated_left(&self.seal.0).is_ok()
+    /// The root that its seal must have signed, if it is this device's.
+    pub fn root(&self, device: DeviceId) -> TreeHash {
+        self.path.iter().copied().fold(self.leaf(device), parent)
     }
 
-    fn mac(&self, device: DeviceId, key: FingerprintKey) -> Hmac<Sha256> {
-        let mac = Hmac::<Sha256>::new_from_slice(&key.0).expect("HMAC takes a key of any length");
-        mac.chain_update(codec::encode(&("right", device, &self.key, &self.units, &self.seats, self.cut)))
+    fn leaf(&self, device: DeviceId) -> TreeHash {
+        tree_hash(&("right", device, &self.key, &self.units, &self.seats, self.cut))
+    }
+
+    /// Whether it has a seal, of a server that is not shut out.
+    pub fn is_believed(&self, distrust: &Distrust) -> bool {
+        self.seal.as_ref().is_some_and(|seal| !distrust.covers(seal.issuer))
     }
 
     /// The prints of those of some units that are its seats, in order.
@@ -89,6 +131,11 @@ impl SealedRight {
         Edit { scope: home, key: SHOWN_KEY.into(), op }
     }
 
+    /// Whether an uploaded group comes with any seal.
+    pub fn is_any_in(edits: &[Edit]) -> bool {
+        edits.last().is_some_and(|edit| edit.key == SHOWN_KEY)
+    }
+
     /// Leaves an uploaded group with its own edits, and returns the seals that came with it, in order.
     pub fn take_from(edits: &mut Vec<Edit>) -> Vec<Self> {
         let own = edits.len() - edits.iter().rev().take_while(|edit| edit.key == SHOWN_KEY).count();
@@ -98,6 +145,16 @@ impl SealedRight {
         };
         edits.drain(own..).filter_map(decode).collect()
     }
+}
+
+/// The children are sorted, so a path need not say on which side each sibling is.
+fn parent(child: TreeHash, sibling: TreeHash) -> TreeHash {
+    tree_hash(&("node", child.min(sibling), child.max(sibling)))
+}
+
+fn tree_hash(node: &impl Serialize) -> TreeHash {
+    let digest = Sha256::digest(codec::encode(node));
+    std::array::from_fn(|index| digest[index])
 }
 
 impl<T> Default for ShownSeals<T> {
@@ -117,6 +174,11 @@ impl<T> ShownSeals<T> {
         self.0.drain(..self.0.len().saturating_sub(REMEMBERED_MAX));
     }
 
+    /// Forgets those that no longer count.
+    pub fn retain(&mut self, counts: impl Fn(&T) -> bool) {
+        self.0.retain(|(_, seal)| counts(seal));
+    }
+
     /// Notes that a seal has been shown.
     pub fn add(&mut self, key: String, seal: T) {
         self.0.push_back((key, seal));
@@ -128,17 +190,30 @@ mod tests {
     use super::*;
     use crate::{LaneId, ServerId};
 
-    #[test]
-    fn a_seal_is_true_of_nothing_but_what_was_sealed() {
-        let (device, key) = (DeviceId(1), FingerprintKey([7; 16]));
+    const DEVICE: DeviceId = DeviceId(1);
+
+    fn right(number: usize) -> SealedRight {
         let cut = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number: 9 };
-        let seats = vec![SeatPrint::of("1A")];
-        let right =
-            SealedRight { key: "$right/a".into(), units: (0..1).into(), seats, cut, seal: Seal::default() };
-        let right = right.sealed(device, key);
-        assert!(right.is_true(device, key));
-        assert!(!right.is_true(DeviceId(2), key));
-        assert!(!right.is_true(device, FingerprintKey([8; 16])));
+        let (key, seats) = (format!("$right/{number}"), vec![SeatPrint::of("1A")]);
+        SealedRight { key, units: (0..1).into(), seats, cut, path: Vec::new(), seal: None }
+    }
+
+    #[test]
+    fn every_right_of_a_message_leads_to_its_root() {
+        for count in 0..20 {
+            let mut rights = Vec::from_iter((0..count).map(right));
+            let root = SealedRight::plant(&mut rights, DEVICE);
+            assert_eq!(root.is_some(), count > 0);
+            assert!(rights.iter().all(|right| Some(right.root(DEVICE)) == root), "{count} rights");
+        }
+    }
+
+    #[test]
+    fn nothing_but_what_was_sealed_leads_to_the_root() {
+        let mut rights = [0, 1, 2].map(right);
+        let root = SealedRight::plant(&mut rights, DEVICE).unwrap();
+        let [right @ SealedRight { cut, .. }, ..] = rights;
+        assert_ne!(right.root(DeviceId(2)), root);
         for changed in [
             SealedRight { key: "$right/b".into(), ..right.clone() },
             SealedRight { units: (0..2).into(), ..right.clone() },
@@ -146,7 +221,7 @@ mod tests {
             SealedRight { seats: Vec::new(), ..right.clone() },
             SealedRight { cut: Position { number: 10, ..cut }, ..right.clone() },
         ] {
-            assert!(!changed.is_true(device, key), "{changed:?}");
+            assert_ne!(changed.root(DEVICE), root, "{changed:?}");
         }
     }
 }

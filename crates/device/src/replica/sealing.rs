@@ -1,6 +1,7 @@
 //! Storing, asking for and sweeping the device's [seals](crate::seals).
 //!
-//! A right that came on a link of format 33 has no seal. So after a session's first cut the device asks for those that it lacks.
+//! A right that came on a link of format 33 has no seal, and the seal of a server that has been shut out is as good as none.
+//! So after a session's first cut the device asks for those that it lacks.
 
 use seamline_core::limits::SEALS_ASKED_MAX;
 use seamline_core::protocol::{ToDevice, ToServer};
@@ -27,7 +28,7 @@ impl<S: Storage> Replica<S> {
         for key in self.wallet.right_keys().filter(|key| key.as_str() > after) {
             if lacking.len() == SEALS_ASKED_MAX {
                 break;
-            } else if !seals::has_seal(self.io.storage(), key)? {
+            } else if !seals::has_seal(self.io.storage(), key, &self.topology.distrust)? {
                 lacking.push(key.clone());
             }
         }

@@ -1,13 +1,17 @@
 //! Which seals a device keeps, and when it shows them.
 
 use seamline_core::protocol::{Cut, KeyedRow, ToDevice, ToServer};
-use seamline_core::rights::{Claim, ClaimId, Right, Seal, SealedRight};
-use seamline_core::{DeviceId, Dot, codec};
+use seamline_core::rights::{Claim, ClaimId, Right, Seal, SealedRight, SealedRoot};
+use seamline_core::{Bytes, DeviceId, Dot, Incarnation, Issuer, ServerId, codec};
 use seamline_device::Want;
 
 use crate::bench::*;
 
-const SEAL: Seal = Seal([7; 16]);
+const SEAL: Seal = Seal {
+    issuer: Issuer { server: ServerId(9), incarnation: Incarnation::FIRST },
+    commission: Bytes::from_static(b"commission"),
+    root: SealedRoot::Signed([[7; 32]; 2]),
+};
 
 /// A right to some caps, which the device may keep.
 fn right_to(bench: &mut Bench, number: u64, count: u64) -> Right {
@@ -29,7 +33,11 @@ fn cut(bench: &mut Bench, number: u64, marks: Option<Dot>, row: KeyedRow) {
 /// Grants caps with a seal, in the cut with this number.
 fn grant(bench: &mut Bench, number: u64, count: u64) -> Right {
     let right = right_to(bench, number, count);
-    bench.receive(ToDevice::Seals(vec![SEAL]));
+    bench.receive(ToDevice::Seals(if number == 1 {
+        SEAL
+    } else {
+        Seal { commission: Bytes::new(), ..SEAL }
+    }));
     cut(bench, number, None, register(&right.grant.right_key(), codec::encode(&right)));
     right
 }
@@ -42,7 +50,7 @@ fn take_uploads(bench: &mut Bench) -> (Option<Dot>, Vec<Vec<String>>) {
         let Some(&(dot, _)) = uploads.last() else { return (last, keys) };
         for (_, mut edits) in uploads {
             let shown = SealedRight::take_from(&mut edits);
-            assert!(shown.iter().all(|right| right.seal == SEAL));
+            assert!(shown.iter().all(|right| right.seal == Some(SEAL)));
             keys.push(shown.into_iter().map(|right| right.key).collect());
         }
         last = Some(dot);
@@ -92,17 +100,26 @@ fn a_device_asks_for_the_seals_of_rights_that_came_without() {
         let sealed = |key: &String| {
             let right = rights.iter().find(|right| right.grant.right_key() == *key).unwrap();
             let row = &register(key, codec::encode(right)).1;
-            SealedRight {
-                seal: SEAL,
-                ..SealedRight::of_row(key, row, DeviceId(7), bookmark().position).unwrap()
-            }
+            SealedRight::of_row(key, row, DeviceId(7), bookmark().position).unwrap()
         };
+        bench.receive(ToDevice::Seals(SEAL));
         bench.receive(ToDevice::SealedRights(keys.iter().map(sealed).collect()));
     }
     bench.cut_power();
     bench.connect();
     assert!(!bench.sent.iter().any(|it| matches!(it, ToServer::AskForSeals(_))));
     assert_eq!(stored_seals(&bench), rights.len());
+}
+
+#[test]
+fn a_device_that_hears_of_a_shut_out_has_that_servers_seals_made_again() {
+    let mut bench = Bench::online();
+    let key = grant(&mut bench, 1, 2).grant.right_key();
+    let mut topology = setup(7, 0, None, bench.now).topology;
+    topology.version += 1;
+    std::sync::Arc::make_mut(&mut topology.distrust).add(SEAL.issuer);
+    bench.receive(ToDevice::Topology(topology));
+    assert!(bench.sent.contains(&ToServer::AskForSeals(vec![key])));
 }
 
 /// Sells a right of one unit, and has a cut cover that.

@@ -22,7 +22,7 @@
 
 use seamline_core::rights::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return, Right};
 use seamline_core::{
-    Dot, Edit, FingerprintKey, Group, Incarnation, Op, Row, Scope, Units, Usage, WriterId, codec, fail_point,
+    Dot, Edit, Group, Incarnation, Op, Row, Scope, Units, Usage, WriterId, codec, fail_point,
 };
 
 use super::{State, StoredRow, late, layout};
@@ -111,11 +111,6 @@ pub enum Absence {
 }
 
 impl State {
-    /// The secret of the cluster's servers, which also seals rights.
-    pub fn fingerprint_key(&self) -> FingerprintKey {
-        self.fingerprint_key
-    }
-
     /// The same as [`Self::after_word_of_absent_rights`], for a group that an operator has accepted. Its rights count as lost
     /// if it is late, or if it `is_salvaged`, since its device may then have forgotten its last cut.
     pub fn after_word_of_lost_grants(&self, group: Group, is_salvaged: bool) -> Result<Vec<Group>> {

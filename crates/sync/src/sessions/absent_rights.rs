@@ -63,24 +63,6 @@ pub(super) struct Claimant<'a> {
     pub charges: Charges,
 }
 
-/// Takes the seals off an uploaded group, and remembers the true ones.
-pub(super) fn take_seals(
-    edits: &mut Vec<Edit>,
-    device: DeviceId,
-    seals: &mut ShownSeals<SealedRight>,
-    current: &Current,
-) {
-    let shown = SealedRight::take_from(edits);
-    if !shown.is_empty() {
-        seals.forget_oldest();
-    }
-    for right in shown {
-        if right.is_true(device, current.state.fingerprint_key()) {
-            seals.add(right.key.clone(), right);
-        }
-    }
-}
-
 /// The group that notes a device as one that has seals, unless its home knows that. It goes with a sale that is on time, so
 /// whatever loses a later right of the device's and spares this note has spared all the earlier ones too.
 pub(super) fn note_of_seals(identity: &Identity, current: &Current) -> DiskResult<Option<Group>> {

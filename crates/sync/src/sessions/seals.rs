@@ -1,9 +1,9 @@
-//! Sealing the rights that a device is sent, on a link whose format has [seals](SealedRight).
+//! Sealing the rights that a device is sent, and taking the seals that it shows, on a link whose format has [seals](SealedRight).
 
 use seamline_cluster::{Current, SessionId};
 use seamline_core::protocol::{KeyedRow, ToDevice};
-use seamline_core::rights::{Right, SealedRight};
-use seamline_core::{DeviceId, Identity, Position};
+use seamline_core::rights::{Right, Seal, SealedRight, SealedRoot, ShownSeals};
+use seamline_core::{Bytes, DeviceId, Edit, Identity, Issuer, Position};
 use seamline_store::disk::Result;
 
 use super::Sessions;
@@ -14,10 +14,24 @@ pub(crate) fn seals_for<'a>(
     (device, cut): (DeviceId, Position),
     current: &Current,
 ) -> Option<ToDevice> {
-    let rights = SealedRight::among(rows, device, cut).into_iter();
-    let seals =
-        Vec::from_iter(rights.map(|right| right.sealed(device, current.state.fingerprint_key()).seal));
-    (!seals.is_empty()).then_some(ToDevice::Seals(seals))
+    seal_for(SealedRight::among(rows, device, cut), device, current)
+}
+
+fn seal_for(mut rights: Vec<SealedRight>, device: DeviceId, current: &Current) -> Option<ToDevice> {
+    let root = SealedRoot::Unsigned(SealedRight::plant(&mut rights, device)?);
+    let issuer = Issuer { server: current.me, incarnation: current.topology.incarnation };
+    Some(ToDevice::Seals(Seal { issuer, commission: Bytes::new(), root }))
+}
+
+/// Takes the seals off an uploaded group, and remembers those that count. The connection has dropped any false signature.
+pub(super) fn take_seals(edits: &mut Vec<Edit>, seals: &mut ShownSeals<SealedRight>, current: &Current) {
+    let shown = SealedRight::take_from(edits);
+    if !shown.is_empty() {
+        seals.forget_oldest();
+    }
+    shown.into_iter().for_each(|right| seals.add(right.key.clone(), right));
+    // A server may have been shut out since its seal was shown.
+    seals.retain(|right| right.is_believed(&current.topology.distrust));
 }
 
 impl Sessions {
@@ -27,8 +41,10 @@ impl Sessions {
         let (own, mut sealed) = (Right::prefix_of_device(*device), Vec::new());
         for key in keys.iter().filter(|key| key.starts_with(&own)) {
             let row = state.row(*home, key)?;
-            let right = state.position().and_then(|cut| SealedRight::of_row(key, &row, *device, cut));
-            sealed.extend(right.map(|right| right.sealed(*device, state.fingerprint_key())));
+            sealed.extend(state.position().and_then(|cut| SealedRight::of_row(key, &row, *device, cut)));
+        }
+        if let Some(seal) = seal_for(sealed.clone(), *device, current) {
+            self.outbox.tell_device(id, seal);
         }
         self.outbox.tell_device(id, ToDevice::SealedRights(sealed));
         Ok(())
