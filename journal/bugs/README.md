@@ -117,7 +117,7 @@
 - [keyed-3: one claim has a server read all the rights that its device has made up](keyed-3-claim-reads-made-up-rights.md)
 - [keys-1: a gateway that was rolled back in place charged twice under one key](keys-1-gateway-rolled-back-in-place.md)
 - [keys-2: a gateway misses a key that no server in reach has](keys-2-answer-on-no-server-in-reach.md)
-- [keys-3: one removed server's key gives a device false receipts and rights (partly fixed)](keys-3-one-stolen-key-poses-as-a-server.md)
+- [keys-3: one removed server's key gives a device false receipts and rights](keys-3-one-stolen-key-poses-as-a-server.md)
 - [keys-4: a lost revocation went unnoticed once the cluster had changed as often again](keys-4-lost-orders-outrun.md)
 - [keys-5: a restore dropped the orders that were waiting to be repeated](keys-5-restore-ignores-lost-orders.md)
 - [keys-6: a discard was repeated while its quarantine could not be seen](keys-6-discard-repeated-unseen.md)
@@ -178,8 +178,10 @@
 - [ops-12: `vouch` took a directory that its server had left](ops-12-vouch-for-a-directory-that-was-left.md)
 - [ops-13: `discard` gave up an offline till's sales with no flag](ops-13-discard-strands-an-outbox.md)
 - [ops-14: a true vouch was refused for a copy that had been repaired](ops-14-true-vouch-refused-after-a-copy.md)
+- [ops-30: `release-frozen` put a seat on sale whose sale waited in quarantine](ops-30-release-beside-the-quarantine.md)
 - [orders-1: a release of units that their till has handed back raises a false `DoubleSpend`](orders-1-release-and-hand-back.md)
 - [orders-2: a lost revocation went unnoticed if its device had been reinstated before](orders-2-revoked-again.md)
+- [orders-3: a reinstatement lifted a revocation that it had not seen](orders-3-crossed-revocations.md)
 - [pages-1: a stock report sends all its keys again with every page](pages-1-keys-sent-with-every-page.md)
 - [party-1: every party's claim named all that its till held (partly fixed)](party-1-claims-too-large.md)
 - [party-2: one claim for parties could hold up a server for a third of a second](party-2-claim-holds-up-a-server.md)

@@ -20,6 +20,7 @@
 - [Takings and tap to gate, with no trusted clock](console-charts.md)
 - [The console asks, and keeps no books](console.md)
 - [Auditing while nobody looks](continuous-audit.md)
+- [A second server countersigns each device's connection](countersigned-connections.md)
 - [Roles that create and cannot erase](create-only-roles.md)
 - [A bad bit in every log](damaged-logs.md)
 - [Dealing the root's stock out to sites](dealing-stock.md)
@@ -57,6 +58,7 @@
 - [Levels: one rule shares stock among tills and sites](levels.md)
 - [Secondary indexes](local-indexes.md)
 - [What a `member` may do to the books](members-and-the-books.md)
+- [One allowance for each device](one-allowance.md)
 - [One audit, and few ways to start a cluster](one-audit.md)
 - [One beat, and no waiting for far batches](one-beat.md)
 - [One floor, by a majority of all members](one-floor.md)
@@ -83,6 +85,7 @@
 - [Shelves, and figures that refusing cannot improve](shelves-and-due-customers.md)
 - [Shortest first, by the pressure on live work](shortest-first.md)
 - [A revocation needs no seam](signed-revocations.md)
+- [Seals that their server signs](signed-seals.md)
 - [Signed tickets, places and takings](signed-tickets.md)
 - [The simulator: how it knows what a view shows, and what it found](simulator.md)
 - [A decision's size follows what it changes](size-of-a-decision.md)
@@ -103,5 +106,6 @@
 - [Upgrades: a cluster has a format, and its handshakes spread it](upgrades.md)
 - [Vouching for a disk](vouching.md)
 - [Waking only for what a customer waits for](waking.md)
+- [What a vouch can check](what-a-vouch-can-check.md)
 - [What servers refuse, and why no honest device meets it](what-servers-refuse.md)
 - [Noticing a backup that is put back in place](witness-marker.md)
