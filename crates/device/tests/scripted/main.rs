@@ -11,6 +11,7 @@ mod index;
 mod lost_cuts;
 mod model;
 mod pending;
+mod pending_backlogs;
 mod restore;
 mod rights;
 mod salvage;

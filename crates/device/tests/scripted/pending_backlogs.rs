@@ -1,0 +1,114 @@
+//! Several pending sales of one till, which compete for the same units.
+
+use seamline_core::protocol::ToDevice;
+use seamline_core::rights::{Claim, Right};
+use seamline_device::*;
+
+use crate::bench::*;
+
+/// Defers a sale of one unit of each item.
+fn defer(bench: &mut Bench, key: &str, items: &[&str]) {
+    let needs = items.iter().map(|item| Need::count(home(), *item, 1)).collect();
+    let pending = Pending { key: key.into(), needs, intent: "".into() };
+    bench.replica.defer(bench.now, pending, |_| Ok::<_, Error>(())).unwrap();
+    bench.poll();
+}
+
+fn refuse(bench: &mut Bench, claim: &Claim, reason: Refusal) {
+    bench.receive(ToDevice::Refused(vec![(claim.id, reason)]));
+}
+
+/// Each sale that has its answer, and whether it is confirmed.
+fn settle_all(bench: &mut Bench) -> Vec<(String, bool)> {
+    let mut settled = Vec::new();
+    while bench.replica.can_settle() {
+        let committed = bench
+            .replica
+            .settle(bench.now, |_, pending, answer| Ok::<_, Error>((pending.key.clone(), answer.is_ok())));
+        settled.push(committed.unwrap().value);
+    }
+    bench.poll();
+    settled
+}
+
+fn cover_uploads(bench: &mut Bench) {
+    if let Some((mark, _)) = bench.uploads().pop() {
+        bench.receive(ToDevice::Receipt(mark));
+        bench.cut(&[mark], Vec::new());
+    }
+}
+
+#[test]
+fn a_sale_is_not_declined_for_a_unit_that_a_later_sale_of_its_till_then_lets_go() {
+    let mut bench = Bench::online();
+    bench.go_offline();
+    defer(&mut bench, "first", &["cap"]);
+    defer(&mut bench, "second", &["cap", "mug"]);
+    bench.connect();
+    let [first_cap, second_cap, mug] = bench.claims().try_into().unwrap();
+    bench.grant(&second_cap, 0..1);
+    refuse(&mut bench, &first_cap, Refusal::NoneNow);
+    refuse(&mut bench, &mug, Refusal::SoldOut);
+    assert_eq!(settle_all(&mut bench), [("second".into(), false)]);
+
+    cover_uploads(&mut bench);
+    bench.idle_ms(500);
+    let again = bench.claim();
+    bench.grant(&again, 0..1);
+    assert_eq!(settle_all(&mut bench), [("first".into(), true)]);
+}
+
+#[test]
+fn a_sale_is_declined_only_once_its_tills_hand_back_has_arrived() {
+    for restarts in [false, true] {
+        let mut bench = Bench::online();
+        let right = bench.stock_up("cap", 0..5);
+        bench.deliver(&Right { recalled: true, ..right });
+        bench.go_offline();
+        defer(&mut bench, "sale", &["cap"]);
+        if restarts {
+            bench.restart();
+        }
+        bench.connect();
+        let refuse_once = |bench: &mut Bench| {
+            let claim = bench.claim();
+            refuse(bench, &claim, Refusal::NoneNow);
+            bench.idle_ms(500);
+            bench.replica.can_settle()
+        };
+        assert!(!refuse_once(&mut bench), "five caps are still in the outbox");
+        cover_uploads(&mut bench);
+        assert!(refuse_once(&mut bench) || refuse_once(&mut bench));
+    }
+}
+
+#[test]
+fn of_two_sales_that_each_get_what_the_other_lacks_one_is_confirmed() {
+    let mut bench = Bench::online();
+    bench.go_offline();
+    defer(&mut bench, "first", &["cap", "mug"]);
+    defer(&mut bench, "second", &["mug", "cap"]);
+    bench.connect();
+    let mut settled = Vec::new();
+    for _ in 0..300 {
+        let mut claims = bench.claims();
+        claims.sort_by_key(|claim| claim.id != claim.basket);
+        let mut out = Vec::from_iter(bench.replica.holdings().into_iter().map(|held| held.item));
+        let mut refused = Vec::new();
+        for claim in claims {
+            if !settled.is_empty() {
+                refused.push((claim.id, Refusal::SoldOut));
+            } else if out.contains(&claim.item) {
+                refused.push((claim.id, Refusal::NoneNow));
+            } else {
+                bench.grant(&claim, 0..1);
+                out.push(claim.item);
+            }
+        }
+        bench.receive(ToDevice::Refused(refused));
+        settled.extend(settle_all(&mut bench).into_iter().map(|(_, is_confirmed)| is_confirmed));
+        cover_uploads(&mut bench);
+        bench.idle_ms(100);
+    }
+    assert_eq!(settled, [true, false]);
+}
