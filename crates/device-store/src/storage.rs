@@ -11,6 +11,9 @@ use serde::Serialize;
 /// An ordered map of bytes that survives a restart.
 ///
 /// A crash may undo writes that were not yet synced, but only whole ones, and only from the newest back.
+///
+/// A batch is first *appended*, and later *published*. Reads see only published batches. A replica publishes a batch when
+/// a sync has covered it, so what it reads here is what no crash can undo.
 pub trait Storage {
     /// The value under a key.
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError>;
@@ -18,8 +21,18 @@ pub trait Storage {
     /// The first `limit` records in a range, in key order.
     fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Record>, StorageError>;
 
-    /// Makes all of a batch's changes, or fails and makes none. It need not wait for the disk.
-    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError>;
+    /// Takes all of a batch's changes for the next sync, or fails and takes none. It need not wait for the disk.
+    fn append(&mut self, batch: &WriteBatch) -> Result<(), StorageError>;
+
+    /// Lets reads see the oldest `count` unpublished batches, or all if there are fewer.
+    fn publish(&mut self, count: usize);
+
+    /// Appends a batch, and publishes at once all that has been appended.
+    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
+        self.append(batch)?;
+        self.publish(usize::MAX);
+        Ok(())
+    }
 
     /// How much more its disk can take, if that is known.
     fn room_bytes(&self) -> Option<u64> {

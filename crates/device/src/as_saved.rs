@@ -77,13 +77,15 @@ impl<S: Storage> Storage for AsSaved<S> {
     }
 
     /// What is no group's shows at once, such as the forgetting of a memo.
-    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
+    fn append(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
         self.storage.write(batch)?;
         for (key, _) in &batch.changes {
             self.earlier.remove(key);
         }
         Ok(())
     }
+
+    fn publish(&mut self, _: usize) {}
 }
 
 fn is_read_by_apps(key: &[u8]) -> bool {

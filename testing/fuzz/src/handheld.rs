@@ -5,7 +5,7 @@ use std::time::Duration;
 use seamline_core::Format;
 use seamline_core::Moment;
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_device::{
+use seamline_device::{MemoryStorage, 
     BasketId, ConnectionId, Error, Need, Output, Read, Replica, SeatMap, Setup, Shape, Signal, Spend,
     StockChange, Supply, Witness,
 };
@@ -14,7 +14,7 @@ use crate::cluster::{home, identity, root, topology};
 use crate::memory::{Memory, Rows};
 
 pub struct Handheld {
-    replica: Replica<Memory<Rows>>,
+    replica: Replica<MemoryStorage<Memory<Rows>>>,
     connection: Option<ConnectionId>,
     has_reserved: bool,
     pub witness: Option<Witness>,
@@ -34,7 +34,7 @@ impl Handheld {
             unix_time: Duration::ZERO,
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
         };
-        let mut replica = Replica::open(now, storage, setup)?;
+        let mut replica = Replica::open(now, MemoryStorage::new(storage.contents(), storage), setup)?;
         replica.watch(Shape::new(home(), ""), Duration::ZERO)?;
         replica.commit(now, |transaction| {
             transaction.put(home(), "register", "value")?;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use atomic_refcell::AtomicRefCell;
-use seamline_device::{Record, Storage, StorageError, WriteBatch};
+use seamline_device::{Backing, StorageError, WriteBatch};
 use seamline_store::disk::{Changes, Disk, Files, Result, Snapshot, Store, Visit};
 
 pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -97,17 +97,8 @@ impl Store for Memory<Rows> {
     }
 }
 
-impl Storage for Memory<Rows> {
-    fn get(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>> {
-        Ok(self.0.borrow().get(key).cloned())
-    }
-
-    fn scan(&self, keys: Range<&[u8]>, limit: usize) -> StorageResult<Vec<Record>> {
-        let rows = self.0.borrow();
-        Ok(between(&rows, keys).take(limit).map(|(key, value)| (key.clone(), value.clone())).collect())
-    }
-
-    fn write(&mut self, batch: &WriteBatch) -> StorageResult<()> {
+impl Backing for Memory<Rows> {
+    fn append(&mut self, batch: &WriteBatch) -> StorageResult<()> {
         apply(&mut self.0.borrow_mut(), batch.changes.clone());
         Ok(())
     }

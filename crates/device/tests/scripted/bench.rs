@@ -37,22 +37,18 @@ pub struct Platter {
 #[derive(Clone, Default)]
 pub struct Disk(pub Rc<RefCell<Platter>>);
 
-impl Storage for Disk {
+impl Disk {
+    pub fn open(&self) -> MemoryStorage<Self> {
+        MemoryStorage::new(self.0.borrow().written.clone(), self.clone())
+    }
+}
+
+impl Backing for Disk {
     fn room_bytes(&self) -> Option<u64> {
         self.0.borrow().room_bytes
     }
 
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.0.borrow().written.get(key).cloned())
-    }
-
-    fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Record>, StorageError> {
-        let platter = self.0.borrow();
-        let records = platter.written.range(keys.start.to_vec()..keys.end.to_vec()).take(limit);
-        Ok(records.map(|(key, value)| (key.clone(), value.clone())).collect())
-    }
-
-    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
+    fn append(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
         let mut platter = self.0.borrow_mut();
         if platter.is_full {
             return Err(StorageError::Full);
@@ -69,7 +65,7 @@ impl Storage for Disk {
 }
 
 pub struct Bench {
-    pub replica: Replica<Disk>,
+    pub replica: Replica<MemoryStorage<Disk>>,
     pub disk: Disk,
     pub now: Moment,
     /// Every attempt to connect so far, and those of them that have been closed.
@@ -153,7 +149,7 @@ impl Bench {
     pub fn new() -> Self {
         let (disk, now) = (Disk::default(), Moment::default());
         let mut bench = Self {
-            replica: Replica::open(now, disk.clone(), setup(7, 0, None, now)).unwrap(),
+            replica: Replica::open(now, disk.open(), setup(7, 0, None, now)).unwrap(),
             disk,
             now,
             dialled: Vec::new(),
@@ -184,7 +180,7 @@ impl Bench {
     pub fn restart(&mut self) {
         self.runs += 1;
         let setup = setup(7, self.runs, self.disk.0.borrow().witness, self.now);
-        self.replica = Replica::open(self.now, self.disk.clone(), setup).unwrap();
+        self.replica = Replica::open(self.now, self.disk.open(), setup).unwrap();
         (self.dialled, self.closed, self.sent, self.held_sync) = Default::default();
         self.poll();
     }

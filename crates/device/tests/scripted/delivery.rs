@@ -180,7 +180,7 @@ fn van() -> Bench {
     let (mut bench, mut setup) = (Bench::new(), setup(7, 1, None, Default::default()));
     setup.identity.role = "van".parse().unwrap();
     bench.disk = Disk::default();
-    bench.replica = Replica::open(bench.now, bench.disk.clone(), setup).unwrap();
+    bench.replica = Replica::open(bench.now, bench.disk.open(), setup).unwrap();
     bench.dialled.clear();
     bench.poll();
     bench.connect();

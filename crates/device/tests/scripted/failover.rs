@@ -176,7 +176,8 @@ fn devices_gather_at_one_host_and_spread_over_the_others_when_it_fails() {
     let mut counts = BTreeMap::<_, u32>::new();
     for device in 0..900 {
         let now = Moment::default();
-        let mut replica = Replica::open(now, Disk::default(), setup(device, device, None, now)).unwrap();
+        let mut replica =
+            Replica::open(now, Disk::default().open(), setup(device, device, None, now)).unwrap();
         replica.poll(now);
         replica.synced(now, Ok(()));
         for attempt in 0..2 {

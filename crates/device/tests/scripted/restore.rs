@@ -101,7 +101,7 @@ fn an_outbox_whose_numbers_would_overflow_is_damaged() {
     let key = |number: u64| [&b"j"[..], &number.to_be_bytes()].concat();
     let group = bench.disk.0.borrow_mut().written.remove(&key(1)).unwrap();
     bench.disk.0.borrow_mut().written.insert(key(u64::MAX - 2), group);
-    let opened = Replica::open(bench.now, bench.disk.clone(), setup(7, 1, None, bench.now));
+    let opened = Replica::open(bench.now, bench.disk.open(), setup(7, 1, None, bench.now));
     assert!(opened.is_err_and(|error| error.to_string().contains("impossible number")));
 }
 

@@ -1,13 +1,13 @@
 //! An ordered map that a crash takes back to any write since its last sync.
 //!
-//! That is the contract of both a server's [`Store`] and a device's [`Storage`], so one map stands for both.
+//! That is the contract of both a server's [`Store`] and a device's [`Backing`], so one map stands for both.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Bound, Range};
+use std::ops::Bound;
 use std::rc::Rc;
 
-use seamline_device::{Record, Storage, StorageError, WriteBatch};
+use seamline_device::{Backing, MemoryStorage, StorageError, WriteBatch};
 use seamline_store::disk::{self, DiskError, Snapshot, Store, Visit};
 
 use crate::dice::Dice;
@@ -97,6 +97,8 @@ impl Map {
 /// A process's handle on a map, which outlives the process.
 pub(crate) struct OpenMap(pub Rc<RefCell<Map>>);
 
+pub(crate) type DeviceStorage = MemoryStorage<OpenMap>;
+
 impl Snapshot for Map {
     fn get(&self, key: &[u8]) -> disk::Result<Option<Vec<u8>>> {
         Ok(self.records.get(key).cloned())
@@ -139,18 +141,16 @@ impl Store for OpenMap {
     }
 }
 
-impl Storage for OpenMap {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.0.borrow().records.get(key).cloned())
+impl OpenMap {
+    /// Reads a device's disk, for a new run.
+    pub fn into_storage(self) -> DeviceStorage {
+        let records = self.0.borrow().records.clone();
+        MemoryStorage::new(records, self)
     }
+}
 
-    fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Record>, StorageError> {
-        let map = self.0.borrow();
-        let records = map.range(keys.start, keys.end).take(limit);
-        Ok(records.map(|(key, value)| (key.clone(), value.clone())).collect())
-    }
-
-    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
+impl Backing for OpenMap {
+    fn append(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
         let mut map = self.0.borrow_mut();
         if map.is_full {
             return Err(StorageError::Full);

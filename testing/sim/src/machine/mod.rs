@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub(crate) use clock::Clock;
 pub(crate) use folder::{Folder, OpenFolder};
-pub(crate) use map::{Map, OpenMap};
+pub(crate) use map::{DeviceStorage, Map, OpenMap};
 
 use crate::dice::Dice;
 

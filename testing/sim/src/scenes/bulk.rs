@@ -9,7 +9,7 @@ use seamline_device::{Error, Replica};
 
 use super::leads::gather;
 use super::{machine, ms, one_site, stage};
-use crate::machine::OpenMap;
+use crate::machine::DeviceStorage;
 use crate::plan::scope;
 use crate::steps::FOR_GOOD;
 use crate::violation::{Rule, Verdict};
@@ -53,7 +53,7 @@ impl Site {
         let crowd = gates.end..gates.end + crowd;
         let mut world = stage(one_site(3, crowd.end), 0)?;
         for gate in gates.clone() {
-            let watch = |replica: &mut Replica<OpenMap>| {
+            let watch = |replica: &mut Replica<DeviceStorage>| {
                 replica.watch(Shape::new(scope("north"), "gate/"), Duration::ZERO).map(drop)
             };
             world.with_app(gate, |app| Ok(watch(&mut app.run.replica)))?.expect("a gate may watch its list");

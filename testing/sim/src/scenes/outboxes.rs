@@ -2,7 +2,7 @@
 //! restore. Each of their groups must arrive, and once.
 
 use seamline_core::{Dot, ServerId};
-use seamline_device::{Error, Record, Storage, salvage_records};
+use seamline_device::{Backing, Error, Record, salvage_records};
 use seamline_server::{DeviceAnswer, DeviceCall, Order, Overview, Progress, Ruling};
 
 use super::{catch_moment, ids, ms, one_site, put, server_of, stage};
@@ -96,7 +96,7 @@ fn salvage(world: &mut World, mut records: Vec<Record>, lost: &str) -> Verdict {
     world.stop_device(TILL, ms(1));
     let memory = &mut world.handhelds[TILL].memory;
     memory.wipe();
-    OpenMap(memory.disk.clone()).write(&batch).expect("the disk has room");
+    OpenMap(memory.disk.clone()).append(&batch).expect("the disk has room");
     memory.disk.borrow_mut().sync();
     world.run_for(ms(20))
 }

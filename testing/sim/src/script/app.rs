@@ -12,7 +12,7 @@ use seamline_device::{
 
 use super::transcript::{Transcript, describe_units};
 use super::{Result, parse_name};
-use crate::machine::OpenMap;
+use crate::machine::DeviceStorage;
 
 /// How long a customer waits for rights.
 const CUSTOMER_WAIT: Duration = Duration::from_secs(4);
@@ -39,7 +39,7 @@ pub(super) struct Waits {
 
 pub(super) struct App<'a> {
     pub now: Moment,
-    pub replica: &'a mut Replica<OpenMap>,
+    pub replica: &'a mut Replica<DeviceStorage>,
     pub waits: &'a mut Waits,
     pub sales: &'a mut Sales,
     pub transcript: &'a mut Transcript,

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_core::{Format, Identity, Moment, ServerId};
-use seamline_device::{Output, Replica, Setup, Storage, Witness, salvage_records};
+use seamline_device::{Backing, Output, Replica, Setup, Witness, salvage_records};
 use seamline_server::SessionId;
 
 use super::Result;
@@ -13,7 +13,7 @@ use super::app::{App, Sales, Waits};
 use super::network::{Arrival, Network, Node, Wire};
 use super::transcript::{Transcript, describe_to_server};
 use crate::dice::Dice;
-use crate::machine::{Map, OpenMap};
+use crate::machine::{DeviceStorage, Map, OpenMap};
 
 /// Of the record that names a device's last cut.
 pub(super) const LAST_CUT_KEY: &[u8] = b"h";
@@ -22,7 +22,7 @@ pub(super) struct Handheld {
     pub identity: Identity,
     /// The servers that its network can reach.
     pub route: Vec<ServerId>,
-    pub replica: Option<Replica<OpenMap>>,
+    pub replica: Option<Replica<DeviceStorage>>,
     pub waits: Waits,
     pub wake_at: Option<Moment>,
     disk: Rc<RefCell<Map>>,
@@ -57,7 +57,7 @@ impl Handheld {
             unix_time: Duration::ZERO,
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
         };
-        let replica = Replica::open(network.now, OpenMap(self.disk.clone()), setup)?;
+        let replica = Replica::open(network.now, OpenMap(self.disk.clone()).into_storage(), setup)?;
         transcript.name(replica.writer(), &self.identity.name, self.starts);
         transcript.name(replica.holder(), &self.identity.name, self.starts);
         if replica.status(network.now).restored {
@@ -106,7 +106,7 @@ impl Handheld {
         records.retain(|key, _| !lost.contains(&&key[..]));
         // A simulated device has no credentials, but a salvage insists on them.
         records.insert(b"a".to_vec(), Vec::new());
-        OpenMap(self.disk.clone()).write(&salvage_records(records.into_iter().collect())?)?;
+        OpenMap(self.disk.clone()).append(&salvage_records(records.into_iter().collect())?)?;
         self.disk.borrow_mut().sync();
         Ok(())
     }

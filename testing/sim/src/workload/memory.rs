@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use seamline_core::{Dot, WriterId};
-use seamline_device::{Storage, salvage_records};
+use seamline_device::{Backing, salvage_records};
 
 use crate::dice::Dice;
 use crate::machine::{Map, OpenMap};
@@ -81,7 +81,7 @@ impl Memory {
         let batch = salvage_records(records.into_iter().collect()).expect("the records are sound");
         self.was_restored = true;
         self.replace(Backup { disk: Map::default(), known: self.known.clone(), saved: self.saved.clone() });
-        OpenMap(self.disk.clone()).write(&batch).expect("the disk has room");
+        OpenMap(self.disk.clone()).append(&batch).expect("the disk has room");
         self.disk.borrow_mut().sync();
     }
 

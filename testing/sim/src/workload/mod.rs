@@ -20,7 +20,7 @@ use seamline_device::{
 
 use crate::coverage::Coverage;
 use crate::dice::Dice;
-use crate::machine::OpenMap;
+use crate::machine::DeviceStorage;
 use crate::oracle::{Bucket, Call, Effect, Oracle, Past, Reading, Rows, with_prefix};
 use crate::violation::{Rule, Verdict};
 
@@ -59,7 +59,7 @@ impl Action {
 
 /// One run of the app: all that a crash takes with it.
 pub(crate) struct Run {
-    pub replica: Replica<OpenMap>,
+    pub replica: Replica<DeviceStorage>,
     unsaved: VecDeque<(GroupNumber, Dot)>,
     /// With the needs to sell, or with none if the units are only to be held.
     baskets: BTreeMap<BasketId, Option<(Vec<Need>, Call)>>,
@@ -103,7 +103,7 @@ pub(crate) struct App<'a> {
 }
 
 impl Run {
-    pub fn new(replica: Replica<OpenMap>) -> Self {
+    pub fn new(replica: Replica<DeviceStorage>) -> Self {
         let (unsaved, baskets, requests, checked_writes, failed_requests) = Default::default();
         Self {
             replica,

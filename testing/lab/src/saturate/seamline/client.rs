@@ -14,17 +14,17 @@ use futures::future::BoxFuture;
 use seamline_core::Format;
 use seamline_core::Moment;
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_device::{BasketId, ConnectionId, Event, Output, Replica, Setup, Signal, Token};
+use seamline_device::{BasketId, ConnectionId, Event, MemoryStorage, Output, Replica, Setup, Signal, Token};
 use seamline_link::{DeviceKey, Dialer, LinkError, Receiver, Sender, enrol};
 use tokio::time::Instant;
 
-use super::memory::Memory;
 use crate::clock::wake_at;
 
 type Halves = (Sender<ToServer>, Receiver<ToDevice>);
 
 pub struct Client {
-    pub replica: Replica<Memory>,
+    /// In memory, so that the fleet's disks are not what gets measured.
+    pub replica: Replica<MemoryStorage>,
     /// Running totals, for whoever takes them.
     pub claims: u64,
     pub reconnections: u64,
@@ -48,7 +48,7 @@ impl Client {
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
         };
         Ok(Self {
-            replica: Replica::open(Moment::default(), Memory::default(), setup)?,
+            replica: Replica::open(Moment::default(), MemoryStorage::default(), setup)?,
             claims: 0,
             reconnections: 0,
             dialer: Dialer::new(&enrolled.credentials, None)?,

@@ -3,7 +3,6 @@
 mod client;
 mod crowd;
 mod gate;
-mod memory;
 mod servers;
 mod shift;
 mod till;
