@@ -11,6 +11,7 @@ mod commands;
 mod console;
 mod console_trade;
 mod crowded_rows;
+mod dark_gates;
 mod dealing;
 mod delivery;
 mod device_limits;

@@ -39,6 +39,9 @@ pub enum Op {
     SetOffline {
         offline: bool,
     },
+    Revoke {
+        code: String,
+    },
     Spend(Spend),
     Abandon {
         sale: Option<SaleName>,

@@ -86,6 +86,7 @@ pub fn status(status: &Status) -> Value {
         "unreceived_groups": status.unreceived_groups,
         "pending": status.pending,
         "last_error": status.last_error,
+        "neighbours": status.neighbours,
     })
 }
 
@@ -193,10 +194,15 @@ pub fn pass(Pass { line, place, item, seat, days, .. }: Pass) -> Value {
     json!({ "line": line, "place": place, "item": item, "seat": seat, "days": days })
 }
 
-pub fn scanned(Scanned { sale, verdict, places, on_trust, group: dot }: Scanned, id: &Name) -> Value {
+pub fn scanned(
+    Scanned { sale, verdict, places, on_trust, hinted_by, entered, group: dot }: Scanned,
+    id: &Name,
+) -> Value {
+    let entered = entered
+        .map(|it| json!({ "scan": it.scan, "gate": it.gate, "gate_tag": it.gate_tag, "at_ms": it.clock_ms }));
     json!({
         "verdict": verdict, "sale": sale, "places": places, "count": places.len(), "on_trust": on_trust,
-        "group": group(dot), "scan": id,
+        "group": group(dot), "scan": id, "hinted_by": list(hinted_by, |it| it.to_string().into()), "entered": entered,
     })
 }
 
@@ -206,10 +212,10 @@ pub fn ticket(ticket: Ticket) -> Value {
         let shown = json!({ "line": line.id, "item": item, "count": count, "seats": seats, "admits": admits, "places": line.places });
         merged(shown, ending(line))
     };
-    let scan = |Scan { id, verdict, repeats, flagged, places, trust, unbacked, .. }: &Scan| {
+    let scan = |Scan { id, verdict, repeats, flagged, places, trust, unbacked, hinted_by, .. }: &Scan| {
         json!({
             "scan": id, "verdict": verdict, "flagged": flagged, "places": places, "on_trust": trust.is_some(),
-            "unbacked": unbacked, "repeats": repeats,
+            "unbacked": unbacked, "repeats": repeats, "hinted_by": list(hinted_by, |it| it.to_string().into()),
         })
     };
     json!({

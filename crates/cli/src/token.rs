@@ -1,5 +1,6 @@
 //! `seamline token`: prints one-time tokens, one a line. It needs no running server.
 
+mod ids;
 mod names;
 
 use std::io::{self, Write};
@@ -48,6 +49,7 @@ pub fn run(&Arguments { ref cluster, home, ref name, count, role, days }: &Argum
         |(name, device)| authority.token_for(&topology, Identity { device, name, home, role }, expires);
     let tokens = names.iter().cloned().zip(devices).map(sign).collect::<Result<Vec<_>, _>>()?;
     cluster.note_names(home, &names)?;
+    cluster.note_ids(tokens.iter().map(|token| token.identity()))?;
     for token in tokens {
         writeln!(output, "{token}")?;
     }

@@ -8,6 +8,7 @@ use crate::limits::{
     CLAIMS_MAX, KEY_BYTES_MAX, LOST_EDITIONS_MAX, LOST_SCOPES_MAX, READ_TARGETS_MAX, RUNS_MAX,
     SEALS_ASKED_MAX, SHAPES_MAX, SHAPES_NESTED_MAX, UPLOAD_WINDOW_GROUPS,
 };
+use crate::nearby::{ADDRESSES_MAX, CHECK_IN_REVOCATIONS_MAX};
 use crate::protocol::{Bookmark, Hello, Read, ToServer};
 
 /// A message with too much of something.
@@ -57,6 +58,10 @@ impl ToServer {
             Self::Lost(lost) => {
                 at_most(LOST_EDITIONS_MAX, "lost editions", lost.editions.len())?;
                 at_most(LOST_SCOPES_MAX, "lost scopes", lost.scopes.len())
+            }
+            Self::CheckIn(check_in) => {
+                at_most(ADDRESSES_MAX, "addresses of a device", check_in.addresses.len())?;
+                at_most(CHECK_IN_REVOCATIONS_MAX, "revocations in a message", check_in.revocations.len())
             }
             // A seam answers a stock request that is too large.
             Self::Stock(_)

@@ -32,15 +32,17 @@ impl RawDevice {
 }
 
 /// Joins a cluster with the token, the first time. After that it needs neither the token nor a network.
-#[uniffi::export(async_runtime = "tokio")]
+#[uniffi::export(async_runtime = "tokio", default(nearby = None))]
 pub async fn raw_open(
     directory: String,
     token: Option<String>,
     witness: Option<String>,
     proxy: Option<String>,
+    nearby: Option<String>,
 ) -> Result<RawDevice> {
     raw_check_unlocked()?;
-    let options = options(directory, token, witness, proxy)?;
+    let nearby = nearby.as_deref().map(parse).transpose()?;
+    let options = Options { nearby, ..options(directory, token, witness, proxy)? };
     Ok(RawDevice { device: Guarded::new(Device::open(options).await?), runtime: Handle::current() })
 }
 
@@ -174,6 +176,10 @@ impl RawDevice {
 
     fn set_offline(&self, offline: bool) -> Result<()> {
         Ok(self.device()?.set_offline(offline)?)
+    }
+
+    async fn revoke_on_site(&self, code: String) -> Result<String> {
+        Ok(self.device()?.revoke_on_site(&code).await?.to_string())
     }
 
     fn status(&self) -> Result<Status> {

@@ -69,10 +69,27 @@ pub struct Scanned {
     /// For a code, what it admits to.
     pub item: Option<String>,
     pub seat: Option<String>,
+    /// The ids of the neighbours whose hints decided the verdict. Empty if the gate's list alone would have given the same.
+    pub hinted_by: Vec<String>,
+    /// For a duplicate, where and when its holder came in.
+    pub entered: Option<Entered>,
+}
+
+/// The admission by which someone is inside.
+#[derive(uniffi::Record)]
+pub struct Entered {
+    pub scan: Name,
+    /// That gate's name, if it is this one or its hint has come.
+    pub gate: Option<String>,
+    /// Six characters that stand for that gate.
+    pub gate_tag: String,
+    /// In milliseconds since 1970, by that gate's clock.
+    pub at_ms: i64,
 }
 
 /// What a gate makes of a code.
 #[derive(uniffi::Enum)]
+#[allow(clippy::large_enum_variant, reason = "it is handed over at once, and never stored")]
 pub enum Reading {
     /// It is a ticket for this site and day. Only the verdict says whether to let its holder in.
     Genuine { scanned: Scanned },
@@ -177,8 +194,17 @@ impl From<tickets::Code> for Code {
 }
 
 impl From<tickets::Scanned> for Scanned {
-    fn from(tickets::Scanned { sale, verdict, places: whom, on_trust, .. }: tickets::Scanned) -> Self {
-        Self { verdict, sale, places: places(&whom), on_trust, item: None, seat: None }
+    fn from(
+        tickets::Scanned { sale, verdict, places: whom, on_trust, hinted_by, entered, .. }: tickets::Scanned,
+    ) -> Self {
+        let hinted_by = hinted_by.iter().map(ToString::to_string).collect();
+        let entered = entered.map(|tickets::Entered { scan, gate, gate_tag, clock_ms }| Entered {
+            scan,
+            gate,
+            gate_tag,
+            at_ms: signed(clock_ms),
+        });
+        Self { verdict, sale, places: places(&whom), on_trust, item: None, seat: None, hinted_by, entered }
     }
 }
 

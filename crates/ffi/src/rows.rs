@@ -69,6 +69,8 @@ pub struct Status {
     pub restored: bool,
     /// Whether it has been told that it is revoked. Its sales may then be discarded, so stop selling.
     pub revoked: bool,
+    /// How many of its site's devices it is talking to directly, with the option `nearby`.
+    pub neighbours: i64,
 }
 
 impl Entry {
@@ -114,6 +116,7 @@ impl From<seamline_device::Status> for Status {
             pending: signed(status.pending),
             last_error: status.last_error,
             restored: status.restored,
+            neighbours: signed(status.neighbours),
             revoked: status.barred == Some(seamline_device::Bar::Revoked),
         }
     }

@@ -303,7 +303,7 @@ fn agreed(
     deprecated,
     reason = "ring has no post-quantum key exchange, but it is small and builds for any handheld"
 )]
-fn provider() -> Arc<CryptoProvider> {
+pub(crate) fn provider() -> Arc<CryptoProvider> {
     // The default's first choice is P-384, which is most of a handshake's cost. It adds nothing to keys of P-256.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })

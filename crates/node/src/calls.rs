@@ -74,6 +74,14 @@ struct Opening {
     token: Option<String>,
     witness: Option<PathBuf>,
     proxy: Option<String>,
+    nearby: Option<Nearby>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "`nearby` is true, false or \"IP:PORT\"")]
+enum Nearby {
+    IsOn(bool),
+    At(std::net::SocketAddr),
 }
 
 impl Calls {
@@ -201,7 +209,11 @@ impl Opening {
         options.token = self.token.as_deref().map(parse).transpose()?;
         options.witness = self.witness;
         options.proxy = self.proxy.as_deref().map(parse).transpose()?;
-        Ok(options)
+        Ok(match self.nearby {
+            Some(Nearby::IsOn(true)) => options.nearby(),
+            Some(Nearby::At(address)) => Options { nearby: Some(address), ..options },
+            Some(Nearby::IsOn(false)) | None => options,
+        })
     }
 }
 

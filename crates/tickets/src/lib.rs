@@ -45,7 +45,7 @@ pub use catalog::{Catalog, Listing, Seat, SeatState, Shelved};
 pub use code::{BadCode, Code, Pass};
 pub use customers::OrdersByCustomer;
 pub use error::Error;
-pub use gate::{Direction, Gate, Scanned};
+pub use gate::{Direction, Entered, Gate, Scanned};
 pub use lost::lost_sales;
 pub use money::Money;
 pub use name::{InvalidName, Name, SaleName, TAG_BYTES};

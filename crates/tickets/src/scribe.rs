@@ -55,7 +55,7 @@ impl Scribe {
     ) -> Result<Option<Scanned>, Error> {
         let entrance = Entrance { list: GateList { site: self.device.home, day }, items: Vec::new() };
         let attempt = Attempt { direction, id, stamp: self.stamp(transaction) };
-        entrance.scan_sale(transaction, sale, count, attempt)
+        entrance.scan_sale(transaction, sale, count, attempt, None)
     }
 
     fn stamp(&mut self, transaction: &Transaction<'_>) -> Name {

@@ -17,6 +17,7 @@
 //! | `fail_points` | known bugs, and the runs that must catch them |
 //! | `script` | runs the scripts in `traces/`, which leave nothing to chance and print their messages |
 //! | `metadata` | a calm run that measures what causality costs |
+//! | `nearby` | a site with no uplink, whose devices pass hints to each other |
 //! | `scenes` | troubles that are set up by hand, since no seed is sure to reach them |
 
 mod afterlife;
@@ -29,6 +30,7 @@ mod fail_points;
 mod forgery;
 mod machine;
 mod metadata;
+mod nearby;
 mod oracle;
 mod ousting;
 mod parting;
@@ -53,6 +55,7 @@ mod world;
 pub use coverage::Coverage;
 pub use fail_points::{Catch, Guard, Miss};
 pub use metadata::{Metadata, measure_metadata};
+pub use nearby::{DarkSite, PlainPapers, measure_dark_site, run_dark_site};
 pub use script::Script;
 pub use story::{Outcome, run, run_upgrading};
 pub use theme::Theme;

@@ -1,5 +1,7 @@
 //! `seamline-sim`: runs many seeds, or replays one.
 
+use std::fmt::Display;
+use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -47,6 +49,18 @@ enum Command {
         #[arg(long, value_parser = clap::value_parser!(u16).range(1..=54_000))]
         writers: u16,
     },
+    /// Run sites with no uplink, whose devices pass hints to each other under faults.
+    Nearby {
+        /// How many seeds to run.
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        /// The first of them.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// Instead, measure how fast hints spread among 450 devices, on the first seed.
+        #[arg(long)]
+        measure: bool,
+    },
     /// Check that each fail point is caught. `scripts/fail-points` builds and runs this.
     FailPoints {
         /// Which to check. By default, all.
@@ -71,11 +85,13 @@ struct Summary {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     match arguments.command {
-        Some(Command::Metadata { writers }) => measure_metadata(writers),
+        Some(Command::Metadata { writers }) => show(seamline_sim::measure_metadata(writers.into())),
         Some(Command::FailPoints { names, seeds }) if names.is_empty() => {
             check_fail_points(Guard::ALL.iter().collect(), seeds)
         }
         Some(Command::FailPoints { names, seeds }) => check_fail_points(names, seeds),
+        Some(Command::Nearby { from, measure: true, .. }) => show(seamline_sim::measure_dark_site(from)),
+        Some(Command::Nearby { seeds, from, .. }) => run_dark_sites(from..from.saturating_add(seeds)),
         None => run_seeds(&arguments),
     }
 }
@@ -114,10 +130,19 @@ fn replay(run: impl FnOnce() -> Outcome, verbose: u8) -> Summary {
     Summary::of(outcome)
 }
 
-fn measure_metadata(writers: u16) -> ExitCode {
-    let measured = seamline_sim::measure_metadata(writers.into());
-    let measured =
-        measured.inspect(|metadata| print!("{metadata}")).inspect_err(|error| eprintln!("{error}"));
+fn run_dark_sites(seeds: Range<u64>) -> ExitCode {
+    let failure = |seed| seamline_sim::run_dark_site(seed).err().map(|violation| (seed, violation));
+    let failures: Vec<_> = seeds.clone().into_par_iter().filter_map(failure).collect();
+    failures
+        .iter()
+        .take(FAILURES_SHOWN_MAX)
+        .for_each(|(seed, violation)| println!("seed {seed} {violation}"));
+    println!("{} seeds, {} failed", seeds.count(), failures.len());
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn show(measured: Result<impl Display, impl Display>) -> ExitCode {
+    let measured = measured.inspect(|figures| print!("{figures}")).inspect_err(|error| eprintln!("{error}"));
     if measured.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 

@@ -38,6 +38,8 @@ pub enum Rule {
     Books,
     #[error("a gate admits just valid tickets, and a second admission is flagged")]
     Admission,
+    #[error("a hint is as its author signed it, and stays within the roles")]
+    Hints,
     #[error("work goes on wherever two servers meet")]
     Progress,
     #[error("live work waits for only a bounded amount of bulk")]

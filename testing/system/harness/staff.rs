@@ -59,8 +59,12 @@ impl Staff {
 
     /// The same with a token of any name. `name` is that of its folder.
     pub async fn with_token(cluster: &Cluster, name: &str, token: &str) -> Self {
-        let mut command = cluster.device_command(name);
-        let handheld = in_time("enrolment", Handheld::start(command.args(["--token", token]))).await.unwrap();
+        Self::of_command(name, cluster.device_command(name).args(["--token", token])).await
+    }
+
+    /// The same with any `seamline device` command.
+    pub async fn of_command(name: &str, command: &mut Command) -> Self {
+        let handheld = in_time("enrolment", Handheld::start(command)).await.unwrap();
         Self { name: name.to_owned(), handheld }
     }
 

@@ -81,6 +81,10 @@ impl Commands {
         ))
     }
 
+    pub async fn revoke(&self, code: &str) -> Reply {
+        Ok(json!({ "revoked": self.device.revoke_on_site(code).await?.to_string() }))
+    }
+
     pub fn shape(&self, scope: Option<Scope>, prefix: String) -> Shape {
         Shape::new(self.scope(scope), prefix)
     }

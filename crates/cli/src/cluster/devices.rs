@@ -26,7 +26,12 @@ pub enum Command {
     /// Define or change the roles in a file's [role.NAME] tables. Other roles stay as they are
     SetRoles { file: PathBuf },
     /// Stop a device from reading and claiming, and quarantine whatever it uploads. It works in an outage too
-    Revoke { device: String },
+    Revoke {
+        device: String,
+        /// Reach no server, and print a code to give to any of its site's devices that run with --nearby
+        #[arg(long)]
+        on_site: bool,
+    },
     /// Let a revoked, expired or unlisted device in again. Its outbox is then merged, quarantined or not
     Reinstate {
         device: String,
@@ -94,7 +99,7 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
                 .map(|()| None);
         }
         Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
-        Command::Revoke { device } => {
+        Command::Revoke { device, .. } => {
             let (device, _) = find(operator, &device).await?;
             let Some(order) = revocation::run(operator, device).await? else { return Ok(None) };
             order

@@ -9,6 +9,7 @@ mod json_lines;
 mod prompt;
 mod stdio;
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::rc::Rc;
 
@@ -46,12 +47,15 @@ pub struct Opening {
     /// Connect through socks5://USER:PASS@HOST:PORT
     #[arg(long, value_name = "URL")]
     proxy: Option<Proxy>,
+    /// Talk directly to the site's other devices, so that gates hear each other with no uplink. It takes their calls on every network, or at the address given
+    #[arg(long, value_name = "IP:PORT", num_args = 0..=1, default_missing_value = "0.0.0.0:0")]
+    nearby: Option<SocketAddr>,
 }
 
 impl Opening {
     pub fn options(self) -> Options {
-        let Self { data, witness, token, proxy } = self;
-        Options { witness, token, proxy, ..Options::new(data) }
+        let Self { data, witness, token, proxy, nearby } = self;
+        Options { witness, token, proxy, nearby, ..Options::new(data) }
     }
 
     pub async fn open(self) -> Result<Device> {

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::Write;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use seamline_core::Scope;
@@ -20,15 +21,18 @@ impl ClusterDirectory<'_> {
 
     /// Notes what a home's new devices are called, so that the next batch goes on numbering.
     pub fn note_names(&self, home: Scope, names: &[String]) -> Result<()> {
-        // The line break comes first, so that a line which a crash cut short spoils no other.
-        let lines: String = names.iter().map(|name| format!("\n{}", name_line(home, name))).collect();
-        let path = self.names_path();
-        let file = File::options().append(true).create(true).open(&path);
-        file.and_then(|mut file| file.write_all(lines.as_bytes()).and_then(|()| file.sync_all()))
-            .with_context(|| format!("cannot add to {}", path.display()))
+        append_lines(&self.names_path(), names.iter().map(|name| name_line(home, name)))
     }
 }
 
-fn name_line(home: Scope, name: &str) -> String {
+pub(super) fn append_lines(path: &Path, lines: impl Iterator<Item = String>) -> Result<()> {
+    // The line break comes first, so that a line which a crash cut short spoils no other.
+    let lines: String = lines.map(|line| format!("\n{line}")).collect();
+    let file = File::options().append(true).create(true).open(path);
+    file.and_then(|mut file| file.write_all(lines.as_bytes()).and_then(|()| file.sync_all()))
+        .with_context(|| format!("cannot add to {}", path.display()))
+}
+
+pub(super) fn name_line(home: Scope, name: &str) -> String {
     format!("{home} {name:?}")
 }

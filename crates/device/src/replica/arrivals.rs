@@ -123,6 +123,7 @@ fn follows_cuts(message: &ToDevice) -> bool {
         | ToDevice::Heartbeat
         | ToDevice::AllSlow(_)
         | ToDevice::Pong
+        | ToDevice::Directory(_)
         | ToDevice::Seals(_)
         | ToDevice::SealedRights(_)
         | ToDevice::Credit(_)

@@ -76,8 +76,13 @@ impl<S: Storage> Replica<S> {
 
     /// Why the device may only deliver its outbox, if it knows of a reason. A revocation is known after a restart too.
     pub fn bar(&self) -> Option<Bar> {
-        let is_revoked = self.topology.revoked.contains(&self.identity.device);
+        let is_revoked = self.topology.revoked.contains(&self.identity.device) || self.is_revoked_on_site;
         is_revoked.then_some(Bar::Revoked).or(self.uplink.bar())
+    }
+
+    /// Says whether a neighbour has brought a revocation of this device. The mesh keeps that, and says so at each start.
+    pub(crate) fn set_revoked_on_site(&mut self, is_revoked: bool) {
+        self.is_revoked_on_site = is_revoked;
     }
 
     /// An operator may discard whatever a revoked device sells, so it must tell no customer that a sale is final.
@@ -110,6 +115,7 @@ impl<S: Storage> Replica<S> {
             last_error: self.io.last_error(),
             restored: self.restores.is_restored_copy(),
             barred: self.bar(),
+            neighbours: 0,
         }
     }
 

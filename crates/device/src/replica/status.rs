@@ -34,6 +34,8 @@ pub struct Status {
     /// Set while the device knows that it is revoked, and then it confirms no sale. Or if a server has said in this run that
     /// its certificate has expired, and none has welcomed it since.
     pub barred: Option<Bar>,
+    /// How many of its site's devices it is talking to directly. It is 0 without [`crate::Options::nearby`], and at most 8.
+    pub neighbours: usize,
 }
 
 /// What a device is waiting for.

@@ -198,6 +198,10 @@ impl<'a> Transaction<'a> {
         self.edits.push(edit);
     }
 
+    pub(crate) fn edits(&self) -> &[Edit] {
+        &self.edits
+    }
+
     /// Its group, and what must be written to this device's disk along with it.
     pub(crate) fn into_parts(mut self) -> (Vec<Edit>, WriteBatch) {
         if !self.causes.is_empty() {

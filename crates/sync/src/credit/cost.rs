@@ -21,6 +21,8 @@ const SCAN_NS: usize = 20_000;
 const SHAPE_NS: usize = 100_000;
 /// To add the largest report of timings to each of the charts.
 const TIMINGS_NS: usize = 40_000;
+/// To sample a site's directory, or to take one revocation from a device.
+const CHECK_IN_NS: usize = 100_000;
 /// To find one seat by its label.
 const SEAT_NS: usize = 400;
 /// To search a seat map for seats side by side.
@@ -87,6 +89,7 @@ impl Cost {
             ToServer::AskForSeals(keys) => Self::of_time(keys.len() * LOOKUP_NS),
             ToServer::Lost(lost) => Self::of_bytes(codec::encoded_len(lost)),
             ToServer::Past(_) | ToServer::IsBackedUp(_) => Self::of_time(LOOKUP_NS),
+            ToServer::CheckIn(check_in) => Self::of_time((1 + check_in.revocations.len()) * CHECK_IN_NS),
             ToServer::Timings(_) => Self::of_time(TIMINGS_NS),
             ToServer::Applied(_)
             | ToServer::Heartbeat

@@ -9,6 +9,7 @@
 mod audit;
 mod exits;
 mod gate;
+pub(crate) mod hints;
 mod key;
 mod ledger;
 mod line;

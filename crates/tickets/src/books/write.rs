@@ -12,12 +12,12 @@ use seamline_core::{DeviceId, InvalidGroup, Units, fail_point};
 use seamline_device::{Error, Identity, Transaction};
 use serde::Serialize;
 
-use super::exits::ExitsSeen;
+use super::gate::WholeScanRow;
 use super::key::outside_payment;
 use super::line::{AddedRow, EndRow, Ending};
 use super::parts::StockRow;
 use super::row::{self, Nested};
-use super::{Admission, Book, GateList, Line, Order, OrderRow, PaymentRow, Purchase, ScanRow, Slot, Taken};
+use super::{Admission, Book, GateList, Line, Order, OrderRow, PaymentRow, Purchase, Slot, Taken};
 use crate::{Customer, Drawer, Money, Name, Receipt, SaleName, State};
 
 /// A refund of more lines ends them all with one row in each book. A row for each line and each day would not fit in a group.
@@ -275,7 +275,7 @@ pub fn write_scan(
     list: &GateList,
     sale: &SaleName,
     stamped_id: Name,
-    scan: &(ScanRow, Option<ExitsSeen>),
+    scan: &WholeScanRow,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Gate(list).place(sale, &Slot::Scan(stamped_id));
     transaction.put_greatest(scope, &key, row::encode(scan))

@@ -2,7 +2,7 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, books, bounds, bulk, busy_forgeries, catching_up, devices, disks, goodput, last_copies,
+    backups, books, bounds, bulk, busy_forgeries, catching_up, devices, disks, goodput, hints, last_copies,
     last_units, latecomers, leads, legacies, lost_cuts, orders, outboxes, patience, plenty, pruning, rates,
     rebuilding, restocks, schisms, shifts, slow_sites, slowness, standstills, thin_links, voters,
 };
@@ -509,6 +509,28 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("stalled-upload-starts-again", thin_links::a_large_group_gets_through_although_lost_packets_stall_it, &[Progress]),
     // A device waits for a large group for as long as it would take to get as far again.
     Guard::scene("device-drops-a-long-upload", thin_links::a_large_group_gets_through_although_lost_packets_stall_it, &[Progress]),
+
+    // == Hints ==
+    // A hint counts only with its author's signature.
+    Guard::scene("hint-unsigned", hints::a_relay_cannot_alter_a_hint_or_keep_the_true_one_out, &[Hints]),
+    // It counts only if its author's role may write its rows.
+    Guard::scene("hint-outside-role", hints::a_stolen_gate_voids_no_ticket, &[Hints]),
+    // It goes only to roles that may read them.
+    Guard::scene("hint-sent-outside-role", hints::a_till_that_poses_as_a_gate_is_sent_no_hint, &[Hints]),
+    // A neighbour is sent all that its summary lacks.
+    Guard::scene("hints-not-caught-up", hints::a_relay_cannot_alter_a_hint_or_keep_the_true_one_out, &[Progress]),
+    // A till's hint goes by two ways.
+    Guard::scene("hints-go-one-way", hints::a_thief_who_poses_as_a_gate_swallows_no_refund, &[Progress]),
+    // Gates that cannot reach each other recruit relays.
+    Guard::scene("hints-not-relayed", hints::two_entrances_hear_each_other_through_a_row_of_tills, &[Progress]),
+    // The author that has most loses a page.
+    Guard::scene("flood-evicts-others", hints::a_flood_neither_evicts_nor_delays_honest_hints, &[Progress]),
+    // A revocation drops its device's hints.
+    Guard::scene("revoked-hints-kept", hints::a_revocation_reaches_every_role_and_drops_its_devices_hints_for_good, &[Hints]),
+    // A neighbour's revocation counts only with the authority's signature.
+    Guard::scene("revocation-unsigned", hints::a_thief_can_neither_forge_a_revocation_nor_replay_one_that_was_lifted, &[Hints]),
+    // It does not count once a reinstatement has answered it.
+    Guard::scene("revocation-replayed", hints::a_thief_can_neither_forge_a_revocation_nor_replay_one_that_was_lifted, &[Hints]),
 
     // == Tickets ==
     // A refund reaches the gate list of every day of a pass.

@@ -1,0 +1,43 @@
+//! The list of the ids that a cluster's directory has given to devices, by which it can name one with no server in reach.
+
+use anyhow::{Result, bail};
+use seamline_core::{DeviceId, Identity};
+
+use super::names::{append_lines, name_line};
+use crate::config::{ClusterDirectory, read_list};
+
+impl ClusterDirectory<'_> {
+    /// Notes which ids some new devices have.
+    pub fn note_ids<'a>(&self, devices: impl Iterator<Item = &'a Identity>) -> Result<()> {
+        append_lines(
+            &self.ids_path(),
+            devices.map(|it| format!("{} {}", it.device, name_line(it.home, &it.name))),
+        )
+    }
+
+    /// The device that an id, `SITE/NAME` or a name means, among those that this directory has made a token for.
+    pub fn device_named(&self, text: &str) -> Result<DeviceId> {
+        if let Some(device) = text.parse().ok().filter(|device: &DeviceId| device.to_string() == text) {
+            return Ok(device);
+        }
+        let list = read_list(&self.ids_path())?.unwrap_or_default();
+        let fitting = |line: &str| {
+            let (id, named) = line.split_once(' ')?;
+            let home = named.split_once(' ')?.0.parse().ok()?;
+            let names = [Some(text), text.strip_prefix(&format!("{home}/"))];
+            names.into_iter().flatten().any(|name| name_line(home, name) == named).then(|| id.parse().ok())?
+        };
+        match Vec::<DeviceId>::from_iter(list.lines().filter_map(fitting))[..] {
+            [device] => Ok(device),
+            [] => {
+                bail!("this directory has noted no token for a device named {text:?}: give the device's id")
+            }
+            ref several => {
+                let ids = Vec::from_iter(several.iter().map(DeviceId::to_string)).join(", ");
+                bail!(
+                    "several tokens were made for a device named {text:?}: give one of their ids, the oldest first: {ids}"
+                )
+            }
+        }
+    }
+}

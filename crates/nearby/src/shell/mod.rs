@@ -1,0 +1,217 @@
+//! The thin shell that does the I/O for a [`Mesh`].
+#![allow(clippy::disallowed_methods, reason = "this is where real clocks, threads and randomness come in")]
+
+mod driver;
+mod file;
+mod interfaces;
+mod multicast;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant, SystemTime};
+
+use seamline_core::nearby::CheckIn;
+use seamline_core::{DeviceId, Identity, Moment, Topology};
+use seamline_link::{Doorway, Passport, Proxy};
+use tokio::net::TcpListener;
+use tokio::runtime;
+use tokio::sync::{Notify, watch};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{sleep, timeout};
+
+use self::driver::Driver;
+use self::file::RecordFile;
+pub use self::file::read_records;
+use crate::{Heard, Mesh, Setup};
+
+/// Records are gathered for this long. A kill loses no more, and neighbours have that.
+const WRITE_DELAY: Duration = Duration::from_millis(200);
+/// A power cut loses what was heard in this time, until a neighbour says it again. A handheld's disk does one sync at a
+/// time, so each may hold up a sale.
+pub const SYNC_INTERVAL: Duration = Duration::from_secs(30);
+
+/// What a [`Neighbourhood`] must be told when it opens.
+pub struct Options {
+    /// Where to take calls. With port 0 it takes that of its last run, if that is free.
+    pub address: SocketAddr,
+    /// The file that it keeps.
+    pub path: PathBuf,
+    /// Who the device is.
+    pub identity: Identity,
+    /// The proof of that.
+    pub passport: Passport,
+    /// The cluster, as the device last heard.
+    pub topology: Topology,
+    /// Carries its calls.
+    pub proxy: Option<Proxy>,
+    /// Starts it [cut off](Neighbourhood::set_cut_off).
+    pub is_cut_off: bool,
+}
+
+/// A running mesh.
+pub struct Neighbourhood {
+    /// Held for one message at a time, and never across I/O.
+    mesh: Mutex<Mesh>,
+    /// None once it is closed. Whoever needs both takes this first.
+    file: Mutex<Option<RecordFile>>,
+    address: SocketAddr,
+    started: Instant,
+    is_cut_off: AtomicBool,
+    poke_driver: Notify,
+    poke_keeper: Notify,
+    standing: watch::Sender<Standing>,
+    runtime: runtime::Handle,
+}
+
+/// What the rest of a device must know of its mesh. Reading it never waits for the mesh.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// How many neighbours are answering.
+    pub neighbours: usize,
+    /// As [`Mesh::revoked`].
+    pub revoked: BTreeSet<DeviceId>,
+    /// As [`Mesh::check_in`].
+    pub check_in: CheckIn,
+}
+
+impl Neighbourhood {
+    /// Reads the file and starts to take calls. The mesh runs until the tasks are dropped.
+    pub async fn open(options: Options) -> io::Result<(Arc<Self>, JoinSet<()>)> {
+        let Options { address, path, identity, passport, topology, proxy, is_cut_off } = options;
+        let passport = Arc::new(passport);
+        let doorway = Doorway::new(passport.clone(), proxy).map_err(io::Error::other)?;
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let setup = Setup { identity, topology, papers: passport.clone(), seed: rand::random(), unix_time };
+        let (mut file, mesh) = spawn_blocking(move || RecordFile::open(path, setup)).await?;
+
+        let mut last_address = address;
+        if address.port() == 0 {
+            last_address.set_port(file.port());
+        }
+        let listener = TcpListener::bind(&[last_address, address][..]).await?;
+        let address = listener.local_addr()?;
+        file.set_port(address.port());
+        let neighbourhood = Arc::new(Self {
+            standing: watch::Sender::new(standing_of(&mesh)),
+            mesh: Mutex::new(mesh),
+            file: Mutex::new(Some(file)),
+            address,
+            started: Instant::now(),
+            is_cut_off: is_cut_off.into(),
+            poke_driver: Notify::new(),
+            poke_keeper: Notify::new(),
+            runtime: runtime::Handle::current(),
+        });
+        neighbourhood.poke_keeper.notify_one();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(Driver::new(neighbourhood.clone(), doorway, passport).run(listener));
+        tasks.spawn(neighbourhood.clone().keep_records());
+        Ok((neighbourhood, tasks))
+    }
+
+    /// Where it takes calls.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Makes a call that may give the mesh something to do.
+    pub fn call<T>(&self, call: impl FnOnce(&mut Mesh, Moment) -> T) -> T {
+        let mut mesh = lock(&self.mesh);
+        let result = call(&mut mesh, self.now());
+        self.announce(&mesh);
+        self.poke_driver.notify_one();
+        result
+    }
+
+    /// As [`Mesh::hints`].
+    pub fn hints(&self, topic: &str) -> Vec<Heard> {
+        lock(&self.mesh).hints(topic)
+    }
+
+    /// Follows how it stands.
+    pub fn standing(&self) -> watch::Receiver<Standing> {
+        self.standing.subscribe()
+    }
+
+    /// Cuts it off from every neighbour, or lets it call again. Once this has cut it off, it takes in and sends nothing new.
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.call(|_, _| self.is_cut_off.store(is_cut_off, Ordering::Relaxed));
+    }
+
+    /// Returns once all that the mesh holds now would outlast a power cut.
+    pub async fn sync(self: &Arc<Self>) -> io::Result<()> {
+        self.with_file(|file, neighbourhood| file.write(neighbourhood).and_then(|()| file.sync())).await
+    }
+
+    /// Syncs the file for the last time. Drop the tasks first.
+    pub async fn close(self: &Arc<Self>) -> io::Result<()> {
+        let synced = self.sync().await;
+        lock(&self.file).take();
+        synced
+    }
+
+    fn now(&self) -> Moment {
+        Moment(self.started.elapsed())
+    }
+
+    /// Ask only with the mesh locked, so that the answer holds for whatever is done with it.
+    fn is_cut_off(&self) -> bool {
+        self.is_cut_off.load(Ordering::Relaxed)
+    }
+
+    fn announce(&self, mesh: &Mesh) {
+        let standing = standing_of(mesh);
+        if *self.standing.borrow() != standing {
+            self.standing.send_replace(standing);
+        }
+    }
+
+    async fn with_file(
+        self: &Arc<Self>,
+        work: fn(&mut RecordFile, &Self) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let neighbourhood = self.clone();
+        let work = move || {
+            work(lock(&neighbourhood.file).as_mut().ok_or(io::ErrorKind::NotConnected)?, &neighbourhood)
+        };
+        self.runtime.spawn_blocking(work).await?
+    }
+
+    /// A disk that fails costs only what a restart would have remembered, so the mesh goes on.
+    async fn keep_records(self: Arc<Self>) {
+        let mut sync_at = None::<Instant>;
+        let mut revoked = self.standing.borrow().revoked.clone();
+        loop {
+            let patience = sync_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
+            timeout(patience, self.poke_keeper.notified()).await.ok();
+            let earlier_revoked = std::mem::replace(&mut revoked, self.standing.borrow().revoked.clone());
+            let is_sync_due = sync_at.take_if(|at| *at <= Instant::now()).is_some();
+            let outcome = if is_sync_due || revoked != earlier_revoked {
+                self.sync().await
+            } else {
+                sync_at.get_or_insert(Instant::now() + SYNC_INTERVAL);
+                self.with_file(RecordFile::write).await
+            };
+            if let Err(error) = outcome {
+                tracing::warn!(%error, "could not keep the neighbours' hints");
+                sync_at = Some(Instant::now());
+                sleep(SYNC_INTERVAL / 6).await;
+            }
+            sleep(WRITE_DELAY).await;
+        }
+    }
+}
+
+fn standing_of(mesh: &Mesh) -> Standing {
+    let neighbours = mesh.neighbours().filter(|&(_, is_answering)| is_answering).count();
+    Standing { neighbours, revoked: mesh.revoked().collect(), check_in: mesh.check_in() }
+}
+
+/// Hints are only advice, so a panic among them must not fail a scan.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

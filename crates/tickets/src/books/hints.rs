@@ -1,0 +1,57 @@
+//! What a gate makes of its neighbours' hints about one sale.
+//!
+//! A hint counts as the row that it is a copy of, until that row comes. But a stolen device can send a hint and never upload
+//! its row, and the audit would then have nothing to find. So only scans, endings and upgrades count, and the gate lets none
+//! of those make a place valid that the list and the till's signature do not. A scan that a hint has decided names
+//! that hint's author in its own row.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::{DeviceId, Dot, Row, Version, WriterId};
+use seamline_device::{Device, Entry, Heard, Transaction};
+
+use super::{Book, GateList, Landmark, Slot, parse};
+use crate::SaleName;
+
+/// How many devices one scan names.
+pub(super) const HINTERS_MAX: usize = 64;
+
+/// Has a device take part in the hints about its site's gate lists.
+pub(crate) fn join_channel(device: &Device) {
+    if let Err(error) = device.join_channel(Landmark::Scan.book_prefix()) {
+        tracing::warn!(%error, "gates will hear nothing of this device but through a server");
+    }
+}
+
+/// Tells the site's gates of all that a transaction has written of a sale in some lists. A list has no customer's details.
+pub(crate) fn tell_gates(
+    device: &Device,
+    transaction: &mut Transaction<'_>,
+    sale: &SaleName,
+    lists: &[GateList],
+) {
+    for list in lists.iter().filter(|list| list.site == device.home()) {
+        device.hint(transaction, &Book::Gate(list).shape(sale).prefix);
+    }
+}
+
+/// A sale's rows in one list, with those that are known only by hints.
+pub(crate) fn with_hints(list: &GateList, entries: &[Entry], hints: &[Heard]) -> Vec<Entry> {
+    let mut rows = BTreeMap::from_iter(entries.iter().map(|entry| (entry.key.clone(), entry.row.clone())));
+    for (key, value) in hints.iter().flat_map(|heard| heard.hint.entries()) {
+        if let Some((_, Slot::Scan(_) | Slot::Ended { .. } | Slot::Added(_))) = parse(list.site, &key) {
+            // Only a sale's own row is ever judged by its writer.
+            let version =
+                Version { dot: Dot { writer: WriterId([0; 10]), sequence: 0 }, value: value.clone() };
+            rows.entry(key).or_insert(Row { versions: vec![version], ..Row::default() });
+        }
+    }
+    rows.into_iter().map(|(key, row)| Entry { scope: list.site, key, row }).collect()
+}
+
+/// The authors of the hints whose rows are not among these.
+pub(crate) fn hinters(entries: &[Entry], hints: &[Heard]) -> Vec<DeviceId> {
+    let keys = BTreeSet::from_iter(entries.iter().map(|entry| &entry.key));
+    let news = hints.iter().filter(|heard| heard.hint.entries().any(|(key, _)| !keys.contains(&key)));
+    BTreeSet::from_iter(news.map(|heard| heard.author.device)).into_iter().take(HINTERS_MAX).collect()
+}
