@@ -36,6 +36,9 @@ enum Command {
         machine: Machine,
         #[command(flatten)]
         reserved: Reserved,
+        /// Leave the devices' option --nearby off, even if the workload lets them talk to each other
+        #[arg(long)]
+        without_hints: bool,
     },
     /// Judge a record against the promises
     Check {
@@ -160,8 +163,8 @@ fn main() -> ExitCode {
 /// Returns whether the promises were kept, as far as the command looks at them.
 fn execute(command: Command) -> Result<bool> {
     match command {
-        Command::Run { workload, output, machine, reserved } => {
-            let plan = Plan::on_loopback(workload.read()?);
+        Command::Run { workload, output, machine, reserved, without_hints } => {
+            let plan = Plan { is_without_hints: without_hints, ..Plan::on_loopback(workload.read()?) };
             let prepared = tempfile::tempdir()?;
             plan.prepare(prepared.path(), &find_seamline(machine.seamline.as_deref())?)?;
             machine.run(prepared.path(), 0, None, &output.record(), reserved)?;
@@ -184,6 +187,8 @@ fn execute(command: Command) -> Result<bool> {
         }
         Command::Prepare { workload, hosts, server_hosts, into, first_port, real_network, seamline } => {
             let plan = Plan {
+                // A site's devices are dealt out over the hosts, and the proxy joins only those of one.
+                is_without_hints: hosts.len() > 1,
                 server_hosts: server_hosts.len(),
                 hosts: [hosts, server_hosts].concat(),
                 first_port,

@@ -26,6 +26,9 @@ pub struct Plan {
     pub first_port: u16,
     /// Whether distance is left to the network between the hosts. Faults are done by the lab all the same.
     pub is_network_real: bool,
+    /// Whether devices leave their option `nearby` off, even in a world that allows it.
+    #[serde(default)]
+    pub is_without_hints: bool,
     /// What to run.
     pub workload: Workload,
 }
@@ -38,6 +41,7 @@ impl Plan {
             server_hosts: 0,
             first_port: DEFAULT_FIRST_PORT,
             is_network_real: false,
+            is_without_hints: false,
             workload,
         }
     }

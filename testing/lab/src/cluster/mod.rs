@@ -48,6 +48,11 @@ impl Cluster {
         Ok(self.output(&[&words[..], &[self.directory.as_ref()]].concat())?.trim().to_owned())
     }
 
+    /// Whether this build's devices can talk to each other.
+    pub fn knows_nearby(&self) -> Result<bool> {
+        Ok(self.output(&["device", "--help"].map(OsStr::new))?.contains("--nearby"))
+    }
+
     /// Creates the items of a catalog, given as the text of its CSV file.
     pub fn import(&self, catalog: &str) -> Result<()> {
         let mut file = tempfile::NamedTempFile::new()?;

@@ -69,6 +69,8 @@ pub(crate) struct Venue {
     pub clock: Clock,
     pub proxy: Proxy,
     pub recorder: Recorder,
+    /// Whether tills and gates are told to talk to each other.
+    pub has_neighbours: bool,
     pub noticeable: Noticeable,
     pub queues: Queues,
     pub tally: Tally,
@@ -103,7 +105,12 @@ impl Share {
         let own = world.fleet.devices_where(|device| device.host == self.host).len();
         let servers = world.fleet.servers.len();
         let own_servers = world.fleet.servers.iter().filter(|server| server.host == self.host).count();
-        machine::make_room_for(own, own_servers * servers)?;
+        let cluster = Plan::cluster(&self.prepared, &self.seamline);
+        let has_neighbours =
+            plan.workload.fleet.nearby && !plan.is_without_hints && cluster.knows_nearby()?;
+        // A link between two devices takes half the files of a pair of links between servers, and each has at most eight.
+        let neighbour_links = if has_neighbours { 2 * own } else { 0 };
+        machine::make_room_for(own, own_servers * servers + neighbour_links)?;
 
         let local_clock = Clock::local();
         let board = Board::open(&plan, self.host, local_clock.clone()).await?;
@@ -123,7 +130,8 @@ impl Share {
         let network = Network::new(Arc::clone(&world.fleet), plan.round_trips());
         let venue = Arc::new(Venue {
             proxy: Proxy::start(network.clone(), plan.server_addresses(&world.fleet))?,
-            cluster: Plan::cluster(&self.prepared, &self.seamline),
+            cluster,
+            has_neighbours,
             recorder: recording.recorder(),
             noticeable: Noticeable::default(),
             queues: Queues::new(world.workload.fleet.nearby),

@@ -5,6 +5,7 @@
 //! as the path between them would.
 
 mod lateness;
+mod neighbours;
 mod path;
 mod proxy;
 mod relay;
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 use crate::workload::{Cause, Harm, RoundTrips};
 use crate::world::{Fleet, Job, Node, ServerIndex};
 pub use lateness::Lateness;
+pub use neighbours::nearby_address;
 use path::Path;
 pub use proxy::Proxy;
 
@@ -56,6 +58,7 @@ impl Network {
         let RoundTrips { device_ms, region_ms, backbone_ms } = self.round_trips;
         let is_near = self.fleet.region_of(from) == self.fleet.region_of(to);
         let round_trip_ms = match (from.is_server() && to.is_server(), is_near) {
+            _ if !from.is_server() && !to.is_server() => neighbours::ROUND_TRIP_MS,
             (true, true) => region_ms,
             (true, false) => backbone_ms,
             (false, true) => device_ms,

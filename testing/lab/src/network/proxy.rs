@@ -1,6 +1,6 @@
 //! The SOCKS5 proxy (RFC 1928 and 1929) through which this host's processes connect.
 //!
-//! It listens on loopback only, and connects only to the run's own servers. It has threads of its own, so that no
+//! It listens on loopback only, and connects only to the run's own servers and devices. It has threads of its own, so that no
 //! delivery waits while the lab parses a gate's output.
 
 use std::collections::HashMap;
@@ -127,9 +127,11 @@ async fn carry(mut client: TcpStream, directory: Arc<Directory>) -> Result<()> {
     let name = authenticate(&mut client).await?;
     let address = read_request(&mut client).await?;
     let from = *directory.nodes.get(&name).context("not one of this run's processes")?;
-    let to = directory.servers.iter().position(|server| *server == address).context("not a server")?;
-    ensure!(directory.network.has_route(from, ServerIndex(to)), "not this office's server");
-    let to = Node::Server(ServerIndex(to));
+    let to = match directory.servers.iter().position(|server| *server == address).map(ServerIndex) {
+        Some(server) if directory.network.has_route(from, server) => Node::Server(server),
+        Some(_) => bail!("not this office's server"),
+        None => directory.network.neighbour_at(from, &address).context("neither a server nor a neighbour")?,
+    };
     let mut path = directory.network.path(from, to);
 
     // TCP's own handshake takes a round trip, and across a partition it hangs until the caller gives up.
@@ -151,7 +153,13 @@ async fn carry(mut client: TcpStream, directory: Arc<Directory>) -> Result<()> {
     let (from_client, to_client) = client.split();
     let (from_server, to_server) = server.split();
     let Directory { lateness, delivered_bytes, link_bytes, .. } = &*directory;
-    let count_for = |receiver: Node| if from.is_server() { link_bytes } else { &delivered_bytes[&receiver] };
+    // Neighbours never fall silent, so their bytes would hide a device whose server has stopped sending.
+    let uncounted = AtomicU64::new(0);
+    let count_for = |receiver: Node| match (from, to) {
+        (Node::Server(_), _) => link_bytes,
+        (_, Node::Server(_)) => &delivered_bytes[&receiver],
+        _ => &uncounted,
+    };
     // Nothing in the store half-closes, so one end's close ends the connection. Waiting for an overloaded
     // server to close its end too would pile up descriptors just when its devices are all redialling.
     tokio::select! {

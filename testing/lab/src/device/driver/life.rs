@@ -11,6 +11,7 @@ use super::{Driver, Purpose, Run};
 use crate::device::terminal::Terminal;
 use crate::host::Count;
 use crate::machine::{Blow, Exit, WITNESS_FOLDER};
+use crate::network::nearby_address;
 use crate::timings::Spell;
 use crate::workload::{Cause, Harm};
 use crate::world::{Job, Node};
@@ -28,6 +29,9 @@ impl Driver {
         let witness_folder = process.path(WITNESS_FOLDER);
         std::fs::create_dir_all(&witness_folder)?;
         arguments.extend(["--witness".into(), witness_folder.join("witness").into()]);
+        if self.venue.has_neighbours && matches!(self.device().job, Job::Till { .. } | Job::Gate { .. }) {
+            arguments.push(format!("--nearby={}", nearby_address(self.index)).into());
+        }
         // Real handhelds take no CPU from the servers or from the network, which here is the lab. But a timed gate
         // that waited for a core would add that wait to every sale, and an office would to the final reads.
         let is_instrument = matches!(self.device().job, Job::Gate { is_timed: true } | Job::Office { .. });
