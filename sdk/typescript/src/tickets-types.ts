@@ -199,6 +199,7 @@ export interface Ticket {
     flagged: boolean;
     on_trust: boolean;
     unbacked: boolean;
+    hinted_by: string[];
   }[];
   inside: Units;
 }
@@ -218,6 +219,10 @@ export interface Scanned {
   count: number;
   /** Whether the gate went by the till's signature, because the sale has not reached it. */
   on_trust: boolean;
+  /** The ids of the neighbours whose hints decided the verdict. Empty if the gate's list alone would have given the same. */
+  hinted_by: string[];
+  /** For a duplicate, where and when its holder came in. The gate has a name if it is this one, or its hint has come. */
+  entered: { scan: string; gate: string | null; gate_tag: string; at_ms: number } | null;
   scan: string;
   /** Null if an earlier scan had this id. */
   group: string | null;

@@ -133,6 +133,8 @@ export interface Status {
   pending: number;
   /** The last thing that went wrong. It may be long past. */
   last_error: string | null;
+  /** How many of its site's devices it is talking to directly, with the option `nearby`. */
+  neighbours: number;
   /** Why servers turn it away, if they do. */
   barred: "revoked" | "expired" | "unproven" | null;
   holder: string;

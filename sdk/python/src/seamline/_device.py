@@ -66,14 +66,24 @@ class Device:
     """
 
     def __init__(
-        self, directory: Path, *, token: str | None = None, witness: Path | None = None, proxy: str | None = None
+        self,
+        directory: Path,
+        *,
+        token: str | None = None,
+        witness: Path | None = None,
+        proxy: str | None = None,
+        nearby: bool | str = False,
     ) -> None:
         """Opens the device in a directory. Only the first time needs the token, and a network.
 
         The witness is the file that tells a restart from a restored backup. By default it is in the directory.
+
+        With `nearby`, it talks directly to its site's other devices, so that gates hear each other with no uplink. It takes
+        their calls on every network, or at the `"IP:PORT"` given.
         """
+        address = "0.0.0.0:0" if nearby is True else None if nearby is False else nearby
         witness = None if witness is None else os.fspath(witness)
-        self._raw: native.RawDevice = wait_for(native.raw_open(os.fspath(directory), token, witness, proxy))
+        self._raw: native.RawDevice = wait_for(native.raw_open(os.fspath(directory), token, witness, proxy, address))
         self.name: str = self._raw.name()
         """What people call it."""
         self.home: str = self._raw.home()
@@ -180,8 +190,12 @@ class Device:
         return self._raw.status()
 
     def set_offline(self, offline: bool) -> None:
-        """For tests: cuts the device off from every server, or lets it connect again."""
+        """For tests: cuts the device off from every server and neighbour, or lets it connect again."""
         self._raw.set_offline(offline)
+
+    def revoke_on_site(self, code: str) -> str:
+        """Takes a code from `seamline cluster revoke --on-site`, tells the neighbours, and returns the revoked device's id."""
+        return wait_for(self._raw.revoke_on_site(code))
 
     def received(self, timeout: float | None = None) -> None:
         """Waits until all that has been committed so far is on two servers."""

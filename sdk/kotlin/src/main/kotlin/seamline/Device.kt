@@ -27,15 +27,27 @@ class Device private constructor(internal val raw: RawDevice) {
     val root: Scope = raw.root()
 
     companion object {
+        /** For `nearby`: any free port, on every network that the device is on. */
+        const val EVERY_NETWORK = "0.0.0.0:0"
+
         /**
          * Opens the device in a directory. Only the first time needs the [token], and a network.
          *
          * The [witness] is the file that tells a restart from a restored backup. By default it is in the directory.
+         *
+         * With [nearby], it talks directly to its site's other devices, so that gates hear each other with no uplink. It takes
+         * their calls at that `IP:PORT`, which is usually [EVERY_NETWORK].
          */
-        suspend fun open(directory: File, token: String? = null, witness: File? = null, proxy: String? = null): Device {
+        suspend fun open(
+            directory: File,
+            token: String? = null,
+            witness: File? = null,
+            proxy: String? = null,
+            nearby: String? = null,
+        ): Device {
             var opened: Device? = null
             try {
-                return offload { Device(rawOpen(directory.path, token, witness?.path, proxy)).also { opened = it } }
+                return offload { Device(rawOpen(directory.path, token, witness?.path, proxy, nearby)).also { opened = it } }
             } catch (cancelled: CancellationException) {
                 // A cancelled caller never gets the device, which would keep its directory locked.
                 opened?.close()
@@ -137,8 +149,11 @@ class Device private constructor(internal val raw: RawDevice) {
     /** How its syncing stands, and what it is waiting for. */
     suspend fun status(): Status = offload { raw.status() }
 
-    /** For tests: cuts the device off from every server, or lets it connect again. */
+    /** For tests: cuts the device off from every server and neighbour, or lets it connect again. */
     suspend fun setOffline(offline: Boolean) = offload { raw.setOffline(offline) }
+
+    /** Takes a code from `seamline cluster revoke --on-site`, tells the neighbours, and returns the revoked device's id. */
+    suspend fun revokeOnSite(code: String): String = offload { raw.revokeOnSite(code) }
 
     /** Waits until all that has been committed so far is on two servers. */
     suspend fun received() = offload { raw.received() }
