@@ -523,6 +523,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("hints-go-one-way", hints::a_thief_who_poses_as_a_gate_swallows_no_refund, &[Progress]),
     // Gates that cannot reach each other recruit relays.
     Guard::scene("hints-not-relayed", hints::two_entrances_hear_each_other_through_a_row_of_tills, &[Progress]),
+    // A device drops a link once it has over eight.
+    Guard::scene("neighbours-unbounded", hints::a_thief_who_poses_as_a_gate_swallows_no_refund, &[Soundness]),
     // The author that has most loses a page.
     Guard::scene("flood-evicts-others", hints::a_flood_neither_evicts_nor_delays_honest_hints, &[Progress]),
     // A revocation drops its device's hints.
