@@ -85,7 +85,9 @@ async fn kill_and_damage(cluster: &Cluster, till: Device) {
         }
     }
     till.close().await;
-    flip(&cluster.path("killed/device.journal-0"), |bytes| bytes.len() / 2);
+    // The sectors that are in use begin with one tag, and may end in padding.
+    let used = |bytes: &[u8]| bytes.chunks(512).filter(|sector| sector[..8] == bytes[..8]).count();
+    flip(&cluster.path("killed/device.journal-0"), |bytes| used(bytes) / 2 * 512 + 8);
 }
 
 #[tokio::test]

@@ -12,6 +12,8 @@
 //! The rename follows the witness's sync, and only a run's first rename is synced. So a kill or a power cut can leave
 //! the marker behind the witness, and never ahead of it. A power cut makes the marker forget the renames that the file
 //! system had yet to commit, so until a close the witness says that it is [unsettled](super::unsettled).
+//!
+//! Each write takes two numbers. The marker moves to the second when the journal, too, has the witness's frame.
 
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
@@ -30,6 +32,13 @@ use super::open_private;
 pub(super) struct Mark {
     pub number: u64,
     pub fingerprint: u32,
+}
+
+impl Mark {
+    /// Where the marker stands from when a witness with this mark is durable until the journal has its frame.
+    pub fn halfway(self) -> Self {
+        Self { number: self.number.saturating_sub(1), ..self }
+    }
 }
 
 #[derive(Debug)]
@@ -96,6 +105,15 @@ impl Marker {
             }
     }
 
+    pub fn has_reached(&self, mark: Mark) -> bool {
+        self.latest.is_some_and(|latest| latest.number >= mark.number)
+    }
+
+    /// Moves on from [halfway](Mark::halfway) to the last mark that was given out.
+    pub fn finish(&mut self) -> io::Result<()> {
+        self.latest.map_or(Ok(()), |latest| self.move_to(Mark { number: self.last_number, ..latest }))
+    }
+
     /// What the next witness must record. The marker is durable before any witness records it.
     pub fn next(&mut self) -> io::Result<Mark> {
         let latest = match self.latest {
@@ -105,7 +123,7 @@ impl Marker {
                 *self.latest.insert(Mark { number: 0, fingerprint: fingerprint(&file.metadata()?) })
             }
         };
-        self.last_number = self.last_number.saturating_add(1);
+        self.last_number = self.last_number.saturating_add(2);
         Ok(Mark { number: self.last_number, ..latest })
     }
 
@@ -122,7 +140,7 @@ impl Marker {
                 unlinkat(&self.directory, self.name(*number), AtFlags::empty()).ok();
             }
             self.sync()?;
-            self.has_moved = mark.number == self.last_number;
+            self.has_moved = mark.number >= self.last_number.saturating_sub(1);
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::{fs, io};
 
-use super::{open_private, sync_directory_of};
+use super::open_private;
 
 pub(super) const FILE_NAME: &str = "device.key";
 
@@ -29,13 +29,4 @@ pub fn keep_spare(directory: &Path, value: &[u8]) -> io::Result<()> {
     file.write_all_at(&bytes, 0)?;
     file.set_len(bytes.len() as u64)?;
     file.sync_all()
-}
-
-/// Removes it durably, before the original changes.
-pub(super) fn remove(directory: &Path) -> io::Result<()> {
-    let path = directory.join(FILE_NAME);
-    match fs::remove_file(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed.and_then(|()| sync_directory_of(&path)),
-    }
 }

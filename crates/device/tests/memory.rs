@@ -133,6 +133,7 @@ async fn covered_groups_go_back_in_a_handhelds_memory() {
     drop(till);
 
     fs::write(directory.join("device.saved"), []).unwrap();
+    fs::write(directory.join("device.journal-0"), "damaged").unwrap();
     Device::salvage(&Options::new(directory)).await.unwrap().unwrap();
     let mut till = Till::open(directory);
     measure("a salvage");

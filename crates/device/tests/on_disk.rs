@@ -433,7 +433,9 @@ async fn a_till_that_has_lost_its_enrolment_does_not_enrol_as_another_with_its_s
     let (killed, _) = killed_with_sales(false).await;
     let path = killed.path().join("device.journal-0");
     let mut journal = fs::read(&path).unwrap();
-    let second = 8 + u32::from_le_bytes(*journal.first_chunk().unwrap()) as usize;
+    // After its sector's tag, the first record has its length. The second begins a sector of its own.
+    let first_bytes = 8 + u32::from_le_bytes(*journal[8..].first_chunk().unwrap()) as usize;
+    let second = first_bytes.div_ceil(500) * 512;
     journal[second + 100] ^= 1;
     fs::write(path, journal).unwrap();
     fs::remove_file(killed.path().join("device.key")).ok();

@@ -98,8 +98,7 @@ mod tests {
         let (is_new, mut copies) = (files.is_empty(), Vec::new());
         let is_full = !is_new && random.random_ratio(1, 4);
         let open = if is_full { Disk::open_read_only } else { Disk::open_promising };
-        let (mut store, disk, witness) =
-            open(directory, witness_path, &promised, Replica::witness_due).unwrap();
+        let (mut store, disk, witness) = open(directory, witness_path, Replica::witness_due).unwrap();
         let mut show = |store: &Store| {
             let sold = |unit, sale: u64| {
                 assert_eq!(*shown.entry(unit).or_insert(sale), sale, "unit {unit} is in two sales")

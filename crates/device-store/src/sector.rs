@@ -1,0 +1,144 @@
+//! Files of self-checking sectors, in which a torn write and damage look different.
+//!
+//! A sector has a tag, a body and a checksum. A *frame* is some bytes, spread over sectors that have one tag. It is written
+//! only over sectors that are already intact and durable, and at least one more such sector follows it.
+//!
+//! A disk writes each sector whole or not at all. So wherever a power cut stops a frame, it leaves an intact sector with
+//! an older tag. Damage leaves a sector that fails its checksum, or the end of the file. One sync therefore both saves a
+//! frame and makes its loss noticeable.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
+
+use super::lock;
+
+pub(super) const SECTOR_BYTES: usize = 512;
+const TAG_BYTES: usize = size_of::<u64>();
+const CHECKED_BYTES: usize = SECTOR_BYTES - size_of::<u32>();
+const BODY_BYTES: usize = CHECKED_BYTES - TAG_BYTES;
+/// The tag of a sector that no frame has used.
+pub(super) const BLANK: u64 = 0;
+/// A file keeps so many sectors ready, or twice that after it has grown. Earlier frames' syncs then make them durable.
+pub(super) const SPARE_SECTORS: usize = 32;
+
+/// One thread may [reserve](Self::reserve) while another writes and syncs.
+#[derive(Debug)]
+pub(super) struct SectorFile {
+    pub file: File,
+    /// The tag of the sectors that it grows by.
+    pub blank: u64,
+    room: Mutex<Room>,
+}
+
+/// How many of a file's first sectors are intact, and how many of those are known to be durable.
+#[derive(Debug, Clone, Copy)]
+struct Room {
+    intact: usize,
+    durable: usize,
+}
+
+impl SectorFile {
+    /// A file whose first sectors are intact and synced, up to `end`.
+    pub fn new(file: File, end: usize) -> Self {
+        Self { file, blank: BLANK, room: Mutex::new(Room { intact: end, durable: end }) }
+    }
+
+    /// Whether a frame that ends before this sector needs no sync but its own.
+    pub fn is_ready(&self, end: usize) -> bool {
+        lock(&self.room).durable > end
+    }
+
+    /// Takes the room for a frame that ends before this sector. It does not wait for the disk.
+    pub fn reserve(&self, end: usize) -> io::Result<()> {
+        let mut room = lock(&self.room);
+        let had = room.intact;
+        let mut grow = |sectors: usize| {
+            self.file
+                .write_all_at(&blanks(had, sectors, self.blank), offset(had))
+                .map(|()| room.intact = sectors)
+        };
+        if had <= end + SPARE_SECTORS && grow(end + 2 * SPARE_SECTORS).is_err() && had <= end {
+            grow(end + 1)?;
+        }
+        Ok(())
+    }
+
+    /// Writes a frame from a sector on, and returns the sector after it. [`Self::sync`] makes the frame durable.
+    pub fn write(&self, first: usize, tag: u64, frame: &[u8]) -> io::Result<usize> {
+        let end = first + sectors_in(frame.len());
+        if !self.is_ready(end) {
+            self.reserve(end)?;
+            self.sync()?;
+        }
+        self.file.write_all_at(&encode(first, tag, frame), offset(first)).map(|()| end)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        #[cfg(test)]
+        super::power_tests::before_sync(&self.file);
+        let intact = lock(&self.room).intact;
+        let synced = self.file.sync_data();
+        let mut room = lock(&self.room);
+        match synced {
+            Ok(()) => room.durable = intact,
+            // The next sync could succeed without having written the new sectors.
+            Err(_) => room.intact = room.durable,
+        }
+        synced
+    }
+
+    /// Empties the file durably. Its frames may begin at the sector `first` again.
+    pub fn erase(&self, first: usize) -> io::Result<()> {
+        *lock(&self.room) = Room { intact: first, durable: first };
+        self.file.set_len(0)?;
+        self.file.sync_all()
+    }
+}
+
+/// How many sectors a frame of so many bytes takes.
+pub(super) fn sectors_in(bytes: usize) -> usize {
+    bytes.div_ceil(BODY_BYTES)
+}
+
+fn offset(sector: usize) -> u64 {
+    sector as u64 * SECTOR_BYTES as u64
+}
+
+/// Blank sectors, for the places from `first` up to `end`.
+pub(super) fn blanks(first: usize, end: usize, tag: u64) -> Vec<u8> {
+    encode(first, tag, &vec![0; (end - first) * BODY_BYTES])
+}
+
+/// A frame's sectors, for the places from `first` on. The last is padded with zeros.
+pub(super) fn encode(first: usize, tag: u64, frame: &[u8]) -> Vec<u8> {
+    let mut bytes = vec![0; sectors_in(frame.len()) * SECTOR_BYTES];
+    for ((place, sector), body) in (first..).zip(bytes.chunks_mut(SECTOR_BYTES)).zip(frame.chunks(BODY_BYTES))
+    {
+        let (checked, rest) = sector.split_at_mut(CHECKED_BYTES);
+        checked[..TAG_BYTES].copy_from_slice(&tag.to_le_bytes());
+        checked[TAG_BYTES..][..body.len()].copy_from_slice(body);
+        rest.copy_from_slice(&checksum(place, checked));
+    }
+    bytes
+}
+
+/// It depends on the sector's place, so that a write which went astray is damage.
+fn checksum(place: usize, checked: &[u8]) -> [u8; 4] {
+    crc32c::crc32c_append(place as u32, checked).to_le_bytes()
+}
+
+/// The tag of each sector of a file, or none if that sector is damaged.
+pub(super) fn tags(file: &[u8]) -> impl Iterator<Item = Option<u64>> {
+    file.as_chunks::<SECTOR_BYTES>().0.iter().enumerate().map(|(place, sector)| {
+        let (checked, rest) = sector.split_at(CHECKED_BYTES);
+        checked.first_chunk().filter(|_| *rest == checksum(place, checked)).copied().map(u64::from_le_bytes)
+    })
+}
+
+/// The bodies of some sectors, end to end, whether they are intact or not.
+pub(super) fn bodies(sectors: &[u8]) -> Vec<u8> {
+    let body = |sector| <[u8]>::get(sector, TAG_BYTES..CHECKED_BYTES.min(<[u8]>::len(sector)));
+    Vec::from_iter(sectors.chunks(SECTOR_BYTES).filter_map(body)).concat()
+}
