@@ -93,7 +93,7 @@ async fn orders_and_the_ledger_are_decoded() {
     assert_eq!(
         second,
         name.to_owned()
-            + r#",confirmed,,north,fri,2,,north,arena,1,"[""1B""]",3000,true,,"[[2,1]]",true,"[[2,1]]","{""name"":""Ada, Countess""}",{},"#
+            + r#",confirmed,,north,fri,2,,north,arena,1,"[""1B""]",3000,true,,"[[2,1]]",true,"[[2,1]]","{""name"":""Ada, Countess""}",{},,"#
     );
 
     let token = cluster.token("office", north()).await;

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "the harness fails a test by panicking, as the tests do")]
 
 mod admission;
+mod after_sale;
 mod bad_input;
 mod baskets;
 mod battered;

@@ -87,9 +87,12 @@ fn ticket_code(error: &TicketError) -> Code {
     use TicketError as E;
     match error {
         E::Device(error) => device_code(error),
-        E::MayNotSell(..) | E::MayNotCharge { .. } | E::HasStock(_) => Code::Rejected,
+        E::MayNotSell(..) | E::MayNotVoid(_) | E::MayNotCharge { .. } | E::HasStock(_) => Code::Rejected,
         E::NoLines
         | E::Price
+        | E::TicketsOfSeveralLines
+        | E::NotATicket
+        | E::Search
         | E::NoPrice(_)
         | E::NotAsListed { .. }
         | E::ItemName
@@ -118,6 +121,8 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::LineEnded(_)
         | E::PlaceEnded(_)
         | E::Refunded(_)
+        | E::NotLastSale(_)
+        | E::ChangedSinceSale(_)
         | E::Broken(_) => Code::Conflict,
     }
 }

@@ -85,9 +85,13 @@ pub enum Op {
     Sell(Sell),
     Refund(Refund),
     Upgrade(Upgrade),
+    Transfer(Transfer),
+    Void(NamedSale),
+    FindOrders(FindOrders),
     Scan(Scan),
     Codes {
         sale: SaleName,
+        line: Option<Name>,
     },
     Takings {
         day: Name,
@@ -363,6 +367,33 @@ pub struct Upgrade {
     pub day: Option<Name>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Transfer {
+    pub sale: SaleName,
+    pub line: Option<Name>,
+    pub places: Option<Vec<u64>>,
+    pub to: Customer,
+    pub new_line: Option<Name>,
+    pub codes: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NamedSale {
+    pub sale: SaleName,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FindOrders {
+    pub text: String,
+    pub site: Option<Scope>,
+    pub days: Option<Vec<Name>>,
+    #[serde(default, deserialize_with = "number")]
+    pub limit: Option<usize>,
+}
+
 /// Of either a `code` or a `sale`.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -407,6 +438,8 @@ impl Op {
             | Self::HeldBy { .. }
             | Self::Refund(_)
             | Self::Upgrade(_)
+            | Self::Transfer(_)
+            | Self::FindOrders(_)
             | Self::Codes { .. }
             | Self::Takings { .. }
             | Self::Order { .. }

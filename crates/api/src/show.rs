@@ -171,13 +171,15 @@ fn purchase(Line { id, places, detail, .. }: &Line<Purchase>) -> Value {
     line
 }
 
-pub fn order(Order { sale, state, gate, customer, lines, notes }: Order) -> Value {
+pub fn order(order: Order) -> Value {
+    let holder = |line| order.holder_of(line).map(|holder| json!({ "holder": holder })).unwrap_or_default();
+    let lines = list(&order.lines, |line| merged(merged(purchase(line), ending(line)), holder(line)));
+    let Order { sale, state, gate, customer, notes, .. } = order;
     let state = match state {
         State::Confirmed => json!({ "state": "confirmed" }),
         State::Pending => json!({ "state": "pending" }),
         State::Declined(reason) => json!({ "state": "declined", "reason": reason }),
     };
-    let lines = list(&lines, |line| merged(purchase(line), ending(line)));
     let order = json!({ "sale": sale, "gate_site": gate.site, "gate_day": gate.day, "customer": customer, "lines": lines, "notes": notes });
     merged(order, state)
 }
@@ -252,10 +254,10 @@ pub fn parts(parts: Parts) -> Value {
 }
 
 pub fn payment(payment: &Payment) -> Value {
-    let Payment { group: dot, amount, till, site, day, drawer, clock_ms, added, ended, .. } = payment;
+    let Payment { group: dot, amount, till, tag, site, day, drawer, clock_ms, added, ended, .. } = payment;
     let ended: Value = ended.iter().map(|(line, (credit, _))| (line.as_str(), credit.0)).collect();
     json!({
-        "group": group(*dot), "amount": amount, "till": till, "site": site, "clock_ms": clock_ms,
+        "group": group(*dot), "amount": amount, "till": till, "tag": tag, "site": site, "clock_ms": clock_ms,
         "day": day, "cashier": drawer.cashier, "tender": drawer.tender, "added": added, "ended": ended,
     })
 }

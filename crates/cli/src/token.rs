@@ -28,7 +28,7 @@ pub struct Arguments {
     /// How many tokens to make
     #[arg(long, value_name = "N", default_value_t = 1)]
     count: u32,
-    /// What the device may do: till, gate, supervisor, inspector, gateway, or a role of your own. Give no handheld
+    /// What the device may do: till, cashier, gate, supervisor, inspector, gateway, or a role of your own. Give no handheld
     /// member or operator, which can change and erase any row. An operator also changes stock
     #[arg(long, default_value = "till")]
     role: Role,

@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 use crate::key::shortened;
 use crate::limits::{CLAIMS_PER_S_DEFAULT, HOLD_MAX_DEFAULT};
 use crate::protocol::Read;
-use crate::rights::{REFUND_PREFIX, Right};
-use crate::{Area, Edit, Identity, Op, Role, Scope, key};
+use crate::rights::{REFUND_PREFIX, Return, Right};
+use crate::{Area, Edit, Identity, Op, Role, Scope, codec, key};
+
+const VOID_PREFIX: &str = "$void/";
 
 /// What a role allows. Whatever is not listed is forbidden.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +24,8 @@ pub struct Permissions {
     ///
     /// Ticketing also looks here for `$any-price/ITEM` and `$pay-out/ITEM`, which let a till depart from the catalog.
     pub sell: Vec<Area>,
-    /// Whether it may put sold units back on sale.
+    /// Whether it may put sold units back on sale. Without it, `$void/ITEM` under `sell` allows that for the units which
+    /// the device has itself sold, from format 34 on.
     pub refund: bool,
     /// Whether it may create items and change their stock.
     pub change_stock: bool,
@@ -72,6 +75,11 @@ impl Permissions {
         Self { change_stock: true, claims_per_s: Some(u32::MAX), ..Self::member() }
     }
 
+    /// Whether it may refund some of its own sales, and no others.
+    pub fn only_voids(&self) -> bool {
+        !self.refund && self.sell.iter().any(|area| area.prefix().starts_with(VOID_PREFIX))
+    }
+
     /// [`Self::claims_per_s`], or the default.
     pub fn claim_rate(&self) -> u32 {
         self.claims_per_s.unwrap_or(CLAIMS_PER_S_DEFAULT)
@@ -99,7 +107,7 @@ impl Permit<'_> {
         let role = self.identity.role;
         let mut creations = Vec::new();
         for edit @ Edit { scope, key, op } in edits {
-            if key.starts_with(REFUND_PREFIX) && !self.permissions.refund {
+            if key.starts_with(REFUND_PREFIX) && !self.permissions.refund && !self.may_void(op) {
                 return Err(Forbidden::Refund(role));
             }
             if key::is_system(key) || self.is_within(&self.permissions.write, *scope, key) {
@@ -119,6 +127,15 @@ impl Permit<'_> {
     /// Whether it may claim an item.
     pub fn may_sell(&self, scope: Scope, item: &str) -> bool {
         self.is_within(&self.permissions.sell, scope, item)
+    }
+
+    fn may_void(&self, refund: &Op) -> bool {
+        let Op::Write { value, .. } = refund else { return false };
+        self.permissions.only_voids()
+            && codec::decode(value).is_ok_and(|Return { grant, .. }| {
+                Right::prefix(grant.holder).starts_with(&Right::prefix_of_device(self.identity.device))
+                    && self.may_sell(grant.scope, &format!("{VOID_PREFIX}{}", grant.item))
+            })
     }
 
     fn is_within(&self, areas: &[Area], scope: Scope, key: &str) -> bool {

@@ -95,6 +95,9 @@ pub struct Line {
     pub replaces: Option<Name>,
     /// Whether it lets its holder in at the gates.
     pub admits: bool,
+    /// In an order: whom it was transferred to, if it was.
+    #[uniffi(default = None)]
+    pub holder: Option<HashMap<String, String>>,
 }
 
 /// What one group did to a sale.
@@ -156,6 +159,14 @@ pub struct Order {
     pub notes: HashMap<String, String>,
 }
 
+/// What a search found.
+#[derive(uniffi::Record)]
+pub struct Found {
+    pub orders: Vec<Order>,
+    /// Whether others match too.
+    pub more: bool,
+}
+
 impl TryFrom<Offer> for tickets::Offer {
     type Error = SeamlineError;
 
@@ -177,6 +188,7 @@ fn lines(lines: Vec<tickets::Line<Purchase>>) -> Vec<Line> {
         admits: detail.admits,
         replaces: detail.replaces,
         days: detail.days,
+        holder: None,
     };
     lines.into_iter().map(line).collect()
 }
@@ -228,13 +240,20 @@ impl From<tickets::Order> for Order {
             State::Declined(reason) => (OrderState::Declined, Some(reason)),
             State::Confirmed => (OrderState::Confirmed, None),
         };
+        let holders = Vec::from_iter(
+            order.lines.iter().map(|line| order.holder_of(line).cloned().map(HashMap::from_iter)),
+        );
         Self {
             sale: order.sale,
             state,
             refusal,
             gate: order.gate,
             customer: order.customer.into_iter().collect(),
-            lines: lines(order.lines),
+            lines: lines(order.lines)
+                .into_iter()
+                .zip(holders)
+                .map(|(line, holder)| Line { holder, ..line })
+                .collect(),
             notes: order.notes.into_iter().map(|(id, text)| (id.to_string(), text)).collect(),
         }
     }

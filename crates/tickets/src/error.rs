@@ -6,6 +6,7 @@ use crate::books::CUSTOMER_BYTES_MAX;
 use crate::catalog::TITLE_BYTES_MAX;
 use crate::code::CODES_MAX;
 use crate::sale::{DAYS_MAX, ITEM_BYTES_MAX, LINES_MAX};
+use crate::search::{FOUND_MAX, SEARCH_BYTES_MAX};
 use crate::takings::DRAWER_BYTES_MAX;
 use crate::{Broken, Money, Name, SaleName};
 
@@ -99,6 +100,18 @@ pub enum Error {
     LineInUse(Name),
     #[error("line {0} has already been refunded or upgraded")]
     LineEnded(Name),
+    #[error("those tickets are in several lines: transfer one `line` at a time")]
+    TicketsOfSeveralLines,
+    #[error("only a valid line that admits can be transferred")]
+    NotATicket,
+    #[error("{0} is not the last sale that this till made: refund it instead")]
+    NotLastSale(SaleName),
+    #[error("sale {0} has already been voided, or some of it refunded, upgraded or transferred")]
+    ChangedSinceSale(SaleName),
+    #[error("this device's role may not void a sale, as the shipped role `cashier` may ({0})")]
+    MayNotVoid(seamline_device::Forbidden),
+    #[error("a search needs a word, in at most {SEARCH_BYTES_MAX} bytes, and a limit of 1 to {FOUND_MAX}")]
+    Search,
     #[error("sale {0} has already been refunded in full")]
     Refunded(SaleName),
 }

@@ -31,10 +31,13 @@ mod roster;
 mod sale;
 mod scanners;
 mod scribe;
+mod search;
 mod takings;
 mod till;
+mod transfer;
 mod turns;
 mod upgrade;
+mod void;
 
 pub use books::{
     Account, Admission, Books, Broken, Customer, Ending, Endings, GateList, Landmark, Line, Listed, News,
@@ -53,5 +56,7 @@ pub use open::OpenOrder;
 pub use roster::Roster;
 pub use sale::{Answer, Offer, Receipt, Refund, Sale, Settled, Upgrade};
 pub use scribe::Scribe;
+pub use search::{Found, Search};
 pub use takings::{Drawer, Sum, Takings};
 pub use till::{ORDERS_INTERVAL, Till};
+pub use transfer::Transfer;

@@ -6,7 +6,7 @@ import pytest
 from conftest import DEADLINE, token
 
 from seamline import Device, Need, Refusal, errors
-from seamline.tickets import Confirmed, Offer, Refused, SeatState, Till
+from seamline.tickets import Confirmed, Gate, Offer, Refused, Scanned, SeatState, Till, Verdict
 
 
 def test_a_till_sells_by_the_catalog(operator: Device, name: str, tmp_path: Path) -> None:
@@ -29,3 +29,22 @@ def test_a_till_sells_by_the_catalog(operator: Device, name: str, tmp_path: Path
     office.set_item("north", name, closed=True)
     refused = office.sell(f"north/{name}/box/3", [Offer(need=seat)])
     assert isinstance(refused, Refused) and refused.reason == Refusal.CLOSED
+
+
+def test_an_order_is_found_transferred_and_voided(operator: Device, name: str) -> None:
+    till, ticket = Till(operator), [Offer(need=Need(scope="north", item=name), price=900, admits=True)]
+    operator.create_item("north", name, stock=5)
+    gate = Gate(operator, name, DEADLINE)
+    sold = till.sell(f"north/{name}/box/1", ticket, customer={"name": "Zoë Müller"}, wait=DEADLINE)
+    assert isinstance(sold, Confirmed)
+    [order] = till.find_orders("MULL zoe", days=[name]).orders
+    moved = till.transfer(order.sale, {"name": "Grace"})
+    scans = [gate.scan(receipt.codes[0].text) for receipt in (sold.receipt, moved)]
+    assert [scan.verdict for scan in scans if isinstance(scan, Scanned)] == [Verdict.VOID, Verdict.ADMITTED]
+    assert till.find_orders("grac", days=[name]).orders[0].lines[1].holder == {"name": "Grace"}
+    assert (till.reprint(order.sale), len(till.reprint(order.sale, line=moved.sold[0].id))) == ([], 1)
+
+    till.sell(f"north/{name}/box/2", ticket, wait=DEADLINE)
+    assert till.void(f"north/{name}/box/2").total == -900
+    with pytest.raises(errors.OrderState):
+        till.void(f"north/{name}/box/2")

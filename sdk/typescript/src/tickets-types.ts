@@ -77,6 +77,24 @@ export interface UpgradeOptions extends Wait, Timeout, Drawer {
   new_line?: string;
 }
 
+export interface TransferOptions extends Timeout {
+  codes?: boolean;
+  /** By default, the only valid line that admits and has `places`. */
+  line?: string;
+  places?: readonly number[];
+  /** With an id for the new line, a retry transfers nothing more. */
+  new_line?: string;
+}
+
+export interface SearchOptions extends Timeout {
+  /** The site that sold them, if not the home. */
+  site?: string;
+  /** The days of sale. By default, all. */
+  days?: readonly string[];
+  /** By default 20, and at most 200. */
+  limit?: number;
+}
+
 /** One line of an order. */
 export interface Line {
   line: string;
@@ -91,8 +109,10 @@ export interface Line {
   places: Units;
   days?: string[];
   unlimited?: true;
-  /** The line that it is an upgrade of. */
+  /** The line that it is an upgrade or a transfer of. */
   replaces?: string;
+  /** In an order: whom it was transferred to. */
+  holder?: Record<string, string>;
 }
 
 /** How much of a line has been refunded or upgraded. */

@@ -66,8 +66,8 @@ export class Till {
     return (await this.#native.ask<{ order: tickets.Order }>({ op: "order", sale, ...options })).order;
   }
 
-  /** Signs a confirmed sale's codes again: to print it a second time, or once it has settled. */
-  async codes(sale: string, options?: Timeout): Promise<tickets.Code[]> {
+  /** Signs a confirmed sale's codes again: to print it a second time, or once it has settled. Transferred tickets need their `line`. */
+  async codes(sale: string, options?: Timeout & { line?: string }): Promise<tickets.Code[]> {
     return (await this.#native.ask<{ codes: tickets.Code[] }>({ op: "codes", sale, ...options })).codes;
   }
 
@@ -87,6 +87,21 @@ export class Till {
    */
   upgrade(sale: string, to: tickets.Offer, options?: tickets.UpgradeOptions): Promise<tickets.Receipt | Refused> {
     return this.#native.ask({ op: "upgrade", sale, to, ...options });
+  }
+
+  /** Voids some tickets' codes, and moves them to a new line for their new holder. The seats are never on sale. */
+  transfer(sale: string, to: Record<string, string>, options?: tickets.TransferOptions): Promise<tickets.Receipt> {
+    return this.#native.ask({ op: "transfer", sale, to, ...options });
+  }
+
+  /** Refunds the whole of this till's last sale, to the tender that took it. It needs no network. */
+  void(sale: string): Promise<tickets.Refund> {
+    return this.#native.ask({ op: "void", sale });
+  }
+
+  /** Finds orders by parts of a customer's name or address. Those that are not watched are read from a server. */
+  findOrders(text: string, options?: tickets.SearchOptions): Promise<{ orders: tickets.Order[]; more: boolean }> {
+    return this.#native.ask({ op: "find_orders", text, ...options });
   }
 
   /** Declines a sale that a lost till has left pending. */

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Till, randomName } from "../src/index.js";
+import { Gate, Till, randomName } from "../src/index.js";
 import { PATIENT, WAIT, enrol } from "./cluster.js";
 
 test("a till sells by the catalog", async (context) => {
@@ -20,4 +20,22 @@ test("a till sells by the catalog", async (context) => {
   assert.deepEqual((await office.seatMap("north", item))[0]?.[1], { label: "A2", state: "free" });
   await office.setItem("north", item, { closed: true });
   assert.deepEqual(await office.sell(`north/${item}/box/3`, [{ item }]), { outcome: "refused", reason: "closed", index: 0 });
+});
+
+test("an order is found, transferred and voided", async (context) => {
+  const [device, item] = [await enrol("operator"), randomName()];
+  context.after(() => device.close());
+  const [till, gate, ticket] = [new Till(device), await Gate.open(device, item, PATIENT), [{ item, price: 900, admits: true }]];
+  await device.stock.create("north", [{ item, count: 5 }], PATIENT);
+  await till.sell(`north/${item}/box/1`, ticket, { customer: { name: "Zoë Müller" }, ...WAIT });
+  const { sale } = (await till.findOrders("MULL zoe", { days: [item] })).orders[0]!;
+  const [old] = await till.codes(sale);
+  const moved = await till.transfer(sale, { name: "Grace" }, { codes: true });
+  assert.equal((await gate.scan(old!.code)).verdict, "void");
+  assert.equal((await gate.scan(moved.codes![0]!.code)).verdict, "admitted");
+  assert.deepEqual((await till.order(sale)).lines[1]?.holder, { name: "Grace" });
+
+  await till.sell(`north/${item}/box/2`, ticket, WAIT);
+  assert.equal((await till.void(`north/${item}/box/2`)).total, 900);
+  await assert.rejects(till.void(`north/${item}/box/2`), { code: "conflict" });
 });

@@ -1,5 +1,6 @@
 //! Carrying out requests, whoever made them: a person, a program on a pipe, or a client of the gateway.
 
+mod after_sale;
 mod catalog;
 mod limited;
 mod stock;

@@ -45,6 +45,7 @@ impl Table {
                 "customer",
                 "notes",
                 "broken",
+                "holder",
             ],
             Self::Accounts | Self::Ledger { .. } => &[
                 "sale", "amount", "till", "site", "day", "cashier", "tender", "clock_ms", "group", "added",

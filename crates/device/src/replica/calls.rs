@@ -336,6 +336,12 @@ impl<S: Storage> Replica<S> {
     }
 
     fn check(&self, edits: Vec<Edit>, edition: EditionId) -> Result<Checked, Error> {
+        // A server of format 33 would refuse the group, and the outbox would be stuck behind it.
+        let is_refund = |edit: &Edit| edit.key.starts_with(seamline_core::rights::REFUND_PREFIX);
+        if self.format < Format::V34 && self.permit().permissions.only_voids() && edits.iter().any(is_refund)
+        {
+            return Err(Error::NotFinalized);
+        }
         self.wallet.check_uses(&edits, &self.latest_view())?;
         // Only a pending sale goes by a lost edition, and only by its own.
         let lost =

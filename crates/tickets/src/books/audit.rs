@@ -10,6 +10,7 @@ use seamline_device::Entry;
 
 use super::pages::Page;
 use super::row::Nested;
+use super::transfers::{Descent, Transfers};
 use super::write::admission;
 use super::{Admission, GateList, Line, OrderRow, Purchase, Slot, Ticket, parse};
 use crate::name::TAG_BYTES;
@@ -47,22 +48,33 @@ pub fn rows_around_line(scope: Scope, key: &str) -> Option<Shape> {
 }
 
 impl Sold {
-    /// The lines in some rows of the order book.
+    /// The lines in some rows of the order book, as stock sees them. A transfer moves no unit, so a line that one added is
+    /// left out, and its places count as valid in the line that was sold.
     pub fn read_all(entries: &[Entry]) -> Vec<Self> {
-        let mut sold = Vec::new();
-        for page in Page::collect(entries).into_values() {
-            let (basket, gate) = match page.head() {
-                Ok(OrderRow { basket, gate, .. }) => (basket, gate.or(Some(GateList::of(&page.sale)))),
-                Err(_) => (Vec::new(), None),
-            };
-            let basket = basket.into_iter().map(|Nested(purchase)| (purchase.count(), purchase));
-            let mut stamps = page.ending_stamps();
-            for line in page.lines(basket) {
-                let endings = stamps.remove(&line.id).unwrap_or_default();
-                sold.push(Self { sale: page.sale.clone(), gate: gate.clone(), line, endings });
-            }
-        }
-        sold
+        let of_page = |page: Page| match page.transfers() {
+            Some(transfers) => without_heirs(Self::of_page(&page), &transfers),
+            None => Self::of_page(&page),
+        };
+        Page::collect(entries).into_values().flat_map(of_page).collect()
+    }
+
+    /// The same as gates see them, with the lines that transfers added.
+    pub fn read_with_heirs(entries: &[Entry]) -> Vec<Self> {
+        Page::collect(entries).values().flat_map(Self::of_page).collect()
+    }
+
+    fn of_page(page: &Page) -> Vec<Self> {
+        let (basket, gate) = match page.head() {
+            Ok(OrderRow { basket, gate, .. }) => (basket, gate.or(Some(GateList::of(&page.sale)))),
+            Err(_) => (Vec::new(), None),
+        };
+        let basket = basket.into_iter().map(|Nested(purchase)| (purchase.count(), purchase));
+        let mut stamps = page.ending_stamps();
+        let sold = |line: Line<Purchase>| {
+            let endings = stamps.remove(&line.id).unwrap_or_default();
+            Self { sale: page.sale.clone(), gate: gate.clone(), line, endings }
+        };
+        page.lines(basket).into_iter().map(sold).collect()
     }
 
     /// The tag of the device that wrote it.
@@ -122,6 +134,27 @@ impl Listed {
         let left_out = sold.endings.difference(&self.endings).next();
         Err(left_out.or(sold.endings.last()).map_or(seller, Name::device_tag))
     }
+}
+
+/// An heir that is no true copy of its parent's places stays, to be judged as a sale of its writer's.
+fn without_heirs(mut sold: Vec<Sold>, transfers: &Transfers) -> Vec<Sold> {
+    let lines = Vec::from_iter(sold.iter().map(|sold| sold.line.clone()));
+    let (mut descents, mut copies) = (transfers.descents(&lines), BTreeSet::new());
+    descents.retain(|&Descent { heir, parent, origin }| {
+        let copy = lines[parent].heir(lines[heir].id.clone(), &lines[heir].places);
+        let is_copy = (&copy.places, &copy.detail) == (&lines[heir].places, &lines[heir].detail);
+        is_copy && (parent == origin || copies.contains(&parent)) && copies.insert(heir)
+    });
+    for (origin, freed) in transfers.freed_places(&lines, &descents) {
+        let line = &mut sold[origin].line;
+        line.ended = freed == line.places;
+        line.ended_places = freed;
+    }
+    for Descent { heir, origin, .. } in descents {
+        let mut endings = std::mem::take(&mut sold[heir].endings);
+        sold[origin].endings.append(&mut endings);
+    }
+    sold.into_iter().enumerate().filter(|(index, _)| !copies.contains(index)).map(|(_, sold)| sold).collect()
 }
 
 fn seller<'a>(sale: &'a SaleName, line: &'a Name) -> &'a str {

@@ -53,6 +53,14 @@ pub(super) struct EndRow {
     pub others: BTreeMap<Name, Ending>,
 }
 
+/// An [`EndRow`], and after it what format 33 does not read.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct EndRowWithHeir {
+    pub row: EndRow,
+    /// Set by a transfer: the line that has these places now, with the same units.
+    pub heir: Option<Name>,
+}
+
 /// What several endings of one line have ended between them.
 ///
 /// A device can write any number of rows, so what is gathered from rows is kept in a tree. Adding to [`Units`] copies it.
@@ -117,7 +125,11 @@ impl<Detail> Line<Detail> {
 
     pub(super) fn end(&mut self, ending: &Ending) {
         let ended = if ending.is_whole() { self.places.clone() } else { &self.places & &ending.part };
-        self.ended_places = &self.ended_places | &ended;
+        self.end_places(&ended);
+    }
+
+    pub(super) fn end_places(&mut self, ended: &Units) {
+        self.ended_places = &self.ended_places | ended;
         self.ended = self.ended_places == self.places;
     }
 }
@@ -138,6 +150,13 @@ impl EndRow {
     /// Each line that it ends, given the one in its key.
     pub fn endings(self, line: Name) -> impl Iterator<Item = (Name, Ending)> {
         [(line, self.ending)].into_iter().chain(self.others)
+    }
+}
+
+impl EndRowWithHeir {
+    /// The row is read as format 33 reads it, whatever follows it.
+    pub fn read(value: &[u8]) -> Self {
+        row::decode(value).unwrap_or_else(|_| Self { row: EndRow::read(value), heir: None })
     }
 }
 

@@ -18,6 +18,7 @@ mod order;
 mod pages;
 mod parts;
 pub(crate) mod row;
+mod transfers;
 pub(crate) mod write;
 
 pub use audit::{Listed, Sold, rows_around_line};
@@ -34,3 +35,4 @@ pub(crate) use order::{CUSTOMER_BYTES_MAX, Intent, OrderRow, Terms};
 pub use order::{Customer, Order, Purchase, State, Unlimited};
 pub use pages::Broken;
 pub use parts::{Parts, Taken};
+pub(crate) use transfers::holder_in;

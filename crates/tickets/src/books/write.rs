@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use super::gate::WholeScanRow;
 use super::key::outside_payment;
-use super::line::{AddedRow, EndRow, Ending};
+use super::line::{AddedRow, EndRow, EndRowWithHeir, Ending};
 use super::parts::StockRow;
 use super::row::{self, Nested};
 use super::{Admission, Book, GateList, Line, Order, OrderRow, PaymentRow, Purchase, Slot, Taken};
@@ -45,6 +45,7 @@ pub struct Writer<'a, 'view> {
 struct Ended<'a> {
     line: &'a Line<Purchase>,
     ending: Ending,
+    heir: Option<&'a Name>,
 }
 
 /// A refund or an upgrade.
@@ -86,28 +87,22 @@ impl Writer<'_, '_> {
         &mut self,
         Exchange { order, ended, sold, day, stamp }: Exchange<'_>,
     ) -> Result<Receipt, Error> {
-        let added = ended.iter().map(|(line, _)| &line.id).filter(|id| !id.is_of_basket());
-        for slot in added.cloned().map(Slot::Added).chain([Slot::Sale]) {
-            let (scope, key) = Book::Orders.place(self.sale, &slot);
-            self.transaction.rest_on(scope, &key)?;
-        }
-        let basket = order.lines.iter().filter(|line| line.id.is_of_basket());
-        let basket_lists = self.gate.and_days_of(basket.map(|line| &line.detail));
-        let lists = self.gate.and_days_of(order.lines.iter().chain(&sold).map(|line| &line.detail));
-        let with_basket_day = |list| {
-            let basket_day = (!basket_lists.contains(&list)).then(|| self.gate.day.clone());
-            (list, basket_day)
-        };
-        let lists = Vec::from_iter(lists.into_iter().map(with_basket_day));
+        self.rest_on(ended.iter().map(|(line, _)| &line.id))?;
+        let lists = self.lists(order, sold.as_ref());
         let parts = ended.iter().map(|(line, places)| line.part(places)).collect();
         let receipt = self.receipt(Vec::from_iter(sold), parts);
         let mut payment = self.payment(receipt.total());
-        let (mut endings, mut freed) = (Vec::new(), Vec::new());
+        let (mut endings, mut freed, mut credited) = (Vec::new(), Vec::new(), BTreeMap::<_, Units>::new());
         for ((line, places), part) in ended.iter().zip(&receipt.ended) {
             let ending = Ending::of(line, places);
             freed.extend(&if fail_point!("refund-frees-whole-line") { line } else { part }.detail.spends);
-            payment.ended.insert(line.id.clone(), (-part.detail.cost(), ending.clone()));
-            endings.push(Ended { line, ending });
+            // The ledger knows nothing of transfers. So it also shows a place that two of its holders were paid for.
+            let origin = order.origin_of(line);
+            let all = credited.entry(&origin.id).or_default();
+            *all = &*all | places;
+            let credit = payment.ended.entry(origin.id.clone()).or_default();
+            *credit = (credit.0 - part.detail.cost(), Ending::of(origin, all));
+            endings.push(Ended { line, ending, heir: None });
         }
         let is_large = endings.len() > OWN_ROWS_LINES_MAX || endings.len() * lists.len() > OWN_LIST_ROWS_MAX;
         // However many tills do this, the units are freed once.
@@ -121,7 +116,7 @@ impl Writer<'_, '_> {
             self.end(endings, &stamp, &lists, is_large)?;
         }
         for line in &receipt.sold {
-            self.add_line(line, &lists)?;
+            self.add_line(line, &Customer::new(), &lists)?;
             payment.added.insert(line.id.clone(), line.detail.cost());
         }
         payment.day = day.filter(|day| **day != self.sale.day).cloned();
@@ -147,6 +142,44 @@ impl Writer<'_, '_> {
         Ok(receipt)
     }
 
+    /// Ends some places of a line, and adds their [heir](super::transfers). `stamp` is a fresh one.
+    pub fn transfer(
+        &mut self,
+        order: &Order,
+        (line, heir): (&Line<Purchase>, Line<Purchase>),
+        holder: &Customer,
+        stamp: &Name,
+    ) -> Result<Receipt, Error> {
+        self.rest_on([&line.id].into_iter())?;
+        let lists = self.lists(order, None);
+        let ended = Ended { line, ending: Ending::of(line, &heir.places), heir: Some(&heir.id) };
+        self.end(&[ended], stamp, &lists, lists.len() > OWN_LIST_ROWS_MAX)?;
+        self.add_line(&heir, holder, &lists)?;
+        let part = line.part(&heir.places);
+        Ok(self.receipt(vec![heir], vec![part]))
+    }
+
+    /// Says that the group makes sense only after these lines, and that the sale is no longer one to void.
+    fn rest_on<'a>(&mut self, lines: impl Iterator<Item = &'a Name>) -> Result<(), Error> {
+        for slot in lines.filter(|id| !id.is_of_basket()).cloned().map(Slot::Added).chain([Slot::Sale]) {
+            let (scope, key) = Book::Orders.place(self.sale, &slot);
+            self.transaction.rest_on(scope, &key)?;
+        }
+        crate::void::note_change(self.transaction, self.sale)
+    }
+
+    /// The gate lists that an order is on, once it has one more line.
+    fn lists(&self, order: &Order, added: Option<&Line<Purchase>>) -> Vec<Listing> {
+        let basket = order.lines.iter().filter(|line| line.id.is_of_basket());
+        let basket_lists = self.gate.and_days_of(basket.map(|line| &line.detail));
+        let lists = self.gate.and_days_of(order.lines.iter().chain(added).map(|line| &line.detail));
+        let with_basket_day = |list| {
+            let basket_day = (!basket_lists.contains(&list)).then(|| self.gate.day.clone());
+            (list, basket_day)
+        };
+        lists.into_iter().map(with_basket_day).collect()
+    }
+
     /// Fails if an order with these lines could no longer be refunded in one group, once it has a sale's or an upgrade's.
     pub fn check_refundable(&self, lines: &[Line<Purchase>], receipt: &Receipt) -> Result<(), crate::Error> {
         let runs = |line: &Line<Purchase>| {
@@ -165,6 +198,7 @@ impl Writer<'_, '_> {
             customer: Customer::new(),
             lines: [lines, &receipt.sold].concat(),
             notes: BTreeMap::new(),
+            transfers: BTreeMap::new(),
         };
         let left = |line: &Line<Purchase>| {
             let upgraded = receipt.ended.iter().filter(|ended| ended.id == line.id);
@@ -187,7 +221,7 @@ impl Writer<'_, '_> {
         }
     }
 
-    fn add_line(&mut self, line: &Line<Purchase>, lists: &[Listing]) -> Result<(), Error> {
+    fn add_line(&mut self, line: &Line<Purchase>, holder: &Customer, lists: &[Listing]) -> Result<(), Error> {
         let Line { id, places, detail, .. } = line;
         let slot = Slot::Added(id.clone());
         if let Some(detail) = taken(detail) {
@@ -199,7 +233,11 @@ impl Writer<'_, '_> {
                 self.put(Book::Gate(list), &slot, &row)?;
             }
         }
-        self.put(Book::Orders, &slot, &AddedRow { places: places.clone(), detail, basket_day: None })
+        self.put(
+            Book::Orders,
+            &slot,
+            &(AddedRow { places: places.clone(), detail, basket_day: None }, holder),
+        )
     }
 
     /// Voids all or part of some lines, with one row in each book.
@@ -222,14 +260,17 @@ impl Writer<'_, '_> {
     fn end_in<'a>(
         &mut self,
         book: Book<'_>,
-        endings: impl Iterator<Item = &'a Ended<'a>>,
+        mut endings: impl Iterator<Item = &'a Ended<'a>>,
         stamp: &Name,
         basket_day: Option<Name>,
     ) -> Result<(), Error> {
-        let mut endings = endings.map(|Ended { line, ending }| (line.id.clone(), ending.clone()));
-        let Some((line, ending)) = endings.next() else { return Ok(()) };
-        let row = EndRow { ending, basket_day, others: endings.collect() };
-        self.put(book, &Slot::Ended { line, stamp: stamp.clone() }, &row)
+        let Some(Ended { line, ending, heir }) = endings.next() else { return Ok(()) };
+        let others = endings.map(|other| (other.line.id.clone(), other.ending.clone())).collect();
+        let row = EndRowWithHeir {
+            row: EndRow { ending: ending.clone(), basket_day, others },
+            heir: heir.cloned(),
+        };
+        self.put(book, &Slot::Ended { line: line.id.clone(), stamp: stamp.clone() }, &row)
     }
 
     fn receipt(&self, sold: Vec<Line<Purchase>>, ended: Vec<Line<Purchase>>) -> Receipt {

@@ -4,6 +4,22 @@ import kotlin.test.*
 
 class BoxOfficeTest : ClusterTest() {
     @Test
+    fun `an order is found, transferred and voided`() = withDevices { device, operator ->
+        val (till, ticket) = Till(device) to listOf(Offer(Need("north", name), 900, admits = true))
+        operator.createItem("north", name, stock = 5)
+        val gate = Gate.open(device, name)
+        val sold = till.sell("north/$name/box/1", ticket, mapOf("name" to "Zoë Müller"), wait = DEADLINE)
+        val order = till.findOrders("MULL zoe", days = listOf(name)).orders.single()
+        val moved = till.transfer(order.sale, mapOf("name" to "Grace"))
+        val codes = assertIs<Answer.Confirmed>(sold).receipt.codes + till.reprint(order.sale, moved.sold.single().id)
+        assertEquals(listOf(Verdict.VOID, Verdict.ADMITTED), codes.map { assertIs<Reading.Genuine>(gate.scan(it.text)).scanned.verdict })
+
+        till.sell("north/$name/box/2", ticket, wait = DEADLINE)
+        assertEquals(-900, till.void("north/$name/box/2").total)
+        assertFailsWith<SeamlineException.OrderState> { till.void("north/$name/box/2") }
+    }
+
+    @Test
     fun `a till sells by the catalog`() = withDevices { device, operator ->
         val (office, till) = Till(operator) to Till(device)
         val seat = listOf(Offer(Need("north", name)))

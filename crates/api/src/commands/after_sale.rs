@@ -1,0 +1,45 @@
+//! What follows a sale: finding its order, transferring its tickets, and voiding it.
+
+use std::time::Duration;
+
+use seamline_device::{Error, Transaction};
+use seamline_tickets::{Answer, Books, Found, Receipt, Search};
+use serde_json::json;
+
+use super::{Commands, Reply, within};
+use crate::failure::Failure;
+use crate::request::{FindOrders, NamedSale, Transfer};
+use crate::show;
+
+impl Commands {
+    pub async fn find_orders(&self, FindOrders { text, site, days, limit }: FindOrders) -> Reply {
+        let search = Search { text, site, days: days.unwrap_or_default(), limit };
+        let Found { orders, more } = self.till.find_orders(&search).await?;
+        Ok(json!({ "orders": show::list(orders, show::order), "more": more }))
+    }
+
+    pub async fn index_orders(&self, books: &Books) -> Result<(), Failure> {
+        Ok(self.till.index_orders(books).await?)
+    }
+
+    /// `also` adds edits to the transfer's group.
+    pub async fn transfer(
+        &self,
+        Transfer { sale, line, places, to, new_line, codes }: Transfer,
+        timeout: Duration,
+        also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
+    ) -> Reply {
+        let order = within(timeout, self.till.open_at_once(&sale)).await?;
+        let transfer = seamline_tickets::Transfer { line, places, to, new_line };
+        Ok(self.answer(Answer::Confirmed(self.till.transfer_with(&order, &transfer, also).await?), codes))
+    }
+
+    /// `also` adds edits to the void's group.
+    pub async fn void(
+        &self,
+        NamedSale { sale }: NamedSale,
+        also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
+    ) -> Reply {
+        Ok(show::refunded(&self.till.void_with(&sale, also).await?))
+    }
+}

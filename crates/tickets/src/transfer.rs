@@ -1,0 +1,79 @@
+//! Passing a ticket on to somebody else. `books::transfers` says how every race of that ends.
+
+use seamline_core::{Format, Units};
+
+use crate::books::hints::tell_gates;
+use crate::books::write::{Writer, stamp};
+use crate::open::valid_places;
+use crate::till::{check_customer, check_line_unused};
+use crate::{Customer, Drawer, Error, Line, Name, OpenOrder, Order, Purchase, Receipt, Till};
+
+/// Which tickets go to whom.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Transfer {
+    /// Their line. By default, the only valid line that admits and has [`Self::places`].
+    pub line: Option<Name>,
+    /// Only these places, such as one ticket of four.
+    pub places: Option<Vec<u64>>,
+    /// The new holder.
+    pub to: Customer,
+    /// The new line's id, to which the till adds a stamp. With one, a retry transfers nothing more.
+    pub new_line: Option<Name>,
+}
+
+impl Till {
+    /// Voids some tickets' codes, and moves their places to a new line, whose codes are for the new holder. Their units are
+    /// never on sale, and nothing is paid. It needs no network. Whoever has come in on an old code has come in on the new one.
+    pub async fn transfer(&self, order: &OpenOrder, transfer: &Transfer) -> Result<Receipt, Error> {
+        self.transfer_with(order, transfer, |_, _| Ok(())).await
+    }
+
+    /// Like [`Self::transfer`], with the app's own edits in the transfer's group.
+    pub async fn transfer_with(
+        &self,
+        order: &OpenOrder,
+        transfer: &Transfer,
+        also: impl FnOnce(&mut seamline_device::Transaction<'_>, &Receipt) -> Result<(), seamline_device::Error>,
+    ) -> Result<Receipt, Error> {
+        check_customer(&transfer.to)?;
+        // The audit of format 33 would take the new line for a second sale of its units.
+        if self.device.format()? < Format::V34 {
+            return Err(seamline_device::Error::NotFinalized.into());
+        }
+        let author = self.device.identity();
+        let commit = self.device.transact(|transaction| {
+            let order = order.read(transaction)?;
+            check_line_unused(&order, transfer.new_line.as_ref())?;
+            let (line, places) = transfer.chosen(&order)?;
+            let [line_stamp, stamp] = [(); 2].map(|()| stamp(author.device, transaction));
+            let id = transfer.new_line.as_ref().map(|id| id.stamped(&line_stamp)).unwrap_or(line_stamp);
+            let mut books = Writer {
+                transaction,
+                author,
+                sale: &order.sale,
+                gate: &order.gate,
+                drawer: &Drawer::default(),
+            };
+            let receipt = books.transfer(&order, (line, line.heir(id, &places)), &transfer.to, &stamp)?;
+            books.check_refundable(&order.lines, &receipt)?;
+            tell_gates(&self.device, transaction, &order.sale, &order.gate_lists());
+            also(transaction, &receipt)?;
+            Ok::<_, Error>(receipt)
+        });
+        Ok(commit.await?.value)
+    }
+}
+
+impl Transfer {
+    fn chosen<'a>(&self, order: &'a Order) -> Result<(&'a Line<Purchase>, Units), Error> {
+        let mut lines = valid_places(order, self.line.as_slice(), self.places.as_deref())?;
+        if self.places.is_none() {
+            lines.retain(|(line, _)| line.detail.admits);
+        }
+        match lines.pop() {
+            Some(_) if !lines.is_empty() => Err(Error::TicketsOfSeveralLines),
+            Some((line, places)) if line.detail.admits => Ok((line, places)),
+            _ => Err(Error::NotATicket),
+        }
+    }
+}
