@@ -59,6 +59,7 @@ mod releasing;
 mod removed_servers;
 mod repeats;
 mod replication;
+mod reservations;
 mod restored_books;
 mod restoring;
 mod retries;

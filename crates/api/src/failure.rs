@@ -11,7 +11,7 @@ use serde::Serialize;
 pub struct Failure {
     pub code: Code,
     pub message: String,
-    /// For a sale under a name that has been used, how the earlier sale stands.
+    /// For a sale under a name that has been used, how the earlier sale stands. For a reservation, why it is gone.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub state: Option<&'static str>,
 }
@@ -52,13 +52,20 @@ pub async fn despite_a_panic<T>(request: impl Future<Output = Result<T, Failure>
 
 impl From<DeviceError> for Failure {
     fn from(error: DeviceError) -> Self {
-        Self::new(device_code(&error), error)
+        let state = match error {
+            DeviceError::NoReservation(_) => Some("ended"),
+            DeviceError::ReservationLost(_) => Some("lost"),
+            _ => None,
+        };
+        Self { state, ..Self::new(device_code(&error), error) }
     }
 }
 
 impl From<TicketError> for Failure {
     fn from(error: TicketError) -> Self {
         let state = match error {
+            TicketError::Device(error) => return error.into(),
+            TicketError::NameReserved(_) => Some("reserved"),
             TicketError::NameInUse(_) => Some("confirmed"),
             TicketError::NamePending(_) => Some("pending"),
             TicketError::NameDeclined(_) => Some("declined"),
@@ -78,6 +85,7 @@ fn device_code(error: &DeviceError) -> Code {
             Code::Unavailable
         }
         E::Stock(StockError::KeyReused) => Code::KeyReused,
+        E::NoReservation(_) | E::ReservationLost(_) => Code::Conflict,
         E::Storage(_) | E::Stopped(_) => Code::Failed,
         _ => Code::Rejected,
     }
@@ -113,6 +121,7 @@ fn ticket_code(error: &TicketError) -> Code {
         E::NoSuchItem(..) | E::NoSuchSale(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)
         | E::NamePending(_)
+        | E::NameReserved(_)
         | E::NameDeclined(_)
         | E::NameTaken(_)
         | E::Ambiguous(..)

@@ -83,6 +83,10 @@ pub enum Op {
     },
 
     Sell(Sell),
+    Reserve(Sell),
+    Confirm(Confirm),
+    Cancel(NamedSale),
+    Reservations {},
     Refund(Refund),
     Upgrade(Upgrade),
     Transfer(Transfer),
@@ -326,6 +330,19 @@ pub struct Sell {
     pub codes: Option<bool>,
     pub cashier: Option<String>,
     pub tender: Option<String>,
+    /// Only for a reservation.
+    #[serde(default, deserialize_with = "number")]
+    pub lasts_ms: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Confirm {
+    pub sale: SaleName,
+    pub customer: Option<Customer>,
+    pub cashier: Option<String>,
+    pub tender: Option<String>,
+    pub codes: Option<bool>,
 }
 
 #[derive(Deserialize)]

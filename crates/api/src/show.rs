@@ -6,7 +6,7 @@ use seamline_device::{
 };
 use seamline_tickets::{
     Account, Admission, Answer, Broken, Code, Drawer, Line, Name, Order, Parts, Pass, Payment, Purchase,
-    Receipt, Scan, Scanned, State, Sum, Taken, Takings, Ticket,
+    Receipt, Reservation, Scan, Scanned, State, Sum, Taken, Takings, Ticket,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
@@ -146,6 +146,13 @@ pub fn confirmed(receipt: &Receipt) -> Value {
         answer["ended"] = list(&receipt.ended, purchase);
     }
     answer
+}
+
+pub fn reservation(reservation: &Reservation) -> Value {
+    json!({
+        "outcome": "reserved", "sale": reservation.sale, "total": reservation.total(),
+        "lines": list(&reservation.lines, purchase), "expires_ms": reservation.expires_ms,
+    })
 }
 
 pub fn refunded(receipt: &Receipt) -> Value {

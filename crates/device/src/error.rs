@@ -46,6 +46,13 @@ pub enum Error {
         "this needs format 34, which no server has shown this device: sync it, or run `seamline cluster finalize`"
     )]
     NotFinalized,
+    #[error("there is no reservation {0:?}: it has expired or ended, or was never made on this device")]
+    NoReservation(String),
+    #[error(
+        "the reservation {0:?} is lost, since the device or its cluster was restored, and so gave up its rights. \
+         If it may have been confirmed before that, look for its sale"
+    )]
+    ReservationLost(String),
     #[error("this needs a server, and the device cannot reach one: try again when it is online")]
     Offline,
     #[error("no answer from a server in time: a change that was asked for may still be made")]

@@ -50,6 +50,8 @@ pub enum Signal {
     Shapes,
     /// See [`crate::Replica::settle`].
     Settlement,
+    /// See [`crate::Replica::check_reservations_saved`].
+    Reservations,
     /// See [`crate::Replica::is_restocking`].
     Restocked,
     /// See [`crate::Replica::shortages`].

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 pub(crate) enum Table {
     /// The latest format that the cluster has shown.
     Format = b'F',
+    Reservations = b'R',
     /// The seal of each right that the device holds, or that one of its groups uses.
     Seals = b'S',
     /// How many of the covered groups a backup has.

@@ -10,7 +10,7 @@
 //! | `loan` | how a foreign closure borrows a transaction: the one subtle part |
 //! | `device`, `rows`, `queries` | the store |
 //! | `limited` | limited transactions, rights and stock |
-//! | `tickets`, `orders`, `catalog` | tills and gates, and what they read |
+//! | `tickets`, `orders`, `catalog`, `reservations` | tills and gates, and what they read |
 
 mod catalog;
 mod device;
@@ -20,6 +20,7 @@ mod limited;
 mod loan;
 mod orders;
 mod queries;
+mod reservations;
 mod rows;
 mod tickets;
 

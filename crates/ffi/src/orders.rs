@@ -175,7 +175,7 @@ impl TryFrom<Offer> for tickets::Offer {
     }
 }
 
-fn lines(lines: Vec<tickets::Line<Purchase>>) -> Vec<Line> {
+pub(crate) fn lines(lines: Vec<tickets::Line<Purchase>>) -> Vec<Line> {
     let line = |tickets::Line::<Purchase> { id, places: all, ended_places, ended, detail }| Line {
         id,
         ended,

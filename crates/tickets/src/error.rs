@@ -86,6 +86,8 @@ pub enum Error {
     NamePending(SaleName),
     #[error("sale {0} was pending, and was declined: to try again, choose another id")]
     NameDeclined(SaleName),
+    #[error("sale {0} is reserved: confirm or cancel that, or choose another id")]
+    NameReserved(SaleName),
     #[error("another till has a sale named {0}, and this one has sold nothing: choose another id")]
     NameTaken(SaleName),
     #[error("{0} could be {1} or {2}: give the whole name, with its stamp")]

@@ -3,10 +3,10 @@
 from pathlib import Path
 
 import pytest
-from conftest import DEADLINE, token
+from conftest import DEADLINE, NO_NETWORK, token
 
 from seamline import Device, Need, Refusal, errors
-from seamline.tickets import Confirmed, Gate, Offer, Refused, Scanned, SeatState, Till, Verdict
+from seamline.tickets import Confirmed, Gate, Offer, Refused, Reservation, Scanned, SeatState, Till, Verdict
 
 
 def test_a_till_sells_by_the_catalog(operator: Device, name: str, tmp_path: Path) -> None:
@@ -48,3 +48,22 @@ def test_an_order_is_found_transferred_and_voided(operator: Device, name: str) -
     assert till.void(f"north/{name}/box/2").total == -900
     with pytest.raises(errors.OrderState):
         till.void(f"north/{name}/box/2")
+
+
+def test_a_reservation_is_confirmed_offline_after_a_restart(operator: Device, name: str, tmp_path: Path) -> None:
+    operator.create_item("north", name, seats=[["A1", "A2"]])
+    seat = [Offer(need=Need(scope="north", item=name), price=900)]
+    paid, declined = f"north/{name}/box/1", f"north/{name}/box/2"
+    with Device(tmp_path, token=token("till")) as device:
+        reserved = [Till(device).reserve(sale, seat, wait=DEADLINE, lasts=3600) for sale in (paid, declined)]
+        assert isinstance(reserved[0], Reservation)
+    with Device(tmp_path, proxy=NO_NETWORK) as device:
+        till = Till(device)
+        assert till.reservations() == reserved
+        assert till.cancel(declined)
+        with pytest.raises(errors.NoReservation):
+            till.confirm(declined)
+        for _ in range(2):
+            receipt = till.confirm(paid, tender="card")
+            assert (receipt.sale, receipt.sold, len(receipt.codes)) == (reserved[0].sale, reserved[0].lines, 1)
+        assert [(it.tender, it.total) for it in till.takings(name).sums] == [("card", 900)]

@@ -28,8 +28,8 @@ export class SeamlineError extends Error {
   constructor(
     readonly code: ErrorCode,
     message: string,
-    /** For a sale under a name that has been used, how the earlier sale stands. Only `confirmed` means that it was made. */
-    readonly state?: "confirmed" | "pending" | "declined" | "another_till",
+    /** For a sale under a name that has been used, how the earlier sale stands. Only `confirmed` means that it was made. A reservation may have `ended`, or be `lost` in a restore. */
+    readonly state?: "confirmed" | "pending" | "declined" | "another_till" | "reserved" | "ended" | "lost",
   ) {
     super(message);
   }

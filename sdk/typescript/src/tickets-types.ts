@@ -58,6 +58,26 @@ export interface SellOptions extends Wait, Drawer {
   pending?: boolean;
 }
 
+export interface ReserveOptions extends Omit<SellOptions, "codes" | "pending"> {
+  /** By default ten minutes, and at most a day. */
+  lasts_ms?: number;
+}
+
+/** Each replaces what the reservation had. */
+export type ConfirmOptions = Pick<SellOptions, "codes" | "customer" | "cashier" | "tender">;
+
+/** A basket whose units go to no other customer. Nothing of it is in the books. */
+export interface Reservation {
+  outcome: "reserved";
+  /** The whole name that the sale will have. */
+  sale: string;
+  /** What to charge. */
+  total: number;
+  lines: Line[];
+  /** When it ends by itself, as `Date.now()` counts on this device. */
+  expires_ms: number;
+}
+
 /** By default a refund is of all that is valid. */
 export interface RefundOptions extends Timeout, Drawer {
   lines?: readonly string[];

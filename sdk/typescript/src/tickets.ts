@@ -61,6 +61,32 @@ export class Till {
     return this.#native.ask({ op: "sell", sale, lines, ...options });
   }
 
+  /**
+   * Sets a sale's units aside while a card is charged. It outlives a restart, and nothing is in the books until `confirm`.
+   * A repeat gives the same reservation.
+   */
+  reserve(sale: string, lines: readonly tickets.Offer[], options?: tickets.ReserveOptions): Promise<tickets.Reservation | Refused> {
+    return this.#native.ask({ op: "reserve", sale, lines, ...options });
+  }
+
+  /**
+   * Makes a reservation a sale, with no network. A repeat gives the same receipt. Reverse the charge if it throws
+   * `conflict` with the state `ended` or `lost`, or `rejected` because the till is revoked.
+   */
+  confirm(sale: string, options?: tickets.ConfirmOptions): Promise<tickets.Receipt> {
+    return this.#native.ask({ op: "confirm", sale, ...options });
+  }
+
+  /** Ends a reservation with no sale, and says whether there was one. If it was confirmed, it throws `conflict`. */
+  async cancel(sale: string): Promise<boolean> {
+    return (await this.#native.ask<{ cancelled: boolean }>({ op: "cancel", sale })).cancelled;
+  }
+
+  /** Those that this till can still confirm. */
+  async reservations(): Promise<tickets.Reservation[]> {
+    return (await this.#native.ask<{ reservations: tickets.Reservation[] }>({ op: "reservations" })).reservations;
+  }
+
   /** An order of any site: from the device if it watches it, or else from a server. */
   async order(sale: string, options?: Timeout & { admitted?: boolean }): Promise<tickets.Order> {
     return (await this.#native.ask<{ order: tickets.Order }>({ op: "order", sale, ...options })).order;

@@ -39,3 +39,19 @@ test("an order is found, transferred and voided", async (context) => {
   assert.equal((await till.void(`north/${item}/box/2`)).total, 900);
   await assert.rejects(till.void(`north/${item}/box/2`), { code: "conflict" });
 });
+
+test("a reservation is confirmed once, or cancelled", async (context) => {
+  const [device, item] = [await enrol("operator"), randomName()];
+  context.after(() => device.close());
+  const [till, paid, declined] = [new Till(device), `north/${item}/box/1`, `north/${item}/box/2`];
+  await device.stock.create("north", [{ item, seats: [["A1", "A2"]] }], PATIENT);
+  const reserved = await till.reserve(paid, [{ item, price: 900 }], WAIT);
+  await till.reserve(declined, [{ item, price: 900 }], { lasts_ms: 3_600_000, ...WAIT });
+  assert.equal(await till.cancel(declined), true);
+  await assert.rejects(till.confirm(declined), { code: "conflict", state: "ended" });
+  assert.deepEqual(await till.reservations(), [reserved]);
+  const [first, second] = await Promise.all([till.confirm(paid, { tender: "card" }), till.confirm(paid)]);
+  assert.deepEqual(first, second);
+  await assert.rejects(till.cancel(paid), { code: "conflict", state: "confirmed" });
+  assert.equal((await till.takings(item)).total, 900);
+});

@@ -52,7 +52,10 @@ impl Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let (status, code) = self.status_and_code();
-        let body = Json(json!({ "error": { "code": code, "message": self.to_string() } }));
+        let mut body = Json(json!({ "error": { "code": code, "message": self.to_string() } }));
+        if let Self::Command(Failure { state: Some(state), .. }) = self {
+            body["error"]["state"] = state.into();
+        }
         let advice = match status {
             StatusCode::UNAUTHORIZED => Some([(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))]),
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {

@@ -35,11 +35,11 @@ pub struct Committed<T> {
 }
 
 /// A transaction whose closure has run, and that is not written yet.
-struct Draft<T> {
-    value: T,
-    edits: Vec<Edit>,
+pub(super) struct Draft<T> {
+    pub value: T,
+    pub edits: Vec<Edit>,
     /// What must be written to this device's disk along with the group.
-    batch: WriteBatch,
+    pub batch: WriteBatch,
 }
 
 /// Who the device is, and how it stands.
@@ -86,7 +86,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// An operator may discard whatever a revoked device sells, so it must tell no customer that a sale is final.
-    fn check_may_confirm(&self) -> Result<(), Error> {
+    pub(super) fn check_may_confirm(&self) -> Result<(), Error> {
         let is_revoked = self.bar() == Some(Bar::Revoked) && !fail_point!("revoked-device-confirms");
         if is_revoked { Err(Error::Barred(Bar::Revoked)) } else { Ok(()) }
     }
@@ -310,7 +310,7 @@ impl<S: Storage> Replica<S> {
         Ok(last)
     }
 
-    fn draft<T, E>(
+    pub(super) fn draft<T, E>(
         &self,
         now: Moment,
         run: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
@@ -331,11 +331,11 @@ impl<S: Storage> Replica<S> {
         Ok(Draft { value, edits, batch })
     }
 
-    fn edition(&self) -> EditionId {
+    pub(super) fn edition(&self) -> EditionId {
         self.topology.roles.edition(self.identity.role)
     }
 
-    fn check(&self, edits: Vec<Edit>, edition: EditionId) -> Result<Checked, Error> {
+    pub(super) fn check(&self, edits: Vec<Edit>, edition: EditionId) -> Result<Checked, Error> {
         // A server of format 33 would refuse the group, and the outbox would be stuck behind it.
         let is_refund = |edit: &Edit| edit.key.starts_with(seamline_core::rights::REFUND_PREFIX);
         if self.format < Format::V34 && self.permit().permissions.only_voids() && edits.iter().any(is_refund)
@@ -359,7 +359,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Every group of the device's own passes through here.
-    fn append_checked<T>(
+    pub(super) fn append_checked<T>(
         &mut self,
         now: Moment,
         value: T,
@@ -390,6 +390,8 @@ impl<S: Storage> Replica<S> {
         Need::check_all(needs, &self.topology)?;
         self.io.check_running()?;
         self.check_may_confirm()?;
+        // A phone that has slept may have reservations that no poll has ended yet. If the disk fails, they wait.
+        self.expire_reservations(now).ok();
         self.wallet.reserve(now, &self.uplink, needs, wait)
     }
 

@@ -210,7 +210,7 @@ impl Device {
     }
 
     /// What this device can sell right now with no network, in order of scope and item. The units of a sale that is
-    /// under way are among them until it is saved.
+    /// under way are among them until it is saved. Those of a [reservation](Self::reserve) are not.
     pub fn holdings(&self) -> Result<Vec<Holding>, Error> {
         self.shared().look(|replica| Ok(replica.holdings()))
     }
@@ -233,7 +233,7 @@ impl Device {
         self.saved(self.shared().call(|replica, now| replica.hand_back(now, scope, item))).await
     }
 
-    /// Hands back everything. Await [`Commit::received`] before putting the device away: no timeout ever frees
+    /// Hands back everything but its [reservations](Self::reserve). Await [`Commit::received`] before putting the device away: no timeout ever frees
     /// a right, so until then the units are stranded.
     ///
     /// That receipt, like [`Self::sync`], also waits until the seams have said that no more rights are on their
@@ -244,7 +244,7 @@ impl Device {
     }
 
     /// Opens a basket, and calls `finish` under the same lock that finds it decided.
-    async fn decide<T>(
+    pub(super) async fn decide<T>(
         &self,
         open: impl FnOnce(&mut Replica<Store>, Moment) -> Result<BasketId, Error>,
         finish: impl FnOnce(&mut Replica<Store>, Moment, BasketId, Result<(), Refused>) -> T,
@@ -262,7 +262,7 @@ impl Device {
         self.shared().until(Signal::Decided(id), attempt).await?
     }
 
-    async fn sold<T, E: From<Error>>(
+    pub(super) async fn sold<T, E: From<Error>>(
         &self,
         outcome: Result<Committed<T>, E>,
         tapped_at: Moment,

@@ -31,5 +31,7 @@ NameInUse = _kind("NameInUse")
 """A sale or a line of that name is confirmed and saved, so a retry has nothing to do."""
 OrderState = _kind("OrderState")
 """The order is not in a state for that, for instance because the line has been refunded or the sale is pending."""
+NoReservation = _kind("NoReservation")
+"""The reservation has expired, was cancelled, or was lost in a restore. This till has not sold it."""
 Misuse = _kind("Misuse")
 """A closure was `async` or used a device, its transaction was used outside it, or the call came from a forked child."""

@@ -4,6 +4,24 @@ import kotlin.test.*
 
 class BoxOfficeTest : ClusterTest() {
     @Test
+    fun `a reservation is confirmed offline after a restart`() = withDevices { _, operator ->
+        operator.createItem("north", name, seats = listOf(listOf("A1", "A2")))
+        val (paid, declined) = "north/$name/box/1" to "north/$name/box/2"
+        val directory = enrolled { device ->
+            val seat = listOf(Offer(Need("north", name), 900))
+            for (sale in listOf(paid, declined)) assertIs<Reserving.Reserved>(Till(device).reserve(sale, seat, wait = DEADLINE))
+        }
+        Device.open(directory, proxy = NO_NETWORK).use { device ->
+            val till = Till(device)
+            assertTrue(till.cancel(declined))
+            assertFailsWith<SeamlineException.NoReservation> { till.confirm(declined) }
+            val reserved = till.reservations().single()
+            repeat(2) { assertEquals(reserved.lines, till.confirm(paid, tender = "card").sold) }
+            assertEquals(900, till.takings(name).total)
+        }
+    }
+
+    @Test
     fun `an order is found, transferred and voided`() = withDevices { device, operator ->
         val (till, ticket) = Till(device) to listOf(Offer(Need("north", name), 900, admits = true))
         operator.createItem("north", name, stock = 5)

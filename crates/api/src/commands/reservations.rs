@@ -1,0 +1,41 @@
+//! Reserving a basket, and then confirming or cancelling it.
+
+use seamline_device::{Error, Transaction};
+use seamline_tickets::{Answer, Confirmation, Receipt};
+use serde_json::json;
+
+use super::{Commands, Reply};
+use crate::failure::Failure;
+use crate::request::{Confirm, NamedSale, Sell, milliseconds};
+use crate::show;
+
+impl Commands {
+    pub async fn reserve(&self, sell: Sell) -> Reply {
+        if sell.pending == Some(true) || sell.codes == Some(true) {
+            return Err(Failure::bad_request(
+                "a reservation is never `pending`, and has no `codes` until it is confirmed",
+            ));
+        }
+        let lasts = sell.lasts_ms.map(milliseconds);
+        let outcome = self.till.reserve(self.sale(sell)?, lasts).await?;
+        Ok(outcome.map_or_else(show::refused, |reservation| show::reservation(&reservation)))
+    }
+
+    /// `also` adds edits to the sale's group.
+    pub async fn confirm(
+        &self,
+        Confirm { sale, customer, cashier, tender, codes }: Confirm,
+        also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
+    ) -> Reply {
+        let receipt = self.till.confirm_with(&sale, Confirmation { customer, cashier, tender }, also).await?;
+        Ok(self.answer(Answer::Confirmed(receipt), codes))
+    }
+
+    pub async fn cancel(&self, NamedSale { sale }: NamedSale) -> Reply {
+        Ok(json!({ "cancelled": self.till.cancel(&sale).await? }))
+    }
+
+    pub async fn reservations(&self) -> Reply {
+        Ok(json!({ "reservations": show::list(&self.till.reservations().await?, show::reservation) }))
+    }
+}

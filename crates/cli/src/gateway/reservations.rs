@@ -1,0 +1,48 @@
+//! The routes of reservations.
+//!
+//! A reservation is on the gateway's disk alone, so it is answered with 201 and never with 200. Making and cancelling one are
+//! safe to repeat as they are, and need no idempotency key. Confirming one is a sale, and needs a key like any other.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use seamline_api::request::Confirm;
+use seamline_api::show;
+use serde_json::Value;
+
+use super::Gateway;
+use super::problem::Problem;
+use super::routes::{Answer, check_no_codes, check_sale, definite, keyed, unkeyed};
+
+pub(super) async fn reserve(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<(StatusCode, Json<Value>), Problem> {
+    let sell = unkeyed(request).await?;
+    check_sale(&sell)?;
+    let answer = definite(gateway.commands.reserve(sell).await?)?;
+    Ok((if answer["outcome"] == "reserved" { StatusCode::CREATED } else { StatusCode::OK }, Json(answer)))
+}
+
+pub(super) async fn confirm(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let (attempt, confirm): (_, Confirm) = keyed(&gateway, "confirm", request).await?;
+    check_no_codes(confirm.codes)?;
+    let confirming = gateway
+        .commands
+        .confirm(confirm, |transaction, receipt| attempt.record(transaction, show::confirmed(receipt)));
+    gateway.once.answer(&attempt, confirming).await
+}
+
+pub(super) async fn cancel(State(gateway): State<Arc<Gateway>>, request: Request) -> Answer {
+    Ok(Json(gateway.commands.cancel(unkeyed(request).await?).await?))
+}
+
+pub(super) async fn list(State(gateway): State<Arc<Gateway>>) -> Answer {
+    Ok(Json(gateway.commands.reservations().await?))
+}

@@ -1,0 +1,80 @@
+//! Reservations, as an app awaits them.
+
+use seamline_core::Moment;
+use seamline_device_store::Store;
+
+use super::{Basket, Commit, Device};
+use crate::{Error, Refused, Replica, Reservation, Reserve, Signal, Spends, Transaction};
+
+impl Device {
+    /// Sets a basket's units aside, and returns once that is saved. It gets them as [`Self::spend`] does, so it needs no
+    /// network if the device holds them. No other transaction then gets them, here or anywhere, also after a restart.
+    ///
+    /// The reservation ends with [`Self::spend_reserved`], with [`Self::cancel_reservation`], or when it expires. Only this
+    /// device can end it, so its units stay off sale while the device is closed or lost. Handing back does not end it.
+    ///
+    /// `rehearsal` makes the edits that will be committed with the units. They are only checked, so that they cannot fail then.
+    pub async fn reserve<E: From<Error>>(
+        &self,
+        basket: Basket,
+        reserve: Reserve,
+        rehearsal: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<(), E>,
+    ) -> Result<Result<Reservation, Refused>, E> {
+        reserve.check()?;
+        let open = |replica: &mut Replica<Store>, now| replica.reserve(now, &basket.needs, basket.wait);
+        let finish = |replica: &mut Replica<Store>, now, id, decision: Result<(), Refused>| {
+            decision.map(|()| replica.set_aside(now, id, reserve, rehearsal))
+        };
+        let outcome = self.decide(open, finish).await?;
+        self.reservations_saved().await?;
+        match outcome {
+            Ok(reservation) => reservation.map(Ok),
+            Err(refused) => Ok(Err(refused)),
+        }
+    }
+
+    /// Commits the closure's edits in one group with the sale of a reservation's units. It never waits for a network.
+    ///
+    /// It fails with [`Error::NoReservation`] once that has ended, with [`Error::ReservationLost`] after a restore, and with
+    /// [`Error::Barred`] if the device is revoked. If the closure fails, the reservation stays.
+    pub async fn spend_reserved<T, E: From<Error>>(
+        &self,
+        name: &str,
+        transaction: impl FnOnce(&mut Transaction<'_>, &Reservation) -> Result<T, E>,
+    ) -> Result<Commit<T>, E> {
+        let tapped_at = self.shared().now();
+        let committed = self.shared().call(|replica, now| replica.spend_reserved(now, name, transaction));
+        self.sold(committed, tapped_at).await
+    }
+
+    /// Lets a reservation's units go, and says whether there was one to end.
+    pub async fn cancel_reservation(&self, name: &str) -> Result<bool, Error> {
+        let was_live = self.shared().call(|replica, now| replica.cancel_reservation(now, name))?;
+        self.reservations_saved().await.map(|()| was_live)
+    }
+
+    /// The reservation of a name, unless it has ended. It is [`Error::ReservationLost`] after a restore.
+    pub async fn reservation(&self, name: &str) -> Result<Option<Reservation>, Error> {
+        let look = |replica: &mut Replica<Store>, now| Some(replica.reservation(now, name));
+        let found = self.shared().until(Signal::Reservations, look).await??;
+        if found.is_some() {
+            self.reservations_saved().await?;
+        }
+        Ok(found)
+    }
+
+    /// All the reservations that can be spent, in order of name.
+    pub async fn reservations(&self) -> Result<Vec<Reservation>, Error> {
+        let all = self.shared().call(|replica, now| Ok::<_, Error>(replica.reservations(now)))?;
+        self.reservations_saved().await?;
+        // One that is missing may have been spent by a group that is not saved yet.
+        self.all_saved().await.map(|()| all)
+    }
+
+    /// Waits until every change to the reservations so far is on the disk.
+    async fn reservations_saved(&self) -> Result<(), Error> {
+        let sync = self.shared().call(|replica, _| Ok::<_, Error>(replica.reservations_sync()))?;
+        let saved = |replica: &mut Replica<Store>, _: Moment| replica.check_reservations_saved(sync);
+        self.shared().until(Signal::Reservations, saved).await?
+    }
+}
