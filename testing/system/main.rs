@@ -8,6 +8,7 @@ mod bad_input;
 mod baskets;
 mod battered;
 mod catalog;
+mod closed_devices;
 mod commands;
 mod console;
 mod console_trade;

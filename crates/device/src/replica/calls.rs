@@ -481,6 +481,17 @@ impl<S: Storage> Replica<S> {
         self.append_all(now, groups)
     }
 
+    /// Hands back what the device stocked up on with no forecast, and stops that until customers ask again. Returns the
+    /// items. Call it again once none of them [is restocking](Self::is_restocking).
+    pub fn hand_back_unasked(&mut self, now: Moment) -> Result<Vec<(Scope, String)>, Error> {
+        let items = self.wallet.give_up_unasked();
+        if self.wallet.may_owe(&self.uplink) {
+            self.append_all(now, self.wallet.owed())?;
+            self.wallet.note_owed_returned();
+        }
+        Ok(items)
+    }
+
     /// Hands back everything, drops all forecasts, and cancels every claim so far. Returns the last group that
     /// it took. More may follow while [`Self::is_ending_shift`].
     pub fn end_shift(&mut self, now: Moment) -> Result<Committed<()>, Error> {

@@ -243,6 +243,26 @@ impl Device {
         Ok(self.saved(self.shared().call(Replica::end_shift)).await?.ending_shift())
     }
 
+    /// Hands back what the app never asked for, if a server is there to take it, and waits for the receipt.
+    pub(super) async fn hand_back_unasked(&self) -> Result<(), Error> {
+        let status = self.status()?;
+        if status.server.is_none() || status.barred.is_some() {
+            return Ok(());
+        }
+        let items = self.shared().call(Replica::hand_back_unasked)?;
+        if items.is_empty() {
+            return Ok(());
+        }
+        let are_answered = |replica: &mut Replica<Store>, _| {
+            (!items.iter().any(|(scope, item)| replica.is_restocking(*scope, item))).then_some(())
+        };
+        self.shared().until(Signal::Restocked, are_answered).await?;
+        let last = self
+            .shared()
+            .call(|replica, now| replica.hand_back_unasked(now).map(|_| replica.committed_through()))?;
+        self.shared().passed(Signal::Received(last)).await
+    }
+
     /// Opens a basket, and calls `finish` under the same lock that finds it decided.
     pub(super) async fn decide<T>(
         &self,

@@ -127,6 +127,17 @@ impl Forecasts {
         self.planned.keys()
     }
 
+    /// Drops the past demand of the items that have no forecast, and returns them.
+    pub fn forget_unplanned(&mut self) -> Vec<ItemId> {
+        let unplanned = Vec::from_iter(self.observed.keys().filter(|item| !self.is_planned(item)).cloned());
+        self.observed.retain(|item, _| self.planned.contains_key(item));
+        unplanned
+    }
+
+    pub fn is_planned(&self, item: &ItemId) -> bool {
+        self.planned.contains_key(item)
+    }
+
     /// Drops the forecasts and the past demand of some items.
     pub fn forget(&mut self, is_chosen: impl Fn(&ItemId) -> bool) {
         self.planned.retain(|item, _| !is_chosen(item));
