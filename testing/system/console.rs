@@ -260,15 +260,43 @@ async fn alarms_are_raised_for_a_double_spend_a_quarantine_and_a_second_scan() {
     eventually("the revocation", async || stolen.status().unwrap().barred.is_some()).await;
     receipt(&bump(&stolen, south(), "sold").await).await;
 
+    let stopped = "3 scans, 1 admission. A gate refused each repeat, so nobody got in twice. If a guest complains, ask at gate.";
     let alarms = json!([
         { "kind": "double_spend", "subject": "cheat" },
         { "kind": "quarantined_upload", "subject": "stolen" },
-        { "kind": "second_scan", "subject": sale("thrice"), "detail": "3 scans, 1 admission." },
+        { "kind": "second_scan", "subject": sale("thrice"), "detail": stopped },
     ]);
     until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 3, "alarms": alarms })).await;
     assert!(status(&cluster, "alarms").await.contains("Second Scan: north/fri/main/thrice"));
     cluster.order("accept stolen").await;
     until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 2 })).await;
+
+    let listed: Value = serde_json::from_str(&status(&cluster, "alarms --json").await).unwrap();
+    let id = listed["alarms"][0]["id"].as_str().unwrap();
+    let mistyped =
+        cluster.command("cluster", &format!("--cluster . acknowledge {id} nonsense")).output().await.unwrap();
+    assert!(
+        String::from_utf8_lossy(&mistyped.stderr).contains("no alarm has the id \"nonsense\"")
+            && mistyped.stdout.is_empty()
+    );
+    cluster.order(&format!("acknowledge {id} --note reseated")).await;
+    let acknowledged = json!([{ "id": id, "kind": "double_spend", "note": "reseated" }]);
+    until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 1, "acknowledged": acknowledged }))
+        .await;
+    cluster.order(&format!("acknowledge {id} --undo")).await;
+    until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 2, "acknowledged": [] })).await;
+}
+
+#[tokio::test]
+async fn an_item_is_found_by_any_part_of_its_name_in_any_case() {
+    let cluster = Cluster::start(3).await;
+    let mut staff = Staff::open_shop(&cluster, "manager", north()).await;
+    staff.ask(json!({ "op": "create_items", "items": [{ "item": "main-stage", "count": 1 }] })).await;
+    for search in ["Main%20Stage", "main-stage%20", "STAGE"] {
+        let path = format!("/api/items?scope=north&search={search}");
+        until_shown(&cluster, 1, &path, json!({ "items": [{ "item": "main-stage" }] })).await;
+    }
+    until_shown(&cluster, 1, "/api/items?scope=north&search=Item", json!({ "items": [] })).await;
 }
 
 /// With `south`'s seam short of a quorum, a sale of its stock stays pending, and its till waits for rights.

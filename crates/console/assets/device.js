@@ -44,6 +44,8 @@ function standing({ name, id, home, role, revoked, server, silent_ms, waiting_fo
       fact("Home", link("devices", { home }, home)),
       fact("Role", role),
       fact("Id", make("code", id))),
+    make("p.note", revoked ? "To let it sell again: " : "If it is lost or stolen: ",
+      make("code", `seamline cluster ${revoked ? "reinstate" : "revoke"} ${id}`)),
   ];
 }
 

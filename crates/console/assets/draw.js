@@ -129,7 +129,7 @@ export function live(signal, [path, parameters], draw, { isOptional = false } = 
         if (shownAs && isBusy(element)) return;
         const shown = make("", draw(answer));
         shownAs = JSON.stringify(answer);
-        element.replaceChildren(shown);
+        replaceKeepingLink(element, shown);
         element.hidden = !shown.hasChildNodes();
       }
       confirmedAt = performance.now();
@@ -152,6 +152,15 @@ export function live(signal, [path, parameters], draw, { isOptional = false } = 
     }
   })();
   return element;
+}
+
+/** Whoever has tabbed to a link stays on it. */
+function replaceKeepingLink(element, content) {
+  const focused = document.activeElement;
+  const twins = () => [...element.querySelectorAll("a")].filter((link) => link.href === focused.href);
+  const index = twins().indexOf(focused);
+  element.replaceChildren(content);
+  twins()[index]?.focus({ preventScroll: true });
 }
 
 const sleep = (ms) => new Promise((wake) => setTimeout(wake, Math.ceil(ms)));

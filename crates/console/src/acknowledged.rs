@@ -68,11 +68,18 @@ impl Console {
         if attention.alarms.is_empty() && attention.warnings.is_empty() {
             return;
         }
-        let read = Read { scope: root, keys: Vec::new(), prefixes: vec![Acknowledgement::PREFIX.into()], after: None };
+        let read = Read {
+            scope: root,
+            keys: Vec::new(),
+            prefixes: vec![Acknowledgement::PREFIX.into()],
+            after: None,
+        };
         let entries = self.read_all(read).await.unwrap_or_default();
         let seen: BTreeMap<_, Acknowledgement> = entries
             .iter()
-            .filter_map(|it| Some((it.key.strip_prefix(Acknowledgement::PREFIX)?, codec::decode(it.row.value()?).ok()?)))
+            .filter_map(|it| {
+                Some((it.key.strip_prefix(Acknowledgement::PREFIX)?, codec::decode(it.row.value()?).ok()?))
+            })
             .collect();
         set_apart(attention, &seen, unix_seconds(SystemTime::now()));
     }
@@ -81,9 +88,13 @@ impl Console {
 fn set_apart(attention: &mut Attention, seen: &BTreeMap<&str, Acknowledgement>, unix_s: u64) {
     let Attention { alarms, warnings, alarm_count, acknowledged, .. } = attention;
     let mut stays = |alarm: &Alarm| {
-        let counts = |it: &&Acknowledgement| alarm.kind.is_history() || unix_s.abs_diff(it.unix_s) < RECURRING_LIFE.as_secs();
+        let counts = |it: &&Acknowledgement| {
+            alarm.kind.is_history() || unix_s.abs_diff(it.unix_s) < RECURRING_LIFE.as_secs()
+        };
         let acknowledgement = seen.get(alarm.id().as_str()).filter(counts);
-        acknowledged.extend(acknowledgement.map(|it| Acknowledged { alarm: alarm.clone(), acknowledgement: it.clone() }));
+        acknowledged.extend(
+            acknowledgement.map(|it| Acknowledged { alarm: alarm.clone(), acknowledgement: it.clone() }),
+        );
         acknowledgement.is_none()
     };
     let unlisted = *alarm_count - alarms.len();
@@ -98,10 +109,16 @@ mod tests {
 
     #[test]
     fn a_trouble_that_can_recur_is_raised_again_after_a_shift_and_any_alarm_once_it_changes() {
-        let alarm = |kind, detail: &str| Alarm { kind, subject: "it".into(), device: None, detail: detail.into() };
-        let alarms = [alarm(AlarmKind::DeadServer, "dead"), alarm(AlarmKind::DoubleSpend, "1"), alarm(AlarmKind::DoubleSpend, "2")];
+        let alarm =
+            |kind, detail: &str| Alarm { kind, subject: "it".into(), device: None, detail: detail.into() };
+        let alarms = [
+            alarm(AlarmKind::DeadServer, "dead"),
+            alarm(AlarmKind::DoubleSpend, "1"),
+            alarm(AlarmKind::DoubleSpend, "2"),
+        ];
         let ids = [alarms[0].id(), alarms[1].id()];
-        let seen = ids.iter().map(|id| (id.as_str(), Acknowledgement { unix_s: 0, note: String::new() })).collect();
+        let seen =
+            ids.iter().map(|id| (id.as_str(), Acknowledgement { unix_s: 0, note: String::new() })).collect();
         let raised_at = |unix_s| {
             let mut attention = Attention { alarms: alarms.to_vec(), alarm_count: 3, ..Attention::default() };
             set_apart(&mut attention, &seen, unix_s);

@@ -13,12 +13,14 @@
 //! | `tap_to_gate` | tap to gate over time | what tills have told each server |
 //! | `stock` | free, held, stranded and sold; seat maps | one page of items, with their loans and rights |
 //! | `alarms` | alarms and pending sales | the servers' counters, the `survey` and the `audit` |
+//! | `acknowledged` | those that an operator has seen | rows in the root |
 //!
 //! Only `trade`, the `survey` and the `audit` must read many rows. They do so slowly, in the background.
 //! The `patrol` is the one console that looks by itself, for the metrics.
 //! `web` serves all this as JSON, with the pages in `assets/` that draw it.
 
 mod access;
+mod acknowledged;
 mod alarms;
 mod audit;
 mod axis;
@@ -45,6 +47,7 @@ use seamline_link::Dialer;
 use seamline_server::Span;
 
 pub use self::access::{Standing, Terms};
+pub use self::acknowledged::Acknowledged;
 pub use self::alarms::{Alarm, AlarmKind, Attention};
 pub use self::audit::Unordered;
 pub use self::axis::Axis;

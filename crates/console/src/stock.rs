@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use seamline_core::protocol::{Page, Read};
 use seamline_core::rights::{ITEM_PREFIX, Item, SeatMap, Slice};
-use seamline_core::{Entry, Scope, ServerId, Units, codec};
+use seamline_core::{Entry, Format, Scope, ServerId, Units, codec};
 use seamline_server::{Finding, Inquiry, Search, Sieve};
 use seamline_stock_report::{HolderUnits, ItemReport, RowSource, report_on_items};
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ const HOLDINGS_MAX: usize = 50;
 pub struct ItemFilter {
     /// The scope that owns them.
     pub scope: Scope,
-    /// What their names start with.
+    /// What their names start with. If none does, any part of their names, whatever its case, spaces and signs.
     #[serde(default)]
     pub search: String,
     /// Only names after this one.
@@ -191,6 +191,14 @@ impl Console {
             sieve: Sieve::KeyContains(String::new()),
             rows_max: count,
         };
+        let first = Inquiry::Search(Search { after: None, rows_max: 1, ..search.clone() });
+        if filter.search.contains(char::is_alphanumeric)
+            && self.page(filter.scope, first).await?.rows.is_empty()
+            && self.roll_call().await?.statuses().all(|status| status.formats.latest >= Format::V34)
+        {
+            search.prefix = ITEM_PREFIX.to_owned();
+            search.sieve = Sieve::NameResembles(filter.search.clone());
+        }
         let mut names = Vec::new();
         while names.len() < count {
             let page = self.page(search.scope, Inquiry::Search(search.clone())).await?;

@@ -244,7 +244,12 @@ impl Suspects {
             self.on_trust.push(rows.prefix);
         }
         if scans.iter().any(|scan| scan.repeats) {
-            self.second_scans.add((sale, scans));
+            // Those that got in twice come first, and are never crowded out by those that a gate stopped.
+            let Examples { count, first } = &mut self.second_scans;
+            let has_got_in = scans.iter().any(|scan| scan.repeats && scan.verdict == Verdict::Admitted);
+            first.insert(if has_got_in { 0 } else { first.len() }, (sale, scans));
+            first.truncate(EXAMPLES_MAX);
+            *count += 1;
         }
     }
 }

@@ -92,9 +92,15 @@ pub enum Sieve {
     KeyContains(String),
     /// Rights of which a unit was used twice.
     UsedTwice,
+    /// Those whose keys have these letters and digits together after the prefix, whatever their case and the signs between. Since format 34.
+    NameResembles(String),
 }
 
 type Visit<'a> = &'a mut dyn FnMut(StoredRow) -> Result<ControlFlow<()>>;
+
+fn plain(text: &str) -> String {
+    text.chars().filter(|it| it.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
 
 impl Search {
     pub(crate) fn step(&self, state: &State, page_bytes: usize) -> Result<Page> {
@@ -117,7 +123,14 @@ impl Search {
         scan(&mut |stored| {
             let found = match &self.sieve {
                 Sieve::KeyContains(text) if !stored.key.contains(text) => None,
-                Sieve::KeyContains(_) => Some(stored.decode()?).filter(|row| !row.is_empty()),
+                Sieve::NameResembles(text)
+                    if !plain(&stored.key[self.prefix.len()..]).contains(&plain(text)) =>
+                {
+                    None
+                }
+                Sieve::KeyContains(_) | Sieve::NameResembles(_) => {
+                    Some(stored.decode()?).filter(|row| !row.is_empty())
+                }
                 Sieve::UsedTwice => Some(stored.decode()?).filter(was_used_twice),
             };
             if let Some(row) = found {

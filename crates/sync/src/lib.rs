@@ -15,8 +15,8 @@ mod outbox;
 mod sessions;
 
 pub use access::{
-    DeviceAnswer, DeviceCall, DeviceRefusal, ListedRun, Presented, Provenance, QuarantinedRun, Unsold,
-    has_quarantine, may_enrol,
+    Acknowledgement, DeviceAnswer, DeviceCall, DeviceRefusal, ListedRun, Presented, Provenance,
+    QuarantinedRun, Unsold, has_quarantine, may_enrol,
 };
 pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, read_page, read_page_in, read_page_of};

@@ -97,7 +97,7 @@ impl Name {
     }
 
     /// The end of a stamp, which is the tag of the device that made it.
-    pub(crate) fn device_tag(&self) -> &str {
+    pub fn device_tag(&self) -> &str {
         &self.0[self.0.len().saturating_sub(TAG_BYTES)..]
     }
 

@@ -23,13 +23,20 @@ pub struct Arguments {
     undo: bool,
 }
 
-pub async fn acknowledge(operator: &mut Operator<'_>, Arguments { ids, note, undo }: Arguments) -> Result<()> {
+pub async fn acknowledge(
+    operator: &mut Operator<'_>,
+    Arguments { ids, note, undo }: Arguments,
+) -> Result<()> {
     ensure!(operator.format() >= Format::V34, "this needs `seamline cluster finalize`");
     let bytes_max = Acknowledgement::NOTE_BYTES_MAX;
     ensure!(note.len() <= bytes_max, "a note has at most {bytes_max} bytes");
     let found = find_alarms(&operator.console(), &ids).await?;
     let find = |id| {
-        found.get(id).with_context(|| format!("no alarm has the id {id:?}: it may have ended or changed, so see `seamline status alarms`"))
+        found.get(id).with_context(|| {
+            format!(
+                "no alarm has the id {id:?}: it may have ended or changed, so see `seamline status alarms`"
+            )
+        })
     };
     let kinds: Vec<_> = ids.iter().map(find).collect::<Result<_>>()?;
 

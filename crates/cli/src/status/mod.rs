@@ -2,13 +2,14 @@
 
 mod text;
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use seamline_console::{Attention, Cluster, Console, DeviceFilter, Headcount, ItemFilter};
+use seamline_console::{AlarmKind, Attention, Cluster, Console, DeviceFilter, Headcount, ItemFilter};
 use seamline_core::Scope;
 use seamline_link::Proxy;
 use serde::Serialize;
@@ -54,7 +55,7 @@ enum View {
     /// A page of a scope's items, as free, held, stranded and sold
     Stock {
         scope: Scope,
-        /// What their names start with
+        /// What their names start with, or failing that, any part of them, in any case
         #[arg(default_value = "")]
         search: String,
         /// Start after this item
@@ -83,7 +84,8 @@ pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<
     let console = Console::new(dialer, directory.topology()?);
     match view {
         None => {
-            let attention = search(&console, SUMMARY_PATIENCE).await?;
+            let started = Instant::now();
+            let attention = search(&console, |_| started.elapsed() > SUMMARY_PATIENCE).await?;
             let fleet = console.devices(&DeviceFilter::default()).await?.fleet;
             print(&Summary { cluster: console.cluster().await?, fleet, attention }, json, text::summary)
         }
@@ -95,15 +97,27 @@ pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<
             print(&console.items(&ItemFilter { scope, search, after }).await?, json, text::items)
         }
         Some(View::Item { scope, item }) => print(&console.item(scope, &item).await?, json, text::item),
-        Some(View::Alarms) => print(&search(&console, Duration::MAX).await?, json, text::attention),
+        Some(View::Alarms) => print(&search(&console, |_| false).await?, json, text::attention),
     }
 }
 
-async fn search(console: &Arc<Console>, patience: Duration) -> Result<Attention> {
-    let started = Instant::now();
+/// The kinds of the alarms, by id, searched for until these are among them.
+pub async fn find_alarms(console: &Arc<Console>, ids: &[String]) -> Result<BTreeMap<String, AlarmKind>> {
+    let kinds = |Attention { alarms, warnings, acknowledged, .. }: &Attention| {
+        let all = alarms.iter().chain(warnings).chain(acknowledged.iter().map(|it| &it.alarm));
+        BTreeMap::from_iter(all.map(|alarm| (alarm.id(), alarm.kind)))
+    };
+    let has_all = |attention: &Attention| {
+        let found = kinds(attention);
+        ids.iter().all(|id| found.contains_key(id))
+    };
+    Ok(kinds(&search(console, has_all).await?))
+}
+
+async fn search(console: &Arc<Console>, will_do: impl Fn(&Attention) -> bool) -> Result<Attention> {
     loop {
         let attention = console.attention().await?;
-        if attention.coverage.searching.is_empty() || started.elapsed() > patience {
+        if attention.coverage.searching.is_empty() || will_do(&attention) {
             return Ok(attention);
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -8,7 +8,7 @@ use comfy_table::Table;
 use comfy_table::presets::NOTHING;
 use indicatif::{HumanBytes, HumanDuration};
 use seamline_console::{
-    Attention, DevicePage, DeviceRow, ItemDetail, ItemPage, ItemRow, ScopeRow, ServerRow, Standing,
+    Alarm, Attention, DevicePage, DeviceRow, ItemDetail, ItemPage, ItemRow, ScopeRow, ServerRow, Standing,
 };
 use seamline_core::Format;
 use seamline_device::{Need, Want};
@@ -77,15 +77,24 @@ fn way_out(scopes: &[ScopeRow]) -> Option<String> {
 }
 
 pub fn attention(
-    Attention { alarm_count, alarms, warnings, pending_count, pending, coverage }: &Attention,
+    Attention { alarm_count, alarms, warnings, acknowledged, pending_count, pending, coverage }: &Attention,
 ) -> Vec<String> {
     let mut lines = vec![match alarm_count {
         _ if coverage.searching.is_empty() => format!("Alarms: {alarm_count}"),
         0 => "Alarms: not known yet".to_owned(),
         _ => format!("Alarms: {alarm_count} so far"),
     }];
-    lines.extend(alarms.iter().map(|it| format!("  {}: {}. {}", it.kind, it.subject, it.detail)));
-    lines.extend(warnings.iter().map(|it| format!("Warning: {}: {}. {}", it.kind, it.subject, it.detail)));
+    let told = |it: &Alarm| format!("{}: {}. {} [{}]", it.kind, it.subject, it.detail, it.id());
+    lines.extend(alarms.iter().map(|it| format!("  {}", told(it))));
+    lines.extend(warnings.iter().map(|it| format!("Warning: {}", told(it))));
+    if !alarms.is_empty() {
+        lines.push("Once one is dealt with: `seamline cluster acknowledge ID`.".to_owned());
+    }
+    lines.extend(
+        acknowledged
+            .iter()
+            .map(|it| format!("Acknowledged: {} {}", told(&it.alarm), it.acknowledgement.note)),
+    );
     lines.push(format!("Pending sales: {pending_count}"));
     lines
         .extend(pending.iter().map(|it| format!("  {}: {}", it.sale, list(it.needs.iter().map(need), ", "))));
