@@ -6,7 +6,7 @@ use std::fmt;
 use bytes::Bytes;
 use seamline_core::codec::{self, Malformed};
 use seamline_core::limits::FRAME_BYTES_MAX;
-use seamline_core::{Group, Position, Scope};
+use seamline_core::{Group, Position, Scope, ServerId, Topology};
 use seamline_store::Frontier;
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +79,15 @@ impl Batch {
     /// One of its causes that is not in `held`.
     pub fn missing_cause(&self, held: &Frontier) -> Option<Position> {
         self.causes().find(|&cause| !held.includes(cause))
+    }
+
+    /// Whether a till at `host` may be waiting for this batch, which has work of its server's stock scope and of that
+    /// host's site. The groups stay unopened, so that may be chance.
+    pub(crate) fn may_have_grant_for(&self, host: ServerId, topology: &Topology) -> bool {
+        let is_stock = |scope| topology.stock_scopes.contains(&scope);
+        let is_lender = |scope| is_stock(scope) && topology.is_host(self.position.lane.server, scope);
+        let is_home = |scope| !is_stock(scope) && scope != topology.root && topology.is_host(host, scope);
+        self.contents.touches(is_lender) && self.contents.touches(is_home)
     }
 
     /// The batches that it comes directly after.

@@ -191,6 +191,7 @@ impl Lanes {
         self.log.append(batch)?;
         self.tail.on_appended(batch);
         self.own.add_cause(batch, context.state);
+        self.spread.on_appended(batch, context.now);
         self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
         Ok(())
     }

@@ -55,6 +55,8 @@ pub struct Parcel {
     /// The cut against which they were checked or decided. Their batch must come after it.
     pub(crate) after: Option<Position>,
     pub(crate) groups: Vec<Group>,
+    /// Whether any of the groups is a seam's decision, for which a customer may be waiting.
+    pub(crate) has_decisions: bool,
 }
 
 /// An own batch that is on two disks, with the causes that it newly names.
@@ -117,9 +119,9 @@ pub struct Counts {
 }
 
 impl ToLog {
-    /// Whether the store is held up until the log has read it. The rest matters only to the next batch.
+    /// Whether the store or a customer is held up until the log has read it. The rest matters only at the next beat.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Replay(..))
+        matches!(self, Self::Replay(..) | Self::Parcel(Parcel { has_decisions: true, .. }))
     }
 }
 

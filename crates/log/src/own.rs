@@ -22,6 +22,10 @@ use super::{Batch, Contents, StoreSummary};
 /// How much a server seals that no peer has acknowledged, or its store has yet to merge. Beyond it, groups stay in their devices' outboxes.
 const UNACKNOWLEDGED_BATCHES_MAX: usize = 64;
 const UNACKNOWLEDGED_BYTES_MAX: usize = 4 << 20;
+/// A lane with this many batches under way has no time to spare, and seals nothing ahead of its beat.
+const BUSY_BATCHES: usize = 2;
+/// For each so many under way, the beat is one interval longer. So slow commits make larger batches, and not a full lane.
+const BATCHES_PER_INTERVAL: usize = 8;
 /// Groups of scopes that are not hosted here change no row, but a cut should pass them before long.
 const IDLE_SEAL_DELAY: Duration = Duration::from_secs(1);
 /// How many of the batches that wait to be named are kept at hand. A backlog is read back from the log.
@@ -71,6 +75,8 @@ pub(super) struct OwnLane {
     /// The log as far as its last batch that is news, and as far as its last that has groups.
     last_news: Option<Position>,
     last_groups: Option<Position>,
+    /// The same for its last that may have a grant for a till here.
+    last_grant: Option<Position>,
 }
 
 impl OwnLane {
@@ -91,6 +97,7 @@ impl OwnLane {
             credit: CauseCredit::new(tuning.causes_bytes),
             last_news: None,
             last_groups: None,
+            last_grant: None,
         }
     }
 
@@ -110,6 +117,9 @@ impl OwnLane {
         let is_news = contents.touches(|scope| state.hosts(scope));
         self.last_news = is_news.then_some(*position).or(self.last_news);
         self.last_groups = cause.has_groups.then_some(*position).or(self.last_groups);
+        if batch.may_have_grant_for(self.id.server, state.cluster_map.topology()) {
+            self.last_grant = Some(*position);
+        }
         self.unnamed.push_back(cause);
     }
 
@@ -172,9 +182,22 @@ impl OwnLane {
         }
     }
 
-    /// The soonest that the next batch can be sealed.
+    /// When the next batch has gathered groups for long enough.
     pub fn beat_at(&self, tuning: &Tuning) -> Moment {
-        self.sealed_at + tuning.seal_interval
+        self.sealed_at + tuning.seal_interval * (1 + self.batches_under_way() / BATCHES_PER_INTERVAL) as u32
+    }
+
+    pub fn has_time_to_spare(&self) -> bool {
+        self.batches_under_way() < BUSY_BATCHES
+    }
+
+    fn batches_under_way(&self) -> usize {
+        self.sealed.len() + self.unmerged.len()
+    }
+
+    /// Whether another lane may have brought a grant that no own batch names yet.
+    pub fn has_unnamed_grant(&self) -> bool {
+        self.last_grant.is_some_and(|last| !self.named.includes(last))
     }
 
     /// Adds a batch to the lane, and returns it.

@@ -6,13 +6,14 @@
 //!
 //! A circle is the servers that host a site together, those that host another with any of them, and so on. A sale waits
 //! for a server beyond its circle only if it claims from a far seam. So bundles are no larger than it takes to bound the
-//! writes of a beat, and a cluster of a dozen servers has none.
+//! writes of a beat, and a cluster of a dozen servers has none. A grant goes ahead of its bundle to the hosts of its till's site.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::{Moment, ServerId, Topology};
+use seamline_store::Frontier;
 
 use super::{Batch, LaneMessage};
 use crate::Context;
@@ -25,6 +26,8 @@ const BUNDLE_BYTES: usize = 64 << 10;
 const CAUSE_GRACE: Duration = Duration::from_millis(15);
 /// The peer that is asked to acknowledge, and the one that stands in for it.
 const ACKNOWLEDGERS: usize = 2;
+/// More than a circle seals while one bundle fills.
+const FRESH_BATCHES_MAX: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Spread {
@@ -40,6 +43,10 @@ pub(super) struct Spread {
     /// What the patient peers have not been sent, and when it must go.
     bundle: Vec<Arc<Batch>>,
     due_at: Option<Moment>,
+    /// The circle's latest batches, which may still be in their servers' bundles, in log order and with when each came.
+    fresh: VecDeque<(Moment, Arc<Batch>)>,
+    /// What each patient peer has been sent ahead of the bundles.
+    sent_ahead: BTreeMap<ServerId, Frontier>,
 }
 
 impl Spread {
@@ -50,6 +57,7 @@ impl Spread {
     /// Sorts the peers afresh. Must be called before the first batch is sent.
     pub fn follow(&mut self, context: &mut Context) {
         self.send_bundle(false, context);
+        self.sent_ahead.clear();
         self.sort(context.me, context.topology);
     }
 
@@ -84,11 +92,39 @@ impl Spread {
             let wants_ack = asks_all || asked[0] == *peer;
             context.tell_peer(*peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
         }
-        self.bundle.push(batch);
-        self.due_at.get_or_insert(context.now + self.bundle_delay());
+        self.on_appended(&batch, context.now);
+        self.bundle.push(batch.clone());
+        let due_at = *self.due_at.get_or_insert(context.now + self.bundle_delay());
         let bytes: usize = self.bundle.iter().map(|batch| batch.contents.body.len()).sum();
-        if asks_all || self.bundle.len() >= self.bundle_batches() || bytes >= BUNDLE_BYTES {
+        if asks_all || due_at <= context.now + self.beat / 2 || bytes >= BUNDLE_BYTES {
             self.send_bundle(asks_all, context);
+        }
+        self.send_grants_ahead(&batch, context);
+    }
+
+    pub fn on_appended(&mut self, batch: &Arc<Batch>, now: Moment) {
+        let may_be_held_back = self.bundle_beats() > 1 && batch.contents.body.len() < BUNDLE_BYTES;
+        if may_be_held_back && self.circle.contains(&batch.position.lane.server) {
+            if self.fresh.len() == FRESH_BATCHES_MAX {
+                self.fresh.pop_front();
+            }
+            self.fresh.push_back((now, batch.clone()));
+        }
+    }
+
+    /// A batch is of no use without its causes, so those that the neighbours may be holding back go with it.
+    fn send_grants_ahead(&mut self, latest: &Batch, context: &mut Context) {
+        let (now, topology, delay) = (context.now, context.topology, self.bundle_delay());
+        for &peer in self.patient.iter().filter(|&&peer| latest.may_have_grant_for(peer, topology)) {
+            for (_, batch) in self.fresh.iter().filter(|(came_at, _)| now - *came_at <= delay) {
+                let sent = self.sent_ahead.entry(peer).or_default();
+                let was_bundled = batch.position.lane == latest.position.lane
+                    && self.bundle.iter().all(|unsent| unsent.position != batch.position);
+                if !was_bundled && !sent.includes(batch.position) {
+                    sent.advance(batch.position);
+                    context.tell_peer(peer, LaneMessage::Batch { batch: batch.clone(), wants_ack: false });
+                }
+            }
         }
     }
 
@@ -115,18 +151,20 @@ impl Spread {
         if self.circle.contains(&sender) { CAUSE_GRACE } else { CAUSE_GRACE + self.bundle_delay() }
     }
 
-    fn bundle_batches(&self) -> usize {
+    fn bundle_beats(&self) -> usize {
         self.patient.len().div_ceil(FAR_WRITES_PER_BEAT)
     }
 
     /// A busy lane fills its bundle half a beat sooner.
     fn bundle_delay(&self) -> Duration {
-        (self.beat * self.bundle_batches() as u32).saturating_sub(self.beat / 2)
+        (self.beat * self.bundle_beats() as u32).saturating_sub(self.beat / 2)
     }
 
     fn send_bundle(&mut self, wants_ack: bool, context: &mut Context) {
         for &peer in &self.patient {
-            for batch in &self.bundle {
+            let sent = self.sent_ahead.get(&peer);
+            for batch in self.bundle.iter().filter(|it| !sent.is_some_and(|sent| sent.includes(it.position)))
+            {
                 context.tell_peer(peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
             }
         }

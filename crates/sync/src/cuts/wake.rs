@@ -16,7 +16,7 @@ use seamline_store::{EncodedRows, Stamp};
 /// What a row is taken to weigh besides its bytes, once it is decoded.
 const ROW_OVERHEAD_BYTES: usize = 128;
 /// A device that is further behind than this was away, and has not just failed over.
-const CUTS_MAX: usize = 512;
+const CUTS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Wake {
