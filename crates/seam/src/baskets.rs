@@ -88,6 +88,12 @@ impl CutItems {
         Some(!self.read(cut, mark, name)?.slice.as_ref()?.is_gathered())
     }
 
+    /// How many units are free, or lent to tills for later. None if there are no books of the item yet.
+    pub fn free_or_idle(&mut self, cut: &dyn Rows, mark: u64, name: &str) -> Option<u64> {
+        self.read(cut, mark, name);
+        self.items[name].as_ref().map(|head| head.free_count + head.outline.idle.count)
+    }
+
     /// Whether free units meet a claim.
     pub fn has_enough(&mut self, cut: &dyn Rows, mark: u64, claim: &Claim) -> bool {
         self.read(cut, mark, &claim.item);
