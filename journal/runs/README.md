@@ -2,6 +2,7 @@
 
 `scripts/journal-index` writes this list.
 
+- [A check of every promise at 7ae7b907, on a crowded machine](a-check-before-the-redesigns.md)
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [The audit's runs](audit-runs.md)
 - [The baseline: 0.1.0 on own disks](baseline-on-own-disks.md)
