@@ -105,7 +105,7 @@ pub trait Store: Snapshot {
     fn write(&mut self, changes: Changes) -> Result<()>;
     /// Deletes the keys in `from..to`, all at once.
     fn clear(&mut self, from: &[u8], to: &[u8]) -> Result<()>;
-    /// The same for keys that are of no more use, and are never written again. They may stay until the next sync has ended.
+    /// The same for the oldest copies of batches, which are never written again. The last of them may stay until a later call.
     fn discard(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
         self.clear(from, to)
     }

@@ -72,7 +72,7 @@ impl State {
 #[cfg(test)]
 #[cfg(feature = "rocksdb")]
 mod tests {
-    use seamline_core::{LaneId, ServerId};
+    use seamline_core::{Format, LaneId, ServerId};
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
@@ -115,6 +115,41 @@ mod tests {
             }
         }
         Ok(())
+    }
+
+    /// Each step is synced alone. The first three are of format 33.
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "it waits for a thread of RocksDB's")]
+    fn copies_of_both_formats_are_read_in_order_and_go_once_the_floor_has_passed_them() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        for (nonce, format) in [(0, Format::OLDEST), (1, Format::V34)] {
+            let database = Database::open_at(directory.path(), format)?;
+            let sync = database.syncer();
+            let mut state = State::open(Box::new(database), 0)?;
+            for number in 1..=3 {
+                step(&mut state, at(nonce, number), codec::encode(&vec![10 * nonce + number]).into())?;
+                sync()?;
+            }
+        }
+        let database = Database::open(directory.path())?;
+        let sync = database.syncer();
+        let mut state = State::open(Box::new(database), 0)?;
+        let left = |state: &State| {
+            let mut copies = state.copies();
+            let steps = std::iter::from_fn(|| copies.next_step::<u64>().transpose());
+            steps.collect::<Result<Vec<_>>>().map(|steps| steps.concat())
+        };
+        assert_eq!(left(&state)?, [1, 2, 3, 11, 12, 13]);
+        for _ in 0..600 {
+            // A file that RocksDB has yet to move goes with a later rise of the floor.
+            state.shelf.pruned = Stamp::default();
+            state.prune_copies(&[at(1, 2)].into_iter().collect()).and_then(|()| sync())?;
+            if left(&state)? == [13] {
+                return Ok(());
+            }
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        panic!("{:?} are left", left(&state));
     }
 
     #[test]

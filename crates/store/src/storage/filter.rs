@@ -136,7 +136,7 @@ mod tests {
             steps in vec((vec(any::<u16>(), 0..100), 0..600usize, prop::bool::weighted(0.1)), 1..30),
         ) {
             let directory = tempfile::tempdir().unwrap();
-            let (rocks, mut filters) = (Rocks::open(directory.path())?, Filters::new(64));
+            let (rocks, mut filters) = (Rocks::open(directory.path(), seamline_core::Format::LATEST)?, Filters::new(64));
             let mut filed = BTreeSet::new();
             for (keys, page_bytes, restarts) in steps {
                 let mut layer = Layer::default();

@@ -1,20 +1,28 @@
 //! The state on disk: RocksDB, without its write-ahead log.
 //!
-//! Everything is in one column family. A write goes whole into one memtable, and memtables reach the disk
-//! whole and in order, so after a crash the database is as it was after some write. The lane log has the rest.
+//! A write goes whole into the memtables, and those reach the disk together and in order. So after a crash the database
+//! is as it was after some write. The lane log has the rest.
+//!
+//! From format 34 the copies of batches have a column family of their own. They come and go in the order of their keys, so
+//! each is written to one file, which no compaction reads, and goes when that whole file does.
 
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
 
 use rocksdb::{
-    BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, LogLevel, Options, PerfContext, PerfMetric,
-    ReadOptions, WriteBatch, WriteOptions, properties,
+    BlockBasedOptions, Cache, ColumnFamily, DB, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind,
+    FlushOptions, LogLevel, Options, PerfContext, PerfMetric, ReadOptions, WriteBatch, WriteOptions,
+    properties,
 };
+
+use seamline_core::Format;
 
 use super::filter::Filters;
 use super::hash::KeyHash;
 use super::layer::Layer;
 use crate::disk::{DiskError, Result, Snapshot, Visit, Volume};
+use crate::state::layout::{COPIES, copies_end};
 
 const CACHE_BYTES: usize = 128 << 20;
 const BLOCK_BYTES: usize = 8 << 10;
@@ -28,8 +36,16 @@ const INFO_LOG_BYTES_MAX: usize = 4 << 20;
 /// A file is compacted at once if it has so many deleted keys among twice as many. A scan cannot stop among those.
 pub(super) const DELETIONS_MAX: usize = 1 << 16;
 
-/// With the options for a read of one key, which cost more to make than a filter does to ask, and its cache.
-pub(super) struct Rocks(Arc<DB>, ReadOptions, Cache);
+const COPIES_FAMILY: &str = "copies";
+
+pub(super) struct Rocks {
+    database: Arc<DB>,
+    /// For a read of one key. They cost more to make than a filter does to ask.
+    read_options: ReadOptions,
+    cache: Cache,
+    /// Whether any copies may be among the rows, where format 33 has them.
+    has_copies_among_rows: bool,
+}
 
 type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;
 
@@ -43,12 +59,22 @@ self_cell::self_cell! {
 }
 
 impl Rocks {
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path, format: Format) -> Result<Self> {
         let cache = Cache::new_lru_cache(CACHE_BYTES);
         // Otherwise the blocks of deleted files stay until the cache is full, however little data is live.
         let options =
             options(&cache).get_options_from_string("uncache_aggressiveness=300").map_err(failed)?;
-        Ok(Self(Arc::new(DB::open(&options, path).map_err(failed)?), ReadOptions::default(), cache))
+        let has_family = format >= Format::V34
+            || DB::list_cf(&options, path).is_ok_and(|names| names.iter().any(|name| name == COPIES_FAMILY));
+        let mut families = vec![(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
+        families.extend(has_family.then(|| (COPIES_FAMILY, options_for_copies())));
+        let database = Arc::new(DB::open_cf_with_opts(&options, path, families).map_err(failed)?);
+        let mut has_copies_among_rows = !has_family;
+        scan_family(&database, None, ReadOptions::default(), (COPIES, Some(&copies_end())), &mut |_, _| {
+            has_copies_among_rows = true;
+            ControlFlow::Break(())
+        })?;
+        Ok(Self { database, read_options: ReadOptions::default(), cache, has_copies_among_rows })
     }
 
     /// Leaves out the deletions of keys that it never had. Most loans, returns and notices come and go within a layer.
@@ -56,6 +82,9 @@ impl Rocks {
         let (mut batch, mut added) = (WriteBatch::with_capacity_bytes(layer.bytes()), Vec::new());
         for (key, value) in layer.changes(&[], None) {
             match value {
+                Some(value) if let Some(copies) = family_of(&self.database, key) => {
+                    batch.put_cf(copies, key, value)
+                }
                 Some(value) => {
                     added.push(KeyHash::of(key));
                     batch.put(key, value);
@@ -69,6 +98,13 @@ impl Rocks {
     }
 
     pub fn clear(&self, from: &[u8], to: &[u8]) -> Result<()> {
+        if let Some(copies) = family_of(&self.database, from) {
+            // Copies go oldest first. Those that share a file with later ones stay until those go too.
+            self.database.delete_file_in_range_cf(copies, COPIES, to).map_err(failed)?;
+            if !self.has_copies_among_rows {
+                return Ok(());
+            }
+        }
         let mut batch = WriteBatch::default();
         batch.delete_range(from, to);
         self.write_unlogged(batch)
@@ -76,11 +112,13 @@ impl Rocks {
 
     /// Makes all that was written durable.
     pub fn flush(&self) -> Result<()> {
-        self.0.flush().map_err(failed)
+        let names = [DEFAULT_COLUMN_FAMILY_NAME, COPIES_FAMILY];
+        let families = Vec::from_iter(names.iter().filter_map(|name| self.database.cf_handle(name)));
+        self.database.flush_cfs_opt(&families, &FlushOptions::default()).map_err(failed)
     }
 
     pub fn estimated_keys(&self) -> Result<usize> {
-        let keys = self.0.property_int_value(properties::ESTIMATE_NUM_KEYS).map_err(failed)?;
+        let keys = self.database.property_int_value(properties::ESTIMATE_NUM_KEYS).map_err(failed)?;
         Ok(keys.unwrap_or(0) as usize)
     }
 
@@ -88,23 +126,23 @@ impl Rocks {
     pub fn scan_once(&self, from: &[u8], visit: Visit<'_>) -> Result<()> {
         let mut options = ReadOptions::default();
         options.fill_cache(false);
-        scan(&self.0, options, from, None, visit)
+        scan_family(&self.database, None, options, (from, None), visit).map(drop)
     }
 
     pub fn empty_cache(&self) {
-        let mut cache = self.2.clone();
+        let mut cache = self.cache.clone();
         cache.set_capacity(0);
         cache.set_capacity(CACHE_BYTES);
     }
 
     pub fn snapshot(&self) -> Frozen {
-        Frozen::new(self.0.clone(), |database| database.snapshot())
+        Frozen::new(self.database.clone(), |database| database.snapshot())
     }
 
     fn write_unlogged(&self, batch: WriteBatch) -> Result<()> {
         let mut unlogged = WriteOptions::default();
         unlogged.disable_wal(true);
-        self.0.write_opt(batch, &unlogged).map_err(failed)
+        self.database.write_opt(batch, &unlogged).map_err(failed)
     }
 }
 
@@ -118,6 +156,8 @@ fn options(cache: &Cache) -> Options {
 
     let mut options = Options::default();
     options.create_if_missing(true);
+    options.create_missing_column_families(true);
+    options.set_atomic_flush(true);
     options.set_block_based_table_factory(&tables);
     options.set_max_open_files(-1);
     // With a single writer, each insert starts from the one before, which makes keys that come in order cheap.
@@ -136,13 +176,27 @@ fn options(cache: &Cache) -> Options {
     options
 }
 
+fn options_for_copies() -> Options {
+    let mut options = Options::default();
+    // Batches are compressed already.
+    options.set_compression_type(DBCompressionType::None);
+    // No two files overlap, so this only moves each to a level from which it can be deleted whole.
+    options.set_level_zero_file_num_compaction_trigger(1);
+    options
+}
+
+/// The column family for a key, unless that is the rows'.
+fn family_of<'a>(database: &'a DB, key: &[u8]) -> Option<&'a ColumnFamily> {
+    key.starts_with(COPIES).then(|| database.cf_handle(COPIES_FAMILY)).flatten()
+}
+
 impl Snapshot for Rocks {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        self.0.get_opt(key, &self.1).map_err(failed)
+        self.database.get_opt(key, &self.read_options).map_err(failed)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-        scan(&self.0, ReadOptions::default(), from, Some(to), visit)
+        scan(&self.database, ReadOptions::default, (from, to), visit)
     }
 }
 
@@ -152,30 +206,51 @@ impl Snapshot for Frozen {
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-        let mut options = ReadOptions::default();
-        options.set_snapshot(self.borrow_dependent());
-        // Snapshots are read from end to end, once, which would push the hot rows out.
-        options.fill_cache(false);
-        scan(self.borrow_owner(), options, from, Some(to), visit)
+        let options = || {
+            let mut options = ReadOptions::default();
+            options.set_snapshot(self.borrow_dependent());
+            // Snapshots are read from end to end, once, which would push the hot rows out.
+            options.fill_cache(false);
+            options
+        };
+        scan(self.borrow_owner(), options, (from, to), visit)
     }
 }
 
+/// Copies are only ever scanned, and by themselves. Any among the rows are older than those in their own family.
 fn scan(
     database: &DB,
-    mut options: ReadOptions,
-    from: &[u8],
-    to: Option<&[u8]>,
+    options: impl Fn() -> ReadOptions,
+    (from, to): (&[u8], &[u8]),
     visit: Visit<'_>,
 ) -> Result<()> {
+    let has_ended = scan_family(database, None, options(), (from, Some(to)), visit)?;
+    match family_of(database, from).filter(|_| has_ended) {
+        None => Ok(()),
+        copies => scan_family(database, copies, options(), (from, Some(to)), visit).map(drop),
+    }
+}
+
+/// Returns whether it has come to the end.
+fn scan_family(
+    database: &DB,
+    family: Option<&ColumnFamily>,
+    mut options: ReadOptions,
+    (from, to): (&[u8], Option<&[u8]>),
+    visit: Visit<'_>,
+) -> Result<bool> {
     to.into_iter().for_each(|to| options.set_iterate_upper_bound(to));
-    let mut cursor = database.raw_iterator_opt(options);
+    let mut cursor = match family {
+        Some(family) => database.raw_iterator_cf_opt(family, options),
+        None => database.raw_iterator_opt(options),
+    };
     cursor.seek(from);
     while let Some((key, value)) = cursor.item()
         && visit(key, value).is_continue()
     {
         cursor.next();
     }
-    cursor.status().map_err(failed)
+    cursor.status().map(|()| !cursor.valid()).map_err(failed)
 }
 
 /// How many deleted keys this thread's scans have stepped over in all.

@@ -14,6 +14,8 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 
+use seamline_core::Format;
+
 use super::filter::{Filter, Filters};
 use super::hash::KeyHash;
 use super::layer::{self, Layer, Layered};
@@ -66,9 +68,15 @@ struct DatabaseSnapshot {
 }
 
 impl Database {
+    /// Leaves the database readable by every release that could read it before.
     pub fn open(path: &Path) -> Result<Self> {
+        Self::open_at(path, Format::OLDEST)
+    }
+
+    /// The same for a data directory that has reached `format`, whose layout it takes on.
+    pub fn open_at(path: &Path, format: Format) -> Result<Self> {
         create_private_directory(path).map_err(failed_at(path))?;
-        let (rocks, mut filters) = (Rocks::open(path)?, Filters::new(FILTER_KEYS_MIN));
+        let (rocks, mut filters) = (Rocks::open(path, format)?, Filters::new(FILTER_KEYS_MIN));
         filters.renew(&rocks, CENSUS_BYTES_AT_START)?;
         let memory = Memory { filter: filters.whole.clone(), ..Memory::default() };
         let shared = Shared { rocks, memory: Mutex::new(memory), filing: Mutex::new(filters) };
