@@ -109,6 +109,8 @@ pub trait Store: Snapshot {
     fn discard(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
         self.clear(from, to)
     }
+    /// A hint that the last write has deleted all the keys in `from..to`, which were many. It must be true.
+    fn note_emptied(&mut self, _from: &[u8], _to: &[u8]) {}
     /// The map as it is now, unaffected by later changes.
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync>;
     /// A hint that some keys are about to be read. `keys` puts the next one in the buffer, while there are any.

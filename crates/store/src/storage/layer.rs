@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::hint::black_box;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use hashbrown::HashTable;
@@ -34,6 +34,8 @@ pub(super) struct Layer {
     /// With the low half of each key's hash, so that the table can grow without reading the heap.
     keys: HashTable<(u32, Span)>,
     order: Order,
+    /// Ranges that have no keys but this layer's. RocksDB is told of each at once, and not of each key that was deleted.
+    pub emptied: Vec<Range<Vec<u8>>>,
 }
 
 /// Where a key's latest value is in the heap. Another that fits takes its place, so a hot row does not fill the layer.
@@ -62,7 +64,12 @@ impl Slot {
 
 impl Default for Layer {
     fn default() -> Self {
-        Self { heap: Vec::with_capacity(HEAP_BYTES), keys: HashTable::new(), order: Order::default() }
+        Self {
+            heap: Vec::with_capacity(HEAP_BYTES),
+            keys: HashTable::new(),
+            order: Order::default(),
+            emptied: Vec::new(),
+        }
     }
 }
 
@@ -93,6 +100,14 @@ impl Layer {
         }
         slot.bytes = value.map(|value| narrow(value.len()));
         slot.write(span, heap);
+    }
+
+    /// Notes that a range has no keys now, here or below.
+    pub fn note_emptied(&mut self, range: Range<Vec<u8>>) {
+        match self.emptied.iter_mut().find(|known| known.start <= range.start && range.start <= known.end) {
+            Some(known) => known.end = range.end.max(std::mem::take(&mut known.end)),
+            None => self.emptied.push(range),
+        }
     }
 
     /// About how much memory it takes.

@@ -11,9 +11,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rocksdb::{
-    BlockBasedOptions, Cache, ColumnFamily, DB, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind,
-    FlushOptions, LogLevel, Options, PerfContext, PerfMetric, ReadOptions, WriteBatch, WriteOptions,
-    properties,
+    BlockBasedOptions, Cache, ColumnFamily, DB, DBCompactionStyle, DBCompressionType,
+    DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, LogLevel, Options, PerfContext, PerfMetric,
+    ReadOptions, WriteBatch, WriteOptions, properties,
 };
 
 use seamline_core::Format;
@@ -26,10 +26,12 @@ use crate::state::layout::{COPIES, copies_end};
 
 const CACHE_BYTES: usize = 128 << 20;
 const BLOCK_BYTES: usize = 8 << 10;
-/// One flushes and two compact. Several servers may share a machine.
+/// One flushes and two compact, so that small runs are merged during a long compaction. Several servers may share a machine.
 const BACKGROUND_THREADS: i32 = 3;
-/// Twice the default. Each compaction of these rewrites most of the next level, and only scans look in them all.
-const UNSORTED_FILES_MAX: i32 = 8;
+/// With so many sorted runs, those of a like size are merged. A scan looks in them all, so the limit is not much higher.
+const RUNS_BEFORE_MERGING: i32 = 16;
+const RUNS_MAX: i32 = 24;
+const MERGED_RUNS_MIN: i32 = 6;
 const FILTER_BITS_PER_KEY: f64 = 10.0;
 const MANIFEST_BYTES_MIN: usize = 16 << 10;
 const INFO_LOG_BYTES_MAX: usize = 4 << 20;
@@ -62,8 +64,13 @@ impl Rocks {
     pub fn open(path: &Path, format: Format) -> Result<Self> {
         let cache = Cache::new_lru_cache(CACHE_BYTES);
         // Otherwise the blocks of deleted files stay until the cache is full, however little data is live.
-        let options =
+        let mut options =
             options(&cache).get_options_from_string("uncache_aggressiveness=300").map_err(failed)?;
+        let tiers = format!(
+            "compaction_options_universal={{stop_style=kCompactionStopStyleSimilarSize;size_ratio=200;\
+             min_merge_width={MERGED_RUNS_MIN};max_read_amp={RUNS_MAX}}}"
+        );
+        let options = options.get_options_from_string(tiers).map_err(failed)?;
         let has_family = format >= Format::V34
             || DB::list_cf(&options, path).is_ok_and(|names| names.iter().any(|name| name == COPIES_FAMILY));
         let mut families = vec![(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
@@ -80,6 +87,10 @@ impl Rocks {
     /// Leaves out the deletions of keys that it never had. Most loans, returns and notices come and go within a layer.
     pub fn write(&self, layer: &Layer, filters: &mut Filters) -> Result<()> {
         let (mut batch, mut added) = (WriteBatch::with_capacity_bytes(layer.bytes()), Vec::new());
+        // First, since the layer may have written some of their keys again.
+        layer.emptied.iter().for_each(|range| batch.delete_range(&range.start, &range.end));
+        let is_emptied =
+            |key: &[u8]| layer.emptied.iter().any(|range| *range.start <= *key && *key < *range.end);
         for (key, value) in layer.changes(&[], None) {
             match value {
                 Some(value) if let Some(copies) = family_of(&self.database, key) => {
@@ -89,7 +100,7 @@ impl Rocks {
                     added.push(KeyHash::of(key));
                     batch.put(key, value);
                 }
-                None if filters.may_have(KeyHash::of(key)) => batch.delete(key),
+                None if !is_emptied(key) && filters.may_have(KeyHash::of(key)) => batch.delete(key),
                 None => {}
             }
         }
@@ -163,7 +174,12 @@ fn options(cache: &Cache) -> Options {
     // With a single writer, each insert starts from the one before, which makes keys that come in order cheap.
     options.set_allow_concurrent_memtable_write(false);
     options.set_max_background_jobs(BACKGROUND_THREADS);
-    options.set_level_zero_file_num_compaction_trigger(UNSORTED_FILES_MAX);
+    // Most rows are written once, at hundreds of places in the order of keys. Levels would rewrite nearly all older rows
+    // to make room for them.
+    options.set_compaction_style(DBCompactionStyle::Universal);
+    options.set_level_zero_file_num_compaction_trigger(RUNS_BEFORE_MERGING);
+    options.set_level_zero_slowdown_writes_trigger(2 * RUNS_MAX);
+    options.set_level_zero_stop_writes_trigger(3 * RUNS_MAX);
     options.add_compact_on_deletion_collector_factory(2 * DELETIONS_MAX, DELETIONS_MAX, 0.0);
     options.set_compression_type(DBCompressionType::Lz4);
     // A large file written all at once would hold up the lane log's syncs behind it.

@@ -209,10 +209,15 @@ impl Store for Database {
         self.shared.rocks.clear(from, to)
     }
 
-    /// RocksDB weighs a deleted range by what it covers, and so soon frees the room. Single deletions weigh next to nothing.
     fn discard(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
         self.shared.memory().discarded.push((from.into(), to.into()));
         Ok(())
+    }
+
+    fn note_emptied(&mut self, from: &[u8], to: &[u8]) {
+        if let Some(top) = self.shared.memory().layers.last_mut().and_then(Arc::get_mut) {
+            top.note_emptied(from.into()..to.into());
+        }
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync> {
@@ -409,6 +414,7 @@ mod tests {
     enum Step {
         Write(Vec<(u8, Option<u8>)>),
         Clear(u8, u8),
+        Empty(u8, u8),
         Snapshot,
         StartFiling,
         Sync,
@@ -418,6 +424,7 @@ mod tests {
         prop_oneof![
             6 => prop::collection::vec((0..16u8, any::<Option<u8>>()), 0..6).prop_map(Step::Write),
             1 => (0..16u8, 1..4u8).prop_map(|(from, count)| Step::Clear(from, from + count)),
+            2 => (0..16u8, 1..4u8).prop_map(|(from, count)| Step::Empty(from, from + count)),
             3 => Just(Step::Snapshot),
             1 => Just(Step::StartFiling),
             1 => Just(Step::Sync),
@@ -458,6 +465,11 @@ mod tests {
                     Step::Clear(from, to) => {
                         model.retain(|key, _| !(from..to).contains(key));
                         database.clear(&[from], &[to])?;
+                    }
+                    Step::Empty(from, to) => {
+                        model.retain(|key, _| !(from..to).contains(key));
+                        database.write((from..to).map(|key| (vec![key], None)).collect())?;
+                        database.note_emptied(&[from], &[to]);
                     }
                     Step::Snapshot => snapshots.push((database.snapshot(), model.clone())),
                     Step::StartFiling => database.start_filing()?,
