@@ -141,7 +141,7 @@ mod tests {
             for (keys, page_bytes, restarts) in steps {
                 let mut layer = Layer::default();
                 keys.iter().for_each(|key| layer.set(&key.to_be_bytes(), Some(b"")));
-                rocks.write(&layer, &mut filters)?;
+                rocks.write(&layer, &mut filters, |_, _| {})?;
                 filed.extend(keys);
                 filters.renew(&rocks, page_bytes)?;
                 prop_assert!(filed.iter().all(|key| filters.may_have(KeyHash::of(&key.to_be_bytes()))));

@@ -85,13 +85,20 @@ impl Rocks {
     }
 
     /// Leaves out the deletions of keys that it never had. Most loans, returns and notices come and go within a layer.
-    pub fn write(&self, layer: &Layer, filters: &mut Filters) -> Result<()> {
+    /// It shows each change to the caller too, while that is in the cache.
+    pub fn write(
+        &self,
+        layer: &Layer,
+        filters: &mut Filters,
+        mut show: impl FnMut(&[u8], Option<&[u8]>),
+    ) -> Result<()> {
         let (mut batch, mut added) = (WriteBatch::with_capacity_bytes(layer.bytes()), Vec::new());
         // First, since the layer may have written some of their keys again.
         layer.emptied.iter().for_each(|range| batch.delete_range(&range.start, &range.end));
         let is_emptied =
             |key: &[u8]| layer.emptied.iter().any(|range| *range.start <= *key && *key < *range.end);
         for (key, value) in layer.changes(&[], None) {
+            show(key, value);
             match value {
                 Some(value) if let Some(copies) = family_of(&self.database, key) => {
                     batch.put_cf(copies, key, value)

@@ -19,9 +19,11 @@ use seamline_core::Format;
 use super::filter::{Filter, Filters};
 use super::hash::KeyHash;
 use super::layer::{self, Layer, Layered};
+use super::recent::Recent;
 use super::rocks::{self, Frozen, Rocks};
 use super::{Syncer, create_private_directory, failed_at};
 use crate::disk::{Changes, DiskError, Result, Snapshot, Store, Visit};
+use crate::state::layout::is_seldom_read;
 
 /// The least that a filter has room for, in 4 MiB.
 const FILTER_KEYS_MIN: usize = 1 << 22;
@@ -29,6 +31,8 @@ const FILTER_KEYS_MIN: usize = 1 << 22;
 /// what a layer can add, and takes about as long as filing one.
 const CENSUS_BYTES_AT_START: usize = 4 << 20;
 const CENSUS_BYTES_PER_FILING: usize = 2 * layer::BYTES_MAX;
+/// Room for some 200,000 rights, loans and items.
+const RECENT_BYTES: usize = 48 << 20;
 /// With so many layers, the newest are copied into one, up to this size.
 const LAYERS_MAX: usize = 8;
 const FOLDED_BYTES_MAX: usize = 2 << 20;
@@ -48,6 +52,8 @@ struct Shared {
     memory: Mutex<Memory>,
     /// Held throughout a filing, so that layers are written once and in order.
     filing: Mutex<Filters>,
+    /// It has each change of a layer before that is taken away.
+    recent: Mutex<Recent>,
 }
 
 #[derive(Default)]
@@ -79,7 +85,8 @@ impl Database {
         let (rocks, mut filters) = (Rocks::open(path, format)?, Filters::new(FILTER_KEYS_MIN));
         filters.renew(&rocks, CENSUS_BYTES_AT_START)?;
         let memory = Memory { filter: filters.whole.clone(), ..Memory::default() };
-        let shared = Shared { rocks, memory: Mutex::new(memory), filing: Mutex::new(filters) };
+        let recent = Mutex::new(Recent::with_room_for(RECENT_BYTES));
+        let shared = Shared { rocks, memory: Mutex::new(memory), filing: Mutex::new(filters), recent };
         Ok(Self { shared: Arc::new(shared), filer: None, skipped_keys: Cell::default() })
     }
 
@@ -116,11 +123,25 @@ impl Shared {
         self.memory.lock().expect("nothing panics while it holds the layers")
     }
 
+    fn recent(&self) -> MutexGuard<'_, Recent> {
+        self.recent.lock().expect("filing does not panic")
+    }
+
+    /// A value that no layer has. The reader does not wait for the filing thread, which may have lost its processor.
+    fn filed(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let recent = self.recent.try_lock().ok().and_then(|recent| recent.get(key).map(Vec::from));
+        if recent.is_some() { Ok(recent) } else { self.rocks.get(key) }
+    }
+
     fn file(&self) -> Result<()> {
         let mut filters = self.filing.lock().expect("filing does not panic");
         let layers = self.memory().hand_to_filing();
         for layer in layers {
-            self.rocks.write(&layer, &mut filters)?;
+            self.rocks.write(&layer, &mut filters, |key, value| {
+                if !is_seldom_read(key) {
+                    self.recent().set(key, value);
+                }
+            })?;
             let mut memory = self.memory();
             memory.layers.remove(0);
             memory.filing_count -= 1;
@@ -206,6 +227,7 @@ impl Store for Database {
             return Ok(());
         }
         self.shared.file()?;
+        self.shared.recent().clear();
         self.shared.rocks.clear(from, to)
     }
 
@@ -229,7 +251,7 @@ impl Store for Database {
         let mut key = Vec::new();
         let hashes: Vec<_> = std::iter::from_fn(|| keys(&mut key).map(|()| KeyHash::of(&key))).collect();
         let memory = self.shared.memory();
-        memory.layers.last().into_iter().for_each(|top| top.prefetch(&hashes));
+        memory.layers.iter().for_each(|layer| layer.prefetch(&hashes));
         black_box(
             memory.filter.as_ref().map(|filter| hashes.iter().filter(|&&key| filter.may_have(key)).count()),
         );
@@ -247,7 +269,7 @@ impl Store for Database {
 impl Snapshot for Database {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let latest = self.shared.memory().get(key);
-        latest.map_or_else(|| self.shared.rocks.get(key), Ok)
+        latest.map_or_else(|| self.shared.filed(key), Ok)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
