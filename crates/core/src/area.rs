@@ -89,26 +89,29 @@ impl Area {
     /// Whether a key has this form for some device or other, in whatever scope.
     pub(crate) fn gives_to_a_device(&self, key: &str) -> bool {
         let form = self.form.as_ref().filter(|_| key::has_prefix(key, &self.prefix));
-        form.is_some_and(|form| form.contains(DEVICE) && has_form(&key[self.prefix.len()..], form, None))
+        form.is_some_and(|form| form.contains('{') && has_form(&key[self.prefix.len()..], form, None))
     }
 }
 
 /// With no device, any tag will do.
 fn has_form(key: &str, form: &str, device: Option<DeviceId>) -> bool {
-    let mut parts = key.split(SEPARATOR);
-    form.split(SEPARATOR).all(|form| parts.next().is_some_and(|part| part_has_form(part, form, device)))
+    // Parts are a few bytes long, so this is much quicker than a search of text.
+    let is_separator = |&byte: &u8| char::from(byte) == SEPARATOR;
+    let mut parts = key.as_bytes().split(is_separator);
+    form.as_bytes()
+        .split(is_separator)
+        .all(|form| parts.next().is_some_and(|part| part_has_form(part, form, device)))
         && parts.next().is_none()
 }
 
-fn part_has_form(part: &str, form: &str, device: Option<DeviceId>) -> bool {
-    if let Some(form) = form.strip_suffix(DEVICE) {
-        let split = part.len().checked_sub(DeviceId::TAG_BYTES).and_then(|at| part.split_at_checked(at));
-        return split.is_some_and(|(part, tag)| {
-            device.is_none_or(|device| device.tag() == tag) && part_has_form(part, form, device)
+fn part_has_form(part: &[u8], form: &[u8], device: Option<DeviceId>) -> bool {
+    if let Some(form) = form.strip_suffix(DEVICE.as_bytes()) {
+        return part.split_last_chunk::<{ DeviceId::TAG_BYTES }>().is_some_and(|(part, tag)| {
+            part_has_form(part, form, device) && device.is_none_or(|device| device.tag().as_bytes() == tag)
         });
     }
-    match form.split_once(WILDCARD) {
-        Some((start, end)) => part.strip_prefix(start).is_some_and(|rest| rest.ends_with(end)),
+    match form.iter().position(|&byte| char::from(byte) == WILDCARD) {
+        Some(star) => part.strip_prefix(&form[..star]).is_some_and(|rest| rest.ends_with(&form[star + 1..])),
         None => part == form,
     }
 }

@@ -16,7 +16,35 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Encodes a value after what `buffer` already holds.
 pub fn encode_onto<T: Serialize + ?Sized>(buffer: Vec<u8>, value: &T) -> Vec<u8> {
-    postcard::to_extend(value, buffer).expect("every Seamline type can be encoded")
+    postcard::serialize_with_flavor(value, Appender(buffer)).expect("every Seamline type can be encoded")
+}
+
+/// Unlike postcard's own flavor for a buffer that is not empty, this copies a slice at once.
+struct Appender(Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most slices are numbers of one byte, for which a call to copy costs more than the rest of their encoding.
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            &[byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
 }
 
 /// How many bytes [`encode`] would return.
