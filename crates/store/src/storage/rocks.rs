@@ -8,14 +8,14 @@
 
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
 
 use rocksdb::{
     BlockBasedOptions, Cache, ColumnFamily, DB, DBCompactionStyle, DBCompressionType,
     DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, LogLevel, Options, PerfContext, PerfMetric,
     ReadOptions, WriteBatch, WriteOptions, properties,
 };
-
 use seamline_core::Format;
 
 use super::filter::Filters;
@@ -28,6 +28,8 @@ const CACHE_BYTES: usize = 128 << 20;
 const BLOCK_BYTES: usize = 8 << 10;
 /// One flushes and two compact, so that small runs are merged during a long compaction. Several servers may share a machine.
 const BACKGROUND_THREADS: i32 = 3;
+/// Twice the default. Each compaction of these rewrites most of the next level, and only scans look in them all.
+const UNSORTED_FILES_MAX: i32 = 8;
 /// With so many sorted runs, those of a like size are merged. A scan looks in them all, so the limit is not much higher.
 const RUNS_BEFORE_MERGING: i32 = 16;
 const RUNS_MAX: i32 = 24;
@@ -38,6 +40,9 @@ const INFO_LOG_BYTES_MAX: usize = 4 << 20;
 /// A file is compacted at once if it has so many deleted keys among twice as many. A scan cannot stop among those.
 pub(super) const DELETIONS_MAX: usize = 1 << 16;
 
+/// A deleted range is compacted away at once if it took this much, and this fraction of all files.
+const RECLAIMED_BYTES_MIN: u64 = 32 << 20;
+const RECLAIMED_DIVISOR: u64 = 16;
 const COPIES_FAMILY: &str = "copies";
 
 pub(super) struct Rocks {
@@ -47,6 +52,8 @@ pub(super) struct Rocks {
     cache: Cache,
     /// Whether any copies may be among the rows, where format 33 has them.
     has_copies_among_rows: bool,
+    /// The last thread that was started to free the room of a deleted range.
+    reclaimer: Mutex<Option<JoinHandle<()>>>,
 }
 
 type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;
@@ -64,15 +71,12 @@ impl Rocks {
     pub fn open(path: &Path, format: Format) -> Result<Self> {
         let cache = Cache::new_lru_cache(CACHE_BYTES);
         // Otherwise the blocks of deleted files stay until the cache is full, however little data is live.
-        let mut options =
+        let options =
             options(&cache).get_options_from_string("uncache_aggressiveness=300").map_err(failed)?;
-        let tiers = format!(
-            "compaction_options_universal={{stop_style=kCompactionStopStyleSimilarSize;size_ratio=200;\
-             min_merge_width={MERGED_RUNS_MIN};max_read_amp={RUNS_MAX}}}"
-        );
-        let options = options.get_options_from_string(tiers).map_err(failed)?;
         let has_family = format >= Format::V34
             || DB::list_cf(&options, path).is_ok_and(|names| names.iter().any(|name| name == COPIES_FAMILY));
+        // Only levels soon free the room of copies that are among the rows.
+        let options = if has_family { with_tiers(options)? } else { options };
         let mut families = vec![(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
         families.extend(has_family.then(|| (COPIES_FAMILY, options_for_copies())));
         let database = Arc::new(DB::open_cf_with_opts(&options, path, families).map_err(failed)?);
@@ -81,7 +85,13 @@ impl Rocks {
             has_copies_among_rows = true;
             ControlFlow::Break(())
         })?;
-        Ok(Self { database, read_options: ReadOptions::default(), cache, has_copies_among_rows })
+        Ok(Self {
+            database,
+            read_options: ReadOptions::default(),
+            cache,
+            has_copies_among_rows,
+            reclaimer: Mutex::default(),
+        })
     }
 
     /// Leaves out the deletions of keys that it never had. Most loans, returns and notices come and go within a layer.
@@ -125,7 +135,26 @@ impl Rocks {
         }
         let mut batch = WriteBatch::default();
         batch.delete_range(from, to);
-        self.write_unlogged(batch)
+        self.write_unlogged(batch)?;
+        let bytes = self.database.get_approximate_sizes(&[rocksdb::Range::new(from, to)])[0];
+        let all_bytes = self.database.property_int_value(properties::LIVE_SST_FILES_SIZE).map_err(failed)?;
+        let is_large = bytes >= RECLAIMED_BYTES_MIN.max(all_bytes.unwrap_or(0) / RECLAIMED_DIVISOR);
+        if is_large { self.start_reclaiming(from.into(), to.into()) } else { Ok(()) }
+    }
+
+    /// Tiers would keep the room of a scope that has left until the rest had grown threefold.
+    fn start_reclaiming(&self, from: Vec<u8>, to: Vec<u8>) -> Result<()> {
+        let mut reclaimer = self.reclaimer.lock().expect("nothing panics while it holds the thread");
+        let (earlier, database) = (reclaimer.take(), self.database.clone());
+        let started = thread::Builder::new().name("reclaim".into()).spawn(move || {
+            earlier.map(JoinHandle::join);
+            // The earlier compaction may have taken this range too.
+            if database.get_approximate_sizes(&[rocksdb::Range::new(&from, &to)])[0] >= RECLAIMED_BYTES_MIN {
+                database.compact_range(Some(from), Some(to));
+            }
+        });
+        *reclaimer = Some(started.map_err(|error| DiskError::Io(error.to_string()))?);
+        Ok(())
     }
 
     /// Makes all that was written durable.
@@ -164,6 +193,16 @@ impl Rocks {
     }
 }
 
+/// The database may be opened again at once, so no thread must be left that uses it.
+impl Drop for Rocks {
+    fn drop(&mut self) {
+        if let Some(reclaimer) = self.reclaimer.get_mut().ok().and_then(Option::take) {
+            self.database.cancel_all_background_work(false);
+            reclaimer.join().ok();
+        }
+    }
+}
+
 fn options(cache: &Cache) -> Options {
     // A row that is read is in one file, and the filters of the others say so without a search. They and the indexes
     // stay in memory, outside the cache.
@@ -181,12 +220,7 @@ fn options(cache: &Cache) -> Options {
     // With a single writer, each insert starts from the one before, which makes keys that come in order cheap.
     options.set_allow_concurrent_memtable_write(false);
     options.set_max_background_jobs(BACKGROUND_THREADS);
-    // Most rows are written once, at hundreds of places in the order of keys. Levels would rewrite nearly all older rows
-    // to make room for them.
-    options.set_compaction_style(DBCompactionStyle::Universal);
-    options.set_level_zero_file_num_compaction_trigger(RUNS_BEFORE_MERGING);
-    options.set_level_zero_slowdown_writes_trigger(2 * RUNS_MAX);
-    options.set_level_zero_stop_writes_trigger(3 * RUNS_MAX);
+    options.set_level_zero_file_num_compaction_trigger(UNSORTED_FILES_MAX);
     options.add_compact_on_deletion_collector_factory(2 * DELETIONS_MAX, DELETIONS_MAX, 0.0);
     options.set_compression_type(DBCompressionType::Lz4);
     // A large file written all at once would hold up the lane log's syncs behind it.
@@ -197,6 +231,20 @@ fn options(cache: &Cache) -> Options {
     options.set_max_log_file_size(INFO_LOG_BYTES_MAX);
     options.set_keep_log_file_num(2);
     options
+}
+
+/// Most rows are written once, at hundreds of places in the order of keys. Levels rewrite nearly all older rows to make room
+/// for them, where tiers rewrite a row two or three times.
+fn with_tiers(mut options: Options) -> Result<Options> {
+    options.set_compaction_style(DBCompactionStyle::Universal);
+    options.set_level_zero_file_num_compaction_trigger(RUNS_BEFORE_MERGING);
+    options.set_level_zero_slowdown_writes_trigger(2 * RUNS_MAX);
+    options.set_level_zero_stop_writes_trigger(3 * RUNS_MAX);
+    let tiers = format!(
+        "compaction_options_universal={{stop_style=kCompactionStopStyleSimilarSize;size_ratio=200;\
+         min_merge_width={MERGED_RUNS_MIN};max_read_amp={RUNS_MAX}}}"
+    );
+    options.get_options_from_string(tiers).map_err(failed)
 }
 
 fn options_for_copies() -> Options {

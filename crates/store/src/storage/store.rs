@@ -314,7 +314,7 @@ mod tests {
     #[test]
     fn a_snapshot_between_every_two_writes_does_not_pile_up_layers() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
-        let mut database = Database::open(directory.path())?;
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
         database.write(set("bcdefghijklmnopqrstuvwx"))?;
         database.syncer()()?;
         let mut expected = std::collections::BTreeSet::from_iter('b'..='x');
@@ -335,7 +335,7 @@ mod tests {
     #[test]
     fn layers_do_not_pile_up_during_a_filing_either() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
-        let mut database = Database::open(directory.path())?;
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
         let shared = database.shared.clone();
         let _under_way = shared.filing.lock().unwrap();
         let write = |database: &mut Database, key: u8, bytes| {
@@ -354,7 +354,7 @@ mod tests {
     #[test]
     fn no_write_is_lost_while_layers_are_filed_and_copied_at_once() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
-        let mut database = Database::open(directory.path())?;
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
         let value = |number: usize| vec![number as u8; [1, 100, 20_000, layer::BYTES_MAX / 200][number % 4]];
         let key = |number: usize| vec![(number % 97) as u8];
         let (shared, writes) = (database.shared.clone(), 4000);
@@ -374,7 +374,7 @@ mod tests {
         })?;
         shared.sync()?;
         drop((database, shared));
-        let database = Database::open(directory.path())?;
+        let database = Database::open_at(directory.path(), Format::LATEST)?;
         for number in writes - 97..writes {
             assert_eq!(database.get(&key(number))?, Some(value(number)));
         }
@@ -384,7 +384,7 @@ mod tests {
     #[test]
     fn layers_that_are_full_between_them_are_filed() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
-        let mut database = Database::open(directory.path())?;
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
         for key in 0..5 {
             let _held = database.snapshot();
             database.write([(vec![key], Some(vec![0; layer::BYTES_MAX / 4]))].into_iter().collect())?;
@@ -397,7 +397,7 @@ mod tests {
     #[allow(clippy::disallowed_methods, reason = "it waits for a thread of RocksDB's")]
     fn a_scan_counts_the_deleted_keys_that_it_steps_over_until_many_are_compacted_away() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
-        let mut database = Database::open(directory.path())?;
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
         let numbered = |count| (0..count).map(|number| Vec::from(format!("c{number}")));
         let deletions = |count| numbered(count).map(|key| (key, None)).collect();
         let file_and_delete = |database: &mut Database, count| {
@@ -430,6 +430,28 @@ mod tests {
             thread::sleep(std::time::Duration::from_millis(100));
         }
         panic!("the deleted keys are still there");
+    }
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "it waits for a thread of RocksDB's")]
+    fn the_room_of_a_large_range_that_is_cleared_is_freed() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
+        let noise = (0..1u64 << 17).flat_map(|it| KeyHash::of(&it.to_le_bytes()).0.to_le_bytes());
+        let mebibyte = Some(Vec::from_iter(noise));
+        database.write((0..40).map(|key| (vec![b'c', key], mebibyte.clone())).collect())?;
+        database.write(set("bx"))?;
+        database.syncer()()?;
+        database.clear(b"c", b"d")?;
+        for _ in 0..1200 {
+            let files = std::fs::read_dir(directory.path()).unwrap();
+            if files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum::<u64>() < 1 << 20 {
+                assert_eq!(keys(&database)?, "bx");
+                return Ok(());
+            }
+            thread::sleep(std::time::Duration::from_millis(100));
+        }
+        panic!("the range still takes its room");
     }
 
     #[derive(Debug, Clone)]
@@ -472,7 +494,7 @@ mod tests {
         #[test]
         fn it_reads_like_one_map_wherever_its_changes_are(steps in prop::collection::vec(any_step(), 0..60)) {
             let directory = tempfile::tempdir().unwrap();
-            let mut database = Database::open(directory.path())?;
+            let mut database = Database::open_at(directory.path(), Format::LATEST)?;
             let (mut model, mut snapshots) = (BTreeMap::new(), Vec::new());
             for step in steps {
                 match step {
@@ -507,7 +529,7 @@ mod tests {
     #[test]
     fn rot_under_a_cached_block_is_found_once_the_cache_is_emptied() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
-        let mut database = Database::open(directory.path())?;
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
         database.write(set("bcd"))?;
         database.syncer()()?;
         assert_eq!(keys(&database)?, "bcd");
@@ -524,7 +546,7 @@ mod tests {
     #[test]
     fn a_snapshot_is_unaffected_by_later_changes() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
-        let mut database = Database::open(directory.path())?;
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
         database.write(set("abcdy"))?;
         let before = database.snapshot();
         database.clear(b"b", b"d")?;
@@ -539,7 +561,7 @@ mod tests {
     #[test]
     fn a_crash_keeps_what_was_synced() -> Result<()> {
         let (directory, crashed) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let mut database = Database::open(directory.path())?;
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
         database.write(set("bc"))?;
         database.syncer()()?;
         database.write(set("de"))?;
