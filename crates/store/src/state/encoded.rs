@@ -34,6 +34,11 @@ impl EncodedRows {
         self.places.push((scope, [key_start, self.keys.len()], [value_start, self.values.len()]));
     }
 
+    /// Takes a row out. The last one gets its index.
+    pub(super) fn swap_remove(&mut self, index: usize) {
+        self.places.swap_remove(index);
+    }
+
     pub fn count(&self) -> usize {
         self.places.len()
     }

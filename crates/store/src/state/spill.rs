@@ -98,6 +98,11 @@ pub(super) fn may_spill(key: &str) -> bool {
     !key::is_system(key) || key.starts_with(RETURN_PREFIX)
 }
 
+/// Whether a row with just this value would stay as it is.
+pub(super) fn fits_alone(value: &[u8]) -> bool {
+    value.len() as u64 <= INLINE_BYTES_MAX
+}
+
 /// Whether the versions that are in a row itself are too heavy to stay there.
 pub(super) fn overflows(row: &Row) -> bool {
     !Tally::default().with(&row.versions).fits_inline()

@@ -168,6 +168,32 @@ fn a_noted_version_that_comes_both_late_and_on_time_ends_alike() {
 }
 
 #[test]
+fn a_row_that_one_step_creates_and_edits_again_ends_as_it_would_in_two_steps() {
+    let value = || Op::Write { replaces: Vec::new(), value: "v".into() };
+    let removal = Op::Remove { replaces: seen(&[dot(1, 1)]) };
+    let groups = [
+        group(dot(1, 1), ["a", "b", "c", "d"].map(|key| (key.to_owned(), value()))),
+        group(
+            dot(2, 1),
+            [("a".to_owned(), value()), ("b".to_owned(), removal), ("d".to_owned(), Op::Add(1))],
+        ),
+    ];
+    let (mut together, mut apart) = (Host::new(RESTORED), Host::new(RESTORED));
+    groups.chunks(1).for_each(|groups| drop(apart.merge(groups)));
+    let shown = together.merge(&groups).encoded;
+    assert_eq!(together.digest(), apart.digest());
+    let mut shown = Vec::from_iter((0..shown.count()).map(|index| shown.decode(index)));
+    shown.sort_by(|one, other| one.0.cmp(&other.0));
+    let scope = groups[0].home;
+    for host in [together, apart] {
+        assert_eq!(
+            shown,
+            ["a", "b", "c", "d"].map(|key| (key.to_owned(), host.state.row(scope, key).unwrap()))
+        );
+    }
+}
+
+#[test]
 fn notes_make_no_rows_and_are_charged_for() {
     let (mut host, versions) = (Host::new(RESTORED), Vec::from_iter((1..=1000).map(|it| dot(1, it))));
     let removal = group(dot(2, 1), [("k".repeat(500), Op::Remove { replaces: seen(&versions) })]);
@@ -176,7 +202,7 @@ fn notes_make_no_rows_and_are_charged_for() {
     assert_eq!(host.digest().rows, Default::default());
     // The writer that they are about pays nothing, and takes no time over them.
     let applied = host.merge(&[write(dot(1, 1000), &[])]);
-    assert_eq!((applied.surcharges.len(), applied.rows.len()), (0, 1));
+    assert_eq!((applied.surcharges.len(), applied.encoded.count()), (0, 1));
     // Nor does a device that replaces what has arrived.
     assert!(host.merge(&[write(dot(3, 1), &[dot(1, 1000)])]).surcharges.is_empty());
 }

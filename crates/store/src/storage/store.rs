@@ -193,6 +193,17 @@ impl Memory {
         self.layers.push(Arc::new(top));
     }
 
+    /// Copies a small top layer back into the one below, once the snapshot that parted them is gone.
+    fn rejoin_layers(&mut self) {
+        if let [.., below, top] = &mut self.layers[self.filing_count..]
+            && top.bytes() <= FOLDED_BYTES_MAX
+            && let Some(below) = Arc::get_mut(below)
+        {
+            top.changes(&[], None).for_each(|(key, value)| below.set(key, value));
+            self.layers.pop();
+        }
+    }
+
     /// A key's value, if that can be told without RocksDB.
     fn get(&self, key: &[u8]) -> Option<Option<Vec<u8>>> {
         let hash = KeyHash::of(key);
@@ -204,6 +215,7 @@ impl Memory {
 impl Store for Database {
     fn write(&mut self, changes: Changes) -> Result<()> {
         let mut memory = self.shared.memory();
+        memory.rejoin_layers();
         if memory.layers.last_mut().and_then(Arc::get_mut).is_none() {
             memory.start_layer();
         }

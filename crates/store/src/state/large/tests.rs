@@ -195,7 +195,8 @@ proptest! {
             let mut shown = BTreeMap::new();
             host.step(Vec::new())?;
             for (index, groups) in order.chunks(together).enumerate() {
-                shown.extend(host.step(groups.to_vec())?.0.rows.into_iter().map(|(_, row)| row));
+                let rows = host.step(groups.to_vec())?.0.encoded;
+shown.extend((0..rows.count()).map(|index| rows.decode(index)));
                 for key in KEYS {
                     let expected = merged(order.iter().take((index + 1) * together), key);
                     prop_assert_eq!(&host.state.row(scope(), key)?, &expected);
@@ -221,7 +222,8 @@ proptest! {
         slow.step(Vec::new())?;
         let mut shown = BTreeMap::new();
         for groups in groups.chunks(together) {
-            shown.extend(slow.step(groups.to_vec())?.0.rows.into_iter().map(|(_, row)| row));
+            let rows = slow.step(groups.to_vec())?.0.encoded;
+shown.extend((0..rows.count()).map(|index| rows.decode(index)));
             quick.step(groups.to_vec())?;
             for key in KEYS {
                 let expected = quick.state.row(scope(), key)?;
