@@ -97,7 +97,7 @@ impl Seals {
             ToDevice::Stage(stage) => SealedRight::among(stage.rows.iter(), device, stage.progress.latest),
             _ => return None,
         };
-        SealedRight::plant(&mut rights, device)?;
+        SealedRight::add_paths(&mut rights, device);
         self.looks_due += LOOKS_PER_SEAL * rights.len();
         let mut batch = WriteBatch::default();
         for right in rights {

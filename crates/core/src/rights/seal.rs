@@ -91,18 +91,27 @@ impl SealedRight {
         unused.filter_map(|keyed| Self::of_row(&keyed.0, &keyed.1, device, cut)).collect()
     }
 
-    /// Gives each of a message's rights its path, and returns their root, unless there are none.
-    pub fn plant(rights: &mut [Self], device: DeviceId) -> Option<TreeHash> {
-        let mut level = Vec::from_iter(rights.iter().map(|right| right.leaf(device)));
-        let mut height = 0;
-        while level.len() > 1 {
+    /// The root of a message's rights, unless there are none.
+    pub fn root_of(rights: &[Self], device: DeviceId) -> Option<TreeHash> {
+        Self::levels(rights, device).last()?.pop()
+    }
+
+    /// Gives each of a message's rights its path to that root.
+    pub fn add_paths(rights: &mut [Self], device: DeviceId) {
+        for (height, level) in Self::levels(rights, device).enumerate() {
             for (index, right) in rights.iter_mut().enumerate() {
                 right.path.extend(level.get((index >> height) ^ 1));
             }
-            level = level.chunks(2).filter_map(|pair| pair.iter().copied().reduce(parent)).collect();
-            height += 1;
         }
-        level.pop()
+    }
+
+    /// The tree's levels, from its leaves up.
+    fn levels(rights: &[Self], device: DeviceId) -> impl Iterator<Item = Vec<TreeHash>> + use<> {
+        let leaves = Vec::from_iter(rights.iter().map(|right| right.leaf(device)));
+        std::iter::successors(Some(leaves), |level| {
+            let parents = level.chunks(2).filter_map(|pair| pair.iter().copied().reduce(parent));
+            (level.len() > 1).then(|| parents.collect())
+        })
     }
 
     /// The root that its seal must have signed, if it is this device's.
@@ -202,7 +211,8 @@ mod tests {
     fn every_right_of_a_message_leads_to_its_root() {
         for count in 0..20 {
             let mut rights = Vec::from_iter((0..count).map(right));
-            let root = SealedRight::plant(&mut rights, DEVICE);
+            SealedRight::add_paths(&mut rights, DEVICE);
+            let root = SealedRight::root_of(&rights, DEVICE);
             assert_eq!(root.is_some(), count > 0);
             assert!(rights.iter().all(|right| Some(right.root(DEVICE)) == root), "{count} rights");
         }
@@ -211,7 +221,8 @@ mod tests {
     #[test]
     fn nothing_but_what_was_sealed_leads_to_the_root() {
         let mut rights = [0, 1, 2].map(right);
-        let root = SealedRight::plant(&mut rights, DEVICE).unwrap();
+        SealedRight::add_paths(&mut rights, DEVICE);
+        let root = SealedRight::root_of(&rights, DEVICE).unwrap();
         let [right @ SealedRight { cut, .. }, ..] = rights;
         assert_ne!(right.root(DeviceId(2)), root);
         for changed in [

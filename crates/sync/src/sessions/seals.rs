@@ -14,11 +14,11 @@ pub(crate) fn seals_for<'a>(
     (device, cut): (DeviceId, Position),
     current: &Current,
 ) -> Option<ToDevice> {
-    seal_for(SealedRight::among(rows, device, cut), device, current)
+    seal_for(&SealedRight::among(rows, device, cut), device, current)
 }
 
-fn seal_for(mut rights: Vec<SealedRight>, device: DeviceId, current: &Current) -> Option<ToDevice> {
-    let root = SealedRoot::Unsigned(SealedRight::plant(&mut rights, device)?);
+fn seal_for(rights: &[SealedRight], device: DeviceId, current: &Current) -> Option<ToDevice> {
+    let root = SealedRoot::Unsigned(SealedRight::root_of(rights, device)?);
     let issuer = Issuer { server: current.me, incarnation: current.topology.incarnation };
     Some(ToDevice::Seals(Seal { issuer, commission: Bytes::new(), root }))
 }
@@ -43,7 +43,7 @@ impl Sessions {
             let row = state.row(*home, key)?;
             sealed.extend(state.position().and_then(|cut| SealedRight::of_row(key, &row, *device, cut)));
         }
-        if let Some(seal) = seal_for(sealed.clone(), *device, current) {
+        if let Some(seal) = seal_for(&sealed, *device, current) {
             self.outbox.tell_device(id, seal);
         }
         self.outbox.tell_device(id, ToDevice::SealedRights(sealed));
