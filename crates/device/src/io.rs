@@ -6,17 +6,21 @@ use std::fmt::Display;
 use std::mem;
 use std::time::Duration;
 
-use crate::as_saved::AsSaved;
+use crate::latest::Latest;
 use crate::storage::{Storage, WriteBatch};
-use crate::{Error, GroupNumber, Output, Signal, Witness};
+use crate::{Error, Output, Signal, Witness};
 
 /// How long work that nobody asked for waits after the disk has failed it.
 pub(crate) const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A catch-up needs no sync, but gets one this often, so that a sale's own sync never has much to flush.
 const UNSYNCED_BYTES_MAX: usize = 256 << 10;
 
+/// The sync that an answer must wait for. See [`crate::Replica::save_point`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SavePoint(pub(crate) u64);
+
 pub(crate) struct Io<S> {
-    storage: AsSaved<S>,
+    storage: Latest<S>,
     /// Whether the open's own writes are only in memory. They reach the disk with the first write that succeeds.
     is_read_only: bool,
     /// Has the storage of such an open keep further writes in memory, or stop that.
@@ -37,7 +41,7 @@ impl<S: Storage> Io<S> {
     /// A sync is wanted from the start, since a run begins by moving the witness to itself.
     pub fn new(storage: S) -> Self {
         Self {
-            storage: AsSaved::new(storage),
+            storage: Latest::new(storage),
             is_read_only: false,
             hold: |_, _| (),
             is_holding: false,
@@ -53,12 +57,12 @@ impl<S: Storage> Io<S> {
     }
 
     pub fn storage(&self) -> &dyn Storage {
-        self.storage.latest()
+        &self.storage
     }
 
-    /// Without the memos and the pending sales of unsaved groups.
+    /// With just the batches that are synced.
     pub fn saved_storage(&self) -> &dyn Storage {
-        &self.storage
+        &self.storage.synced
     }
 
     /// Has no sync begin until a write has succeeded. The storage has held the writes so far, as `hold` makes it do.
@@ -72,12 +76,12 @@ impl<S: Storage> Io<S> {
     /// While this is set, a run that was opened on a full disk writes only to memory, as its open did.
     pub fn hold_writes(&mut self, is_holding: bool) {
         self.is_holding = is_holding && self.is_read_only;
-        (self.hold)(self.storage.latest_mut(), self.is_holding);
+        (self.hold)(&mut self.storage.synced, self.is_holding);
     }
 
     /// Writes the witness at once, in a run that can write nothing else. Returns whether it has.
     pub fn overwrite_witness(&mut self, witness: Witness) -> bool {
-        self.is_read_only && (self.overwrite)(self.storage.latest_mut(), witness)
+        self.is_read_only && (self.overwrite)(&mut self.storage.synced, witness)
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -85,11 +89,17 @@ impl<S: Storage> Io<S> {
     }
 
     pub fn write(&mut self, batch: &WriteBatch) -> Result<(), Error> {
+        self.take(batch.clone())
+    }
+
+    /// Like [`Self::write`], without copying the batch.
+    pub fn take(&mut self, batch: WriteBatch) -> Result<(), Error> {
         self.check_running()?;
-        self.storage.write(batch).inspect_err(|error| self.note_error(error))?;
+        let bytes = batch.bytes();
+        self.storage.take(batch).inspect_err(|error| self.note_error(error))?;
         self.is_read_only = self.is_holding;
-        self.unsynced_bytes += batch.bytes();
-        self.is_sync_wanted |= self.unsynced_bytes > UNSYNCED_BYTES_MAX;
+        self.unsynced_bytes += bytes;
+        self.is_sync_wanted |= self.is_backlogged();
         Ok(())
     }
 
@@ -100,17 +110,20 @@ impl<S: Storage> Io<S> {
         Ok(())
     }
 
-    /// Like [`Self::save`], for the batch of one of the device's groups.
-    pub fn save_group(&mut self, number: GroupNumber, batch: &WriteBatch) -> Result<(), Error> {
-        self.check_running()?;
-        self.storage.write_group(number, batch).inspect_err(|error| self.note_error(error))?;
-        self.is_read_only = false;
-        self.want_sync();
-        Ok(())
+    /// How much has been written since the last sync began.
+    pub fn unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
     }
 
-    pub fn note_saved(&mut self, through: GroupNumber) {
-        self.storage.note_saved(through);
+    /// Whether so much waits for the disk that the server should send no more rows.
+    pub fn is_backlogged(&self) -> bool {
+        self.unsynced_bytes > UNSYNCED_BYTES_MAX
+    }
+
+    /// Publishes every batch, synced or not.
+    pub fn publish_all(&mut self) {
+        self.storage.begin_sync();
+        self.storage.end_sync();
     }
 
     pub fn want_sync(&mut self) {
@@ -125,6 +138,7 @@ impl<S: Storage> Io<S> {
         if self.is_sync_wanted {
             self.unsynced_bytes = 0;
             self.syncs_begun += 1;
+            self.storage.begin_sync();
         }
         mem::take(&mut self.is_sync_wanted)
     }
@@ -132,6 +146,11 @@ impl<S: Storage> Io<S> {
     /// Takes the end of the one sync that was under way.
     pub fn note_synced(&mut self) {
         self.syncs_done = self.syncs_begun;
+        self.storage.end_sync();
+    }
+
+    pub fn last_synced(&self) -> SavePoint {
+        SavePoint(self.syncs_done)
     }
 
     /// The number of the sync that will cover all that has been written so far. A run's first is 1.

@@ -44,7 +44,7 @@ pub(crate) enum Table {
     OwnWrites = b'n',
     /// The last group that a lost cut has put back, if any stand-in was among those.
     LeftOut = b'o',
-    /// The cuts that are written, and not yet in the rows.
+    /// Cuts that format 33 had written, and not yet put in the rows.
     Arrived = b'q',
     /// Which groups have left the outbox, and are kept.
     Recent = b'r',

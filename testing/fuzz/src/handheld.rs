@@ -80,7 +80,7 @@ impl Handheld {
     pub fn close(&mut self, now: Moment) {
         self.replica.view().scan(home(), "").ok();
         self.replica.status(now);
-        self.replica.holdings();
+        self.replica.read_holdings().ok();
         self.replica.end_shift(now).ok();
     }
 

@@ -51,7 +51,7 @@ impl Dialogue {
         }
         let mut query = self.commands.device.live(shapes)?;
         // So that it starts with the requests before it.
-        self.commands.device.all_saved().await.ok();
+        self.commands.device.all_shown().await.ok();
         let first = query.next().await?;
         if initial != Some(false) {
             self.output.send(self.event(id, &subject, &first).await?).await;

@@ -16,11 +16,10 @@ use super::{Replica, Status};
 use crate::outbox::Checked;
 use crate::storage::{Storage, StorageError, WriteBatch};
 use crate::uplink::MESSAGE_BYTES_MAX;
-use crate::view::ViewState;
 use crate::wallet::{self, EditLists};
 use crate::{
     BasketId, DetachedRows, Entry, Error, Forecast, GroupNumber, Holding, Need, Pending, PendingRow, QueryId,
-    QueryStep, Refused, Reply, Shortage, Spends, Transaction, View,
+    QueryStep, Refused, Reply, SavePoint, Shortage, Spends, Transaction, View,
 };
 
 /// A transaction that has been written. It is not shown, and nobody may be told of it, until it is saved.
@@ -30,8 +29,10 @@ pub struct Committed<T> {
     pub value: T,
     /// Its group's name. None if it made no edits.
     pub dot: Option<Dot>,
-    /// What to wait for: its group, or with no edits the last group that it could see.
+    /// Its group, or with no edits the last group that it could see.
     pub number: GroupNumber,
+    /// What to wait for. It covers that group, and the cuts that the transaction read.
+    pub point: SavePoint,
 }
 
 /// A transaction whose closure has run, and that is not written yet.
@@ -98,7 +99,7 @@ impl<S: Storage> Replica<S> {
 
     /// Whether it has a server, and all its shapes as of that server's last cut. See [`crate::Signal::Shapes`].
     pub fn is_caught_up(&self) -> bool {
-        self.uplink.is_up_to_date() && self.view.is_whole()
+        self.uplink.is_up_to_date() && self.view.is_whole() && self.syncs.of_catch_up.is_none()
     }
 
     /// How its syncing stands.
@@ -147,14 +148,14 @@ impl<S: Storage> Replica<S> {
 
 /// Reading, and asking servers.
 impl<S: Storage> Replica<S> {
-    /// The device's state, to show. It has just those of its own groups that are saved.
+    /// The device's state, to show. It has just the groups and the cuts that are synced. See [`Self::is_view_behind`].
     pub fn view(&self) -> View<'_> {
-        self.view.read_saved(self.io.saved_storage())
+        self.view.read_shown(&self.io)
     }
 
-    /// What a transaction would see now. Tell nobody of it until [`Self::committed_through`] is saved.
+    /// What a transaction would see now. Tell nobody of it until the [`Self::save_point`].
     pub fn latest_view(&self) -> View<'_> {
-        self.view.read(self.io.storage())
+        self.view.read_latest(&self.io)
     }
 
     /// Watches a shape, in this run and later ones. It is held from the first cut that lists it.
@@ -181,7 +182,7 @@ impl<S: Storage> Replica<S> {
 
     /// Does a bounded amount of a live query's work.
     pub fn step_query(&mut self, query: QueryId) -> Result<QueryStep, Error> {
-        self.view.step_query(self.io.storage(), query)
+        self.view.step_query(&self.io, query)
     }
 
     /// Ends a live query.
@@ -296,14 +297,14 @@ impl<S: Storage> Replica<S> {
         Ok(draft.value)
     }
 
-    /// Drops some of the memos whose names have a prefix, and says whether there were any.
+    /// Drops some of the memos whose names have a prefix, and says whether there were any. They show until the [`Self::save_point`].
     pub fn forget_memos(&mut self, prefix: &str) -> Result<bool, Error> {
-        ViewState::forget_memos(&mut self.io, prefix)
+        self.view.forget_memos(&mut self.io, prefix)
     }
 
     /// Commits groups that the library itself has made, and returns the last.
     pub(super) fn append_all(&mut self, now: Moment, groups: EditLists) -> Result<Committed<()>, Error> {
-        let mut last = Committed { value: (), dot: None, number: self.outbox.committed() };
+        let mut last = self.committed((), None);
         for edits in groups {
             last = self.append(now, Draft { value: (), edits, batch: WriteBatch::default() })?;
         }
@@ -352,7 +353,7 @@ impl<S: Storage> Replica<S> {
     fn append<T>(&mut self, now: Moment, draft: Draft<T>) -> Result<Committed<T>, Error> {
         self.io.check_running()?;
         if draft.edits.is_empty() {
-            return Ok(Committed { value: draft.value, dot: None, number: self.outbox.committed() });
+            return Ok(self.committed(draft.value, None));
         }
         let checked = self.check(draft.edits, self.edition())?;
         self.append_checked(now, draft.value, checked, draft.batch, false)
@@ -372,13 +373,17 @@ impl<S: Storage> Replica<S> {
             "a device uses only units that it holds, and each once"
         );
         let group = self.outbox.append(now, &mut self.io, checked, batch, is_final)?;
-        let (dot, number) = (group.dot, self.outbox.committed());
-        self.wallet.note_group(number, &group.edits);
-        self.view.note_group(number, group);
+        self.wallet.note_group(self.outbox.committed(), &group.edits);
+        self.view.note_group(&group);
+        let committed = self.committed(value, Some(group.dot));
         if fail_point!("shown-before-saved") {
-            self.show_through(number);
+            self.show_all();
         }
-        Ok(Committed { value, dot: Some(dot), number })
+        Ok(committed)
+    }
+
+    fn committed<T>(&mut self, value: T, dot: Option<Dot>) -> Committed<T> {
+        Committed { value, dot, number: self.outbox.committed(), point: self.save_point() }
     }
 }
 
@@ -452,9 +457,14 @@ impl<S: Storage> Replica<S> {
         self.wallet.is_restocking(scope, item)
     }
 
-    /// What the device can sell with no network. Units leave this once the group that uses them is saved.
+    /// What the device can sell with no network, as far as that is synced.
+    pub fn read_holdings(&self) -> Result<Vec<Holding>, Error> {
+        self.wallet.holdings_in(&self.view())
+    }
+
+    /// The same, for a storage whose reads cannot fail.
     pub fn holdings(&self) -> Vec<Holding> {
-        self.wallet.saved_holdings()
+        self.read_holdings().expect("the storage can be read")
     }
 
     /// The holdings that go with [`Self::latest_view`].

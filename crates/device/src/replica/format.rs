@@ -3,10 +3,12 @@
 //! The device may save edits of that format, offline too, and a server of an earlier one could not take them. So the
 //! format is stored before any such edit, it only rises, and the device stays on no link of an earlier one.
 
-use seamline_core::Format;
+use seamline_core::protocol::Cut;
+use seamline_core::{Format, Moment};
 
 use super::Replica;
-use crate::storage::{Storage, Table, WriteBatch};
+use crate::Error;
+use crate::storage::{self, Storage, Table, WriteBatch};
 
 /// Why a server is left.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +21,15 @@ pub(super) struct Behind {
 }
 
 impl<S: Storage> Replica<S> {
+    /// A device of format 33 wrote its cuts as one record, and showed them before their rows were synced. Applying one twice
+    /// is harmless, since a cut has whole rows.
+    pub(super) fn apply_cuts_of_format_33(&mut self, now: Moment) -> Result<(), Error> {
+        let cuts: Option<Vec<Cut>> = storage::load(self.io.storage(), &Table::Arrived.key())?;
+        let Some(cuts) = cuts else { return Ok(()) };
+        cuts.iter().try_for_each(|cut| self.take_cut(now, cut))?;
+        self.io.take(WriteBatch { changes: vec![(Table::Arrived.key(), None)] })
+    }
+
     /// The latest format that the cluster has shown. The device makes no edit of a later one.
     pub fn format(&self) -> Format {
         self.format

@@ -42,7 +42,6 @@ impl Replica<Store> {
         replica.io.begin_read_only(Store::hold_writes, Store::overwrite_witness);
         replica.io.note_error(reason);
         replica.outbox.note_inherited_saved();
-        replica.show_through(replica.outbox.saved());
         Ok(replica)
     }
 }

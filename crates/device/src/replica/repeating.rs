@@ -16,8 +16,35 @@ const LAID_BYTES_MAX: usize = 16 << 20;
 const READ_GROUPS: u64 = 32;
 
 impl<S: Storage> Replica<S> {
+    /// Whether a message is such a cut, or builds on one.
+    pub(super) fn must_pass_over(&mut self, message: &ToDevice) -> Result<bool, StorageError> {
+        if let ToDevice::Cut(cut) = message
+            && !self.passes_over_cuts()
+            && self.lacks_too_much(&cut.marks)?
+        {
+            self.passed_over = self.uplink.connection();
+            self.uplink.skip_through(self.outbox.reached_by(&cut.marks));
+        }
+        let builds_on_cuts = matches!(
+            message,
+            ToDevice::Stage(_)
+                | ToDevice::Cut(_)
+                | ToDevice::Read(..)
+                | ToDevice::Stock(..)
+                | ToDevice::Refused(_)
+                | ToDevice::Skipped(_)
+                | ToDevice::OfferAgain(_)
+                | ToDevice::Trims(_)
+        );
+        Ok(builds_on_cuts && self.passes_over_cuts())
+    }
+
+    fn passes_over_cuts(&self) -> bool {
+        self.passed_over.is_some() && self.passed_over == self.uplink.connection()
+    }
+
     /// Whether a cut with these marks lacks too many repeated groups to be shown.
-    pub(super) fn lacks_too_much(&self, marks: &[Dot]) -> Result<bool, StorageError> {
+    fn lacks_too_much(&self, marks: &[Dot]) -> Result<bool, StorageError> {
         let Some(last) = self.view.repeated() else { return Ok(false) };
         let (mut first, mut bytes) = (self.outbox.reached_by(marks).0 + 1, 0);
         while first <= last.0 && bytes <= LAID_BYTES_MAX {

@@ -76,7 +76,7 @@ impl<S: Storage> Replica<S> {
         let mut batch = WriteBatch::default();
         self.outbox.epoch().store(&mut batch);
         let rights = &self.wallet.holder().rights;
-        if self.view().shape_id(rights).is_some() {
+        if self.view.read(self.io.storage()).shape_id(rights).is_some() {
             return self.io.write(&batch);
         }
         let earlier_rights = stored_epoch.map(|earlier| Holder::new(&self.identity, earlier.id).rights);

@@ -8,8 +8,8 @@ use tokio::time::timeout;
 
 use super::{Commit, Device};
 use crate::{
-    BasketId, Committed, Entry, Error, Expect, Forecast, Holding, Need, Pending, Read, Refused, Replica,
-    Shortage, Signal, Spends, Transaction,
+    BasketId, Committed, Entry, Error, Expect, Forecast, Holding, Need, Pending, Read, Refusal, Refused,
+    Replica, Shortage, Signal, Spends, Transaction,
 };
 
 /// Long enough for a seam to elect a new leader, or for the device to find another server.
@@ -81,7 +81,7 @@ impl Device {
         };
         Ok(match self.decide(reserve, finish).await? {
             Ok(committed) => Outcome::Confirmed(self.sold(committed, tapped_at).await?),
-            Err(refused) => Outcome::Refused(refused),
+            Err(refused) => Outcome::Refused(self.once_true(refused, basket.wait).await),
         })
     }
 
@@ -108,7 +108,7 @@ impl Device {
         Ok(match self.decide(reserve, finish).await? {
             Ok((committed, true)) => Outcome::Confirmed(self.sold(committed, tapped_at).await?),
             Ok((committed, false)) => Outcome::Pending(self.saved(committed).await?),
-            Err(refused) => Outcome::Refused(refused),
+            Err(refused) => Outcome::Refused(self.once_true(refused, basket.wait).await),
         })
     }
 
@@ -188,6 +188,7 @@ impl Device {
             (unanswered.peek().is_none() || replica.is_offline(now)).then_some(())
         });
         timeout(PREPARE_TIME, answered).await.unwrap_or(Ok(()))?;
+        self.holdings_saved().await.ok();
         let holdings = self.holdings()?;
         let held = |forecast: &Forecast| {
             let index = holdings
@@ -203,16 +204,19 @@ impl Device {
     /// The device's role must allow holds, and says how many. A hold is refused if it would leave too little of the
     /// item for other tills' forecasts.
     ///
-    /// A refusal is saved before it is returned, so a grant that comes too late always goes back. If the disk fails, this
+    /// The answer is saved before it is returned, so a grant that comes too late always goes back. If the disk fails, this
     /// returns [`Error::Storage`] instead, and the units may be among the [`Self::holdings`] after a restart.
     pub async fn hold(&self, need: Need, wait: Duration) -> Result<Result<(), Refused>, Error> {
-        self.decide(|replica, now| replica.hold(now, need, wait), |_, _, _, decision| decision).await
+        let decision =
+            self.decide(|replica, now| replica.hold(now, need, wait), |_, _, _, decision| decision).await?;
+        self.holdings_saved().await?;
+        Ok(decision)
     }
 
     /// What this device can sell right now with no network, in order of scope and item. The units of a sale that is
     /// under way are among them until it is saved. Those of a [reservation](Self::reserve) are not.
     pub fn holdings(&self) -> Result<Vec<Holding>, Error> {
-        self.shared().look(|replica| Ok(replica.holdings()))
+        self.shared().look(Replica::read_holdings)
     }
 
     /// What not to offer now: the items and seats that customers were refused for lack of units. Each leaves this list
@@ -260,7 +264,7 @@ impl Device {
         let last = self
             .shared()
             .call(|replica, now| replica.hand_back_unasked(now).map(|_| replica.committed_through()))?;
-        self.shared().passed(Signal::Received(last)).await
+        self.shared().received(last).await
     }
 
     /// Opens a basket, and calls `finish` under the same lock that finds it decided.
@@ -280,6 +284,21 @@ impl Device {
             finish.take().map(|finish| Ok(finish(replica, now, id, decision)))
         };
         self.shared().until(Signal::Decided(id), attempt).await?
+    }
+
+    /// Waits until no power cut can undo a change to the holdings so far.
+    async fn holdings_saved(&self) -> Result<(), Error> {
+        self.shared().reach(Replica::save_point_of_holdings).await
+    }
+
+    /// Holds back a refusal until the holdings that it tells of are synced. One that only says that the time to `wait` is up
+    /// tells of none.
+    pub(super) async fn once_true(&self, refused: Refused, wait: Duration) -> Refused {
+        if refused.reason != Refusal::Unavailable || wait.is_zero() {
+            // Nothing was sold, whatever the disk does.
+            self.holdings_saved().await.ok();
+        }
+        refused
     }
 
     pub(super) async fn sold<T, E: From<Error>>(

@@ -28,8 +28,9 @@ impl Device {
         let outcome = self.decide(open, finish).await?;
         self.reservations_saved().await?;
         match outcome {
-            Ok(reservation) => reservation.map(Ok),
-            Err(refused) => Ok(Err(refused)),
+            Ok(Ok(reservation)) => Ok(Ok(reservation)),
+            Ok(Err(error)) => Err(self.all_saved().await.map_or_else(E::from, |()| error)),
+            Err(refused) => Ok(Err(self.once_true(refused, basket.wait).await)),
         }
     }
 

@@ -2,8 +2,9 @@
 //!
 //! [`ViewState`] owns all of it. A [`View`] borrows that state, to read it at one instant.
 //!
-//! A power cut can undo a group until it is saved, so until then it is shown to nobody. It lies in an overlay of its own,
-//! which only transactions and the wallet read, and whatever comes of a transaction waits for all that it could see.
+//! There are two such views. Transactions and the wallet read the *latest*, which has every cut and group that is written.
+//! Reads and live queries get the one that is *shown*: the latest as it was when the last successful sync began. A power cut
+//! therefore takes back nothing that was shown. Whatever comes of a transaction waits until all that it read is synced.
 
 mod detached;
 mod finite;
@@ -13,14 +14,17 @@ mod read;
 mod shapes;
 mod state;
 mod transaction;
+mod unsynced;
 
 pub use detached::DetachedRows;
 use overlay::Overlay;
 pub use queries::{Changes, QueryId, QueryStep};
+use read::Sight;
 pub use read::View;
 pub(crate) use shapes::Shapes;
-pub(crate) use state::ViewState;
+pub(crate) use state::{Applied, ViewState};
 pub use transaction::Transaction;
+use unsynced::Unsynced;
 
 use crate::{Entry, Kind};
 

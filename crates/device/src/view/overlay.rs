@@ -9,12 +9,14 @@ use std::ops::Bound;
 
 use seamline_core::{Dot, Edit, Op, Row, Scope, Units, WriterId};
 
+use super::Place;
+
 #[derive(Debug, Default)]
 pub(super) struct Overlay {
     scopes: BTreeMap<Scope, BTreeMap<String, Delta>>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 struct Delta {
     /// How many edits are folded in.
     edits: usize,
@@ -86,9 +88,37 @@ impl Overlay {
         }
     }
 
-    /// Whether a row has any edits here.
+    /// Copies what another overlay has for a row, be that nothing, unless this one has the row already.
+    pub fn remember(&mut self, other: &Self, scope: Scope, key: &str) {
+        if !self.touches(scope, key) {
+            let delta = other.scopes.get(&scope).and_then(|rows| rows.get(key)).cloned();
+            self.scopes.entry(scope).or_default().insert(key.to_owned(), delta.unwrap_or_default());
+        }
+    }
+
+    /// Takes another overlay's rows, except those that this one has.
+    pub fn fill_from(&mut self, other: Self) {
+        for (scope, mut rows) in other.scopes {
+            let own = self.scopes.entry(scope).or_default();
+            rows.append(own);
+            *own = rows;
+        }
+    }
+
+    /// [Remembers](Self::remember) every row of an `old` overlay, and every row that only the `new` one has.
+    pub fn remember_all(&mut self, old: Self, new: &Self) {
+        self.fill_from(old);
+        new.places().for_each(|(scope, key)| self.remember(&Self::default(), scope, &key));
+    }
+
+    /// Whether a row is here.
     pub fn touches(&self, scope: Scope, key: &str) -> bool {
         self.scopes.get(&scope).is_some_and(|rows| rows.contains_key(key))
+    }
+
+    /// Every row that is here.
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.scopes.iter().flat_map(|(&scope, rows)| rows.keys().map(move |key| (scope, key.clone())))
     }
 
     /// The edited keys of a scope from `start` on, in order.

@@ -11,7 +11,7 @@ use std::mem;
 use seamline_core::protocol::{ShapeId, Stage};
 use seamline_core::{Row, Scope, Shape};
 
-use super::{Entry, Place, View};
+use super::{Entry, Place, Shapes, View};
 use crate::Error;
 
 /// With more stale keys than this, a query forgets them and delivers all its rows again.
@@ -108,11 +108,13 @@ impl Queries {
         }
     }
 
-    /// A shape that was already held has switched to its staged rows.
-    pub fn shape_switched(&mut self, id: ShapeId, shape: &Shape) {
-        if let Some(keys) = self.staged.remove(&id) {
-            return keys.iter().for_each(|key| self.row_changed(shape.scope, key));
-        }
+    /// Ends a shape's catch-up. Returns the keys that it changes, if all are known.
+    pub fn take_staged(&mut self, shape: ShapeId) -> Option<BTreeSet<String>> {
+        self.staged.remove(&shape)
+    }
+
+    /// Any row of a shape may have changed.
+    pub fn shape_reloaded(&mut self, shape: &Shape) {
         let overlaps =
             |own: &Shape| own.covers(shape.scope, &shape.prefix) || shape.covers(own.scope, &own.prefix);
         for (id, query) in self.queries.iter_mut().filter(|(_, query)| query.shapes.iter().any(overlaps)) {
@@ -121,9 +123,8 @@ impl Queries {
         }
     }
 
-    /// A shape has become held, or has been dropped.
-    pub fn holding_changed(&mut self, shape: ShapeId, view: &View<'_>) {
-        self.staged.remove(&shape);
+    /// A shape may have become held, or have been dropped.
+    pub fn holding_changed(&mut self, view: &View<'_>) {
         for (id, query) in &mut self.queries {
             if !query.is_held(view) {
                 query.start_over();
@@ -132,8 +133,9 @@ impl Queries {
         }
     }
 
-    pub fn step(&mut self, id: QueryId, view: &View<'_>) -> Result<QueryStep, Error> {
-        self.queries.get_mut(&id).map_or(Ok(QueryStep::Idle), |query| query.step(view))
+    /// `watched` has the latest shapes, of which the view may not know yet.
+    pub fn step(&mut self, id: QueryId, view: &View<'_>, watched: &Shapes) -> Result<QueryStep, Error> {
+        self.queries.get_mut(&id).map_or(Ok(QueryStep::Idle), |query| query.step(view, watched))
     }
 }
 
@@ -151,8 +153,8 @@ impl Query {
         *self = Self { shapes: mem::take(&mut self.shapes), reset: true, unscanned, ..Self::default() };
     }
 
-    fn step(&mut self, view: &View<'_>) -> Result<QueryStep, Error> {
-        if let Some(shape) = self.shapes.iter().find(|shape| !view.watches(shape.scope, &shape.prefix)) {
+    fn step(&mut self, view: &View<'_>, watched: &Shapes) -> Result<QueryStep, Error> {
+        if let Some(shape) = self.shapes.iter().find(|shape| !watched.watches(shape.scope, &shape.prefix)) {
             return Err(Error::NotHeld { scope: shape.scope, key: shape.prefix.clone() });
         }
         if !self.is_held(view) {

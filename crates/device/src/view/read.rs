@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use seamline_core::protocol::ShapeId;
-use seamline_core::{Bytes, Row, Scope, Shape, codec, key, register};
+use seamline_core::{Bytes, Row, Scope, Shape, codec, fail_point, key, register};
 use serde::de::DeserializeOwned;
 
 use super::shapes::Stack;
-use super::{Entry, Overlay, Shapes};
+use super::{Entry, Overlay, Shapes, Unsynced};
 use crate::Error;
 use crate::storage::{Storage, Table};
 
@@ -21,16 +21,37 @@ const SCAN_PAGE_ROWS: usize = 1024;
 pub struct View<'a> {
     pub(super) storage: &'a dyn Storage,
     shapes: &'a Shapes,
+    /// The latest overlay.
     overlay: &'a Overlay,
-    /// The groups that are not saved yet, unless this view is to be shown.
-    pub(super) unsaved: Option<&'a Overlay>,
+    /// The older first.
+    unsynced: [&'a Unsynced; 2],
+    pub(super) sight: Sight,
     /// The edits of the transaction that is reading, if one is.
     pub(super) draft: Overlay,
 }
 
+/// Which state a view reads, and what follows if it reads a row with unsynced news.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sight {
+    /// The synced state. A sync follows soon.
+    Shown,
+    /// The latest state. Answers wait for the sync.
+    Latest,
+    /// The latest state, for the library itself. Nothing follows.
+    Private,
+}
+
 impl<'a> View<'a> {
-    pub(super) fn new(storage: &'a dyn Storage, shapes: &'a Shapes, overlay: &'a Overlay) -> Self {
-        Self { storage, shapes, overlay, unsaved: None, draft: Overlay::default() }
+    pub(super) fn new(
+        storage: &'a dyn Storage,
+        shapes: &'a Shapes,
+        overlay: &'a Overlay,
+        unsynced: [&'a Unsynced; 2],
+        sight: Sight,
+    ) -> Self {
+        let before = unsynced.into_iter().find_map(|unsynced| unsynced.shapes_before.as_ref());
+        let shapes = before.filter(|_| sight == Sight::Shown).unwrap_or(shapes);
+        Self { storage, shapes, overlay, unsynced, sight, draft: Overlay::default() }
     }
 
     pub(super) fn without_draft(&self) -> Self {
@@ -124,6 +145,7 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn row(&self, scope: Scope, key: &str) -> Result<Row, Error> {
+        self.note_read(scope, Bound::Included(key), |news| news == key);
         let row = self.stack(scope, key)?.row(self.storage, key)?;
         Ok(self.with_own_edits(scope, key, row))
     }
@@ -146,10 +168,6 @@ impl<'a> View<'a> {
         self.shapes.find(shape)
     }
 
-    pub(super) fn watches(&self, scope: Scope, key: &str) -> bool {
-        self.shapes.watches(scope, key)
-    }
-
     /// Looks at the next `limit` keys, removed ones included, so that its work is bounded. Returns the rows
     /// among them, and the last key if there may be more.
     pub(super) fn page(
@@ -167,13 +185,16 @@ impl<'a> View<'a> {
             }
         }
         let start = after.filter(|after| *after >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
-        for overlay in self.overlays() {
+        for overlay in self.overlays().chain([&self.draft]) {
             let keys = overlay.keys(scope, start).take_while(|key| key.starts_with(prefix));
             for key in keys.filter(|key| key::has_prefix(key, prefix)).take(limit) {
                 rows.entry(key.clone()).or_default();
             }
         }
         let stopped_at = rows.keys().nth(limit - 1).cloned();
+        self.note_read(scope, start, |news| {
+            news.starts_with(prefix) && stopped_at.as_deref().is_none_or(|last| news <= last)
+        });
         let entry =
             |(key, row): (String, Row)| Entry { scope, row: self.with_own_edits(scope, &key, row), key };
         Ok((
@@ -187,12 +208,30 @@ impl<'a> View<'a> {
     }
 
     fn with_own_edits(&self, scope: Scope, key: &str, mut row: Row) -> Row {
-        self.overlays().for_each(|overlay| overlay.apply(scope, key, &mut row));
+        if let Some(overlay) = self.overlays().find(|overlay| overlay.touches(scope, key)) {
+            overlay.apply(scope, key, &mut row);
+        }
+        self.draft.apply(scope, key, &mut row);
         row
     }
 
-    /// The oldest first.
+    /// The first of these that has a row says what the outbox does to it.
     fn overlays(&self) -> impl Iterator<Item = &Overlay> {
-        [Some(self.overlay), self.unsaved, Some(&self.draft)].into_iter().flatten()
+        let before = self.unsynced.into_iter().map(|unsynced| &unsynced.overlay_before);
+        before.filter(|_| self.sight == Sight::Shown).chain([self.overlay])
+    }
+
+    /// Notes a read of the keys from `start` on, for as long as they are `within` it, whether or not they have rows.
+    fn note_read(&self, scope: Scope, start: Bound<&str>, within: impl Fn(&str) -> bool) {
+        for unsynced in self.unsynced {
+            let flag = match self.sight {
+                Sight::Shown => &unsynced.is_missed,
+                Sight::Latest if !fail_point!("answer-outruns-the-cut-it-read") => &unsynced.is_awaited,
+                _ => return,
+            };
+            if !flag.get() && unsynced.first_news(scope, start).is_some_and(&within) {
+                flag.set(true);
+            }
+        }
     }
 }

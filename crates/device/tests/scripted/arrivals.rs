@@ -11,12 +11,6 @@ fn news(bench: &mut Bench, key: &str, value: &'static str) {
     bench.cut(&[], vec![(FIRST_SHAPE, vec![register(key, value)])]);
 }
 
-fn end_sync(bench: &mut Bench) {
-    let witness = bench.held_sync.take().expect("a sync is under way");
-    bench.sync(witness);
-    bench.poll();
-}
-
 fn slow_gate() -> Bench {
     let mut bench = Bench::online();
     news(&mut bench, "ticket", "valid");
@@ -51,7 +45,7 @@ fn a_cut_is_not_shown_while_the_witness_fails() {
         }
         assert_eq!(bench.replica.status(bench.now).waiting_for, Some(WaitingFor::Disk));
         if is_mended {
-            end_sync(&mut bench);
+            bench.end_sync();
             assert_eq!(bench.shown(), ["ticket=void"]);
         }
         let shown = bench.shown();
@@ -79,7 +73,7 @@ fn a_cut_and_the_answer_behind_it_wait_for_a_sync_that_began_after_it_came() {
     for _ in 0..2 {
         assert_eq!(bench.shown(), ["ticket=valid"]);
         assert_eq!(bench.replica.take_reply(request), None);
-        end_sync(&mut bench);
+        bench.end_sync();
     }
     assert_eq!(bench.shown(), ["ticket=void"]);
     assert!(bench.replica.take_reply(request).is_some());
@@ -92,9 +86,9 @@ fn cuts_share_a_sync_and_a_stage_between_them_stays_out_of_sight() {
     news(&mut bench, "a", "1");
     news(&mut bench, "a", "2");
     bench.stage(true, vec![register("b", "3")]);
+    bench.end_sync();
     news(&mut bench, "c", "4");
-    end_sync(&mut bench);
-    end_sync(&mut bench);
+    bench.end_sync();
     assert_eq!(bench.shown(), ["a=2", "ticket=valid"]);
     bench.cut_power();
     assert_eq!(bench.shown(), ["a=2", "ticket=valid"]);
@@ -106,20 +100,20 @@ fn a_cut_of_a_lost_session_never_shows_half_of_the_next_ones_catch_up() {
     news(&mut bench, "ticket", "void");
     bench.go_offline();
     bench.holds_syncs = false;
-    end_sync(&mut bench);
+    bench.end_sync();
     bench.accept();
     bench.receive(ToDevice::Welcome);
     bench.stage(true, vec![register("half", "of it")]);
+    assert_eq!(bench.shown(), ["ticket=void"]);
     bench.restart();
-    assert_eq!(bench.shown(), ["ticket=valid"]);
+    assert_eq!(bench.shown(), ["ticket=void"]);
 }
 
 #[test]
 fn a_cut_that_a_full_disk_cannot_apply_ends_the_session_and_is_not_shown() {
     let mut bench = slow_gate();
-    news(&mut bench, "ticket", "void");
     bench.disk.0.borrow_mut().is_full = true;
-    end_sync(&mut bench);
+    news(&mut bench, "ticket", "void");
     assert_eq!((bench.shown(), bench.is_connected()), (vec!["ticket=valid".into()], false));
     bench.disk.0.borrow_mut().is_full = false;
     bench.holds_syncs = false;
@@ -149,7 +143,7 @@ fn no_order_of_cuts_syncs_and_faults_takes_a_view_back_or_shows_half_of_one() {
                     bench.stage(random.random(), vec![row("a", state)]);
                     staged = Some(state);
                 }
-                5..=8 if bench.held_sync.is_some() => end_sync(&mut bench),
+                5..=8 if bench.held_sync.is_some() => bench.end_sync(),
                 9 => drop(bench.commit(|tx| tx.add(root(), "scans", 1))),
                 10 | 11 => {
                     match random.random_range(0..3) {
@@ -158,7 +152,7 @@ fn no_order_of_cuts_syncs_and_faults_takes_a_view_back_or_shows_half_of_one() {
                         _ => bench.cut_power(),
                     }
                     if bench.held_sync.is_some() {
-                        end_sync(&mut bench);
+                        bench.end_sync();
                     }
                     bench.accept();
                     bench.receive(ToDevice::Welcome);

@@ -79,6 +79,10 @@ pub struct Bench {
     /// While this is set, a sync waits in `held_sync` for the test to end it.
     pub holds_syncs: bool,
     pub held_sync: Option<Option<Witness>>,
+    /// While this is set, the app asks for every row at every poll, so each cut with news is synced at once.
+    pub is_eager: bool,
+    /// What was written when the last sync began.
+    syncing: Records,
     runs: u64,
     /// The run of each writer that has uploaded.
     uploaded_runs: BTreeMap<WriterId, RunId>,
@@ -160,6 +164,8 @@ impl Bench {
             events: Vec::new(),
             holds_syncs: false,
             held_sync: None,
+            is_eager: true,
+            syncing: Records::new(),
             runs: 0,
             uploaded_runs: BTreeMap::new(),
             grants: 0,
@@ -201,6 +207,9 @@ impl Bench {
 
     pub fn poll(&mut self) {
         loop {
+            if self.is_eager {
+                self.replica.save_point_of_all_rows();
+            }
             let outputs = self.replica.poll(self.now);
             if outputs.is_empty() {
                 assert!(self.replica.wake_at().is_none_or(|at| at > self.now), "the replica would spin");
@@ -211,8 +220,10 @@ impl Bench {
                     Output::Connect { connection, server, .. } => self.dialled.push((connection, server)),
                     Output::Send(_, message) => self.sent.push(message),
                     Output::Close(connection) => drop(self.closed.insert(connection)),
-                    Output::Sync(witness) if self.holds_syncs => self.held_sync = Some(witness),
-                    Output::Sync(witness) => self.sync(witness),
+                    Output::Sync(witness) => {
+                        self.syncing = self.backup();
+                        if self.holds_syncs { self.held_sync = Some(witness) } else { self.sync(witness) }
+                    }
                     Output::Event(event) => self.events.push(event),
                     Output::Signal(_) => {}
                 }
@@ -222,10 +233,17 @@ impl Bench {
 
     pub fn sync(&mut self, witness: Option<Witness>) {
         let mut platter = self.disk.0.borrow_mut();
-        platter.synced = platter.written.clone();
+        platter.synced.clone_from(&self.syncing);
         platter.witness = witness.or(platter.witness);
         drop(platter);
         self.replica.synced(self.now, Ok(()));
+    }
+
+    /// Ends the sync that is held.
+    pub fn end_sync(&mut self) {
+        let witness = self.held_sync.take().expect("a sync is under way");
+        self.sync(witness);
+        self.poll();
     }
 
     /// Lets time pass in silence.

@@ -20,4 +20,5 @@ mod seals;
 mod shown;
 mod starting_over;
 mod stock;
+mod syncs;
 mod view;

@@ -93,7 +93,7 @@ fn of_two_sales_that_each_get_what_the_other_lacks_one_is_confirmed() {
     for _ in 0..300 {
         let mut claims = bench.claims();
         claims.sort_by_key(|claim| claim.id != claim.basket);
-        let mut out = Vec::from_iter(bench.replica.holdings().into_iter().map(|held| held.item));
+        let mut out = Vec::from_iter(bench.replica.latest_holdings().into_iter().map(|held| held.item));
         let mut refused = Vec::new();
         for claim in claims {
             if !settled.is_empty() {

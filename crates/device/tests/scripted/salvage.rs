@@ -90,12 +90,18 @@ fn a_lost_cut_puts_back_the_groups_after_the_last_stand_in() {
     assert_eq!(connect(&mut bench, dots[1], 1), dots[2..]);
 }
 
+/// A device's records, with a cut as format 33 wrote one before it applied it.
+fn with_arrived(bench: &Bench, cut: Cut) -> Records {
+    let mut records = bench.backup();
+    records.insert(b"q".to_vec(), codec::encode(&vec![cut]));
+    records
+}
+
 #[test]
 fn a_salvage_drops_a_cut_that_was_written_and_not_applied() {
     let mut bench = Bench::online();
-    bench.holds_syncs = true;
-    bench.cut(&[], vec![(RIGHTS, Vec::new()), (FIRST_SHAPE, vec![register("one of many", "rows")])]);
-    let records = bench.backup();
+    let shapes = vec![(RIGHTS, Vec::new()), (FIRST_SHAPE, vec![register("one of many", "rows")])];
+    let records = with_arrived(&bench, Cut { bookmark: bookmark(), marks: Vec::new(), shapes });
     salvage(&mut bench, records);
     assert!(!bench.replica.view().holds(home(), ""));
 }
@@ -105,10 +111,8 @@ fn a_salvage_drops_a_cut_that_was_written_and_not_applied() {
 fn but_it_goes_on_from_that_cut() {
     let (mut bench, mut bookmark) = (Bench::online(), bookmark());
     bookmark.position.number += 1;
-    bench.holds_syncs = true;
-    bench.receive(ToDevice::Cut(Cut { bookmark: bookmark.clone(), marks: Vec::new(), shapes: Vec::new() }));
-    let records = bench.backup();
-    bench.holds_syncs = false;
+    let records =
+        with_arrived(&bench, Cut { bookmark: bookmark.clone(), marks: Vec::new(), shapes: Vec::new() });
     salvage(&mut bench, records);
     assert_eq!(bench.accept().shown, Some(bookmark));
 }

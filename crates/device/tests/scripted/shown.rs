@@ -15,12 +15,6 @@ fn slow_till() -> Bench {
     bench
 }
 
-fn end_sync(bench: &mut Bench) {
-    let witness = bench.held_sync.take().expect("a sync is under way");
-    bench.sync(witness);
-    bench.poll();
-}
-
 fn sell(bench: &mut Bench, order: &str) {
     let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
     let write = |tx: &mut Transaction<'_>, _| {
@@ -68,9 +62,9 @@ fn each_sync_shows_just_the_sales_that_it_saved() {
         .commit(bench.now, |tx| Ok::<_, Error>((tx.scan(home(), "order/")?.len(), tx.has_memo(&second)?)));
     assert_eq!(seen.unwrap().value, (2, true));
 
-    end_sync(&mut bench);
+    bench.end_sync();
     assert_eq!(look(&mut bench), (1, Some(first.clone()), Some(first.clone()), 1, vec![first]));
-    end_sync(&mut bench);
+    bench.end_sync();
     assert_eq!(look(&mut bench), (2, Some(second.clone()), Some(second.clone()), 0, vec![second]));
 }
 
@@ -78,7 +72,7 @@ fn each_sync_shows_just_the_sales_that_it_saved() {
 fn a_sale_stays_out_of_sight_while_the_disk_cannot_save_it_and_reads_go_on() {
     let mut bench = slow_till();
     bench.cut(&[], vec![(FIRST_SHAPE, vec![register("news", "sun")])]);
-    end_sync(&mut bench);
+    bench.end_sync();
     sell(&mut bench, "order/1");
     bench.held_sync = None;
     bench.replica.synced(bench.now, Err(SyncFailure::Witness("no space left".into())));
@@ -93,7 +87,7 @@ fn a_sale_stays_out_of_sight_while_the_disk_cannot_save_it_and_reads_go_on() {
     assert_eq!((bench.shown(), held(&bench)), (vec!["news=sun".into()], 2));
 
     bench.idle_ms(1100);
-    end_sync(&mut bench);
+    bench.end_sync();
     assert_eq!(bench.replica.check_saving(), Ok(()));
     assert_eq!((bench.shown(), held(&bench)), (vec!["news=rain".into(), "order/1=Ada".into()], 1));
 }
@@ -103,9 +97,9 @@ fn a_cut_does_not_bring_an_unsaved_sale_into_sight() {
     let mut bench = slow_till();
     bench.cut(&[], vec![(FIRST_SHAPE, vec![register("news", "rain")])]);
     sell(&mut bench, "order/1");
-    end_sync(&mut bench);
+    bench.end_sync();
     assert_eq!((bench.shown(), held(&bench)), (vec!["news=rain".into()], 2));
-    end_sync(&mut bench);
+    bench.end_sync();
     assert_eq!((bench.shown(), held(&bench)), (vec!["news=rain".into(), "order/1=Ada".into()], 1));
 }
 
@@ -135,9 +129,9 @@ fn a_detached_read_shows_an_unsaved_edit_only_to_a_transaction() {
 
     let seen = bench.replica.commit(bench.now, |tx| Ok::<_, Error>(sum(rows.entries_in(tx))));
     assert_eq!((seen.unwrap().value, sum(rows.entries())), (11, 0));
-    end_sync(&mut bench);
+    bench.end_sync();
     assert_eq!(sum(rows.entries()), 1);
-    end_sync(&mut bench);
+    bench.end_sync();
     assert_eq!(sum(rows.entries()), 11);
 }
 
@@ -153,8 +147,8 @@ fn a_sale_is_listed_as_pending_from_the_saving_of_one_group_to_that_of_the_next(
     let counts =
         |bench: &Bench| (bench.replica.pendings().unwrap().len(), bench.replica.status(bench.now).pending);
 
-    end_sync(&mut bench);
+    bench.end_sync();
     assert_eq!(counts(&bench), (1, 1));
-    end_sync(&mut bench);
+    bench.end_sync();
     assert_eq!(counts(&bench), (0, 0));
 }

@@ -203,6 +203,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("shown-before-saved", devices::what_a_device_has_shown_of_its_own_outlasts_a_power_cut, &[Durability]),
     // And a cut only once a power cut cannot take it back.
     Guard::scene("cut-shown-before-saved", devices::what_a_device_has_shown_of_others_outlasts_a_power_cut, &[Causality]),
+    // An answer waits for the sync of any cut that it has read.
+    Guard::scene("answer-outruns-the-cut-it-read", devices::what_a_transaction_has_told_of_others_outlasts_a_power_cut, &[Causality]),
+    // A page waits for the sync of the cut before it.
+    Guard::scene("page-outruns-its-cut", devices::the_cut_before_a_page_outlasts_a_power_cut, &[Causality]),
     // A cut's row takes the place of any that is still waiting to be filed.
     Guard::seeds("unfiled-row-outranks-cut", Chase, &[Causality, Exactness]),
     // A layer stays until all its rows have been filed.

@@ -199,11 +199,6 @@ impl History {
             .is_some_and(|&writer| past.includes(GroupId { writer, sequence: dot.sequence }))
     }
 
-    /// Takes a group out of `past`, with its writer's later ones. No other group there may depend on it.
-    pub fn leave_out(&self, dot: Dot, past: &mut Past) {
-        past.end_before(GroupId { writer: self.writers[&dot.writer], sequence: dot.sequence });
-    }
-
     /// Adds to `past` the groups that a reading shows, of the writers that `counts`, with all their causes.
     pub fn learn(&self, reading: &Reading, past: &mut Past, counts: impl Fn(WriterId) -> bool) -> Verdict {
         for (key, row) in &reading.rows {

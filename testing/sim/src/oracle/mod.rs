@@ -62,7 +62,7 @@ pub(crate) struct Knowledge {
     pub from_servers: Past,
     /// The groups that were committed on this disk, in this run or an earlier one, without their causes.
     pub own: Past,
-    /// As much of `from_servers` as an app could read. No power cut takes it back.
+    /// As much of `from_servers` as an app has been shown or told. No power cut takes it back.
     pub shown: Past,
 }
 

@@ -21,12 +21,6 @@ impl Past {
         self.0[group.writer] = self.0[group.writer].max(group.sequence);
     }
 
-    pub fn end_before(&mut self, group: GroupId) {
-        if let Some(last) = self.0.get_mut(group.writer) {
-            *last = (*last).min(group.sequence - 1);
-        }
-    }
-
     pub fn join(&mut self, other: &Self) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours = (*ours).max(*theirs));

@@ -54,7 +54,9 @@ impl Site {
         let mut world = stage(one_site(3, crowd.end), 0)?;
         for gate in gates.clone() {
             let watch = |replica: &mut Replica<DeviceStorage>| {
-                replica.watch(Shape::new(scope("north"), "gate/"), Duration::ZERO).map(drop)
+                let list = Shape::new(scope("north"), "gate/");
+                replica.add_query(vec![list.clone()]);
+                replica.watch(list, Duration::ZERO)
             };
             world.with_app(gate, |app| Ok(watch(&mut app.run.replica)))?.expect("a gate may watch its list");
         }

@@ -6,10 +6,12 @@ use seamline_server::{AccessOrder, Order, Overview};
 
 use super::{catch_moment, edit, ms, one_site, put, stage};
 use crate::forgery::require_agreement;
+use crate::oracle::Bucket;
 use crate::ousting::insist;
 use crate::plan::scope;
 use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, audit, heal, unrest, wait};
 use crate::violation::{Rule, Verdict};
+use crate::workload::Habit;
 use crate::world::{AccessChange, World};
 
 fn watch(world: &mut World, device: usize, prefix: &str) -> Verdict {
@@ -44,14 +46,41 @@ pub(crate) fn what_a_device_has_shown_of_its_own_outlasts_a_power_cut() -> Verdi
 
 #[cfg_attr(test, test)]
 pub(crate) fn what_a_device_has_shown_of_others_outlasts_a_power_cut() -> Verdict {
+    lose_power_after_news(Habit::Reads, false)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn what_a_transaction_has_told_of_others_outlasts_a_power_cut() -> Verdict {
+    lose_power_after_news(Habit::Asks, false)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn the_cut_before_a_page_outlasts_a_power_cut() -> Verdict {
+    lose_power_after_news(Habit::Glances, true)
+}
+
+/// Cuts a device's power at each of several times after another device's edit.
+fn lose_power_after_news(habit: Habit, fetches: bool) -> Verdict {
+    (0..60).step_by(4).chain([300, 2000]).try_for_each(|after_ms| lose_power_at(habit, fetches, after_ms))
+}
+
+fn lose_power_at(habit: Habit, fetches: bool, after_ms: u64) -> Verdict {
     let mut world = stage(one_site(3, 2), 0)?;
     (0..2).try_for_each(|device| ["a/", "b/"].iter().try_for_each(|it| watch(&mut world, device, it)))?;
     world.run_for(ms(2000))?;
     // Its own group is synced, and with it the shapes. A view that holds nothing would not be judged.
     edit(&mut world, 0)?;
     world.run_for(ms(2000))?;
+    world.handhelds[0].run.as_mut().expect("the app is running").habit = habit;
     edit(&mut world, 1)?;
-    world.run_for(ms(2000))?;
+    if fetches {
+        world.run_for(ms(400))?;
+        let home = world.handhelds[0].identity.home;
+        world.with_app(0, |app| {
+            Bucket::all_in(home).into_iter().try_for_each(|bucket| app.fetch_bucket(bucket))
+        })?;
+    }
+    world.run_for(ms(after_ms))?;
     world.stop_device(0, ms(100));
     let memory = &mut world.handhelds[0].memory;
     memory.disk.borrow_mut().lose_unsynced();

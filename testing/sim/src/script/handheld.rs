@@ -148,6 +148,8 @@ impl Handheld {
         let now = network.now;
         let mut app = self.app(now, sales, transcript)?;
         app.attend()?;
+        // A script may look at any row at any time.
+        app.replica.save_point_of_all_rows();
         let outputs = app.replica.poll(now);
         let has_news = outputs.iter().any(|output| matches!(output, Output::Signal(_)));
         self.wake_at = if has_news { Some(now) } else { app.replica.wake_at() };

@@ -15,7 +15,7 @@ use seamline_core::rights::Refusal;
 use seamline_core::rights::{StockChange, StockError};
 use seamline_core::{Dot, Moment, Role, Scope, Shape};
 use seamline_device::{
-    BasketId, Committed, Error, GroupNumber, Need, Replica, Reply, Signal, StorageError, View,
+    BasketId, Committed, Error, GroupNumber, Need, Replica, Reply, SavePoint, Signal, StorageError, View,
 };
 
 use crate::coverage::Coverage;
@@ -57,6 +57,17 @@ impl Action {
         [Self::Sell, Self::Defer, Self::Refund, Self::Refund, Self::StockUp, Self::HandBack, Self::Restock];
 }
 
+/// How a run follows what other devices do. Each leaves the device other reasons to sync.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Habit {
+    /// It reads the view that is shown, at every turn.
+    Reads,
+    /// It reads the latest view at every turn, and waits for the save point.
+    Asks,
+    /// It reads the view that is shown only after a sync, so most cuts lie unsynced for a while.
+    Glances,
+}
+
 /// One run of the app: all that a crash takes with it.
 pub(crate) struct Run {
     pub replica: Replica<DeviceStorage>,
@@ -66,6 +77,11 @@ pub(crate) struct Run {
     requests: BTreeMap<RequestId, Request>,
     /// How many writes the disk had had when the view was last checked.
     checked_writes: Option<u64>,
+    /// The same for the view that is shown, with the last sync.
+    checked_shown: Option<(u64, SavePoint)>,
+    pub habit: Habit,
+    /// What it has read of the latest view, and will tell once each point is reached.
+    answers: VecDeque<(SavePoint, Past)>,
     /// How many changes to stock it has asked for. Every other one has an idempotency key.
     stock_changes: u64,
     /// How many requests have gone unanswered, or been answered with an error other than a refusal of their change.
@@ -106,6 +122,9 @@ impl Run {
     pub fn new(replica: Replica<DeviceStorage>) -> Self {
         let (unsaved, baskets, requests, checked_writes, failed_requests) = Default::default();
         Self {
+            habit: [Habit::Reads, Habit::Asks, Habit::Glances][usize::from(replica.writer().0[0]) % 3],
+            checked_shown: None,
+            answers: VecDeque::new(),
             replica,
             unsaved,
             baskets,
@@ -186,16 +205,23 @@ impl App<'_> {
 
     pub fn check_view(&mut self) -> Verdict {
         self.check_latest_view()?;
-        if self.run.is_open {
-            self.memory.known.shown.join(&self.memory.known.from_servers);
+        if !self.run.is_open {
+            return Ok(());
         }
+        let synced = self.run.replica.synced_through();
+        for (_, told) in self.run.answers.iter().filter(|(point, _)| *point <= synced) {
+            self.memory.known.shown.join(told);
+        }
+        self.run.answers.retain(|(point, _)| *point > synced);
         self.check_shown_view()
     }
 
-    /// Readers get all that a transaction sees, but for some unsaved groups. To show a group is to say that it is saved: it
-    /// must then outlast a power cut, and its units must not be sold again.
+    /// Readers get one state, with the saved groups and all that was ever shown or told. To show a group is to say that it
+    /// is saved: it must then outlast a power cut, and its units must not be sold again.
     fn check_shown_view(&mut self) -> Verdict {
-        if self.run.unsaved.is_empty() {
+        let writes = if self.run.habit == Habit::Glances { 0 } else { self.memory.writes() };
+        let state = Some((writes, self.run.replica.synced_through()));
+        if std::mem::replace(&mut self.run.checked_shown, state) == state {
             return Ok(());
         }
         let readings = self.read(&self.run.replica.view())?;
@@ -204,14 +230,26 @@ impl App<'_> {
         if let Some(&(number, _)) = self.run.unsaved.iter().rfind(|(_, dot)| shown.contains(dot)) {
             self.take_for_saved(number);
         }
-        let mut past = self.memory.known.all.clone();
-        for (_, dot) in
-            self.run.unsaved.iter().filter(|(number, _)| *number > self.run.replica.saved_through())
-        {
-            self.coverage.note("views checked beside an unsaved group");
-            self.oracle.history.leave_out(*dot, &mut past);
+        self.coverage.add("views checked beside an unsaved group", u64::from(!self.run.unsaved.is_empty()));
+        let from_servers = self.others_in(&readings)?;
+        let (known, history) = (&mut self.memory.known, &self.oracle.history);
+        known.shown.join(&from_servers);
+        let mut due = known.shown.clone();
+        self.memory.saved.last().into_iter().for_each(|dot| due.join(history.past_of(*dot)));
+        self.coverage.add(
+            "views checked beside an unsynced cut",
+            u64::from(self.run.replica.is_view_behind() && self.run.unsaved.is_empty()),
+        );
+        self.oracle.check_state(&readings, due, &self.run.replica.identity().name).map(drop)
+    }
+
+    /// The other devices' groups that some readings show, with their causes.
+    fn others_in(&self, readings: &[Reading]) -> Verdict<Past> {
+        let mut past = Past::default();
+        for reading in readings {
+            self.oracle.history.learn(reading, &mut past, |writer| !self.memory.writers.contains(&writer))?;
         }
-        self.require_view(&readings, &past)
+        Ok(past)
     }
 
     /// Checks what a transaction sees, if it can have changed. All of that has happened before the next group.
@@ -224,6 +262,10 @@ impl App<'_> {
         self.coverage.add("views checked", u64::from(!readings.is_empty()));
         self.oracle.learn(&readings, &self.memory.writers, &mut self.memory.known)?;
         self.memory.keep();
+        if self.run.habit == Habit::Asks {
+            let told = self.others_in(&readings)?;
+            self.run.answers.push_back((self.run.replica.save_point(), told));
+        }
         self.require_view(&readings, &self.memory.known.all)
     }
 

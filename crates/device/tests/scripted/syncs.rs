@@ -1,0 +1,170 @@
+//! A device syncs only for a reason, and every answer waits for what it read.
+
+use seamline_core::protocol::{Cut, ToServer};
+use seamline_core::{Op, codec};
+use seamline_device::*;
+
+use crate::bench::*;
+
+/// It holds all of its home, and looks at none of that. Its syncs wait for the test.
+fn incurious() -> Bench {
+    let mut bench = Bench::online();
+    news(&mut bench, "ticket/1", "valid");
+    bench.is_eager = false;
+    bench.holds_syncs = true;
+    bench
+}
+
+fn news(bench: &mut Bench, key: &str, value: &'static str) {
+    bench.cut(&[], vec![(FIRST_SHAPE, vec![register(key, value)])]);
+}
+
+#[test]
+fn cuts_that_nobody_looks_at_share_one_sync_a_second() {
+    let mut bench = incurious();
+    bench.replica.add_query(vec![Shape::new(home(), "other/")]);
+    for _ in 0..9 {
+        news(&mut bench, "ticket/1", "void");
+        assert_eq!(bench.replica.view().get(home(), "ticket/2"), Ok(None));
+        bench.idle_ms(100);
+        assert_eq!(bench.held_sync, None);
+    }
+    bench.idle_ms(100);
+    bench.end_sync();
+    assert_eq!(bench.shown(), ["ticket/1=void"]);
+}
+
+#[test]
+fn a_read_gets_the_synced_row_and_has_the_later_one_synced() {
+    let mut bench = incurious();
+    news(&mut bench, "ticket/1", "void");
+    assert_eq!(bench.shown(), ["ticket/1=valid"]);
+    assert!(bench.replica.is_view_behind());
+    bench.poll();
+    bench.end_sync();
+    assert_eq!(bench.shown(), ["ticket/1=void"]);
+}
+
+#[test]
+fn a_transaction_that_writes_nothing_waits_just_if_it_read_what_a_cut_has_changed() {
+    type Reading = fn(&mut Transaction<'_>) -> Result<bool, Error>;
+    let readings: [(Reading, bool); 5] = [
+        (|tx| Ok(tx.get(home(), "ticket/1")?.is_none()), true),
+        (|tx| Ok(tx.scan(home(), "ticket/")?.is_empty()), true),
+        (|tx| Ok(tx.get(home(), "ticket/")?.is_none()), false),
+        (|tx| Ok(tx.scan(home(), "other/")?.is_empty()), false),
+        (|tx| Ok(tx.scan_after(home(), "ticket/", Some("ticket/1"), 5)?.is_empty()), false),
+    ];
+    for (reading, must_wait) in readings {
+        let mut bench = incurious();
+        bench.cut(&[], vec![(FIRST_SHAPE, vec![gone("ticket/1")])]);
+        let answer = bench.replica.commit(bench.now, reading).unwrap();
+        bench.poll();
+        assert!(answer.value);
+        assert_eq!(answer.point > bench.replica.synced_through(), must_wait);
+        assert_eq!(bench.held_sync.is_some(), must_wait);
+    }
+}
+
+#[test]
+fn a_grant_is_sold_at_once_and_the_sales_sync_covers_it() {
+    for is_disk_busy in [false, true] {
+        let mut bench = incurious();
+        if is_disk_busy {
+            bench.commit(|tx| tx.add(root(), "visitors", 1)).unwrap();
+        }
+        let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
+        let claim = bench.claim();
+        bench.grant(&claim, 4..5);
+        assert_eq!(bench.held_sync.is_some(), is_disk_busy);
+        assert_eq!(bench.confirm(basket), Ok(vec![4]));
+        assert_eq!(bench.replica.holdings(), []);
+        if is_disk_busy {
+            bench.end_sync();
+        }
+        bench.end_sync();
+        assert_eq!(bench.replica.saved_through(), bench.replica.committed_through());
+        assert_eq!(bench.held_sync, None);
+    }
+}
+
+#[test]
+fn an_echo_takes_no_sync_unless_it_brings_another_devices_edit_of_the_row() {
+    for others in [0, 5] {
+        let mut bench = incurious();
+        bench.replica.add_query(vec![Shape::new(home(), "")]);
+        let dot = bench.commit(|tx| tx.add(home(), "visitors", 1)).unwrap();
+        bench.end_sync();
+        bench.receipt();
+        let mut row = Row::default();
+        row.merge(dot, &Op::Add(1 + others));
+        bench.cut(&[dot], vec![(FIRST_SHAPE, vec![("visitors".to_owned(), row).into()])]);
+        assert_eq!(bench.replica.view().count(home(), "visitors"), Ok(1));
+        assert_eq!(bench.replica.latest_view().count(home(), "visitors"), Ok(1 + others));
+        bench.idle_ms(5000);
+        assert_eq!(bench.held_sync.is_some(), others > 0);
+        bench.holds_syncs = false;
+        bench.cut_power();
+        assert_eq!(bench.replica.view().count(home(), "visitors"), Ok(1));
+    }
+}
+
+#[test]
+fn a_disk_rests_from_watched_cuts_only_once_it_has_slowed_and_never_from_the_devices_own_edits() {
+    let mut bench = Bench::online();
+    bench.holds_syncs = true;
+    bench.restart();
+    // The first sync of a run writes the witness too.
+    bench.wait_ms(20);
+    bench.end_sync();
+    bench.connect();
+    bench.is_eager = false;
+    bench.replica.add_query(vec![Shape::new(home(), "")]);
+    for sync_ms in [10, 10, 10, 90, 90] {
+        news(&mut bench, "ticket/1", "valid");
+        assert!(bench.held_sync.is_some());
+        bench.wait_ms(sync_ms);
+        bench.end_sync();
+    }
+    news(&mut bench, "ticket/1", "void");
+    bench.wait_ms(40);
+    assert_eq!(bench.held_sync, None);
+    bench.idle_ms(300);
+    bench.end_sync();
+    assert_eq!(bench.shown(), ["ticket/1=void"]);
+    bench.commit(|tx| tx.add(home(), "visitors", 1)).unwrap();
+    assert!(bench.held_sync.is_some());
+}
+
+#[test]
+fn a_device_whose_disk_hangs_stops_asking_for_more_cuts() {
+    let mut bench = incurious();
+    let applied = |bench: &Bench| {
+        bench
+            .sent
+            .iter()
+            .filter_map(|it| if let ToServer::Applied(count) = it { Some(*count) } else { None })
+            .max()
+    };
+    for _ in 0..8 {
+        bench.cut(&[], vec![(FIRST_SHAPE, vec![register("large", vec![0; 300_000])])]);
+    }
+    assert!(applied(&bench) <= Some(3));
+    bench.end_sync();
+    assert_eq!(applied(&bench), Some(10));
+}
+
+#[test]
+fn an_open_applies_the_cuts_that_format_33_had_shown_and_only_once() {
+    let mut bench = Bench::online();
+    let shapes = vec![(FIRST_SHAPE, vec![register("ticket/1", "void")])];
+    let mut records = bench.backup();
+    records
+        .insert(b"q".to_vec(), codec::encode(&vec![Cut { bookmark: bookmark(), marks: Vec::new(), shapes }]));
+    bench.restore(records);
+    assert_eq!(bench.shown(), ["ticket/1=void"]);
+    bench.connect();
+    news(&mut bench, "ticket/1", "resold");
+    bench.restart();
+    assert_eq!(bench.shown(), ["ticket/1=resold"]);
+}
