@@ -20,8 +20,10 @@ const CHECKED_BYTES: usize = SECTOR_BYTES - size_of::<u32>();
 const BODY_BYTES: usize = CHECKED_BYTES - TAG_BYTES;
 /// The tag of a sector that no frame has used.
 pub(super) const BLANK: u64 = 0;
-/// A file keeps so many sectors ready, or twice that after it has grown. Earlier frames' syncs then make them durable.
-pub(super) const SPARE_SECTORS: usize = 32;
+/// A file grows when it has only so many sectors to spare, so that earlier frames' syncs make the new ones durable.
+const SPARE_SECTORS: usize = 32;
+/// A sync of a file that has grown costs the disk more, so a file grows by so many at once.
+pub(super) const GROWTH_SECTORS: usize = 128;
 
 /// One thread may [reserve](Self::reserve) while another writes and syncs.
 #[derive(Debug)]
@@ -59,7 +61,7 @@ impl SectorFile {
                 .write_all_at(&blanks(had, sectors, self.blank), offset(had))
                 .map(|()| room.intact = sectors)
         };
-        if had <= end + SPARE_SECTORS && grow(end + 2 * SPARE_SECTORS).is_err() && had <= end {
+        if had <= end + SPARE_SECTORS && grow(end + GROWTH_SECTORS).is_err() && had <= end {
             grow(end + 1)?;
         }
         Ok(())
