@@ -13,3 +13,5 @@ The next sync deletes that range, after it has filed all earlier writes. RocksDB
 The scrub does not read the copies, and the runbook no longer says that it does.
 
 **Test.** `the_room_that_copies_took_while_the_floor_was_held_back_is_freed` kept all its 640 MiB without the fix. `a_copy_stays_until_the_floor_has_passed_all_of_its_step` and the fail point `copies-go-before-the-floor` guard the other side.
+
+**Since format 34** the copies have [files of their own](../decisions/cost-of-a-sale.md), which are deleted whole.

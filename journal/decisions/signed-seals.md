@@ -16,7 +16,7 @@ So any server of any incarnation can check a seal, and nothing secret is shared.
 
 A seal of a server that is shut out counts as none. A device asks for fresh seals of its open rights as soon as it hears of the shut-out.
 
-**Cost.** An upload is as it was. A cut with new rights is preceded by about 75 bytes, however many they are, where one right took 22 and each further one 16. A connection's first has 135 more. A device keeps about 200 bytes more for each right, and 24 for each level of its tree.
+**Cost.** Signing took 1.3% of saturated servers' CPU, at 0.18 claims a sale. An upload is as it was. A cut with new rights is preceded by about 75 bytes, however many they are, where one right took 22 and each further one 16. A connection's first has 135 more. A device keeps about 200 bytes more for each right, and 24 for each level of its tree.
 
 **What is left.** A sale can rest on the word of a shut-out server alone: its right is lost, by a restore or with two disks, and its till sold it without a fresh seal. No server can tell that from a forgery, since the stolen key can produce the same bytes.
 It is then judged like any unsealed sale, and at worst waits in quarantine until `accept`. A backup after the shut-out has every such right.
