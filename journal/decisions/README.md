@@ -16,10 +16,12 @@
 - [Causal metadata that does not grow with writers](causal-metadata.md)
 - [Changes that made a check easier to pass](changes-taken-back.md)
 - [Changing the cluster while it sells](changing-the-cluster.md)
+- [Uploads keep the beat, and claims go ahead of it](claims-ahead-of-the-beat.md)
 - [Claims that outlive their customers](claims-that-outlive.md)
 - [Takings and tap to gate, with no trusted clock](console-charts.md)
 - [The console asks, and keeps no books](console.md)
 - [Auditing while nobody looks](continuous-audit.md)
+- [The cost of a sale, a third time](cost-of-a-sale.md)
 - [A second server countersigns each device's connection](countersigned-connections.md)
 - [Roles that create and cannot erase](create-only-roles.md)
 - [A bad bit in every log](damaged-logs.md)
@@ -75,6 +77,7 @@
 - [The restart rule](restart-rule.md)
 - [Retiring dead lanes, and why we took it out again](retiring-lanes.md)
 - [Retiring rights](retiring-rights.md)
+- [A device's journal as rings of self-checking sectors](rings.md)
 - [Rights that prove themselves](sealed-rights.md)
 - [A recall too large to commit, and two answers that came too soon](seam-limits.md)
 - [The seam has no state of its own](seam-without-state.md)
