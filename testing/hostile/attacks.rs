@@ -19,6 +19,8 @@ const HUGE_ROWS: u64 = 32;
 const CROWD: u64 = 2 * GROUP_DOTS_MAX as u64;
 /// How many rights are sold in as many separate runs of units as may be.
 const SCATTERED_RIGHTS: usize = 128;
+/// How many further groups can each take rows of their own across the spill line.
+const FULL_SETS: u64 = 8;
 
 pub struct Attack {
     pub name: &'static str,
@@ -61,6 +63,16 @@ pub const ATTACKS: &[Attack] = &[
         let edit =
             |key: String| if number % 2 == 0 { blind_write(north(), &key, Vec::new()) } else { remove(key) };
         upload(number, full_rows().map(edit))
+    }),
+    attack("upload: such groups for different rows, all in one frame", 1, |_, number| {
+        let op = match number % 2 {
+            0 => Op::Write { replaces: Vec::new(), value: Default::default() },
+            _ => Op::Remove { replaces: Vec::new() },
+        };
+        let group =
+            |set| other_full_rows(set).map(|key| Edit { scope: north(), key, op: op.clone() }).collect();
+        let groups = (0..FULL_SETS).map(group).collect();
+        Some(ToServer::Upload(Upload { run: RUN, first: number * FULL_SETS + 1, groups }))
     }),
     attack("upload: the most dots, out of the most crowded row", 16, |rows, number| {
         let replaces = rows.crowd.chunks(GROUP_DOTS_MAX).cycle().nth(number as usize)?.to_vec();
@@ -173,7 +185,7 @@ impl Rows {
         let versions = (ROW_BYTES_SHOWN_MAX / VALUE_BYTES_MAX) as u64;
         let large = |key: &str| vec![blind_write(north(), key, noise(VALUE_BYTES_MAX))];
         let giant_versions = (FRAME_BYTES_MAX / VALUE_BYTES_MAX + 1) as u64;
-        let holder = join().await;
+        let (holder, fuller) = (join().await, join().await);
         let (rights, ..) = tokio::join!(
             scatter_rights(&holder, cluster, operator),
             huge.upload_from_runs(cluster, 0..HUGE_ROWS * versions, |run| large(&format!(
@@ -183,6 +195,9 @@ impl Rows {
             giant.upload_from_runs(cluster, 0..giant_versions, |_| large("giant")),
             full.upload_from_runs(cluster, 0..4, |_| {
                 full_rows().map(|key| blind_write(north(), &key, noise(480))).collect()
+            }),
+            fuller.upload_from_runs(cluster, 0..4 * FULL_SETS, |run| {
+                other_full_rows(run / 4).map(|key| blind_write(north(), &key, noise(480))).collect()
             }),
             crowd.upload_from_runs(cluster, 0..CROWD, |_| vec![blind_write(north(), "crowd", Vec::new())]),
         );
@@ -305,6 +320,10 @@ fn noise(bytes: usize) -> Vec<u8> {
 /// Rows that one more version would make spill.
 fn full_rows() -> impl Iterator<Item = String> {
     (0..GROUP_EDITS_MAX).map(|row| format!("full/{row}"))
+}
+
+fn other_full_rows(set: u64) -> impl Iterator<Item = String> {
+    full_rows().map(move |key| format!("{set}/{key}"))
 }
 
 /// The first are nested as deep as may be. The rest have some of the many small rows each.

@@ -4,7 +4,7 @@
 //!
 //! It starts three real servers and fills them with the largest rows. The till shares its server with the attacker, and
 //! the gate is on another. On a busy machine the waits are mostly the machine's, so compare them with the first line,
-//! and go by the processor time of the longest turn. The status is 1 if that passes 100 ms.
+//! and go by the processor time of the longest turn. The status is 1 if a wait or a turn passes 100 ms.
 
 #![allow(clippy::unwrap_used, clippy::disallowed_methods, reason = "it keeps time, and fails by panicking")]
 
@@ -27,7 +27,7 @@ const ATTACK_TIME: Duration = Duration::from_secs(3);
 /// After it, the servers have merged what was sent, and no longer report its turns.
 const AFTERMATH: Duration = Duration::from_millis(2500);
 const SALE_INTERVAL: Duration = Duration::from_millis(10);
-const TURN_MAX: Duration = Duration::from_millis(100);
+const WAIT_MAX: Duration = Duration::from_millis(100);
 
 #[tokio::main]
 async fn main() -> ExitCode {
@@ -68,7 +68,7 @@ async fn main() -> ExitCode {
         let (sales, median, longest) = (waits.len(), waits[waits.len() / 2], waits[waits.len() - 1]);
         let figures = format!("{:>11.0} {:>10.0} {:>9.1}", ms(median), ms(longest), ms(turn));
         println!("{:<58} {sent:>5} {sales:>6} {figures}", attack.name);
-        is_sound &= turn <= TURN_MAX;
+        is_sound &= turn.max(longest) <= WAIT_MAX;
     }
     if is_sound { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
