@@ -160,11 +160,16 @@ impl LaneLog {
 
     /// Deletes the oldest file if `bound` covers all of it and at least `bytes_min` would be left.
     pub fn prune(&mut self, bound: &Frontier, bytes_min: u64) -> Result<()> {
+        if self.records.is_removing()? {
+            return Ok(());
+        }
         let oldest = self.records.oldest_file();
         let Some((next, before)) = self.index.files.iter().find(|(file, _)| *file > oldest) else {
             return Ok(());
         };
-        if !bound.covers(before) || self.records.bytes_from(*next) < bytes_min {
+        // A durable batch beyond the next file's base shows that no crash can take that file away.
+        let is_next_durable = !before.covers(&self.durable);
+        if !is_next_durable || !bound.covers(before) || self.records.bytes_from(*next) < bytes_min {
             return Ok(());
         }
         self.records.remove_before(*next)?;

@@ -69,8 +69,8 @@ pub struct Disk {
 
 /// A folder of numbered, append-only files.
 ///
-/// A crash may drop or garble any bytes appended since the last sync. A sync covers every file, and the first
-/// one also covers what an earlier process left unsynced. The other changes are durable once they return.
+/// A crash may drop or garble any bytes appended since the last sync, and drop any file that was made since then. A sync
+/// covers every file, and the first one also covers what an earlier process left unsynced.
 pub trait Files: Send {
     /// The files' numbers, in ascending order.
     fn list(&self) -> Result<Vec<u64>>;
@@ -80,10 +80,20 @@ pub trait Files: Send {
     fn append(&mut self, file: u64, bytes: &[u8]) -> Result<()>;
     /// Reads `length` bytes, or fewer at the end of the file. `usize::MAX` reads to the end.
     fn read(&self, file: u64, offset: u64, length: usize) -> Result<Vec<u8>>;
-    /// Shortens a file.
+    /// Shortens a file, durably. That waits for the disk, so it is only for a start.
     fn truncate(&mut self, file: u64, length: u64) -> Result<()>;
-    /// Deletes a file.
+    /// Deletes a file, durably. That too is only for a start.
     fn remove(&mut self, file: u64) -> Result<()>;
+    /// Begins to delete files that will never be used again. A crash may bring back any number of the last in the list.
+    ///
+    /// It waits for the disk only while an earlier list [is being discarded](Self::is_discarding).
+    fn discard(&mut self, files: Vec<u64>) -> Result<()> {
+        files.into_iter().try_for_each(|file| self.remove(file))
+    }
+    /// Whether a crash could still bring back a discarded file. Fails if one could not be deleted.
+    fn is_discarding(&mut self) -> Result<bool> {
+        Ok(false)
+    }
 }
 
 /// Called with each key and value of a scan.

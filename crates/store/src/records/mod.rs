@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 pub use frame::Spot;
+use seamline_core::fail_point;
 
 use self::frame::{FRAME_BYTES, Found, HEADER_BYTES};
 use self::survey::Survey;
@@ -170,10 +171,24 @@ impl Records {
         Ok(false)
     }
 
-    /// Deletes the files before `file`. The oldest goes last, so that a crash cannot leave the log beginning between them.
+    /// Begins to delete the files before `file`. The oldest goes last, so that a crash cannot leave the log beginning between them.
+    ///
+    /// It would wait for the disk while the log [is removing](Self::is_removing) others.
     pub fn remove_before(&mut self, file: u64) -> Result<()> {
         let count = self.lengths.partition_point(|&(number, _)| number < file).min(self.lengths.len() - 1);
-        self.lengths.drain(..count).rev().try_for_each(|(number, _)| self.files.remove(number))
+        if count == 0 {
+            return Ok(());
+        }
+        let mut numbers = self.lengths.drain(..count).rev().map(|(number, _)| number);
+        if fail_point!("log-waits-for-deletions") {
+            return numbers.try_for_each(|number| self.files.remove(number));
+        }
+        self.files.discard(numbers.collect())
+    }
+
+    /// Whether a restart could still find some of the files that were to be removed.
+    pub fn is_removing(&mut self) -> Result<bool> {
+        self.files.is_discarding()
     }
 
     pub fn oldest_file(&self) -> u64 {

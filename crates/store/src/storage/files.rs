@@ -3,16 +3,18 @@
 //! A part's thread appends, and another syncs. Appends gather in a buffer, so that a batch from
 //! each of many peers does not cost a system call each. An append puts its file on the list of the unsynced,
 //! and a sync empties both the buffer and the list first, so it covers every append that returned before it
-//! was asked for.
+//! was asked for. A new file's name is synced in the same way, and old files are deleted by a [thread of their own](super::remover).
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::mem;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 
+use super::remover::{Remover, remove, sync_names};
 use super::{Syncer, create_private_directory, failed_at};
 use crate::disk::{Files, Result};
 
@@ -22,13 +24,38 @@ const BUFFER_BYTES: usize = 128 << 10;
 pub struct Folder {
     path: PathBuf,
     tail: SharedTail,
+    remover: Remover,
 }
 
 #[derive(Default)]
 struct Tail {
     /// The file last appended to. Most reads are of it too, and the rest can afford to open theirs.
     current: Option<(u64, BufWriter<Arc<File>>)>,
-    unsynced: BTreeMap<u64, Arc<File>>,
+    unsynced: Unsynced,
+}
+
+#[derive(Default)]
+struct Unsynced {
+    files: BTreeMap<u64, Arc<File>>,
+    has_new_name: bool,
+}
+
+impl Unsynced {
+    /// Going on in a new file takes three syncs. They are made side by side, so that no receipt waits for three in a row.
+    fn sync(&self, folder: &Path) -> io::Result<()> {
+        if !self.has_new_name {
+            return self.files.values().try_for_each(|file| file.sync_data());
+        }
+        thread::scope(|scope| {
+            let syncs = self
+                .files
+                .values()
+                .map(|file| thread::Builder::new().spawn_scoped(scope, || file.sync_data()));
+            let syncs = syncs.collect::<io::Result<Vec<_>>>()?;
+            sync_names(folder)?;
+            syncs.into_iter().try_for_each(|sync| sync.join().expect("syncing does not panic"))
+        })
+    }
 }
 
 #[derive(Clone, Default)]
@@ -45,7 +72,7 @@ impl Tail {
         self.current.as_mut().map_or(Ok(()), |(_, writer)| writer.flush())
     }
 
-    fn take_unsynced(&mut self) -> io::Result<BTreeMap<u64, Arc<File>>> {
+    fn take_unsynced(&mut self) -> io::Result<Unsynced> {
         self.flush().map(|()| mem::take(&mut self.unsynced))
     }
 
@@ -62,29 +89,25 @@ impl Folder {
     /// Opens a folder, and makes sure that whatever can be read from it is on the disk.
     pub fn open(path: PathBuf) -> Result<Self> {
         create_private_directory(&path).map_err(failed_at(&path))?;
-        let folder = Self { path, tail: SharedTail::default() };
+        let folder = Self { path, tail: SharedTail::default(), remover: Remover::default() };
         for number in folder.list()? {
             let path = folder.path_of(number);
             File::open(&path).and_then(|file| settle(&file)).map_err(failed_at(&path))?;
         }
-        folder.sync_names()?;
+        sync_names(&folder.path).map_err(failed_at(&folder.path))?;
         Ok(folder)
     }
 
     pub fn syncer(&self) -> Syncer {
         let (path, tail) = (self.path.clone(), self.tail.clone());
         Box::new(move || {
-            let files = tail.lock().take_unsynced().map_err(failed_at(&path))?;
-            files.values().try_for_each(|file| file.sync_data()).map_err(failed_at(&path))
+            let unsynced = tail.lock().take_unsynced().map_err(failed_at(&path))?;
+            unsynced.sync(&path).map_err(failed_at(&path))
         })
     }
 
     fn path_of(&self, number: u64) -> PathBuf {
         self.path.join(format!("{number:010}{EXTENSION}"))
-    }
-
-    fn sync_names(&self) -> Result<()> {
-        File::open(&self.path).and_then(|folder| folder.sync_all()).map_err(failed_at(&self.path))
     }
 
     fn try_append(&mut self, number: u64, bytes: &[u8]) -> io::Result<()> {
@@ -97,7 +120,7 @@ impl Folder {
                 &mut tail.current.insert((number, BufWriter::with_capacity(BUFFER_BYTES, Arc::new(file)))).1
             }
         };
-        tail.unsynced.entry(number).or_insert_with(|| writer.get_ref().clone());
+        tail.unsynced.files.entry(number).or_insert_with(|| writer.get_ref().clone());
         writer.write_all(bytes)
     }
 
@@ -126,7 +149,8 @@ impl Files for Folder {
         let path = self.path_of(file);
         self.tail.lock().flush().map_err(failed_at(&path))?;
         File::create(&path).map_err(failed_at(&path))?;
-        self.sync_names()
+        self.tail.lock().unsynced.has_new_name = true;
+        Ok(())
     }
 
     fn append(&mut self, file: u64, bytes: &[u8]) -> Result<()> {
@@ -147,8 +171,16 @@ impl Files for Folder {
     fn remove(&mut self, file: u64) -> Result<()> {
         self.tail.lock().current.take_if(|(current, _)| *current == file);
         let path = self.path_of(file);
-        fs::remove_file(&path).map_err(failed_at(&path))?;
-        self.sync_names()
+        remove(&self.path, &path).map_err(failed_at(&path))
+    }
+
+    fn discard(&mut self, files: Vec<u64>) -> Result<()> {
+        let paths = files.into_iter().map(|file| self.path_of(file)).collect();
+        self.remover.start(self.path.clone(), paths).map_err(failed_at(&self.path))
+    }
+
+    fn is_discarding(&mut self) -> Result<bool> {
+        self.remover.is_busy().map_err(failed_at(&self.path))
     }
 }
 
@@ -164,6 +196,31 @@ fn settle(file: &File) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn discarding_stops_at_the_first_file_that_cannot_be_deleted_and_says_so() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(directory.path().join("log"))?;
+        [1, 3, 4].into_iter().try_for_each(|file| folder.create(file))?;
+        folder.discard(vec![3, 2, 1])?;
+        let outcome = std::iter::repeat_with(|| folder.is_discarding()).find(|it| *it != Ok(true));
+        assert!(matches!(outcome, Some(Err(_))));
+        assert_eq!(folder.list()?, [1, 4]);
+        Ok(())
+    }
+
+    /// The folder is moved away, so that only a sync of its names fails.
+    #[test]
+    fn only_the_first_sync_after_a_file_is_made_syncs_the_folder() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(directory.path().join("log"))?;
+        folder.create(1)?;
+        folder.append(1, b"first")?;
+        fs::rename(&folder.path, directory.path().join("moved")).unwrap();
+        assert!(folder.syncer()().is_err());
+        folder.append(1, b"second")?;
+        folder.syncer()()
+    }
 
     #[test]
     fn files_keep_what_was_done_to_them_across_a_reopening() -> Result<()> {

@@ -1,7 +1,8 @@
 //! A folder of append-only files that is as unkind as [`Files`] allows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use atomic_refcell::AtomicRefCell;
 use seamline_store::disk::{DiskError, Files, Result};
@@ -15,6 +16,9 @@ pub(crate) struct Folder {
     pub room_bytes: Option<usize>,
     /// How many files have been deleted, which is how a log is pruned.
     pub removed: u64,
+    /// The files that are still to be deleted, in order, and since when the first has been.
+    discarded: VecDeque<(u64, File)>,
+    deleting_since: Option<Duration>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -35,9 +39,27 @@ impl Folder {
         self.files.values_mut().for_each(|file| file.synced = file.synced.max(file.syncing));
     }
 
-    /// Keeps, drops, shortens or garbles each file's unsynced tail. Returns whether any was harmed.
+    /// Deletes the next discarded file, once that has taken its time.
+    pub fn go_on_deleting(&mut self, now: Duration, deletion_time: Duration) {
+        if !self.discarded.is_empty() && now >= *self.deleting_since.get_or_insert(now) + deletion_time {
+            self.discarded.pop_front();
+            self.deleting_since = None;
+            self.removed += 1;
+        }
+    }
+
+    /// The next process finds the files that this one had yet to delete.
+    pub fn end_process(&mut self) {
+        self.files.extend(self.discarded.drain(..));
+        self.deleting_since = None;
+    }
+
+    /// Keeps, drops, shortens or garbles each file's unsynced tail, and may lose a file that was never synced. Returns whether
+    /// any was harmed.
     pub fn lose_power(&mut self, dice: &mut Dice) -> bool {
-        let mut is_harmed = false;
+        let count = self.files.len();
+        self.files.retain(|_, file| file.synced > 0 || dice.percent(50));
+        let mut is_harmed = self.files.len() < count;
         for file in self.files.values_mut().filter(|file| file.synced < file.bytes.len()) {
             let at = dice.within(file.synced..file.bytes.len());
             let fate = dice.within(0..6);
@@ -153,5 +175,21 @@ impl Files for OpenFolder {
         folder.files.remove(&file).unwrap_or_else(|| panic!("file {file} was removed, but does not exist"));
         folder.removed += 1;
         Ok(())
+    }
+
+    fn discard(&mut self, files: Vec<u64>) -> Result<()> {
+        let mut folder = self.0.borrow_mut();
+        assert!(folder.discarded.is_empty(), "a part would wait for the disk");
+        for file in files {
+            let entry = folder.files.remove_entry(&file);
+            folder
+                .discarded
+                .push_back(entry.unwrap_or_else(|| panic!("file {file} was discarded, but does not exist")));
+        }
+        Ok(())
+    }
+
+    fn is_discarding(&mut self) -> Result<bool> {
+        Ok(!self.0.borrow().discarded.is_empty())
     }
 }

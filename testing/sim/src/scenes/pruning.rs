@@ -107,7 +107,7 @@ pub(crate) fn sales_go_on_while_slow_disks_prune_a_long_log() -> Verdict {
     world.stop_server(ServerId(4), Duration::ZERO);
     world.servers().into_iter().for_each(|server| machine(&mut world, server).deletion_time = ms(150));
     let longest = trade(&mut world, 60, |_| Ok(()))?;
-    Rule::Progress.require(longest < ms(2000), || format!("a receipt took {longest:?}"))?;
+    Rule::Progress.require(longest < ms(150), || format!("a receipt took {longest:?}"))?;
     Rule::Progress.require(status(&world, 1).log_bytes < bytes_before, || "nothing is pruned".into())
 }
 

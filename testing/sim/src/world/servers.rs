@@ -115,7 +115,11 @@ impl Host {
 
 impl Volumes {
     pub fn copy(&self) -> Self {
-        let copy = |folder: &AtomicRefCell<Folder>| Arc::new(folder.clone());
+        let copy = |folder: &AtomicRefCell<Folder>| {
+            let copy = folder.clone();
+            copy.borrow_mut().end_process();
+            Arc::new(copy)
+        };
         Self { lanes: copy(&self.lanes), seams: copy(&self.seams), state: Rc::new((*self.state).clone()) }
     }
 
@@ -186,6 +190,8 @@ impl World {
         (host.server, host.start_at) = (None, self.now + down_time);
         host.threads = Threads::default();
         host.machine.end_process();
+        host.volumes.lanes.borrow_mut().end_process();
+        host.volumes.seams.borrow_mut().end_process();
         host.volumes.state.borrow_mut().fall_back(&mut self.dice);
         self.agenda.schedule(host.start_at, Happening::Start(Node::Server(id)));
     }
@@ -226,6 +232,9 @@ impl World {
         let host = self.hosts.get_mut(&id).expect("the server exists");
         host.set_fullness(self.now, &mut self.dice);
         let Some(server) = &mut host.server else { return Ok(()) };
+        for folder in [&host.volumes.lanes, &host.volumes.seams] {
+            folder.borrow_mut().go_on_deleting(self.now, host.machine.deletion_time + self.plan.sync_time);
+        }
         let removed_before = host.volumes.lanes.borrow().removed;
         let (actions, wake_at) =
             match host.threads.run(server, &host.machine, self.now, self.has_faults, &mut self.dice) {
