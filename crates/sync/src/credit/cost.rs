@@ -29,9 +29,9 @@ const SEAT_NS: usize = 400;
 const TOGETHER_NS: usize = 50_000;
 /// To try one party after one subset of the others, in each of the searches that a claim may take.
 const SEARCH_STEP_NS: usize = 100;
-/// To decide a top-up or a pending sale's claim, and merge the grant. The seam's leader limits what one device can
+/// To decide a top-up or a claim, and merge the grant. The seam's leader limits what one device can
 /// make it do, so this counts against the server's credit, and not the device's budget.
-const RESTOCKING: Duration = Duration::from_micros(100);
+pub(super) const DECISION: Duration = Duration::from_micros(100);
 
 /// The bytes that a server must keep or send for something, and the time that it takes.
 #[derive(Debug, Clone, Copy, Default)]
@@ -53,15 +53,15 @@ impl Cost {
             ToServer::TopUps(top_ups) => top_ups.len(),
             _ => 0,
         };
-        self.time + RESTOCKING * restockings as u32
+        self.time + DECISION * restockings as u32
     }
 
     pub fn price_of_claim(claim: &Claim) -> Duration {
-        Self::of_claim(claim).time + RESTOCKING * u32::from(claim.is_pending)
+        Self::of_claim(claim).time + DECISION * u32::from(claim.is_pending)
     }
 
     pub fn price_of_top_up(top_up: &TopUp) -> Duration {
-        Self::of_top_up(top_up).time + RESTOCKING
+        Self::of_top_up(top_up).time + DECISION
     }
 
     /// Of as much as can be told from the message alone.

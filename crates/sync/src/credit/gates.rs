@@ -26,8 +26,8 @@ impl Gates {
         Self { draining: BTreeSet::new(), lag_allowed: tuning.gate_lag, late_ticks: 0 }
     }
 
-    /// The pressure at the worst site, given the lag of each of a site's gates.
-    pub fn tick(&mut self, lags_at: impl Fn(Scope) -> Vec<Duration>) -> Pressure {
+    /// The pressure at the worst site, given the lag of each of a site's gates, and how much longer than usual commits take.
+    pub fn tick(&mut self, stretch: u32, lags_at: impl Fn(Scope) -> Vec<Duration>) -> Pressure {
         if self.draining.is_empty() {
             self.late_ticks = 0;
         }
@@ -39,7 +39,8 @@ impl Gates {
         };
         let homes = std::mem::take(&mut self.draining).into_iter();
         let lag = homes.map(lags_at).filter_map(at_site).max().unwrap_or_default();
-        self.late_ticks = self.late_ticks.saturating_add(u32::from(lag > self.lag_allowed));
-        Pressure::of(lag, self.lag_allowed)
+        let allowed = self.lag_allowed * stretch;
+        self.late_ticks = self.late_ticks.saturating_add(u32::from(lag > allowed));
+        Pressure::of(lag, allowed)
     }
 }

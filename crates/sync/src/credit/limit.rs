@@ -4,18 +4,18 @@
 //! cannot say for how long. That depends on the machines, and on what else they are doing. So each server measures how
 //! late live work is, as its [`Pressure`], and tells its neighbours. At every tick the credit moves by the worst.
 //!
-//! Waiting for a disk or an acknowledgement is no pressure. So slow ones raise the credit until it covers them.
+//! Waiting for a disk or an acknowledgement is no pressure, and must not lower the rate. By Little's law, what is under way is
+//! the rate times how long it stays. So every limit here is for a usual commit, and grows with the time that commits take.
 
 use std::time::Duration;
 
 use seamline_cluster::{Pressure, Tuning};
 use seamline_core::{Moment, fail_point};
 
+use super::line::TURN_TIME;
+
 /// The lowest credit, however late live work is for other reasons: one turn of one backlog. So nobody can stop those.
 const PRICE_MIN: Duration = Duration::from_micros(500);
-/// Where it starts, and sinks back to while unused. Gates may be far slower than servers, and by the time that they
-/// are seen to lag, three hosts have sent them several ticks' worth.
-const PRICE_AT_REST: Duration = Duration::from_millis(1);
 /// The highest. After a stall, all that is under way may be merged at once.
 const PRICE_MAX: Duration = Duration::from_millis(48);
 /// How far one tick raises it with no pressure, and lowers it with twice too much. A neighbour's answer takes three.
@@ -23,7 +23,7 @@ const RISE_PERCENT: u32 = 35;
 const FALL_PERCENT: u32 = 40;
 /// About twice as long as a busy server takes from an upload to its receipt.
 const LIVE_STAY: Duration = Duration::from_millis(50);
-/// What an idle server has room for: about 300 sales.
+/// What an idle server has room for: about 300 sales, or 2,000 claims that need no decision.
 pub(super) const LIVE_PRICE_MIN: Duration = Duration::from_millis(12);
 
 pub(super) struct Limit {
@@ -33,9 +33,11 @@ pub(super) struct Limit {
     pub has_held_back: bool,
 }
 
+/// It starts at one line's turn, and sinks back to that while unused. Gates may be far slower than servers, and by the time
+/// that they are seen to lag, three hosts have sent them several ticks' worth.
 impl Default for Limit {
     fn default() -> Self {
-        Self { price: PRICE_AT_REST, has_repaid: false, has_held_back: false }
+        Self { price: TURN_TIME, has_repaid: false, has_held_back: false }
     }
 }
 
@@ -50,7 +52,7 @@ impl Limit {
             (true, true) => PRICE_MAX,
             // Nothing has moved, so nothing has been learned.
             (true, false) => self.price,
-            (false, _) => PRICE_AT_REST.max(self.price * (100 - FALL_PERCENT) / 100),
+            (false, _) => TURN_TIME.max(self.price * (100 - FALL_PERCENT) / 100),
         };
         let percent = match pressure.percent() {
             low @ ..100 => 100 + RISE_PERCENT * (100 - low) / 100,
@@ -60,19 +62,22 @@ impl Limit {
     }
 }
 
-/// How many live writes may be under way: as many as the server has lately merged in [`LIVE_STAY`].
+/// How many live writes may be under way: as many as the server has lately merged in [`LIVE_STAY`]. Whatever commits take
+/// beyond the usual adds three times as much, since a write can wait for two syncs, and the limit must be able to rise.
 ///
 /// By Little's law, that is how long they then take in an overload, on any machine. A fixed number would either cap a
 /// fast server's rate, at so many for each round trip to a neighbour's disk, or make a slow one's turns long.
 pub(super) struct LiveLimit {
     price: Duration,
+    /// The price that is merged in a second. Slow commits come in bursts, so it is averaged over a stay.
+    rate: f64,
     merged: Duration,
     since: Moment,
 }
 
 impl Default for LiveLimit {
     fn default() -> Self {
-        Self { price: LIVE_PRICE_MIN, merged: Duration::ZERO, since: Moment::default() }
+        Self { price: LIVE_PRICE_MIN, rate: 0.0, merged: Duration::ZERO, since: Moment::default() }
     }
 }
 
@@ -85,10 +90,13 @@ impl LiveLimit {
         self.merged += price;
     }
 
-    pub fn tick(&mut self, now: Moment) {
+    pub fn tick(&mut self, commit_delay: Duration, now: Moment) {
+        let stay = LIVE_STAY + 3 * commit_delay;
         let elapsed = (now - self.since).max(LIVE_STAY);
-        let price = self.merged.mul_f64(LIVE_STAY.div_duration_f64(elapsed)).max(LIVE_PRICE_MIN);
-        *self = Self { price, merged: Duration::ZERO, since: now };
+        let weight = elapsed.div_duration_f64(stay).min(1.0);
+        let rate = self.rate * (1.0 - weight) + self.merged.div_duration_f64(elapsed) * weight;
+        let price = stay.mul_f64(rate).max(LIVE_PRICE_MIN);
+        *self = Self { price, rate, merged: Duration::ZERO, since: now };
     }
 }
 
@@ -112,10 +120,10 @@ impl TurnWaits {
         }
     }
 
-    /// The pressure since the last call.
-    pub fn take(&mut self, now: Moment) -> Pressure {
+    /// The pressure since the last call. Live work may wait as much longer as its commit does.
+    pub fn take(&mut self, stretch: u32, now: Moment) -> Pressure {
         let elapsed = now - std::mem::replace(&mut self.since, now);
         let wait_us = std::mem::take(&mut self.squares_us) / (2 * elapsed.as_micros()).max(1);
-        Pressure::of(Duration::from_micros(wait_us as u64), self.allowed)
+        Pressure::of(Duration::from_micros(wait_us as u64), self.allowed * stretch)
     }
 }

@@ -14,7 +14,7 @@ use super::Cost;
 /// The most that is live: a few sales, or a basket's claims.
 const LIVE_TIME_MAX: Duration = Duration::from_micros(500);
 /// A line's turn ends once it has cost this much.
-const TURN_TIME: Duration = Duration::from_millis(1);
+pub(super) const TURN_TIME: Duration = Duration::from_millis(1);
 /// What checking a group reads is known only afterwards, so a turn also ends after so many.
 pub(super) const TURN_GROUPS_MAX: usize = UPLOAD_GROUPS_UNASKED;
 /// How much one line holds. It is several times an upload window.
@@ -110,6 +110,10 @@ impl Line {
 
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
+    }
+
+    pub fn starts_with_claims(&self) -> bool {
+        self.messages.front().is_some_and(|it| matches!(it.message, ToServer::Claims(_)))
     }
 
     pub fn size(&self, traffic: Traffic) -> Size {

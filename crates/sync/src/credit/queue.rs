@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use seamline_cluster::SessionId;
 use seamline_core::{DeviceId, fail_point};
 
-use super::line::{Line, LineId, Size};
+use super::line::{Line, LineId, Size, Traffic};
 
 /// One turn in so many is for the line that has gone the longest without one.
 const ROUND_TURNS: u64 = 8;
@@ -25,6 +25,8 @@ pub(super) struct Queue {
     by_ticket: BTreeMap<Ticket, LineId>,
     /// The lines that have messages, and are passed over for now.
     benched: BTreeSet<LineId>,
+    /// How many of the lines that wait for a turn have uploads.
+    upload_lines: usize,
     last_ticket: Ticket,
     turns: u64,
 }
@@ -83,6 +85,10 @@ impl Queue {
         self.places.len()
     }
 
+    pub fn has_uploads(&self) -> bool {
+        self.upload_lines > 0
+    }
+
     /// The sessions that have messages waiting.
     pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
         self.places.keys().chain(&self.benched).map(|id| id.session)
@@ -96,12 +102,14 @@ impl Queue {
         self.last_ticket += 1;
         let place = (line.size(id.traffic), ticket.unwrap_or(self.last_ticket));
         self.places.insert(id, place);
+        self.upload_lines += usize::from(id.traffic == Traffic::Uploads);
         self.by_size.insert(place, id);
         self.by_ticket.insert(place.1, id);
     }
 
     fn leave(&mut self, id: LineId) -> Option<Ticket> {
         let place = self.places.remove(&id)?;
+        self.upload_lines -= usize::from(id.traffic == Traffic::Uploads);
         self.by_size.remove(&place);
         self.by_ticket.remove(&place.1);
         Some(place.1)

@@ -190,6 +190,30 @@ fn a_customers_claim_takes_along_the_top_up_that_would_have_saved_it() {
     }
 }
 
+#[test]
+fn claims_earn_waiting_uploads_a_share_and_then_wait_until_some_of_it_is_merged() {
+    let mut credit = with_backlogs();
+    credit.is_overloaded = true;
+    let mut under_way = take_all(&mut credit, START);
+    let claim = |id| {
+        ToServer::Claims(vec![Claim::new(ClaimId(id), "north".parse().unwrap(), "beer", Want::Count(1))])
+    };
+    let mut customer = 1000;
+    while is_live(&mut credit, customer, claim(customer)) {
+        credit.note_claims(1);
+        under_way.extend(take_all(&mut credit, START));
+        customer += 1;
+    }
+    let price: Duration = under_way.iter().map(|admitted| admitted.work.bulk).sum();
+    assert!(customer < 1100 && (LIVE_PRICE_MIN..2 * LIVE_PRICE_MIN).contains(&price));
+    assert!(is_live(&mut credit, 999, ToServer::Unwatch(ShapeId(1))), "only claims wait");
+
+    under_way.into_iter().for_each(|admitted| credit.repay(admitted.work));
+    let next_turn = credit.end_turn(START).unwrap();
+    take_all(&mut credit, START);
+    assert!(take_all(&mut credit, next_turn).iter().any(|admitted| admitted.session.0 == customer));
+}
+
 /// The claims of some pending sales, of three lines each.
 fn pending(baskets: std::ops::Range<u64>) -> ToServer {
     let claim = |id| Claim::new(ClaimId(id), "north".parse().unwrap(), "beer", Want::Count(1));

@@ -51,6 +51,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("timeouts-never-stretch", slowness::the_one_server_with_a_good_disk_stays_in_service, &[Progress]),
     // Servers that are all slow tell their devices so.
     Guard::scene("devices-leave-for-no-quicker-host", goodput::devices_stay_with_a_server_that_is_as_slow_as_the_rest, &[Progress]),
+    // Credit is a rate, so more may be under way while commits are slow.
+    Guard::scene("credit-ignores-commit-time", goodput::slow_disks_give_receipts_as_fast_as_sales_are_made, &[Progress]),
+    // Uploads have a share of the store's time that claims cannot take.
+    Guard::scene("claims-crowd-out-uploads", goodput::starved_servers_keep_their_best_rate_when_offered_ten_times_as_much, &[Progress]),
     // They also stretch when all of a region's links are slow.
     Guard::scene("slow-links-stretch-nothing", voters::seams_keep_their_leaders_when_all_neighbours_are_equally_slow, &[Quiet]),
     // A server that hears from nobody takes no new devices, however patient it is.
@@ -447,8 +451,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("laggard-pins-the-floor", pruning::one_server_that_lags_does_not_keep_the_others_from_pruning, &[Progress]),
     // Gossip leaves out a lane that stands at the floor, even to the server that still waits to hear of it.
     Guard::scene("floor-hides-acknowledgement", pruning::a_server_that_was_deaf_while_the_floor_passed_its_batches_serves_again, &[Progress]),
-    // A log deletes one file in a tick, and rests if that held it up.
-    Guard::scene("prunes-pile-up", pruning::sales_go_on_while_slow_disks_prune_a_long_log, &[Progress]),
+    // A log does not wait while its files are deleted.
+    Guard::scene("log-waits-for-deletions", pruning::sales_go_on_while_slow_disks_prune_a_long_log, &[Progress]),
     // A long log raises no alarm while it is getting shorter.
     Guard::scene("pruning-alarm-ignores-headway", pruning::a_log_that_is_being_pruned_raises_no_alarm, &[Alarm]),
     // A copy counts its source's silence in its own store's ticks.

@@ -149,3 +149,36 @@ fn devices_soon_leave_a_server_that_alone_is_slow_or_paused() -> Verdict {
     }
     Ok(())
 }
+
+#[cfg_attr(test, test)]
+pub(crate) fn slow_disks_give_receipts_as_fast_as_sales_are_made() -> Verdict {
+    // Each till has too many groups under way for its uploads to count as live.
+    for (tills, sync_ms, sales_per_s) in [(50, 300, 3700), (100, 1000, 1500)] {
+        let mut market = Market::open(tills)?;
+        market.trade(1, sales_per_s, 0)?;
+        market.harm_servers(slow_disk(ms(sync_ms)));
+        market.trade(5, sales_per_s, 0)?;
+        let takings = market.trade(12, sales_per_s, 0)?;
+        Rule::Progress.require(100 * takings.receipts_per_s >= 95 * sales_per_s, || {
+            format!("{tills} tills sold {sales_per_s} a second, and syncs of {sync_ms} ms gave {takings:?}")
+        })?;
+    }
+    Ok(())
+}
+
+/// Each server has a fiftieth of a core, and one sale in five must claim.
+#[cfg_attr(test, test)]
+pub(crate) fn starved_servers_keep_their_best_rate_when_offered_ten_times_as_much() -> Verdict {
+    let receipts_per_s = |offered: u64| -> Verdict<u64> {
+        let mut market = Market::open(200)?;
+        market.harm_servers(|machine| machine.slowness = 50);
+        market.trade(8, offered * 4 / 5, offered / 5)?;
+        let t = market.trade(12, offered * 4 / 5, offered / 5)?;
+        eprintln!("{offered} {t:?} {}", market.world.oracle.sales.made.len());
+        Ok(t.receipts_per_s)
+    };
+    let best = receipts_per_s(300)?.max(receipts_per_s(500)?).max(receipts_per_s(1000)?);
+    let overloaded = receipts_per_s(10 * best)?;
+    Rule::Progress
+        .require(10 * overloaded >= 9 * best, || format!("{best} receipts a second fell to {overloaded}"))
+}
