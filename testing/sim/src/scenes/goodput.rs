@@ -173,9 +173,7 @@ pub(crate) fn starved_servers_keep_their_best_rate_when_offered_ten_times_as_muc
         let mut market = Market::open(200)?;
         market.harm_servers(|machine| machine.slowness = 50);
         market.trade(8, offered * 4 / 5, offered / 5)?;
-        let t = market.trade(12, offered * 4 / 5, offered / 5)?;
-        eprintln!("{offered} {t:?} {}", market.world.oracle.sales.made.len());
-        Ok(t.receipts_per_s)
+        Ok(market.trade(12, offered * 4 / 5, offered / 5)?.receipts_per_s)
     };
     let best = receipts_per_s(300)?.max(receipts_per_s(500)?).max(receipts_per_s(1000)?);
     let overloaded = receipts_per_s(10 * best)?;

@@ -93,6 +93,6 @@ fn work_time(counters: &Counters) -> Duration {
     let checking = 10 * counters.uploaded_groups;
     let merging = 25 * counters.applied_groups;
     let feeding = 20 * counters.cuts_sent + counters.rows_sent / 4;
-    let deciding = 4 * counters.claims + 60 * counters.seam_requests;
+    let deciding = 100 * counters.claims + 4 * counters.seam_requests;
     Duration::from_micros(checking + merging + feeding + deciding)
 }
