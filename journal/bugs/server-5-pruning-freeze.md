@@ -9,3 +9,5 @@
 **Cost.** On such disks it prunes about one file a second, and each still holds up the log once.
 
 **Test.** The scene `sales_go_on_while_slow_disks_prune_a_long_log`, with the fail point `prunes-pile-up`.
+
+**Since then** [another thread deletes the files](../decisions/flat-goodput.md), so the rest and its cost are gone. The fail point is now `log-waits-for-deletions`.
