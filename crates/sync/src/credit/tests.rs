@@ -209,8 +209,8 @@ fn claims_earn_waiting_uploads_a_share_and_then_wait_until_some_of_it_is_merged(
     assert!(is_live(&mut credit, 999, ToServer::Unwatch(ShapeId(1))), "only claims wait");
 
     under_way.into_iter().for_each(|admitted| credit.repay(admitted.work));
-    let next_turn = credit.end_turn(START).unwrap();
     take_all(&mut credit, START);
+    let next_turn = credit.end_turn(START).unwrap();
     assert!(take_all(&mut credit, next_turn).iter().any(|admitted| admitted.session.0 == customer));
 }
 

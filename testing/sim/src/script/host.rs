@@ -50,8 +50,10 @@ impl Host {
     pub fn crash(&mut self) {
         self.server = None;
         self.wake_at = None;
-        self.volumes.lanes.borrow_mut().lose_unsynced();
-        self.volumes.seams.borrow_mut().lose_unsynced();
+        for folder in [&self.volumes.lanes, &self.volumes.seams] {
+            folder.borrow_mut().end_process();
+            folder.borrow_mut().lose_unsynced();
+        }
         self.volumes.state.borrow_mut().lose_unsynced();
     }
 
@@ -127,6 +129,9 @@ impl Host {
     pub fn poll(&mut self, network: &mut Network, transcript: &mut Transcript) -> Result {
         let Some(server) = &mut self.server else { return Ok(()) };
         let (actions, wake_at) = server.poll(network.now)?;
+        for folder in [&self.volumes.lanes, &self.volumes.seams] {
+            folder.borrow_mut().go_on_deleting(network.now.0, std::time::Duration::ZERO);
+        }
         self.wake_at = Some(wake_at);
         let me = Node::Server(self.id);
         for action in actions {
