@@ -28,6 +28,7 @@ mod loan_counts;
 mod lost_grants;
 mod lost_seats;
 mod recalls;
+mod recount;
 mod refunds;
 mod releases;
 mod returns;

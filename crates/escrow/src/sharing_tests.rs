@@ -248,3 +248,60 @@ fn an_item_that_is_only_claimed_by_customers_is_never_shared() {
     draft.finish();
     assert_eq!(site.book.share_at(), None);
 }
+
+/// Rows that count how many of them are read.
+struct Metered<'a>(&'a BTreeMap<String, Row>, std::cell::Cell<usize>);
+
+impl Rows for Metered<'_> {
+    fn row(&self, key: &str) -> Row {
+        self.1.update(|rows| rows + 1);
+        self.0.row(key)
+    }
+
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
+        self.scan_after(prefix, None, usize::MAX)
+    }
+
+    fn scan_after(&self, prefix: &str, after: Option<&str>, rows_max: usize) -> Vec<(String, Row)> {
+        let found = self.0.scan_after(prefix, after, rows_max);
+        self.1.update(|rows| rows + found.len());
+        found
+    }
+}
+
+/// A new leader, whose predecessor has lent ten units to each of 2,000 tills.
+fn site_after_a_failover() -> Site {
+    let mut site = Site::with(100_000);
+    (1..=2000).for_each(|till| site.ask(till, 100, 10));
+    site.run(2);
+    assert_eq!(site.stock(2000), 10);
+    site.book = Book::new(scope(), site.book.sequence()).sharing_every(INTERVAL);
+    site
+}
+
+#[test]
+fn a_new_leader_serves_a_customer_and_a_top_up_before_it_has_counted_the_loans() {
+    let mut site = site_after_a_failover();
+    let (claim, now) = (Claim::new(site.next_id(), scope(), ITEM, Want::Count(1)), site.now);
+    let demand = Demand { units_per_hour: 100, want: 10 };
+    let top_up = TopUp { id: site.next_id(), scope: scope(), item: ITEM.into(), demand, stock: 0 };
+    let rows = Metered(&site.rows, 0.into());
+    let mut draft = site.book.draft(&rows);
+    draft.note_customer(now, claimant(1), &claim);
+    assert_eq!(draft.claim(claimant(1), &claim), Outcome::Granted);
+    draft.top_up(now, claimant(2001), &top_up).unwrap();
+    assert_eq!(draft.share(now).answers, [((claimant(2001).holder, top_up.id), Ok(()))]);
+    assert!(rows.1.get() < 1000, "one turn has read {} rows", rows.1.get());
+}
+
+#[test]
+fn a_new_leader_ends_by_counting_just_what_is_left_although_tills_sell_and_hand_back_meanwhile() {
+    let mut site = site_after_a_failover();
+    site.ask(2001, 100, 10);
+    for till in 1..=20 {
+        site.keep_only(till, 3, till % 2 == 0);
+        site.run(1);
+    }
+    let counted = site.decide(|draft| draft.tally(ITEM).tills.values().map(|till| till.stock()).sum::<u64>());
+    assert_eq!(counted, 2001 * 10 - 20 * 7);
+}
