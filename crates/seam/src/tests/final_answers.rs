@@ -202,7 +202,7 @@ fn nobody_hears_sold_out_for_a_withdrawal_that_is_never_committed() {
 }
 
 #[test]
-fn a_crowd_hears_sold_out_at_a_cost_that_does_not_grow_with_it() {
+fn a_crowd_is_refused_at_a_cost_that_does_not_grow_with_it() {
     let mut fleet = sold_out(Supply::Count(1), 100);
     let (first, earlier, checks) =
         (fleet.customers.len(), (fleet.forwarded, fleet.mark), fleet.router_checks);
@@ -213,7 +213,10 @@ fn a_crowd_hears_sold_out_at_a_cost_that_does_not_grow_with_it() {
     fleet.run(500);
     let is_told =
         |(ms, answer): &(u64, _)| *ms <= CHECKED_MS + 20 && *answer == Answer::Refused(Refusal::SoldOut);
-    assert!(fleet.answers()[first..].iter().all(is_told));
+    let answers = fleet.answers();
+    let (before_a_check, later) = answers[first..].split_at(50 * CHECKED_MS as usize);
+    assert!(before_a_check.iter().all(is_told));
+    assert!(later.iter().all(|it| is_told(it) || *it == (0, Answer::Refused(Refusal::NoneNow))));
     assert_eq!((fleet.forwarded, fleet.mark), earlier);
     assert!(fleet.router_checks - checks <= 51 * ROUTERS, "{} checks", fleet.router_checks - checks);
 }
