@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use seamline_core::{Bytes, Moment, Row, Scope};
 use seamline_device_store::Store;
 use tokio::time::timeout;
@@ -16,6 +17,8 @@ use crate::{
 const WAIT_DEFAULT: Duration = Duration::from_secs(4);
 /// Nobody is at the till yet, so stocking up may wait behind a whole site that is doing the same.
 const PREPARE_TIME: Duration = Duration::from_secs(30);
+/// Bounds the time for which settling keeps its caller's thread.
+const SETTLED_TOGETHER_MAX: usize = 128;
 
 /// All that one limited transaction needs. It gets all of it or none, also from several seams.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -121,13 +124,43 @@ impl Device {
         &self,
         transaction: impl FnOnce(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
     ) -> Result<Commit<T>, E> {
+        self.saved(self.settle_unsaved(transaction).await?).await
+    }
+
+    /// Like [`Self::settle`], but goes on to the others that have their answers, and returns what came of each. They share
+    /// one wait for the disk, so a backlog of thousands takes seconds. Only the last can be an error of the closure's.
+    pub async fn settle_ready<T, E: From<Error>>(
+        &self,
+        mut transaction: impl FnMut(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
+    ) -> Vec<Result<Commit<T>, E>> {
+        let mut unsaved = match self.settle_unsaved(&mut transaction).await {
+            Ok(first) => vec![first],
+            Err(stopped) => return vec![Err(stopped.into())],
+        };
+        while unsaved.len() < SETTLED_TOGETHER_MAX
+            && unsaved.last().is_some_and(Result::is_ok)
+            && let Some(Ok(next)) = self.settle_unsaved(&mut transaction).now_or_never()
+        {
+            unsaved.push(next);
+        }
+        let mut saved = Vec::new();
+        for committed in unsaved {
+            saved.push(self.saved(committed).await);
+        }
+        saved
+    }
+
+    async fn settle_unsaved<T, E: From<Error>>(
+        &self,
+        transaction: impl FnOnce(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
+    ) -> Result<Result<Committed<T>, E>, Error> {
         let mut transaction = Some(transaction);
         let settle = |replica: &mut Replica<Store>, now| {
             transaction.take_if(|_| replica.can_settle()).map(|transaction| replica.settle(now, transaction))
         };
         let committed = self.shared().until(Signal::Settlement, settle).await?;
         self.shared().poke.notify_one();
-        self.saved(committed).await
+        Ok(committed)
     }
 
     /// Declines the transaction that is pending under a key, for a device that is lost and will never settle it.

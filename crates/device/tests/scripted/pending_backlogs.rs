@@ -112,3 +112,35 @@ fn of_two_sales_that_each_get_what_the_other_lacks_one_is_confirmed() {
     }
     assert_eq!(settled, [true, false]);
 }
+
+#[test]
+fn a_sale_that_is_put_off_keeps_only_its_own_place_from_the_others() {
+    let mut bench = Bench::online();
+    bench.go_offline();
+    (0..300).for_each(|sale| defer(&mut bench, &format!("sale-{sale}"), &["cap"]));
+    bench.connect();
+    let claims = bench.claims();
+    let (granted, put_off) = claims.split_at(10);
+    put_off.iter().for_each(|claim| refuse(&mut bench, claim, Refusal::Unavailable));
+    assert_eq!(bench.claims(), []);
+    for (claim, unit) in granted.iter().zip(0..) {
+        bench.grant(claim, unit..unit + 1);
+    }
+    assert_eq!(settle_all(&mut bench).len(), 10);
+    assert_eq!(bench.claims().len(), 10);
+}
+
+#[test]
+fn the_item_that_one_sale_was_declined_for_is_claimed_first_and_alone_by_the_next() {
+    let mut bench = Bench::online();
+    bench.go_offline();
+    (0..300).for_each(|sale| defer(&mut bench, &format!("sale-{sale}"), &["cap", "mug"]));
+    bench.connect();
+    let claims = bench.claims();
+    refuse(&mut bench, &claims[1], Refusal::SoldOut);
+    settle_all(&mut bench);
+    let next = bench.claim();
+    assert_eq!(next.item, "mug");
+    bench.grant(&next, 0..1);
+    assert_eq!(bench.claim().item, "cap");
+}

@@ -574,9 +574,7 @@ fn a_till_that_holds_more_seats_than_a_claim_can_name_says_so_and_not_that_there
     assert_eq!(answer, Some(Err(Refusal::HoldsTooMany)));
 }
 
-/// What is left of the known bug party-1.
 #[test]
-#[should_panic(expected = "more than a server lets wait")]
 fn many_refused_parties_do_not_flood_a_server() {
     let mut bench = till_with_3000_seats_apart();
     for _ in 0..200 {
@@ -585,5 +583,11 @@ fn many_refused_parties_do_not_flood_a_server() {
     for claim in bench.claims() {
         refuse(&mut bench, &claim, Refusal::NoneNow);
     }
-    assert!(codec::encoded_len(&bench.claims()) < 8 << 20, "more than a server lets wait");
+    let mut asked_again = 0;
+    while let claims @ [_, ..] = &bench.claims()[..] {
+        assert!(codec::encoded_len(claims) < 8 << 20, "more than a server lets wait");
+        asked_again += claims.len();
+        claims.iter().for_each(|claim| refuse(&mut bench, claim, Refusal::NoneNow));
+    }
+    assert_eq!(asked_again, 200);
 }
