@@ -1,4 +1,4 @@
-# party-1: every party's claim named all that its till held (partly fixed)
+# party-1: every party's claim named all that its till held
 
 The third fix of [trade-2](trade-2-held-neighbours.md) caused this.
 
@@ -15,3 +15,5 @@ With 1,000 held, all were in 1.4 s. Sending only a few large claims at a time sh
 **Cost.** At a till that holds over 1,000 seats of an item, a party that needs the others, or does not fit at all, takes one more round trip, and still sends the large claim.
 
 **Test.** In the device's scripted tests, `a_party_names_thousands_of_held_seats_only_once_it_has_been_refused_with_fewer`. `many_refused_parties_do_not_flood_a_server` is expected to fail.
+
+**The ending.** A till has two such claims open at most, and makes each only when its turn comes. That test now passes.
