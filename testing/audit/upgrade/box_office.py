@@ -66,6 +66,20 @@ class BoxOffice:
                 scan = gate.call("scan", code=sale["codes"][0]["code"], day=DAY)
                 self.verdict.expect("codes_cross_releases", scan and scan["verdict"] == expected, name, release, expected, scan)
 
+    def check_transfers(self):
+        """Only this build can transfer. Each gate admits the last holder alone, whichever release sold the ticket."""
+        desk = self.tills["new-till0"]
+        for name, (release, gate) in itertools.product([f"{release}-till0" for release in self.gates], self.gates.items()):
+            sale = self.sell(name, codes=True)
+            assert self.tills[name].call("sync", timeout_ms=120_000) is not None
+            assert desk.call("sync", timeout_ms=120_000, every_host=True) is not None
+            second, third = (desk.call("transfer", sale=sale["sale"], to={"name": holder}, codes=True) for holder in ("Bo", "Cy"))
+            assert second and third and desk.call("sync", timeout_ms=120_000) is not None
+            assert gate.call("sync", timeout_ms=120_000, every_host=True) is not None
+            for ticket, expected in ((sale, "void"), (second, "void"), (third, "admitted"), (third, "duplicate")):
+                scan = gate.call("scan", code=ticket["codes"][0]["code"], day=DAY)
+                self.verdict.expect("transfers_cross_releases", scan and scan["verdict"] == expected, name, release, expected, scan)
+
     def close(self):
         """Returns when each sale was tapped, and how long it took to reach the later gate."""
         self.is_closing.set()

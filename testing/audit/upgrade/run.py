@@ -157,6 +157,7 @@ class Upgrade:
             self.meet_the_past(victim, old_disk)
         self.trade()
         box_office.check_codes()
+        box_office.check_transfers()
 
 
 def report_times(times, verdict):
