@@ -2,7 +2,7 @@
 //!
 //! `cargo bench --workspace --bench search [-- ORDERS]`
 //!
-//! Tills fill one real server, and a desk that watches the orders searches them. The status is 1 if a search takes 200 ms.
+//! Tills fill three real servers, and a desk that watches the orders searches them. The status is 1 if a search takes 200 ms.
 //! The last lines are for a device that watches nothing, which has no such bound.
 
 #![allow(clippy::unwrap_used, clippy::disallowed_methods, reason = "it keeps time, and fails by panicking")]
@@ -69,7 +69,7 @@ async fn measure(till: &Till, text: &str, days: &[&str], repeats: usize) -> Dura
 #[tokio::main]
 async fn main() -> ExitCode {
     let orders = std::env::args().find_map(|word| word.parse().ok()).unwrap_or(1_000_000);
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::start(3).await;
     let open = async |name: &str| cluster.bare_device(name, cluster.token(name, north()).await).await;
     let (books, desk) = (Books { site: north(), day: None }, open("desk").await);
     desk.watch(north(), &books.orders().prefix).unwrap();

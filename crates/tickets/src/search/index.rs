@@ -3,12 +3,13 @@
 //! A million customers are some 50 MB, which `memmem` scans in milliseconds. So there is nothing to keep up but that text, any
 //! part of a word can be found, and no name is ever in a key or on a disk.
 
+use std::collections::BTreeMap;
+
 use memchr::memmem::Finder;
-use memchr::{memchr, memrchr};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
-use crate::Customer;
+use crate::{Customer, Name};
 
 /// What a search looks for. A customer matches if each word is somewhere in its fields.
 pub(super) struct Words(Vec<Finder<'static>>);
@@ -17,8 +18,15 @@ pub(super) struct Words(Vec<Finder<'static>>);
 pub(super) struct Index {
     /// A line for each customer.
     text: String,
-    /// Where each line ends, with its sale's name.
-    sales: Vec<(usize, Box<str>)>,
+    lines: Vec<Line>,
+    /// A number for each day of sale, so that other days are skipped without reading their sales' names.
+    days: BTreeMap<Box<str>, usize>,
+}
+
+struct Line {
+    end: usize,
+    day: usize,
+    sale: Box<str>,
 }
 
 impl Words {
@@ -44,23 +52,30 @@ impl Words {
 impl Index {
     pub fn add(&mut self, sale: String, customer: &Customer) {
         customer.values().for_each(|field| fold(field, &mut self.text));
-        self.sales.push((self.text.len(), sale.into()));
+        let new_day = self.days.len();
+        let day = *self.days.entry(sale.split('/').nth(1).unwrap_or_default().into()).or_insert(new_day);
+        self.lines.push(Line { end: self.text.len(), day, sale: sale.into() });
         self.text.push('\n');
     }
 
-    /// The sales whose customers match, in the order in which they were added.
-    pub fn find<'a>(&'a self, words: &'a Words) -> impl Iterator<Item = &'a str> {
-        let (text, mut from, mut sought) = (self.text.as_bytes(), 0, &words.0[0]);
+    /// The sales of some days, or with none of all, whose customers match. They come in the order in which they were added.
+    pub fn find<'a>(&'a self, words: &'a Words, days: &[Name]) -> impl Iterator<Item = &'a str> + use<'a> {
+        let mut is_wanted = vec![days.is_empty(); self.days.len()];
+        days.iter().filter_map(|day| self.days.get(day.as_str())).for_each(|&day| is_wanted[day] = true);
+        let (text, mut next, mut sought) = (self.text.as_bytes(), 0, &words.0[0]);
+        let start_of = |at: usize| at.checked_sub(1).map_or(0, |before| self.lines[before].end);
         std::iter::from_fn(move || {
             loop {
-                let hit = from + sought.find(&text[from..])?;
-                let start = memrchr(b'\n', &text[..hit]).map_or(0, |at| at + 1);
-                let end = hit + memchr(b'\n', &text[hit..])?;
-                from = end;
+                next += self.lines[next..].iter().position(|line| is_wanted[line.day])?;
+                let hit = start_of(next) + sought.find(&text[start_of(next)..])?;
+                let at = next + self.lines[next..].iter().position(|line| line.end > hit)?;
+                let line = &self.lines[at];
+                next = at + 1;
                 // A word that is missing here is likely to be the rarer one, so the scan goes on for that.
-                match words.first_missing(&text[start..end]) {
+                match words.first_missing(&text[start_of(at)..line.end]) {
                     Some(missing) => sought = missing,
-                    None => return Some(&*self.sales[self.sales.partition_point(|(at, _)| *at < end)].1),
+                    None if is_wanted[line.day] => return Some(&*line.sale),
+                    None => {}
                 }
             }
         })
@@ -84,7 +99,7 @@ mod tests {
             [("1", "Zoë\nMüller", "ZM@Example.com"), ("2", "Ada Mullen", "ada@example.org")]
         {
             index.add(
-                sale.into(),
+                format!("/{sale}"),
                 &Customer::from([("name".into(), name.into()), ("email".into(), email.into())]),
             );
         }
@@ -97,7 +112,13 @@ mod tests {
             ("name", ""),
             (".*", ""),
         ] {
-            assert_eq!(String::from_iter(index.find(&Words::new(text).unwrap())), sales, "{text}");
+            let words = Words::new(text).unwrap();
+            for days in ["", "1", "2", "23", "3"] {
+                let names = Vec::from_iter(days.chars().map(|day| day.to_string().parse().unwrap()));
+                let found = String::from_iter(index.find(&words, &names)).replace('/', "");
+                let expected = sales.chars().filter(|&day| days.is_empty() || days.contains(day));
+                assert_eq!(found, String::from_iter(expected), "{text} on {days}");
+            }
         }
         assert!(Words::new(" \n\u{301}").is_none());
     }

@@ -112,14 +112,12 @@ impl Gathering<'_> {
 
     async fn search_index(&mut self, shape: Shape) -> Result<(), Error> {
         let mut indexes = self.till.indexes.0.lock().await;
-        let mut sales = current_index(&self.till.device, &mut indexes, shape).await?.find(self.words);
+        let mut sales =
+            current_index(&self.till.device, &mut indexes, shape).await?.find(self.words, self.days);
         while !self.has_enough()
             && let Some(sale) = sales.next()
         {
-            let is_its_day = |day: &Name| sale.split('/').nth(1) == Some(day.as_str());
-            if self.days.is_empty() || self.days.iter().any(is_its_day) {
-                self.consider(sale.parse().expect("the index has the names of sales")).await?;
-            }
+            self.consider(sale.parse().expect("the index has the names of sales")).await?;
         }
         Ok(())
     }
