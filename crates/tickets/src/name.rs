@@ -33,8 +33,8 @@ pub struct Name(String);
 /// Enough to find a sale's order from any site.
 ///
 /// Without its stamp it is the name that the seller's app asked for. That finds the sale too, if only one has it.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(try_from = "String")]
 pub struct SaleName {
     /// The seller's home.
     pub site: Scope,
@@ -142,6 +142,10 @@ impl fmt::Display for Name {
 }
 
 impl SaleName {
+    fn joined(&self) -> String {
+        [self.site.as_str(), self.day.as_str(), self.stall.as_str(), self.id.as_str()].join("/")
+    }
+
     /// The name that the seller's app asked for.
     pub fn unstamped(&self) -> Self {
         Self { id: self.id.unstamped(), ..self.clone() }
@@ -177,9 +181,16 @@ impl From<SaleName> for String {
     }
 }
 
+/// A gate's events name a sale for every row, so this makes one string and no copy.
+impl Serialize for SaleName {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&self.joined())
+    }
+}
+
 impl fmt::Display for SaleName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{}/{}/{}", self.site, self.day, self.stall, self.id)
+        f.write_str(&self.joined())
     }
 }
 

@@ -7,9 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::sync::Arc;
 
-use seamline_core::protocol::{ShapeId, Stage};
-use seamline_core::{Row, Scope, Shape};
+use seamline_core::protocol::{KeyedRow, ShapeId, Stage};
+use seamline_core::{Row, Scope, Shape, codec};
 
 use super::{Entry, Place, Shapes, View};
 use crate::Error;
@@ -17,6 +18,8 @@ use crate::Error;
 /// With more stale keys than this, a query forgets them and delivers all its rows again.
 const STALE_KEYS_MAX: usize = 50_000;
 const STEP_ROWS: usize = 512;
+/// A query keeps a step's worth of rows up to this size as a cut brought them, and need not read those back.
+const KEPT_ROW_BYTES_MAX: usize = 1024;
 
 /// Names a live query.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,9 +87,18 @@ impl Queries {
         mem::take(&mut self.news)
     }
 
-    pub fn row_changed(&mut self, scope: Scope, key: &str) {
+    pub fn row_changed(&mut self, scope: Scope, key: &str, mut row: Option<KeyedRow>) {
         for (id, query) in self.queries.iter_mut().filter(|(_, query)| query.covers(scope, key)) {
-            query.stale.insert((scope, key.to_owned()));
+            let fits = |keyed: &mut KeyedRow| {
+                !query.reset
+                    && query.gathered.len() < STEP_ROWS
+                    && codec::encoded_len(&keyed.1) <= KEPT_ROW_BYTES_MAX
+            };
+            if let Some((key, row)) = row.take_if(fits).map(Arc::unwrap_or_clone) {
+                query.gathered.insert((scope, key), row);
+            } else {
+                query.stale.insert((scope, key.to_owned()));
+            }
             if query.stale.len() > STALE_KEYS_MAX {
                 query.start_over();
             }

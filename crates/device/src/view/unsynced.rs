@@ -1,9 +1,10 @@
 //! How the latest view differs from the one that is shown.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use seamline_core::protocol::KeyedRow;
 use seamline_core::{Dot, Scope, Shape};
 
 use super::{Overlay, Shapes};
@@ -15,8 +16,8 @@ pub(super) struct Unsynced {
     pub shapes_before: Option<Shapes>,
     /// Those of the overlay's rows that have changed, as they were before.
     pub overlay_before: Overlay,
-    /// The keys of the rows that read differently now.
-    pub news: BTreeMap<Scope, BTreeSet<String>>,
+    /// The keys of the rows that read differently now. One that reads just as a cut brought it has that row.
+    pub news: BTreeMap<Scope, BTreeMap<String, Option<KeyedRow>>>,
     /// The shapes of which any row may read differently.
     pub reloaded: Vec<Shape>,
     /// The device's own groups.
@@ -28,13 +29,13 @@ pub(super) struct Unsynced {
 }
 
 impl Unsynced {
-    pub fn add_news(&mut self, scope: Scope, key: String) {
-        self.news.entry(scope).or_default().insert(key);
+    pub fn add_news(&mut self, scope: Scope, key: String, row: Option<KeyedRow>) {
+        self.news.entry(scope).or_default().insert(key, row);
     }
 
     /// The first key among the news, from `start` on.
     pub fn first_news(&self, scope: Scope, start: Bound<&str>) -> Option<&str> {
-        self.news.get(&scope)?.range::<str, _>((start, Bound::Unbounded)).next().map(String::as_str)
+        self.news.get(&scope)?.range::<str, _>((start, Bound::Unbounded)).next().map(|(key, _)| key.as_str())
     }
 
     /// Adds the changes that came after these.

@@ -265,7 +265,8 @@ pub(super) fn is_outside_payment(key: &str) -> bool {
 
 /// Whose row this is, and which, in whatever book. None if ticketing did not write it.
 pub(crate) fn parse(scope: Scope, key: &str) -> Option<(SaleName, Slot)> {
-    let parts: Vec<_> = key.split('/').collect();
+    let mut parts = Vec::with_capacity(10);
+    parts.extend(key.split('/'));
     let (site, rest) = match &parts[..] {
         ["order" | "stock" | "ledger", rest @ ..] => (scope, rest),
         ["gate", _day, site, rest @ ..] => (site.parse().ok()?, rest),
