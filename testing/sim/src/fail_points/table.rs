@@ -204,7 +204,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A database that is behind its witness gives up its rights.
     Guard::seeds("witness-ignored", General, &[NoOversell]),
     // A device shows its own group only once that is saved.
-    Guard::scene("shown-before-saved", devices::what_a_device_has_shown_of_its_own_outlasts_a_power_cut, &[Durability]),
+    Guard::scene("shown-before-saved", devices::what_a_device_has_shown_of_its_own_outlasts_a_power_cut, &[Causality]),
     // And a cut only once a power cut cannot take it back.
     Guard::scene("cut-shown-before-saved", devices::what_a_device_has_shown_of_others_outlasts_a_power_cut, &[Causality]),
     // An answer waits for the sync of any cut that it has read.

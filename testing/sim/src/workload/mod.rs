@@ -64,7 +64,7 @@ pub(crate) enum Habit {
     Reads,
     /// It reads the latest view at every turn, and waits for the save point.
     Asks,
-    /// It reads the view that is shown only after a sync, so most cuts lie unsynced for a while.
+    /// It reads the view that is shown only after a sync and beside an unsaved group, so most cuts lie unsynced for a while.
     Glances,
 }
 
@@ -219,7 +219,11 @@ impl App<'_> {
     /// Readers get one state, with the saved groups and all that was ever shown or told. To show a group is to say that it
     /// is saved: it must then outlast a power cut, and its units must not be sold again.
     fn check_shown_view(&mut self) -> Verdict {
-        let writes = if self.run.habit == Habit::Glances { 0 } else { self.memory.writes() };
+        let writes = if self.run.habit == Habit::Glances && self.run.unsaved.is_empty() {
+            0
+        } else {
+            self.memory.writes()
+        };
         let state = Some((writes, self.run.replica.synced_through()));
         if std::mem::replace(&mut self.run.checked_shown, state) == state {
             return Ok(());
