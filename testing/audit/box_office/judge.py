@@ -144,14 +144,14 @@ class Judge:
         for hold in self.of_op["hold"]:
             if hold.request["scope"] == site and received < hold.sent and hold.answered < until:
                 self.expect("a closed item is lent to nobody", hold.ok.get("outcome") != "held", close, hold)
-        # A till that says so before and after a sale, within one closing, knew of it throughout.
-        knows = collections.defaultdict(list)
-        for call in self.of_op["catalog"]:
-            if call.request["scope"] == site and close.sent < call.sent and call.answered < until:
-                knows[call.who] += [call for item in call.ok.get("items", []) if item["item"] == CLOSING and item["closed"]]
+
+    def judge_known_closings(self):
+        """A till may be several changes behind the office, so only its own words just before and after a sale say what it knew."""
         for sell in self.of_op["sell"]:
-            if (calls := knows[sell.who]) and calls[0].answered < sell.sent and sell.answered < calls[-1].sent:
-                self.expect("a till that knows of a closing sells none", sell.ok.get("outcome") != "confirmed", calls[0], sell)
+            own = [call for call in self.of_op["catalog"] if call.who == sell.who and call.has_succeeded]
+            around = [call for call in own if call.answered < sell.sent][-1:] + [call for call in own if call.sent > sell.answered][:1]
+            if [item["closed"] for call in around for item in call.ok["items"] if item["item"] == CLOSING] == [True, True]:
+                self.expect("a till that knows of a closing sells none", sell.ok.get("outcome") != "confirmed", sell, around)
 
     def judge(self):
         self.judge_exclusion()
@@ -162,6 +162,7 @@ class Judge:
             if self.of_sale[sale, "reserve"]:
                 self.judge_codes(sale, verdicts)
         self.judge_stock()
+        self.judge_known_closings()
         changes = self.of_op["set_item"]
         for close in (call for call in changes if call.request["closed"] and call.has_succeeded):
             later = (call.sent for call in changes if call.who == close.who and call.sent > close.sent)
