@@ -17,3 +17,5 @@ A lone customer, and a crowd near the leader, still hear "sold out". Answering "
 That run had winners at 1,364 ms, losers at 430, and a rise of 797 for others, on starved servers. It was not repeated after the change. In the seam's tests, a far crowd's wait goes from 160 ms to none.
 
 **Cost.** A far crowd is not told that the item is sold out while it keeps asking.
+
+At first any one customer renewed a rush for 100 ms, so a single client that polled never heard `sold_out`. It now takes a hundred customers a second.

@@ -347,3 +347,14 @@ fn a_far_crowd_hears_none_now_at_once_and_the_next_customer_after_it_hears_sold_
     assert!(fleet.answers()[earlier..].iter().all(|it| *it == (0, Answer::Refused(Refusal::NoneNow))));
     assert_eq!(fleet.ask_router(Want::Count(1)), (CHECKED_MS, refused(Refusal::SoldOut)));
 }
+
+#[test]
+fn one_client_that_polls_after_a_rush_hears_sold_out() {
+    let mut fleet = sold_out(Supply::Count(1), 100);
+    fleet.rush(1500);
+    let mut answers = (0..10).map(|_| {
+        fleet.run(30);
+        fleet.ask_router(Want::Count(1)).1
+    });
+    assert!(answers.any(|answer| answer == refused(Refusal::SoldOut)));
+}
