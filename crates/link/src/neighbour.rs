@@ -33,6 +33,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::activity::Socket;
 use crate::credentials::generate_key;
+use crate::notary::Keys;
 use crate::signature::PublicKey;
 use crate::tls::provider;
 use crate::token::Warrant;
@@ -45,12 +46,13 @@ const PROTOCOL: &[u8] = b"seamline-nearby/1";
 const SESSION_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 const CALLER_PURPOSE: &str = "$nearby caller";
 const ACCEPTOR_PURPOSE: &str = "$nearby acceptor";
-/// Several times what a passport takes.
+/// Over twice what a passport takes.
 const PROOF_BYTES_MAX: usize = 2 << 10;
 
 /// What a device shows to its neighbours, and checks theirs with. Unlike a [`Notary`]'s badge, it proves a name too.
 pub struct Passport {
     notary: Notary,
+    keys: Keys,
     identity: Identity,
     warrant: Warrant,
     root: PublicKey,
@@ -84,8 +86,10 @@ impl Passport {
             return Err(InvalidCredentials::because("the certificate is not a device's"));
         };
         let secret = codec::encode(&(PROTOCOL, &credentials.root, certificate.identity.home));
+        let notary = Notary::new(enrolled)?;
         Ok(Self {
-            notary: Notary::new(enrolled)?,
+            keys: notary.keys().ok_or_else(|| InvalidCredentials::because("the badge is damaged"))?,
+            notary,
             identity: certificate.identity,
             warrant: certificate.warrant,
             root,
@@ -95,12 +99,14 @@ impl Passport {
 
     /// Signs a statement, as [`Notary::sign`] does.
     pub fn sign(&self, purpose: &str, statement: &[u8]) -> Vec<u8> {
-        self.notary.sign(purpose, &codec::encode(&(&self.identity.name, self.warrant, statement)))
+        let contents = codec::encode(&(&self.identity.name, self.warrant, statement));
+        codec::encode(&(self.keys, self.notary.sign(purpose, &contents)))
     }
 
     /// Returns a statement and its signer, if that is a device of the same site.
     pub fn verify<'a>(&self, purpose: &str, signed: &'a [u8]) -> Option<(Neighbour, &'a [u8])> {
-        let (signatory, contents) = self.notary.verify(purpose, signed).ok()?;
+        let (keys, signed) = codec::decode(signed).ok()?;
+        let (signatory, contents) = self.notary.verify_with(keys, purpose, signed)?;
         let (name, warrant, statement): (String, Warrant, &[u8]) = codec::decode(contents).ok()?;
         let identity = Identity { name, ..signatory.identity() };
         (identity.home == self.identity.home && warrant.is_for(&identity, self.root))

@@ -106,6 +106,14 @@ pub struct Endorsement {
     signature: Recoverable,
 }
 
+/// The three keys that have signed a statement and its badge.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Keys {
+    device: PublicKey,
+    issuer: PublicKey,
+    token: PublicKey,
+}
+
 impl Notary {
     /// The notary of a device that has enrolled.
     pub fn new(Enrolled { credentials, endorsement, .. }: &Enrolled) -> Result<Self, InvalidCredentials> {
@@ -132,28 +140,47 @@ impl Notary {
         let message = (STATEMENT_PREFIX, purpose, statement, &endorsement);
         let mut keys = Recoverable::choices(signature).filter_map(|it| it.signer(&message));
         let key = keys.find(|&key| hint(key) == due).ok_or(Unproven::Altered)?;
-        let Endorsement { badge, mandate, signature: tokens_signature } = endorsement;
-        let issuer = badge.commission.issuer;
-        let issuers_key = badge.signature.signer(&(BADGE_PREFIX, badge.holder, key));
-        if !issuers_key.is_some_and(|its| badge.commission.is_for(its, self.root)) {
-            return Err(Unproven::Foreign);
-        }
+        let keys = endorsement.keys(key).ok_or(Unproven::Foreign)?;
+        Ok((self.signatory(endorsement, keys).ok_or(Unproven::Foreign)?, statement))
+    }
+
+    /// The keys that [`Self::verify`] works out from this device's signatures.
+    pub(crate) fn keys(&self) -> Option<Keys> {
+        self.endorsement.keys(self.key.public())
+    }
+
+    /// The same as [`Self::verify`] for a signer that spells its keys out, which is far quicker than working them out.
+    pub(crate) fn verify_with<'a>(
+        &self,
+        keys: Keys,
+        purpose: &str,
+        signed: &'a [u8],
+    ) -> Option<(Signatory, &'a [u8])> {
+        let (statement, endorsement, signature, _): (&[u8], Endorsement, Pair, Hint) =
+            codec::decode(signed).ok()?;
+        let badge = endorsement.badge;
+        let are_signers =
+            keys.device.has_signed(&(STATEMENT_PREFIX, purpose, statement, &endorsement), signature)
+                && badge.signature.is_by(keys.issuer, &(BADGE_PREFIX, badge.holder, keys.device))
+                && endorsement.signature.is_by(keys.token, &(ENDORSEMENT_PREFIX, badge, keys.device));
+        Some((are_signers.then(|| self.signatory(endorsement, keys))??, statement))
+    }
+
+    /// Whose badge this is, if the root vouches for the keys that have signed it.
+    fn signatory(&self, Endorsement { badge, mandate, .. }: Endorsement, keys: Keys) -> Option<Signatory> {
         let (device, home, role, (edition, _)) = badge.holder;
-        let tokens_key = tokens_signature.signer(&(ENDORSEMENT_PREFIX, badge, key));
-        if !tokens_key.is_some_and(|its| mandate.is_for((device, home, role), its, self.root)) {
-            return Err(Unproven::Foreign);
-        }
-        let signatory = Signatory {
+        let is_vouched_for = badge.commission.is_for(keys.issuer, self.root)
+            && mandate.is_for((device, home, role), keys.token, self.root);
+        is_vouched_for.then(|| Signatory {
             device,
             home,
             role,
             edition,
-            issuer,
-            key: KeyPrint::new(badge.holder, &key.hash()),
-            binding: Binding::new(device, &key.hash()),
+            issuer: badge.commission.issuer,
+            key: KeyPrint::new(badge.holder, &keys.device.hash()),
+            binding: Binding::new(device, &keys.device.hash()),
             token_incarnation: mandate.incarnation,
-        };
-        Ok((signatory, statement))
+        })
     }
 }
 
@@ -201,6 +228,12 @@ impl Mandate {
 impl Endorsement {
     pub(crate) fn new(badge: Badge, key: PublicKey, (mandate, token): (Mandate, &SecretKey)) -> Self {
         Self { badge, mandate, signature: token.sign_recoverably(&(ENDORSEMENT_PREFIX, badge, key)) }
+    }
+
+    fn keys(self, device: PublicKey) -> Option<Keys> {
+        let issuer = self.badge.signature.signer(&(BADGE_PREFIX, self.badge.holder, device))?;
+        let token = self.signature.signer(&(ENDORSEMENT_PREFIX, self.badge, device))?;
+        Some(Keys { device, issuer, token })
     }
 }
 

@@ -101,6 +101,10 @@ impl Recoverable {
         (0..=RecoveryId::MAX).map(move |choice| Self { signature, choice })
     }
 
+    pub fn is_by(self, key: PublicKey, message: &impl Serialize) -> bool {
+        key.has_signed(message, self.signature)
+    }
+
     pub fn signer(self, message: &impl Serialize) -> Option<PublicKey> {
         let signature = Signature::from_slice(self.signature.as_flattened()).ok()?;
         let (digest, choice) = (Sha256::digest(codec::encode(message)), RecoveryId::from_byte(self.choice)?);

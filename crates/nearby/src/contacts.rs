@@ -25,6 +25,10 @@ const LEADS_MAX: usize = 48;
 /// A device that has just lost its links makes this many calls at once, and then one in each interval.
 const CALLS_AT_ONCE: u32 = 8;
 const CALL_INTERVAL: Duration = Duration::from_millis(125);
+/// Calls that are answered cost both ends a handshake, so they have a longer interval. Otherwise devices that are too busy to
+/// answer each other in time would make each other busier.
+const ANSWERED_CALL_INTERVAL: Duration = Duration::from_secs(1);
+const ANSWERED_CALLS_AT_ONCE: u32 = 12;
 /// A call that has taken this long is no longer counted on, and another is made beside it.
 const CALL_PATIENCE: Duration = Duration::from_millis(250);
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
@@ -70,6 +74,8 @@ pub(crate) struct Contacts {
     calls: BTreeMap<LinkId, (SocketAddr, Moment)>,
     /// Runs ahead of the clock by one interval for each recent call.
     paced_until: Moment,
+    /// The same for those that were answered.
+    answers_paced_until: Moment,
     probe_at: Option<Moment>,
     /// When it is next worth looking for somebody to call.
     review_at: Option<Moment>,
@@ -136,7 +142,8 @@ impl Contacts {
         }
         let hopes = self.calls.values().filter(|(_, began_at)| now - *began_at < CALL_PATIENCE).count();
         let is_probing = self.probe_at.is_some_and(|at| at <= now);
-        let has_turn = self.paced_until < now + CALL_INTERVAL * CALLS_AT_ONCE;
+        let has_turn = self.paced_until < now + CALL_INTERVAL * CALLS_AT_ONCE
+            && self.answers_paced_until < now + ANSWERED_CALL_INTERVAL * ANSWERED_CALLS_AT_ONCE;
         let mut pick = |least, is_wanted: bool| {
             (has_turn && is_wanted).then(|| self.pick(now, least, &is_linked, random))?
         };
@@ -165,6 +172,9 @@ impl Contacts {
     /// Ends a call, and returns whether there was one.
     pub fn end_call(&mut self, now: Moment, id: LinkId, answerer: Option<DeviceId>) -> bool {
         let Some((address, began_at)) = self.calls.remove(&id) else { return false };
+        if answerer.is_some() {
+            self.answers_paced_until = self.answers_paced_until.max(now) + ANSWERED_CALL_INTERVAL;
+        }
         let leads = &self.leads;
         if self.histories.len() > 16 * LEADS_MAX {
             self.histories.retain(|address, _| leads.values().flatten().any(|lead| lead.address == *address));
@@ -190,7 +200,7 @@ impl Contacts {
 
     /// When time alone may next allow a call that is not allowed now.
     fn next_chance(&self, now: Moment) -> Option<Moment> {
-        let turn_at = (self.paced_until > now).then_some(now + CALL_INTERVAL);
+        let turn_at = (self.paced_until.max(self.answers_paced_until) > now).then_some(now + CALL_INTERVAL);
         let impatient_at = self.calls.values().map(|&(_, began_at)| began_at + CALL_PATIENCE);
         let retry_at = self.histories.values().map(|history| history.retry_at);
         impatient_at.chain(retry_at).chain(turn_at).filter(|&at| at > now).min()

@@ -4,7 +4,7 @@
 //! follows a page checks one signature for each piece, and one that catches up checks one for some sixty hints. No relay
 //! can leave out a hint and pass on the next.
 //!
-//! A passport takes over a millisecond to check. So it signs only a *pen*: a key that its device makes for one run.
+//! A passport has six signatures to check. So it signs only a *pen*: a key that its device makes for one run.
 
 use std::borrow::Cow;
 use std::sync::Arc;

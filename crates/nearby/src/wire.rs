@@ -23,7 +23,7 @@ use crate::pages::PAGES_MAX;
 pub const FRAME_BYTES_MAX: usize = 512 << 10;
 /// Each takes a signature's time to check.
 pub(crate) const MESSAGE_REVOCATIONS_MAX: usize = 16;
-const PEN_BYTES_MAX: usize = 1 << 10;
+const PEN_BYTES_MAX: usize = 1280;
 
 /// A message between neighbours.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use seamline_nearby::{Neighbour, Papers};
 
 const SEAL: &[u8] = b"the authority's";
 /// About what a passport's signatures take.
-const PROOF_BYTES: usize = 400;
+const PROOF_BYTES: usize = 600;
 
 /// The papers of one device. Anybody could forge them, and no simulated thief does.
 pub struct PlainPapers(pub Identity);
