@@ -147,6 +147,7 @@ impl Feed {
         let flows = |channel: &Channel| match channel.flow {
             _ if channel.is_asking => false,
             Flow::None => false,
+            Flow::Own => name.author == self.own_device,
             Flow::Inward => !page.is_by_listener || name.author == self.own_device,
             Flow::All => true,
         };

@@ -11,8 +11,9 @@ use crate::feed::{Feed, WINDOW};
 use crate::pages::Pages;
 use crate::wire::{Message, Route, Stance};
 
-/// A busy link gathers its news for this long, so that each hint does not cost every device a packet. An idle one sends at once.
-const SEND_INTERVAL: Duration = Duration::from_millis(20);
+/// An idle link sends at once. A busy one gathers its news until the next beat, so that a hint does not cost every device a
+/// packet. All of a device's links share the beat, so it wakes once for them all.
+const BEAT_MS: u64 = 30;
 /// How long an acknowledgement waits to share a packet.
 const ACK_DELAY: Duration = Duration::from_millis(100);
 /// A neighbour that leaves a piece or a question unanswered for this long is routed around, and another is called.
@@ -121,7 +122,8 @@ impl Link {
             self.awaited_since.get_or_insert(now);
         }
         if !messages.is_empty() && !self.feed.has_backlog() {
-            self.rests_until = now + SEND_INTERVAL;
+            self.rests_until =
+                Moment(Duration::from_millis((now.0.as_millis() as u64 + 1).next_multiple_of(BEAT_MS)));
         }
         let is_ack_due = self.ack_at.is_some_and(|at| at <= now || !messages.is_empty());
         if is_ack_due || self.sent_at + HEARTBEAT_INTERVAL <= now {

@@ -83,8 +83,9 @@ impl Links {
         self.open.values_mut().for_each(|link| link.was_answering = link.is_answering(now));
         for (channel, routes) in self.channels.iter_mut().chain(&mut self.unread_channels) {
             let answering = self.open.iter().filter(|(_, link)| link.was_answering);
-            let neighbours =
-                Vec::from_iter(answering.filter_map(|(&id, link)| Some((id, link.route(channel)?))));
+            let neighbours = Vec::from_iter(
+                answering.filter_map(|(&id, link)| Some((id, link.device(), link.route(channel)?))),
+            );
             routes.update(now, self.device, &neighbours);
             for (&id, link) in &mut self.open {
                 let flow = link.route(channel).map_or(Flow::None, |theirs| routes.flow_to(id, &theirs));
@@ -163,7 +164,7 @@ impl Links {
         })
     }
 
-    /// With fewer, a listener would too often lose all at once, and too many relays would have no depth.
+    /// With fewer, a listener would too often lose all at once, and too many relays would lack a way.
     fn kin_wanted(&self) -> usize {
         if self.interest() == Interest::Relay { 5 } else { 4 }
     }

@@ -3,9 +3,10 @@
 //! Most of a site's devices are tills, which have no use for a scan. So only *carriers* get every hint, and pass it to
 //! every carrier beside them. Two rules, both by distance vectors, do the rest.
 //!
-//! **A hint by anyone else runs inward,** to the two neighbours of least depth. A listener's depth is 0, and another
-//! device's is one more than its *second* best neighbour's. So of those two, one is honest, alive and nearer, even if the
-//! other lies about its depth or has just died. A device with no depth sends to all its neighbours.
+//! **A hint by anyone else runs inward by two ways that share no device.** A device is on the odd or the even *side*, by its
+//! id. Its *depth* is its distance from a listener by way of its own side alone. An author sends to its neighbour of least
+//! depth on each side, and a relay only to that of its own. So a device that lies about its depth, or has just died, spoils
+//! only one way. A device that lacks a way on either side sends to all its neighbours, and looks for more.
 //!
 //! **Listeners that cannot reach each other recruit relays.** Every device keeps its best path to the listener with the
 //! lowest id, with the fewest relays on it. A carrier whose path begins with a relay makes that a carrier too.
@@ -28,7 +29,9 @@ const RECRUITING_DELAY: Duration = Duration::from_millis(400);
 pub(crate) enum Flow {
     #[default]
     None,
-    /// Those that may not have reached a listener yet.
+    /// The device's own.
+    Own,
+    /// Those too that may not have reached a listener yet.
     Inward,
     All,
 }
@@ -38,7 +41,8 @@ pub(crate) enum Flow {
 pub(crate) struct Routes {
     pub is_listener: bool,
     depth: Option<u8>,
-    inward: Vec<LinkId>,
+    /// Its neighbours of least depth on its own side and on the other, if it has both.
+    ways: Option<[LinkId; 2]>,
     path: Option<Path>,
     parent: Option<LinkId>,
     is_carrier: bool,
@@ -48,33 +52,28 @@ pub(crate) struct Routes {
 
 impl Routes {
     /// Works it all out afresh, from the routes of the neighbours that answer and may read the channel.
-    pub fn update(&mut self, now: Moment, device: DeviceId, neighbours: &[(LinkId, Route)]) {
-        let mut by_depth =
-            Vec::from_iter(neighbours.iter().filter_map(|(link, route)| Some((route.depth?, *link))));
-        by_depth.sort_unstable();
-        let ways = if fail_point!("hints-go-one-way") { 1 } else { 2 };
-        let ways = by_depth.get(..ways).filter(|ways| ways.iter().all(|&(depth, _)| depth < DEPTH_MAX));
-        if self.is_listener {
-            self.depth = Some(0);
-            self.inward.clear();
-        } else if let Some(ways) = ways {
-            self.depth = ways.last().map(|(depth, _)| depth + 1);
-            self.inward = ways.iter().map(|&(_, link)| link).collect();
-        } else {
-            self.depth = None;
-            self.inward =
-                neighbours.iter().filter(|(_, route)| route.path.is_some()).map(|it| it.0).collect();
-        }
+    pub fn update(&mut self, now: Moment, device: DeviceId, neighbours: &[(LinkId, DeviceId, Route)]) {
+        let way = |is_own_side: bool| {
+            let is_on_side = |other: DeviceId| {
+                (other.0 % 2 == device.0 % 2) == is_own_side || fail_point!("hints-go-one-way")
+            };
+            let side = neighbours.iter().filter(|(_, other, _)| is_on_side(*other));
+            side.filter_map(|(link, _, route)| Some((route.depth.filter(|&depth| depth < DEPTH_MAX)?, *link)))
+                .min()
+        };
+        self.depth = if self.is_listener { Some(0) } else { way(true).map(|(depth, _)| depth + 1) };
+        self.ways =
+            way(true).zip(way(false)).filter(|_| !self.is_listener).map(|(own, other)| [own.1, other.1]);
 
-        let offers = neighbours.iter().filter(|(_, route)| !route.is_child);
+        let offers = neighbours.iter().filter(|(.., route)| !route.is_child);
         let offers =
-            offers.filter_map(|(link, route)| Some((through(route)?, Some(*link), !route.is_listener())));
+            offers.filter_map(|(link, _, route)| Some((through(route)?, Some(*link), !route.is_listener())));
         let own = self.is_listener.then_some((Path { root: device, relays: 0, hops: 0 }, None, false));
         let best = offers.chain(own).min();
         let has_same_root = best.map(|(path, ..)| path.root) == self.path.map(|path| path.root);
         self.path = best.map(|(path, ..)| path);
         self.parent = best.and_then(|(_, parent, _)| parent);
-        self.is_carrier = self.is_listener || neighbours.iter().any(|(_, route)| route.recruits);
+        self.is_carrier = self.is_listener || neighbours.iter().any(|(.., route)| route.recruits);
 
         let needs_relay = self.is_carrier && best.is_some_and(|(.., is_by_relay)| is_by_relay);
         let delay = if self.is_listener { RECRUITING_DELAY } else { Duration::ZERO };
@@ -91,17 +90,17 @@ impl Routes {
     }
 
     pub fn flow_to(&self, link: LinkId, theirs: &Route) -> Flow {
-        if self.is_carrier && theirs.is_carrier {
-            Flow::All
-        } else if self.inward.contains(&link) {
-            Flow::Inward
-        } else {
-            Flow::None
+        match self.ways {
+            _ if self.is_carrier && theirs.is_carrier => Flow::All,
+            Some([own_side, _]) if link == own_side => Flow::Inward,
+            Some([_, other_side]) if link == other_side => Flow::Own,
+            None if !self.is_listener && theirs.path.is_some() => Flow::Inward,
+            _ => Flow::None,
         }
     }
 
     pub fn uses(&self, link: LinkId) -> bool {
-        self.parent == Some(link) || self.depth.is_some() && self.inward.contains(&link)
+        self.parent == Some(link) || self.ways.is_some_and(|ways| ways.contains(&link))
     }
 
     /// Whether a link joins parts of the site that were apart, or lets two listeners do with fewer relays.
@@ -111,9 +110,9 @@ impl Routes {
         place(self.path) != place(theirs.path)
     }
 
-    /// Whether another link might spare others work: it floods for want of a depth, or has relays carry for it.
+    /// Whether another link might spare others work: it floods for want of a way, or has relays carry for it.
     pub fn is_roundabout(&self) -> bool {
-        self.path.is_some_and(|path| if self.is_listener { path.relays > 0 } else { self.depth.is_none() })
+        self.path.is_some_and(|path| if self.is_listener { path.relays > 0 } else { self.ways.is_none() })
     }
 
     /// When [`Self::route_for`] will change with no further news.
