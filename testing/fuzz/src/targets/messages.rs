@@ -5,8 +5,9 @@ use std::time::Duration;
 use seamline_core::limits::{
     GROUP_DOTS_MAX, GROUP_EDITS_MAX, READ_TARGETS_MAX, UPLOAD_FRAME_BYTES_MAX, VALUE_BYTES_MAX,
 };
+use seamline_core::nearby::CheckIn;
 use seamline_core::protocol::{Bookmark, Hello, Read, RequestId, ToDevice, ToServer, Upload};
-use seamline_core::{Dot, Edit, LaneId, Moment, Op, Position, RunId, ServerId, WriterId};
+use seamline_core::{DeviceId, Dot, Edit, LaneId, Moment, Op, Position, Revocation, RunId, ServerId, WriterId};
 use seamline_server::{Action, Event, PeerDecoder, PeerEncoder};
 
 use super::Target;
@@ -52,7 +53,10 @@ fn to_server_seeds() -> Vec<Vec<u8>> {
     let position = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number: 0 };
     let shown = Some(Bookmark { position, includes: vec![position; UPLOAD_FRAME_BYTES_MAX / 11] });
     let swollen = encode_all(&[ToServer::Hello(Hello { shown, ..hello })]);
-    prefixes(&visit).into_iter().chain(large).chain([swollen]).collect()
+    let revocations = vec![seamline_sim::PlainPapers::revocation(DeviceId(3), Revocation::NUMBER_MIN)];
+    let check_in = CheckIn { addresses: vec![([127, 0, 0, 1], 1).into()], revocations, ..CheckIn::default() };
+    let checking_in = encode_all(&[visit.clone(), vec![ToServer::CheckIn(check_in); 2]].concat());
+    prefixes(&visit).into_iter().chain(large).chain([swollen, checking_in]).collect()
 }
 
 /// A device is not trusted, so here even an error is a failure: it would stop the server.

@@ -5,6 +5,7 @@ mod device_files;
 mod disks;
 mod link;
 mod messages;
+mod nearby;
 mod operator;
 mod requests;
 mod tickets;
@@ -16,7 +17,7 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub static TARGETS: [Target; 14] = [
+pub static TARGETS: [Target; 16] = [
     messages::TO_SERVER,
     messages::TO_DEVICE,
     messages::PEERS,
@@ -31,4 +32,6 @@ pub static TARGETS: [Target; 14] = [
     device_files::DEVICE_FILES,
     tickets::TICKETS,
     requests::REQUESTS,
+    nearby::NEIGHBOUR,
+    nearby::HINTS_FILE,
 ];
