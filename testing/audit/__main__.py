@@ -15,13 +15,14 @@ from pathlib import Path
 from . import soak
 from .box_office import run as box_office
 from .crowd import run as crowd
+from .dark import run as dark
 from .power import devices as power_devices, run as power
 from .store import devices as store_devices, run as store
 from .tickets import run as tickets
 from .upgrade import devices as upgrade_devices, migration, run as upgrade
 from .verdict import Verdict, catches_all
 
-SCENARIOS = {"upgrade": upgrade, "tickets": tickets, "store": store, "crowd": crowd, "power": power, "soak": soak, "migration": migration,
+SCENARIOS = {"upgrade": upgrade, "tickets": tickets, "store": store, "crowd": crowd, "power": power, "dark": dark, "soak": soak, "migration": migration,
              "box_office": box_office}
 DRIVERS = {"store": store_devices, "power": power_devices, "upgrade": upgrade_devices}
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[2] / "target")).resolve()
