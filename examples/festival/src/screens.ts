@@ -9,6 +9,8 @@ export interface HandheldScreen {
   isWifiOn: boolean;
   /** What the device has found. */
   isOnline: boolean;
+  /** How many other handhelds it is talking to directly. */
+  neighbours: number;
   /** How many of its groups no server has yet. */
   unsent: number;
   /** Why it cannot be used, or what last went wrong in the background. */
@@ -45,6 +47,7 @@ export interface Screens {
   tills: TillScreen[];
   gates: GateScreen[];
   papers: Paper[];
+  isUplinkOn: boolean;
 }
 
 export interface Basket {
@@ -62,6 +65,8 @@ export type Judged = (Scanned & Pass) | BadCode;
 /** What a screen can ask of its handheld. */
 export interface Actions {
   wifi(request: { isOn: boolean }): void;
+  /** Asked of `site`, and not of a handheld. */
+  uplink(request: { isOn: boolean }): void;
   sell(basket: Basket): Sold | Refused;
   /** How many of a sale's tickets have been let in. Null if the till cannot find out. */
   used(request: { sale: string }): number | null;

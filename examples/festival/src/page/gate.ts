@@ -1,7 +1,8 @@
 /** A gate's screen. A code comes from a scanner that types it, from a photograph, or from the queue of recent customers. */
 
 import { type TemplateResult, html, nothing } from "lit-html";
-import { labelOf } from "../programme.js";
+import type { Scanned } from "seamline";
+import { GATES, labelOf } from "../programme.js";
 import type { GateScreen, Judged, Paper } from "../screens.js";
 import { TapGuard, ask, frame, redraw } from "./handheld.js";
 
@@ -60,16 +61,23 @@ export class GatePage {
 function show(scan: Judged): Shown {
   if (scan.verdict === "refused") return { tone: "stop", headline: "Refused", what: scan.reason.replace("_", " "), why: scan.message };
   const what = `${labelOf(scan.item)} ${scan.seat ?? ""}`;
+  const source = scan.hinted_by.length > 0 ? " Heard from a neighbour." : "";
   switch (scan.verdict) {
     case "admitted":
       return { tone: "go", headline: "Welcome", what, why: scan.on_trust ? "Signed by its till. The sale has not reached this gate yet." : "On this gate's list." };
     case "duplicate":
-      return { tone: "stop", headline: "Already in", what, why: "This ticket has been scanned before." };
+      return { tone: "stop", headline: "Already in", what, why: firstEntry(scan.entered) + source };
     case "void":
-      return { tone: "stop", headline: "Refunded", what, why: "This ticket is no longer valid." };
+      return { tone: "stop", headline: "Refunded", what, why: `This ticket is no longer valid.${source}` };
     default:
       return { tone: "stop", headline: "Not here", what, why: "" };
   }
+}
+
+function firstEntry(entered: Scanned["entered"]): string {
+  if (!entered) return "This ticket has been scanned before.";
+  const gate = GATES.find(({ id }) => id === entered.gate)?.title ?? "another gate";
+  return `Came in at ${gate} at ${new Date(entered.at_ms).toLocaleTimeString("en-GB")}.`;
 }
 
 /** What a forger would try: the same code, with one character changed. */

@@ -61,8 +61,10 @@ export async function insist<A extends keyof Actions>(id: string, action: A, req
 }
 
 export function frame(screen: HandheldScreen, subtitle: string, body: TemplateResult): TemplateResult {
-  const { id, title, isWifiOn, isOnline, unsent, trouble } = screen;
+  const { id, title, isWifiOn, isOnline, neighbours, unsent, trouble } = screen;
   const saved = unsent > 0 ? `${unsent} saved here, to send` : isOnline ? "all sent" : "nothing to send";
+  const link = isOnline ? "Online" : trouble?.isBarred ? "Barred" : !isWifiOn ? "Offline" : neighbours > 0 ? "No uplink" : "Connecting";
+  const company = neighbours === 0 ? "" : ` · ${neighbours} ${neighbours === 1 ? "neighbour" : "neighbours"}`;
   return html`<section class="handheld ${isOnline ? "" : "offline"}" aria-label=${title}>
     <header>
       <div>
@@ -71,7 +73,7 @@ export function frame(screen: HandheldScreen, subtitle: string, body: TemplateRe
       </div>
       <button class="wifi" role="switch" aria-checked=${isWifiOn} @click=${() => ask(id, "wifi", { isOn: !isWifiOn })}>Wi-Fi<i></i></button>
     </header>
-    <p class="link"><b>${isOnline ? "Online" : trouble?.isBarred ? "Barred" : isWifiOn ? "Connecting" : "Offline"}</b> · ${saved}</p>
+    <p class="link"><b>${link}</b> · ${saved}${company}</p>
     ${trouble ? html`<p class="flag trouble" role="alert">${trouble.message}</p>` : nothing}
     ${body}
   </section>`;

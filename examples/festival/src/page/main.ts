@@ -4,13 +4,14 @@ import { html, render } from "lit-html";
 import { GATES, TILLS } from "../programme.js";
 import type { Screens } from "../screens.js";
 import { GatePage } from "./gate.js";
+import { ask } from "./handheld.js";
 import { TillPage } from "./till.js";
 
 const only = new URLSearchParams(location.search).get("only");
 const isShown = ({ id }: { id: string }) => only === null || only === id;
 const tills = new Map(TILLS.filter(isShown).map(({ id }) => [id, new TillPage(id)]));
 const gates = new Map(GATES.map(({ id }) => [id, new GatePage()]));
-let screens: Screens = { tills: [], gates: [], papers: [] };
+let screens: Screens = { tills: [], gates: [], papers: [], isUplinkOn: true };
 
 function draw(): void {
   const page = html`
@@ -18,6 +19,9 @@ function draw(): void {
     ${screens.gates.filter(isShown).map((screen) => gates.get(screen.id)!.draw(screen, screens.papers))}
   `;
   render(page, document.querySelector("main")!);
+  const switchUplink = () => ask("site", "uplink", { isOn: !screens.isUplinkOn });
+  const uplink = html`<button class="wifi" role="switch" aria-checked=${screens.isUplinkOn} @click=${switchUplink}>Uplink<i></i></button>`;
+  render(uplink, document.getElementById("uplink")!);
 }
 
 document.body.classList.toggle("only", only !== null);

@@ -24,10 +24,10 @@ export class Handheld {
   }
 
   screen(): HandheldScreen {
-    const { server, unreceived_groups, barred } = this.device.status();
+    const { server, unreceived_groups, barred, neighbours } = this.device.status();
     const { id, title } = this.post;
     const message = barred ? `This handheld is ${barred}. Take it to the office.` : [...this.#failures.values()].join(" ");
     const trouble = message ? { isBarred: barred !== null, message } : null;
-    return { id, title, isWifiOn: this.wifi.isOn, isOnline: server !== null, unsent: unreceived_groups, trouble };
+    return { id, title, isWifiOn: this.wifi.isOn, isOnline: server !== null, neighbours, unsent: unreceived_groups, trouble };
   }
 }

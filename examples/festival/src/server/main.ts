@@ -5,13 +5,13 @@ import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
-import { Device } from "seamline";
+import { Device, type OpenOptions } from "seamline";
 import { GATES, GOODS, ROWS, STAGE, TILLS } from "../programme.js";
 import { Entrance } from "./gate.js";
 import { Handheld } from "./handheld.js";
 import { BoxOffice } from "./till.js";
 import { serve } from "./web.js";
-import { Wifi } from "./wifi.js";
+import { Router, Wifi } from "./wifi.js";
 
 const { values: options } = parseArgs({
   options: {
@@ -26,16 +26,21 @@ const { values: options } = parseArgs({
 });
 if (options.supervised) process.stdin.on("close", () => process.exit()).resume();
 
+const router = new Router();
+
 /** A real office would make the tokens, and hand one to each device. */
-function openDevice(name: string, role: string, proxy?: string): Promise<Device> {
+function openDevice(name: string, role: string, network?: OpenOptions): Promise<Device> {
   const command = ["token", "--cluster", options.cluster, "--home", options.site, "--name", name, "--role", role];
   const token = execFileSync(options.seamline, command, { encoding: "utf8" });
-  return Device.open(join(options.cluster, "festival", name), { token, proxy });
+  return Device.open(join(options.cluster, "festival", name), { token, ...network });
 }
 
 async function openHandheld(post: Handheld["post"], role: string): Promise<Handheld> {
-  const wifi = await Wifi.start();
-  return new Handheld(post, await openDevice(post.id, role, wifi.url), wifi);
+  const wifi = await Wifi.start(router);
+  // A real handheld would say `nearby: true`. These four share a machine, so they keep to its loopback.
+  const device = await openDevice(post.id, role, { proxy: wifi.url, nearby: "127.0.0.1:0" });
+  router.handhelds.set(Number(new URL(`tcp://${device.nearby}`).port), wifi);
+  return new Handheld(post, device, wifi);
 }
 
 async function putOnSale(): Promise<void> {
@@ -49,6 +54,6 @@ const [tills, gates] = await Promise.all([
   Promise.all(TILLS.map(async (post) => BoxOffice.open(await openHandheld(post, "supervisor"), post))),
   Promise.all(GATES.map(async (post) => Entrance.open(await openHandheld(post, "gate")))),
 ]);
-const server = serve(tills, gates).listen(Number(options.port), options.host);
+const server = serve(tills, gates, router).listen(Number(options.port), options.host);
 await once(server, "listening");
 console.log(`Two tills and two gates at http://${options.host}:${(server.address() as AddressInfo).port}/`);

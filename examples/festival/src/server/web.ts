@@ -7,6 +7,7 @@ import { json } from "node:stream/consumers";
 import type { Paper, Screens } from "../screens.js";
 import type { Entrance } from "./gate.js";
 import type { BoxOffice } from "./till.js";
+import type { Router } from "./wifi.js";
 
 const REFRESH_INTERVAL_MS = 200;
 const PAPERS_MAX = 3;
@@ -23,7 +24,7 @@ const FILES: Record<string, string> = {
 };
 const TYPES: Record<string, string> = { ".html": "text/html", ".css": "text/css", ".woff2": "font/woff2" };
 
-export function serve(tills: BoxOffice[], gates: Entrance[]): Server {
+export function serve(tills: BoxOffice[], gates: Entrance[], router: Router): Server {
   const watchers = new Set<ServerResponse>();
   let papers: Paper[] = [];
   let shown = "";
@@ -33,6 +34,7 @@ export function serve(tills: BoxOffice[], gates: Entrance[]): Server {
       tills: await Promise.all(tills.map((till) => till.screen())),
       gates: await Promise.all(gates.map((gate) => gate.screen())),
       papers,
+      isUplinkOn: router.isUplinkOn,
     };
     const event = `data: ${JSON.stringify(screens)}\n\n`;
     if (event !== shown) for (const watcher of watchers) watcher.write(event);
@@ -44,6 +46,7 @@ export function serve(tills: BoxOffice[], gates: Entrance[]): Server {
     const till = tills.find((till) => till.handheld.post.id === id);
     const gate = gates.find((gate) => gate.handheld.post.id === id);
     const handheld = (till ?? gate)?.handheld;
+    if (id === "site" && action === "uplink") return router.switchUplink(request.isOn === true);
     if (handheld && action === "wifi") return handheld.wifi.switch(request.isOn === true);
     if (gate && action === "scan") return gate.scan(request);
     if (till && action === "used") return till.used(request);

@@ -1,15 +1,45 @@
-/** A network with a switch: a SOCKS5 proxy that one device dials through. Switching it off cuts the device's sockets. */
+/** The site's network, with its switches: a SOCKS5 proxy for each device to dial through. Switching off cuts sockets. */
 
 import { once } from "node:events";
 import { type AddressInfo, type Socket, connect, createServer } from "node:net";
 
+/** What all the handhelds share. With the uplink down they reach each other, and no server. */
+export class Router {
+  /** By the port at which each handheld takes its neighbours' calls. */
+  readonly handhelds = new Map<number, Wifi>();
+  readonly #calls = new Map<Socket, () => boolean>();
+  #isUplinkOn = true;
+
+  get isUplinkOn(): boolean {
+    return this.#isUplinkOn;
+  }
+
+  switchUplink(isOn: boolean): void {
+    this.#isUplinkOn = isOn;
+    this.cutCalls();
+  }
+
+  /** Lets a call to a port go on for as long as the switches allow. */
+  carry(socket: Socket, caller: Wifi, port: number): void {
+    this.#calls.set(socket, () => caller.isOn && (this.handhelds.get(port)?.isOn ?? this.#isUplinkOn));
+    socket.on("close", () => this.#calls.delete(socket));
+    this.cutCalls();
+  }
+
+  cutCalls(): void {
+    for (const [socket, isAllowed] of this.#calls) if (!isAllowed()) socket.destroy();
+  }
+}
+
+/** One handheld's way to the router. */
 export class Wifi {
-  readonly #sockets = new Set<Socket>();
   readonly #server = createServer({ noDelay: true }, (device) => this.#relay(device).catch(() => device.destroy()));
   #isOn = true;
 
-  static async start(): Promise<Wifi> {
-    const wifi = new Wifi();
+  private constructor(private readonly router: Router) {}
+
+  static async start(router: Router): Promise<Wifi> {
+    const wifi = new Wifi(router);
     await once(wifi.#server.listen(0, "127.0.0.1"), "listening");
     return wifi;
   }
@@ -25,27 +55,22 @@ export class Wifi {
 
   switch(isOn: boolean): void {
     this.#isOn = isOn;
-    if (!isOn) for (const socket of this.#sockets) socket.destroy();
+    this.router.cutCalls();
   }
 
   /** RFC 1928, with no authentication, to a port on this machine. The device waits for each reply, so each request comes alone. */
   async #relay(device: Socket): Promise<void> {
-    this.#track(device);
+    device.on("error", () => device.destroy());
     await once(device, "data");
     device.write(Uint8Array.of(5, 0));
     const [request] = (await once(device, "data")) as [Buffer];
-    const server = connect({ host: "127.0.0.1", port: request.readUInt16BE(request.length - 2), noDelay: true });
-    this.#track(server);
-    device.on("close", () => server.destroy());
-    server.on("close", () => device.destroy());
-    await once(server, "connect");
+    const port = request.readUInt16BE(request.length - 2);
+    const callee = connect({ host: "127.0.0.1", port, noDelay: true });
+    device.on("close", () => callee.destroy());
+    callee.on("error", () => callee.destroy()).on("close", () => device.destroy());
+    this.router.carry(callee, this, port);
+    await once(callee, "connect");
     device.write(Uint8Array.of(5, 0, 0, 1, 0, 0, 0, 0, 0, 0));
-    device.pipe(server).pipe(device);
-  }
-
-  #track(socket: Socket): void {
-    this.#sockets.add(socket);
-    socket.on("error", () => socket.destroy()).on("close", () => this.#sockets.delete(socket));
-    if (!this.#isOn) socket.destroy();
+    device.pipe(callee).pipe(device);
   }
 }

@@ -1,0 +1,35 @@
+/** The site loses its uplink and keeps its Wi-Fi. */
+
+import { test } from "node:test";
+import type { Locator } from "playwright-core";
+import { button, open, photograph, sees, show } from "./demo.js";
+
+/** Sells a seat that the till holds, and returns a picture of its ticket. */
+async function sell(till: Locator, seat: string): Promise<Buffer> {
+  await button(till, seat).click();
+  await button(till, "Cash").click();
+  await sees(till, "Confirmed");
+  return till.getByRole("img", { name: "QR code" }).screenshot();
+}
+
+test("with the uplink down, a ticket that has been through one gate is refused at the other", async () => {
+  const page = await open("", 1500, 840);
+  const handheld = (name: string) => page.getByRole("region", { name });
+  const [west, gateA, gateB] = [handheld("West box office"), handheld("Gate A"), handheld("Gate B")];
+  await button(west, "14C").and(page.locator(".held")).waitFor();
+  for (const one of [west, gateA, gateB]) await sees(one, /Online · .* · 3 neighbours/);
+
+  await page.getByRole("switch", { name: "Uplink" }).click();
+  for (const one of [west, gateA, gateB]) await sees(one, /No uplink · .* · 3 neighbours/);
+  const ticket = await sell(west, "14C");
+  await show(gateA, ticket);
+  await sees(gateA.getByRole("status"), /Welcome\s*Main Stage 14C\s*Signed by its till/);
+  await sees(gateA, "1 inside");
+  await show(gateB, ticket);
+  await sees(gateB.getByRole("status"), /Already in\s*Main Stage 14C\s*Came in at Gate A at .*Heard from a neighbour/);
+  await photograph(page, "festival-no-uplink");
+
+  await page.getByRole("switch", { name: "Uplink" }).click();
+  for (const one of [west, gateA, gateB]) await sees(one, "Online · all sent");
+  await sees(gateB, "1 inside");
+});
