@@ -24,6 +24,9 @@ const NEWCOMERS_MAX: usize = 16;
 /// Two devices that call each other within this time may each see the two calls end in a different order.
 const CROSSING_TIME: Duration = Duration::from_secs(1);
 
+/// A neighbour that has no room for a new link has dropped it by now.
+const TRIAL_TIME: Duration = Duration::from_millis(150);
+
 /// Names a link, or an attempt at one. No two of a run share a name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LinkId(pub u64);
@@ -83,9 +86,18 @@ impl Links {
         self.open.values_mut().for_each(|link| link.was_answering = link.is_answering(now));
         for (channel, routes) in self.channels.iter_mut().chain(&mut self.unread_channels) {
             let answering = self.open.iter().filter(|(_, link)| link.was_answering);
-            let neighbours = Vec::from_iter(
-                answering.filter_map(|(&id, link)| Some((id, link.device(), link.route(channel)?))),
-            );
+            let neighbours = Vec::from_iter(answering.filter_map(|(&id, link)| {
+                let route = link.route(channel)?;
+                Some((
+                    id,
+                    link.device(),
+                    if now < link.opened_at + TRIAL_TIME && !fail_point!("relays-unsettled") {
+                        routes.on_trial(route)
+                    } else {
+                        route
+                    },
+                ))
+            }));
             routes.update(now, self.device, &neighbours);
             for (&id, link) in &mut self.open {
                 let flow = link.route(channel).map_or(Flow::None, |theirs| routes.flow_to(id, &theirs));
@@ -111,10 +123,10 @@ impl Links {
     pub fn surplus(&self) -> Option<LinkId> {
         let worth = |id: LinkId, link: &Link| {
             let theirs = link.theirs.as_ref().map_or(Need::Spare, |stance| stance.need);
-            let is_shortcut = |(name, routes): (&String, &Routes)| {
-                link.route(name).is_some_and(|it| routes.is_shortcut(&it))
+            let is_vital_to = |(name, routes): (&String, &Routes)| {
+                link.route(name).is_some_and(|it| routes.is_vital(id, &it))
             };
-            let is_vital = link.ours.need == Need::Short || self.channels.iter().any(is_shortcut);
+            let is_vital = link.ours.need == Need::Short || self.channels.iter().any(is_vital_to);
             let needs = (link.ours.need.max(theirs), link.ours.need.min(theirs));
             (link.was_answering, is_vital, needs, std::cmp::Reverse(id))
         };
@@ -141,7 +153,8 @@ impl Links {
     }
 
     pub fn routes_change_at(&self, now: Moment) -> Option<Moment> {
-        self.channels.values().filter_map(|routes| routes.changes_at(now)).min()
+        let trials_end_at = self.open.values().map(|link| link.opened_at + TRIAL_TIME).filter(|&at| at > now);
+        self.channels.values().filter_map(|routes| routes.changes_at(now)).chain(trials_end_at).min()
     }
 
     fn need_of(&self, id: LinkId, link: &Link) -> Need {

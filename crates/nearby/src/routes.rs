@@ -103,11 +103,28 @@ impl Routes {
         self.parent == Some(link) || self.ways.is_some_and(|ways| ways.contains(&link))
     }
 
-    /// Whether a link joins parts of the site that were apart, or lets two listeners do with fewer relays.
-    pub fn is_shortcut(&self, theirs: &Route) -> bool {
-        let are_listeners = self.is_listener && theirs.is_listener();
-        let place = |path: Option<Path>| path.map(|path| (path.root, are_listeners.then_some(path.relays)));
-        place(self.path) != place(theirs.path)
+    /// Whether a link joins parts of the site that were apart, lets a carrier do with fewer relays, or leads to a relay that is
+    /// carrying.
+    pub fn is_vital(&self, link: LinkId, theirs: &Route) -> bool {
+        let ours =
+            Route { depth: self.depth, path: self.path, is_carrier: self.is_carrier, ..Route::default() };
+        let helps = |giver: &Route, taker: &Route| {
+            through(giver).is_some_and(|offer| {
+                taker.path.is_none_or(|path| {
+                    offer.root != path.root || taker.is_carrier && offer.relays < path.relays
+                })
+            })
+        };
+        let is_relaying = theirs.recruits || self.parent == Some(link) && self.recruits_at.is_some();
+        let is_heeded =
+            !fail_point!("relays-unsettled") || ours.path.map(|it| it.root) != theirs.path.map(|it| it.root);
+        is_heeded && (helps(&ours, theirs) || helps(theirs, &ours) || is_relaying)
+    }
+
+    /// A new neighbour's route, less its path unless that has another root. The neighbour may be about to drop the link, and
+    /// the tree would then be rebuilt twice for nothing.
+    pub fn on_trial(&self, theirs: Route) -> Route {
+        Route { path: theirs.path.filter(|path| Some(path.root) != self.path.map(|own| own.root)), ..theirs }
     }
 
     /// Whether another link might spare others work: it floods for want of a way, or has relays carry for it.

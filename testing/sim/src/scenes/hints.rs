@@ -57,6 +57,24 @@ pub(crate) fn two_entrances_hear_each_other_through_a_row_of_tills() -> Verdict 
     site.await_everywhere(&hints, ms(500)).map(drop)
 }
 
+/// The middle gate has all the links that it may have, and keeps calling tills that could give the far gates a shorter way.
+#[cfg_attr(test, test)]
+pub(crate) fn calls_that_are_dropped_at_once_do_not_unsettle_the_relays() -> Verdict {
+    const PLACES: [usize; 27] =
+        [1, 1, 3, 3, 2, 2, 0, 2, 2, 0, 2, 4, 0, 4, 4, 4, 4, 2, 0, 4, 4, 4, 2, 4, 0, 2, 4];
+    (2220..2232).try_for_each(|seed| {
+        let mut site = Site::new(seed, &[(Job::Supervisor, 14), (Job::Gate, 5), (Job::Till, 8)])?;
+        site.in_reach = Box::new(|one, other| PLACES[one].abs_diff(PLACES[other]) <= 1);
+        site.introduce_by_multicast()?;
+        site.run_for(ms(60_000))?;
+        (0..100).try_for_each(|_| {
+            let hints = [site.write(18)?];
+            let took = site.await_everywhere(&hints, ms(400))?;
+            site.run_for(ms(400) - took)
+        })
+    })
+}
+
 #[cfg_attr(test, test)]
 pub(crate) fn a_thief_who_poses_as_a_gate_swallows_no_refund() -> Verdict {
     let jobs = [(Job::Supervisor, 40), (Job::Gate, 4)];
