@@ -58,12 +58,14 @@ def call_all(handheld, op, requests):
     return answers
 
 
-def peak_memory_mb(handheld):
-    return round(int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{handheld.process.pid}/status").read_text())[1]) * 1024 / 1e6, 1)
+def memory_of(handheld):
+    status = Path(f"/proc/{handheld.process.pid}/status").read_text()
+    heap_mb, peak_mb = (int(re.search(rf"{name}:\s*(\d+)", status)[1]) * 1024 / 1e6 for name in ("RssAnon", "VmHWM"))
+    return f"{heap_mb:.1f} MB of its own (at most {peak_mb:.1f} MB with the program's code)"
 
 
 def join_after_many_scans(site, verdict, scans):
-    """Prints how long the latecomer's file of hints takes to stop growing, and the most memory that its process has had."""
+    """Prints how long the latecomer's file of hints takes to stop growing, and how much memory its process has."""
     *gates, latecomer = site.gates
     parties = [{"sale": f"{HOME}/{DAY}/box/{secrets.token_hex(8)}", "lines": [PASS | {"count": PARTY}]} for _ in range(scans // PARTY)]
     sales = [sold["sale"] for sold in call_all(site.tills[1], "sell", parties)]
@@ -72,7 +74,7 @@ def join_after_many_scans(site, verdict, scans):
     with site.uplink_down():
         latecomer.stop()
         latecomer.start()
-        memory_before_mb = peak_memory_mb(latecomer)
+        memory_before = memory_of(latecomer)
         latecomer.stop()
         shares = [[{"sale": sale, "count": 1} for sale in sales[number::len(gates)] * PARTY] for number in range(len(gates))]
         together([(call_all, gate, "scan", share) for gate, share in zip(gates, shares)])
@@ -81,6 +83,6 @@ def join_after_many_scans(site, verdict, scans):
         file = latecomer.disk.path / "data/nearby"
         wait_until(lambda: time.time() > max(began_at, file.stat().st_mtime) + 3, "the latecomer has caught up")
         print(f"A gate that joined after {scans} scans had them on its disk in {file.stat().st_mtime - began_at:.1f} s.",
-              f"Its process's peak memory was {peak_memory_mb(latecomer)} MB, and {memory_before_mb} MB without them.")
+              f"Its process then had {memory_of(latecomer)}, and without them {memory_before}.")
         for answer in call_all(latecomer, "scan", [{"sale": sale} for sale in sales]):
             verdict.expect("latecomer_catches_up", answer["verdict"] == "duplicate", answer)
