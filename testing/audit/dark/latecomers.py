@@ -38,7 +38,7 @@ def meet_by_multicast(site, verdict):
     gates = [Handheld(site.cluster, f"stranger{number}", "gate", has_neighbours=False) for number in range(2)]
     [code] = site.sell(site.tills[1])["codes"]
     with two_machines() as within:
-        for gate, enter in zip(gates, within):
+        for gate, enter in zip(gates, within, strict=True):
             gate.stop()
             gate.launch([*enter, *gate.command, "--nearby"])
         gates[0].call("scan", code=code, day=DAY)
@@ -77,7 +77,7 @@ def join_after_many_scans(site, verdict, scans):
         memory_before = memory_of(latecomer)
         latecomer.stop()
         shares = [[{"sale": sale, "count": 1} for sale in sales[number::len(gates)] * PARTY] for number in range(len(gates))]
-        together([(call_all, gate, "scan", share) for gate, share in zip(gates, shares)])
+        together([(call_all, gate, "scan", share) for gate, share in zip(gates, shares, strict=True)])
         began_at = time.time()
         latecomer.start()
         file = latecomer.disk.path / "data/nearby"
