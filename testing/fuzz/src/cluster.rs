@@ -5,8 +5,8 @@ use std::mem;
 use std::time::Duration;
 
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_core::{Format, 
-    DeviceId, Identity, Incarnation, Issuance, Moment, Role, Scope, ServerId, ServerInfo, Topology,
+use seamline_core::{
+    DeviceId, Format, Identity, Incarnation, Issuance, Moment, Role, Scope, ServerId, ServerInfo, Topology,
 };
 use seamline_device::{Spend, Witness};
 use seamline_server::{

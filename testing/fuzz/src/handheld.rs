@@ -5,9 +5,9 @@ use std::time::Duration;
 use seamline_core::Format;
 use seamline_core::Moment;
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_device::{MemoryStorage, 
-    BasketId, ConnectionId, Error, Need, Output, Read, Replica, SeatMap, Setup, Shape, Signal, Spend,
-    StockChange, Supply, Witness,
+use seamline_device::{
+    BasketId, ConnectionId, Error, MemoryStorage, Need, Output, Read, Replica, SeatMap, Setup, Shape, Signal,
+    Spend, StockChange, Supply, Witness,
 };
 
 use crate::cluster::{home, identity, root, topology};

@@ -7,7 +7,9 @@ use seamline_core::limits::{
 };
 use seamline_core::nearby::CheckIn;
 use seamline_core::protocol::{Bookmark, Hello, Read, RequestId, ToDevice, ToServer, Upload};
-use seamline_core::{DeviceId, Dot, Edit, LaneId, Moment, Op, Position, Revocation, RunId, ServerId, WriterId};
+use seamline_core::{
+    DeviceId, Dot, Edit, LaneId, Moment, Op, Position, Revocation, RunId, ServerId, WriterId,
+};
 use seamline_server::{Action, Event, PeerDecoder, PeerEncoder};
 
 use super::Target;

@@ -30,12 +30,21 @@ fn papers(device: u64) -> PlainPapers {
 /// A listener that has written a hint.
 fn open(device: u64, records: Vec<Record>) -> Mesh {
     let papers = Arc::new(papers(device));
-    let setup = Setup { identity: papers.0.clone(), topology: topology(1), papers, seed: [device as u8; 32], unix_time: Duration::ZERO };
+    let setup = Setup {
+        identity: papers.0.clone(),
+        topology: topology(1),
+        papers,
+        seed: [device as u8; 32],
+        unix_time: Duration::ZERO,
+    };
     let mut mesh = Mesh::open(setup, records);
     mesh.join(CHANNEL);
     mesh.set_watched(vec![CHANNEL.into()]);
     mesh.set_addresses(vec![([127, 0, 0, 1], device as u16).into()]);
-    mesh.publish(Moment::default(), &Hint { topic: TOPIC.into(), rows: vec![("scan".into(), Bytes::from_static(b"in"))] });
+    mesh.publish(
+        Moment::default(),
+        &Hint { topic: TOPIC.into(), rows: vec![("scan".into(), Bytes::from_static(b"in"))] },
+    );
     mesh
 }
 
@@ -60,7 +69,8 @@ fn meeting() -> (Vec<Message>, Vec<Record>) {
 
 fn neighbour_seeds() -> Vec<Vec<u8>> {
     let said = meeting().0;
-    let from = |count| Vec::from_iter((0..count).flat_map(|link| said.iter().map(move |message| (link, message))));
+    let from =
+        |count| Vec::from_iter((0..count).flat_map(|link| said.iter().map(move |message| (link, message))));
     let code = revocation_code(&PlainPapers::revocation(DeviceId(3), 1));
     vec![encode_all(&from(1)), encode_all(&from(NEIGHBOURS)), code.into()]
 }
@@ -79,7 +89,11 @@ fn converse(mut mesh: Mesh, messages: Vec<(u8, Message)>) {
         now = now + Duration::from_millis(u64::from(number / NEIGHBOURS).pow(2));
         mesh.receive(now, links[usize::from(number % NEIGHBOURS)], message);
         mesh.poll(now);
-        assert!(mesh.wake_at() > now && mesh.neighbours().count() <= LINKS_MAX && mesh.held_bytes() <= HELD_BYTES_MAX);
+        assert!(
+            mesh.wake_at() > now
+                && mesh.neighbours().count() <= LINKS_MAX
+                && mesh.held_bytes() <= HELD_BYTES_MAX
+        );
     }
     mesh.hints(TOPIC);
     mesh.snapshot(now, None);
@@ -94,8 +108,13 @@ fn file_seeds() -> Vec<Vec<u8>> {
 fn file(input: &[u8]) {
     read_records(input);
     let header = codec::encode(&(1_u32, DeviceId(100), 0_u16));
-    let frame = |body: &[u8]| [&(body.len() as u32).to_le_bytes(), &crc32c::crc32c(body).to_le_bytes(), body].concat();
+    let frame = |body: &[u8]| {
+        [&(body.len() as u32).to_le_bytes(), &crc32c::crc32c(body).to_le_bytes(), body].concat()
+    };
     let contents = Vec::from_iter([&header[..]].into_iter().chain(split(input)).flat_map(frame));
     static SAID: std::sync::LazyLock<Vec<Message>> = std::sync::LazyLock::new(|| meeting().0);
-    converse(open(100, read_records(&contents)), SAID.iter().map(|message| (NEIGHBOURS * 5, message.clone())).collect());
+    converse(
+        open(100, read_records(&contents)),
+        SAID.iter().map(|message| (NEIGHBOURS * 5, message.clone())).collect(),
+    );
 }

@@ -37,7 +37,9 @@ fn answer(cluster: &mut Cluster, call: OperatorCall) -> Result<OperatorAnswer> {
         OperatorCall::Devices(home, call) => OperatorAnswer::Devices(server.devices(home, call, now)?),
         OperatorCall::Inquiry(inquiry) => OperatorAnswer::Inquiry(server.inquire(&inquiry, now)?),
         OperatorCall::Health => OperatorAnswer::Health(server.status(now).into(), DiskReport::default()),
-        OperatorCall::Upgrade(_) | OperatorCall::PreferJson => OperatorAnswer::Upgrade,
+        OperatorCall::Upgrade(_) | OperatorCall::PreferJson | OperatorCall::Provenance => {
+            OperatorAnswer::Upgrade
+        }
     })
 }
 
@@ -112,7 +114,8 @@ fn backup(input: &[u8]) {
 }
 
 fn file_of(contents: &[u8]) -> std::io::Result<Vec<u8>> {
-    let mut stream = zstd::Encoder::new(format!("seamline backup, format {}\n", Format::LATEST).into_bytes(), 1)?;
+    let mut stream =
+        zstd::Encoder::new(format!("seamline backup, format {}\n", Format::LATEST).into_bytes(), 1)?;
     stream.include_checksum(true)?;
     stream.write_all(contents)?;
     stream.finish()

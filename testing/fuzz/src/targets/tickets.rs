@@ -5,8 +5,8 @@ use seamline_core::codec::encode;
 use seamline_core::{Bytes, Dot, Op, Row, Units, WriterId};
 use seamline_device::Entry;
 use seamline_tickets::{
-    Account, Admission, Customer, GateList, Money, News, Order, Parts, Purchase, SaleName, Sample,
-    Taken, Ticket,
+    Account, Admission, Customer, GateList, Money, News, Order, Parts, Purchase, SaleName, Sample, Taken,
+    Ticket,
 };
 
 use super::Target;
