@@ -46,6 +46,8 @@ pub(crate) struct Routes {
     path: Option<Path>,
     parent: Option<LinkId>,
     is_carrier: bool,
+    /// Since when its path has had a relay anywhere on it. So a listener that takes over from another does not wait again.
+    relayed_since: Option<Moment>,
     /// When it recruits its parent, if it is a carrier and the parent is no listener.
     recruits_at: Option<Moment>,
 }
@@ -77,8 +79,10 @@ impl Routes {
 
         let needs_relay = self.is_carrier && best.is_some_and(|(.., is_by_relay)| is_by_relay);
         let delay = if self.is_listener { RECRUITING_DELAY } else { Duration::ZERO };
-        let planned_at = self.recruits_at.filter(|&at| has_same_root || at <= now);
-        self.recruits_at = needs_relay.then(|| planned_at.unwrap_or(now + delay));
+        let has_relays = self.path.is_some_and(|path| path.relays > 0);
+        let since = self.relayed_since.filter(|&since| has_same_root || since + delay <= now);
+        self.relayed_since = has_relays.then(|| since.unwrap_or(now));
+        self.recruits_at = self.relayed_since.filter(|_| needs_relay).map(|since| since + delay);
     }
 
     /// What a neighbour is told.

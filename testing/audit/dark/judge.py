@@ -87,7 +87,8 @@ def judge_entry(verdict, reach, scan, earlier):
         verdict.expect("refusal_has_a_reason", is_true, *evidence)
     if any(reach.must_know(scan, it) for it in ended):
         verdict.expect("void_code_is_refused", said == "void", *evidence)
-    elif any(reach.must_know(scan, it) and all(out.sent_at < it.sent_at and reach.must_know(it, out) for out in exits) for it in admissions):
+    elif any(reach.must_know(scan, it) and all(out.sent_at < it.sent_at and reach.must_know(it, out) for out in exits)
+             for it in admissions):
         verdict.expect("second_entry_is_refused", said != "admitted", *evidence)
     elif not ended and all(any(it.sent_at < out.sent_at and reach.must_know(scan, out) for out in exits) for it in admissions):
         verdict.expect("honest_guest_gets_in", said == "admitted", *evidence)
