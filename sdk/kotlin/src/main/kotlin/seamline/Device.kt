@@ -38,6 +38,7 @@ class Device private constructor(internal val raw: RawDevice) {
          * With [nearby], it talks directly to its site's other devices, so that gates hear each other with no uplink. It takes
          * their calls at that `IP:PORT`, which is usually [EVERY_NETWORK].
          */
+        @JvmOverloads
         suspend fun open(
             directory: File,
             token: String? = null,
