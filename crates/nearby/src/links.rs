@@ -91,11 +91,7 @@ impl Links {
                 Some((
                     id,
                     link.device(),
-                    if now < link.opened_at + TRIAL_TIME && !fail_point!("relays-unsettled") {
-                        routes.on_trial(route)
-                    } else {
-                        route
-                    },
+                    if now < link.opened_at + TRIAL_TIME { routes.on_trial(route) } else { route },
                 ))
             }));
             routes.update(now, self.device, &neighbours);

@@ -79,7 +79,8 @@ impl Routes {
 
         let needs_relay = self.is_carrier && best.is_some_and(|(.., is_by_relay)| is_by_relay);
         let delay = if self.is_listener { RECRUITING_DELAY } else { Duration::ZERO };
-        let has_relays = self.path.is_some_and(|path| path.relays > 0);
+        let has_relays = self.path.is_some_and(|path| path.relays > 0)
+            && (needs_relay || !fail_point!("relay-handover-waits"));
         let since = self.relayed_since.filter(|&since| has_same_root || since + delay <= now);
         self.relayed_since = has_relays.then(|| since.unwrap_or(now));
         self.recruits_at = self.relayed_since.filter(|_| needs_relay).map(|since| since + delay);
@@ -120,9 +121,7 @@ impl Routes {
             })
         };
         let is_relaying = theirs.recruits || self.parent == Some(link) && self.recruits_at.is_some();
-        let is_heeded =
-            !fail_point!("relays-unsettled") || ours.path.map(|it| it.root) != theirs.path.map(|it| it.root);
-        is_heeded && (helps(&ours, theirs) || helps(theirs, &ours) || is_relaying)
+        helps(&ours, theirs) || helps(theirs, &ours) || is_relaying
     }
 
     /// A new neighbour's route, less its path unless that has another root. The neighbour may be about to drop the link, and

@@ -64,6 +64,17 @@ def memory_of(handheld):
     return f"{heap_mb:.1f} MB of its own (at most {peak_mb:.1f} MB with the program's code)"
 
 
+def until_grown(file):
+    """Returns when a file of hints last grew by a page. It goes on growing by less, as its device notes addresses."""
+    size, grown_at = file.stat().st_size, time.time()
+    while time.time() < grown_at + 3:
+        time.sleep(0.05)
+        earlier_size, size = size, file.stat().st_size
+        if abs(size - earlier_size) >= 4096:
+            grown_at = time.time()
+    return grown_at
+
+
 def join_after_many_scans(site, verdict, scans):
     """Prints how long the latecomer's file of hints takes to stop growing, and how much memory its process has."""
     *gates, latecomer = site.gates
@@ -80,9 +91,8 @@ def join_after_many_scans(site, verdict, scans):
         together([(call_all, gate, "scan", share) for gate, share in zip(gates, shares, strict=True)])
         began_at = time.time()
         latecomer.start()
-        file = latecomer.disk.path / "data/nearby"
-        wait_until(lambda: time.time() > max(began_at, file.stat().st_mtime) + 3, "the latecomer has caught up")
-        print(f"A gate that joined after {scans} scans had them on its disk in {file.stat().st_mtime - began_at:.1f} s.",
+        took_s = until_grown(latecomer.disk.path / "data/nearby") - began_at
+        print(f"A gate that joined after {scans} scans had them on its disk in {took_s:.1f} s.",
               f"Its process then had {memory_of(latecomer)}, and without them {memory_before}.")
         for answer in call_all(latecomer, "scan", [{"sale": sale} for sale in sales]):
             verdict.expect("latecomer_catches_up", answer["verdict"] == "duplicate", answer)

@@ -167,6 +167,7 @@ impl Neighbourhood {
         let standing = standing_of(mesh);
         if *self.standing.borrow() != standing {
             self.standing.send_replace(standing);
+            self.poke_keeper.notify_one();
         }
     }
 
@@ -181,16 +182,22 @@ impl Neighbourhood {
         self.runtime.spawn_blocking(work).await?
     }
 
+    /// Two things are synced at once: a revocation, and the addresses of a run's first neighbours. If a whole site lost those
+    /// in one power cut, nobody could say them again.
+    ///
     /// A disk that fails costs only what a restart would have remembered, so the mesh goes on.
     async fn keep_records(self: Arc<Self>) {
         let mut sync_at = None::<Instant>;
         let mut revoked = self.standing.borrow().revoked.clone();
+        let mut most_neighbours = 0;
         loop {
             let patience = sync_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             timeout(patience, self.poke_keeper.notified()).await.ok();
             let earlier_revoked = std::mem::replace(&mut revoked, self.standing.borrow().revoked.clone());
+            let earlier_most = most_neighbours;
+            most_neighbours = most_neighbours.max(self.standing.borrow().neighbours);
             let is_sync_due = sync_at.take_if(|at| *at <= Instant::now()).is_some();
-            let outcome = if is_sync_due || revoked != earlier_revoked {
+            let outcome = if is_sync_due || revoked != earlier_revoked || most_neighbours > earlier_most {
                 self.sync().await
             } else {
                 sync_at.get_or_insert(Instant::now() + SYNC_INTERVAL);

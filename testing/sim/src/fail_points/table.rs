@@ -531,8 +531,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("hints-go-one-way", hints::a_thief_who_poses_as_a_gate_swallows_no_refund, &[Progress]),
     // Gates that cannot reach each other recruit relays.
     Guard::scene("hints-not-relayed", hints::two_entrances_hear_each_other_through_a_row_of_tills, &[Progress]),
-    // The tree takes up no link that may be dropped at once, and its relays' links are kept.
-    Guard::scene("relays-unsettled", hints::calls_that_are_dropped_at_once_do_not_unsettle_the_relays, &[Progress]),
+    // A gate that takes a relay over from another recruits it at once.
+    Guard::scene("relay-handover-waits", hints::calls_that_are_dropped_at_once_do_not_unsettle_the_relays, &[Progress]),
     // A device drops a link once it has over eight.
     Guard::scene("neighbours-unbounded", hints::a_thief_who_poses_as_a_gate_swallows_no_refund, &[Soundness]),
     // The author that has most loses a page.
