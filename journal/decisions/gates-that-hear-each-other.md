@@ -40,6 +40,7 @@ All are of `dark-gates.toml`, with 900 devices on 16 cores, own disks, and no LT
 | passports spell their keys out, and answered calls are paced | 13 | 0.91% | 6 | 2,311 ms |
 | two ways that share no device, and a beat of 30 ms | 7411 | 0 of 4,163 | 0 | 372 ms |
 | steadier relays, and three of the cores kept for the servers | 58203 | 0 | 0 | 188 ms |
+| the same | 91377 | 0 | 0 | 226 ms |
 
 The first version met its figures in the simulator at once, where processors take no time. On real processes, recovering keys from signatures took most of the time.
 The deeper cause was that every relay passed a hint to its two best neighbours, so a refund went through dozens of tills, and each checked its author's passport.
@@ -47,7 +48,11 @@ With the two ways and the beat, a simulated site's packets fell from 14,800 a se
 
 The simulator later found gates beyond a relay going over a second without a hint, while new links made the tree flap. The audit found [a blackout that took every address](../bugs/nearby-1-a-blackout-took-every-address.md).
 
+A gate that joins after 100,000 scans takes 5.7 s in the simulator, at 20 Mbit/s. As a real process it then had 15.7 MB of its own, against 11.1 MB without them, and at most 45 MB with the program's code.
+The audit twice timed it at over 12 s, but by the file's last write, which later notes of addresses also move. It now times the pages alone, and has not been run since.
+
 ## Not done
 
+A third fresh seed was not run.
 Nothing has run on a radio or a phone, so the cost in airtime and battery is unknown. Hints flow even while the uplink is up, which leaves no gap when it fails.
 A gate gets each hint from several neighbours. Sending the bytes along a tree, and only names elsewhere, would save most of the 9 MB a second.

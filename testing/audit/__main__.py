@@ -22,8 +22,8 @@ from .tickets import run as tickets
 from .upgrade import devices as upgrade_devices, migration, run as upgrade
 from .verdict import Verdict, catches_all
 
-SCENARIOS = {"upgrade": upgrade, "tickets": tickets, "store": store, "crowd": crowd, "power": power, "dark": dark, "soak": soak, "migration": migration,
-             "box_office": box_office}
+SCENARIOS = {"upgrade": upgrade, "tickets": tickets, "store": store, "crowd": crowd, "power": power, "soak": soak, "migration": migration,
+             "box_office": box_office, "dark": dark}
 DRIVERS = {"store": store_devices, "power": power_devices, "upgrade": upgrade_devices}
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[2] / "target")).resolve()
 
