@@ -334,3 +334,28 @@ fn an_open_on_a_full_disk_shows_no_sale_that_only_the_witness_has() {
         }
     }
 }
+
+#[test]
+fn a_ring_that_is_lost_together_with_the_note_is_damage_once_the_other_has_had_a_turn() {
+    let cached = run_new(&[(EDIT, 3), (EDIT, 1)]).pop().unwrap().cached;
+    for (name, is_emptied) in iproduct!(journal::FILE_NAMES.into_iter().rev(), [true, false]) {
+        let mut files = cached.clone();
+        files.retain(|other, _| other != name && other != journal::NOTE_NAME);
+        files.extend(is_emptied.then(|| (name.into(), Vec::new())));
+        let opened = Till::open(lay_out(&files).path()).map(|till| till.count);
+        assert!(matches!(opened, Err(Error::Storage(StorageError::Damaged(_)))), "{name}: {opened:?}");
+    }
+}
+
+/// The first open makes a ring for the witness's frame, and goes no further.
+#[test]
+fn a_backup_of_the_database_alone_still_opens_after_the_witness_has_completed_it() {
+    let moments = run_new(&[(SALE, 1)]);
+    let mut files = moments[moments.len() - 2].cached.clone();
+    files.retain(|name, _| !journal::FILE_NAMES.contains(&&name[..]) && name != journal::NOTE_NAME);
+    let directory = lay_out(&files);
+    drop(
+        Disk::open_read_only(directory.path(), &directory.path().join(WITNESS), |_, said| Ok(said)).unwrap(),
+    );
+    assert_eq!(count_in(&without_witness(&read(directory.path()))).sales, 1);
+}

@@ -61,10 +61,11 @@ impl Found {
             let start = turn.tag?.wrapping_sub(next).cast_signed();
             (start.unsigned_abs() < RECORDS_MAX).then_some(start)
         });
-        let must_exist = journal::has_bytes(&directory.join(NOTE_NAME));
+        let has_note = journal::has_bytes(&directory.join(NOTE_NAME));
         let is_damaged = |ring: usize| match (turns[ring].tag, starts[ring]) {
             _ if turns[ring].end.is_some() => false,
-            (None, _) => must_exist || !files[ring].is_empty(),
+            // Both rings are made before the note, and before either has a turn.
+            (None, _) => has_note || starts[1 - ring].is_some() || !files[ring].is_empty(),
             (Some(_), None) => false,
             // The database has all of a turn if it has come as far as the next one.
             (Some(_), Some(start)) => !starts[1 - ring].is_some_and(|other| start < other && other <= 0),
@@ -99,7 +100,7 @@ impl Found {
     /// Makes those records durable in the journal itself. That takes no room, since the last run had reserved it.
     pub fn finish_last_sync(&self, directory: &Path, frame: &Bytes) -> io::Result<()> {
         if let Some(Place { ring, sector, turn: Some(turn) }) = self.unfinished {
-            let ring = journal::open_ring(directory, ring)?;
+            let ring = &journal::open_rings(directory)?[ring];
             ring.write(sector, turn, frame)?;
             ring.sync()?;
         }
