@@ -32,6 +32,7 @@ pub(crate) struct Io<S> {
     is_sync_wanted: bool,
     syncs_begun: u64,
     syncs_done: u64,
+    last_save: SavePoint,
     outputs: Vec<Output>,
     last_error: Option<String>,
     stopped: Option<String>,
@@ -50,6 +51,7 @@ impl<S: Storage> Io<S> {
             is_sync_wanted: true,
             syncs_begun: 0,
             syncs_done: 0,
+            last_save: SavePoint::default(),
             outputs: Vec::new(),
             last_error: None,
             stopped: None,
@@ -103,11 +105,17 @@ impl<S: Storage> Io<S> {
         Ok(())
     }
 
-    /// Writes a batch, and asks for a sync to follow soon.
+    /// Writes a batch, and asks for a sync to follow soon. Answers wait for that sync, since they may go by the batch.
     pub fn save(&mut self, batch: &WriteBatch) -> Result<(), Error> {
         self.write(batch)?;
         self.want_sync();
+        self.last_save = SavePoint(self.next_sync());
         Ok(())
+    }
+
+    /// The sync that covers every batch of [`Self::save`].
+    pub fn last_save(&self) -> SavePoint {
+        self.last_save
     }
 
     /// How much has been written since the last sync began.
@@ -120,8 +128,9 @@ impl<S: Storage> Io<S> {
         self.unsynced_bytes > UNSYNCED_BYTES_MAX
     }
 
-    /// Publishes every batch, synced or not.
+    /// Publishes every batch, synced or not. No answer waits for them then.
     pub fn publish_all(&mut self) {
+        self.last_save = SavePoint::default();
         self.storage.begin_sync();
         self.storage.end_sync();
     }

@@ -443,3 +443,14 @@ async fn a_till_that_has_lost_its_enrolment_does_not_enrol_as_another_with_its_s
     let opened = enrol(killed.path()).await;
     assert!(opened.is_err_and(|error| error.to_string().contains("only its own token")));
 }
+
+/// Its error may tell of something unsaved, such as the device's revocation.
+#[tokio::test]
+async fn a_basket_that_cannot_be_opened_is_answered_only_once_all_is_saved() {
+    let directory = tempdir().unwrap();
+    let device = enrolled(directory.path()).await;
+    let earlier = device.commit(|tx| tx.add(device.home(), "n", 1)).unwrap();
+    let basket = Basket::new([Need::count("nowhere".parse().unwrap(), "cap", 1)]);
+    assert!(device.spend(basket, |_, _| Ok::<_, Error>(())).await.is_err());
+    assert_eq!(earlier.saved().now_or_never(), Some(Ok(())));
+}

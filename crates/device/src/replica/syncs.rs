@@ -3,6 +3,7 @@
 //! | what was written | is synced |
 //! | --- | --- |
 //! | a group of the device's own | at once |
+//! | a topology, a shape, a forecast, a reservation or the end of a shift | at once |
 //! | a cut that a transaction has read, or that came before a server's reply | at once, since an answer waits |
 //! | a cut that ends a catch-up | at once |
 //! | any other cut | as the [pace](crate::pace) allows |
@@ -32,10 +33,10 @@ pub(super) struct Syncs {
 }
 
 impl<S: Storage> Replica<S> {
-    /// Asks for the sync that an answer must wait for. It covers every group so far, and all that has been read of
-    /// [`Self::latest_view`]. [`Signal::Saved`] follows each sync.
+    /// Asks for the sync that an answer must wait for. It covers every group and other record that is synced at once, and
+    /// all that has been read of [`Self::latest_view`]. [`Signal::Saved`] follows each sync.
     pub fn save_point(&mut self) -> SavePoint {
-        self.view.save_point(&mut self.io)
+        self.view.save_point(&mut self.io).max(self.io.last_save())
     }
 
     /// The same, as if every row had been read.

@@ -306,7 +306,11 @@ impl Device {
         open: impl FnOnce(&mut Replica<Store>, Moment) -> Result<BasketId, Error>,
         finish: impl FnOnce(&mut Replica<Store>, Moment, BasketId, Result<(), Refused>) -> T,
     ) -> Result<T, Error> {
-        let id = self.shared().call(open)?;
+        let id = match self.shared().call(open) {
+            Ok(id) => id,
+            // It may tell of a revocation that is not saved yet.
+            Err(error) => return self.all_saved().await.and(Err(error)),
+        };
         let _cleanup = self.shared().on_drop(Signal::Decided(id), |replica| replica.release(id));
         let mut finish = Some(finish);
         let attempt = |replica: &mut Replica<Store>, now| {

@@ -1,7 +1,7 @@
 //! A device syncs only for a reason, and every answer waits for what it read.
 
-use seamline_core::protocol::{Cut, ToServer};
-use seamline_core::{Op, codec};
+use seamline_core::protocol::{Cut, ToDevice, ToServer};
+use seamline_core::{DeviceId, Op, codec};
 use seamline_device::*;
 
 use crate::bench::*;
@@ -167,4 +167,46 @@ fn an_open_applies_the_cuts_that_format_33_had_shown_and_only_once() {
     news(&mut bench, "ticket/1", "resold");
     bench.restart();
     assert_eq!(bench.shown(), ["ticket/1=resold"]);
+}
+
+/// Lets just the syncs end that an answer waits for, and then cuts the power.
+fn answer_and_lose_power(bench: &mut Bench, point: SavePoint) {
+    bench.poll();
+    while bench.replica.synced_through() < point {
+        bench.end_sync();
+    }
+    bench.holds_syncs = false;
+    bench.cut_power();
+}
+
+#[test]
+fn an_answer_waits_for_the_revocation_that_it_may_go_by() {
+    let mut bench = incurious();
+    let mut topology = bench.replica.topology().clone();
+    topology.revoked.insert(DeviceId(8));
+    bench.receive(ToDevice::Topology(topology));
+    let answer = bench.replica.commit(bench.now, |_| Ok::<_, Error>(())).unwrap();
+    answer_and_lose_power(&mut bench, answer.point);
+    assert!(bench.replica.topology().revoked.contains(&DeviceId(8)));
+}
+
+#[test]
+fn a_forecast_that_was_answered_outlasts_a_power_cut_and_so_does_its_end() {
+    for is_ended in [true, false] {
+        let mut bench = incurious();
+        bench.holds_syncs = false;
+        bench.go_offline();
+        let forecast = Forecast { scope: home(), item: "cap".into(), expect: Expect::Units(5) };
+        bench.replica.prepare(&[forecast]).unwrap();
+        let mut point = bench.replica.save_point_of_holdings();
+        if is_ended {
+            bench.poll();
+            point = bench.replica.hand_back(bench.now, home(), "cap").unwrap().point;
+        }
+        bench.holds_syncs = true;
+        answer_and_lose_power(&mut bench, point);
+        bench.connect();
+        bench.idle_ms(1000);
+        assert_eq!(bench.top_ups().is_empty(), is_ended);
+    }
 }
