@@ -1,6 +1,6 @@
 # The cost of a sale, a third time
 
-**The problem.** Seamline made 0.96 times PostgreSQL's sales for each CPU-second, and the target is 2.0: about 110 µs a sale on three servers, from 229. **The target is missed.** What follows saved about a tenth.
+**The problem.** Seamline made 0.96 times PostgreSQL's sales for each CPU-second, and the target is 2.0: about 110 µs a sale on three servers, from 229. What follows saved about a tenth, so **that cost is missed**, although the ratio passes 2.0 where PostgreSQL is dearer.
 
 ## The floor, and the profile
 
@@ -41,6 +41,16 @@ Together, by `saturate --rate 15000 --step-s 45`, alternately on an otherwise id
 
 The host was short of processors during the first pair.
 
+Three runs of `saturate --against postgres --step-s 8` at `6cfc43cd`, on a machine of that kind, without LTO:
+
+| | | | |
+| --- | ---: | ---: | ---: |
+| Seamline, µs a sale | 218 | 164 | 172 |
+| PostgreSQL, µs a sale | 370 | 360 | 587 |
+| ratio | 1.70 | 2.20 | 3.42 |
+
+The median is 2.20, but most of the rise from 0.96 is PostgreSQL's: it took 219 µs then, and we did not find out why it differs. Against that figure the median would be 1.3. Steps of 8 s also leave compactions unpaid for, and the earlier build was not run beside these.
+
 **What tiers cost.** A full compaction needs room for a second copy of the state while it runs, and dead rows may wait until the state has grown threefold. A scan looks in up to 24 runs. Neither was measured on a large state.
 The room of a scope that has left is freed by a compaction of its own. Format 33 keeps levels: with tiers, the test of [kept-1](../bugs/kept-1-copies-keep-their-room.md) kept all its 640 MiB.
 
@@ -57,4 +67,4 @@ The room of a scope that has left is freed by a compaction of its own. Format 33
 ## What is left
 
 Merging is five times its floor, and seems to wait for memory: a step is decoded whole, into some twenty allocations for each sale, before any of it is merged. The next step is to keep a group encoded from the socket to the merge, and a right's row encoded through its spend.
-By the profile that is worth another tenth, which is still far from 2.0. That would also take fewer rows for each sale and each claim, which the released format fixes.
+By the profile that is worth another tenth, which is still far from 110 µs. That would also take fewer rows for each sale and each claim, which the released format fixes.
