@@ -309,3 +309,21 @@ async fn a_gate_answers_only_its_own_site_and_idle_strangers_keep_nobody_out() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_transfer_that_crosses_a_refund_is_void_at_a_gate_that_has_heard_both() {
+    let Site { mut cluster, mut till, mut east, .. } = Site::open().await;
+    let mut desk = join(&cluster, "desk", "supervisor").await;
+    sell(&mut till, "1").await;
+    till.sync().await;
+    let sale = "north/fri/box/1";
+    for staff in [&mut desk, &mut east] {
+        staff.ask(json!({ "op": "sync", "every_host": true })).await;
+    }
+    go_dark(&mut cluster).await;
+
+    let transfer = json!({ "op": "transfer", "sale": sale, "to": { "name": "Heir" }, "codes": true });
+    let heirs_code = desk.ask(transfer).await["codes"][0]["code"].take();
+    till.ask(json!({ "op": "refund", "sale": sale })).await;
+    until_void(&mut east, &heirs_code, "fri").await;
+}
