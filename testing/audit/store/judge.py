@@ -108,7 +108,7 @@ class Audit:
                 group = self.groups.get(head)
                 self.expect("nothing_invented", group and scope in self.scopes_of(group), *where, scope, head)
                 join(clock, self.clocks[group])
-                if group and group.run.name != where[0]:
+                if group and group.run.name not in {where[0], *self.runs[where[0]].forebears}:
                     self.expect("shown_survives", self.is_final(group), *where, group)
         self.expect("whole_and_causal", not (lacking := self.lacking(view, clock)), *where, "lacks", lacking)
 
