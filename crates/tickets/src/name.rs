@@ -33,8 +33,8 @@ pub struct Name(String);
 /// Enough to find a sale's order from any site.
 ///
 /// Without its stamp it is the name that the seller's app asked for. That finds the sale too, if only one has it.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct SaleName {
     /// The seller's home.
     pub site: Scope,
@@ -178,13 +178,6 @@ impl TryFrom<String> for SaleName {
 impl From<SaleName> for String {
     fn from(name: SaleName) -> Self {
         name.to_string()
-    }
-}
-
-/// A gate's events name a sale for every row, so this makes one string and no copy.
-impl Serialize for SaleName {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.joined())
     }
 }
 
