@@ -94,6 +94,9 @@ impl Till {
                 self.cut(last);
             }
         }
+        // As a close does. Otherwise the last cut is lost, and its groups are not among the covered ones.
+        self.replica.sync_cuts();
+        self.poll();
         last.unwrap()
     }
 }
