@@ -160,6 +160,7 @@
 - [lostcut-7: a refund that came before its sale on a lost grant was dropped](lostcut-7-early-refund-on-a-lost-grant.md)
 - [moved-1: a new seat that came back after a lost seat's sale had arrived was sold twice](moved-1-doubted-seat-back-on-sale.md)
 - [moved-2: stand-ins brought any number of dear groups out of quarantine in one turn](moved-2-stand-ins-for-dear-groups.md)
+- [nearby-1: a blackout took every device's addresses](nearby-1-a-blackout-took-every-address.md)
 - [numbers-1: a lost seat stayed on sale if the seat in its old place had been withdrawn](numbers-1-withdrawn-place.md)
 - [numbers-2: one sale on a lost grant froze a whole item, if that was newer than a restore](numbers-2-whole-item-frozen.md)
 - [opened-1: a cut that was shown while the witness failed could be taken back](opened-1-cut-shown-while-the-witness-fails.md)
@@ -183,7 +184,7 @@
 - [orders-2: a lost revocation went unnoticed if its device had been reinstated before](orders-2-revoked-again.md)
 - [orders-3: a reinstatement lifted a revocation that it had not seen](orders-3-crossed-revocations.md)
 - [pages-1: a stock report sends all its keys again with every page](pages-1-keys-sent-with-every-page.md)
-- [party-1: every party's claim named all that its till held (partly fixed)](party-1-claims-too-large.md)
+- [party-1: every party's claim named all that its till held](party-1-claims-too-large.md)
 - [party-2: one claim for parties could hold up a server for a third of a second](party-2-claim-holds-up-a-server.md)
 - [patient-1: a move that could not end waited for ever while others traded](patient-1-move-amid-news.md)
 - [phone-1: four things went wrong only on a phone](phone-1-what-differs-on-a-phone.md)
@@ -229,6 +230,7 @@
 - [rests-3: a refused copy of a claim was counted too little, or too much](rests-3-refused-copies.md)
 - [rests-4: a sale on trust that was accepted from quarantine moved no counter](rests-4-accepted-sale-not-counted.md)
 - [rests-5: a salvaged till's sold seat stayed on sale if its outbox went through quarantine](rests-5-salvaged-sale-in-quarantine.md)
+- [rings-1: a ring that was lost together with the note dropped saved edits in silence](rings-1-ring-lost-with-the-note.md)
 - [room-1: a late sale that came just after its item was created again never reached a stock scope](room-1-sale-just-after-a-creation.md)
 - [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
 - [screens-2: a hung console looked healthy](screens-2-a-hung-console-looked-healthy.md)
@@ -274,12 +276,14 @@
 - [shown-6: a later request overtook a query that waited for the disk](shown-6-query-overtaken.md)
 - [shown-7: after a restore, `add-scope` was refused now and then](shown-7-scope-added-twice.md)
 - [shown-8: a stock report could count units as sold that never were](shown-8-torn-stock-report.md)
+- [shown-9: a kill took back a forecast, its end, or a revocation that an answer had told of](shown-9-answer-outruns-a-record.md)
 - [slips-1: Rust's `put_json` stored NaN as null](slips-1-put-json-nan.md)
 - [slips-2: `"count":null` sold one unit](slips-2-null-count.md)
 - [slips-3: a request with a key twice was carried out as another](slips-3-key-twice.md)
 - [slips-4: the gateway threw away a report after 10 s, however well it went](slips-4-gateway-long-reports.md)
 - [slips-5: some of a closure's failures told of a group that was not saved](slips-5-failure-before-saved.md)
 - [slips-6: in Python, a closure that returned its edits as a generator expression sold without them](slips-6-generator-expression.md)
+- [slow-1: customers were told "offline" on a sound network](slow-1-offline-on-a-sound-network.md)
 - [startover-1: a restore made sound tills throw away received sales](startover-1-restore-drops-received-sales.md)
 - [starts-1: a second shut-out made gates believe a stolen key again](starts-1-second-shut-out.md)
 - [starts-2: a leader's unused census grew with every grant](starts-2-unused-census.md)

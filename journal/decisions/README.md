@@ -10,6 +10,7 @@
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
 - [Bodies to hosts only](bodies-to-hosts.md)
 - [Bulk work only by credit](bulk-by-credit.md)
+- [The catalog](catalog.md)
 - [Reading catalogs as spreadsheets save them](catalogs-from-spreadsheets.md)
 - [Catching a device up](catching-up-a-device.md)
 - [A server must catch up faster than the fleet writes](catching-up-with-the-flood.md)
@@ -18,6 +19,7 @@
 - [Changing the cluster while it sells](changing-the-cluster.md)
 - [Uploads keep the beat, and claims go ahead of it](claims-ahead-of-the-beat.md)
 - [Claims that outlive their customers](claims-that-outlive.md)
+- [What a device hands back as it is closed](closing-a-device.md)
 - [Takings and tap to gate, with no trusted clock](console-charts.md)
 - [The console asks, and keeps no books](console.md)
 - [Auditing while nobody looks](continuous-audit.md)
@@ -39,11 +41,13 @@
 - [An exit follows its entry, whatever the clocks say](exits-and-clocks.md)
 - [Fail points and scenes, in place of mutants and kept seeds](fail-points.md)
 - [A thousand devices fail over at once](failing-over-together.md)
+- [Slowness costs time, and no sales](flat-goodput.md)
 - [Forgetting, and coming back from below the floor](floor-and-rebuild.md)
 - [Forcing a site whose old voters are still at work](forcing-a-site.md)
 - [Transactions from Python and Kotlin](foreign-closures.md)
 - [One name for two groups](forged-dots.md)
 - [One format number, and golden files that guard it](formats.md)
+- [Gates that hear each other](gates-that-hear-each-other.md)
 - [A gateway that adds no promises of its own](gateway.md)
 - [The grant policy](grant-policy.md)
 - [Idempotent changes of stock](idempotent-stock.md)
@@ -60,6 +64,7 @@
 - [Levels: one rule shares stock among tills and sites](levels.md)
 - [Secondary indexes](local-indexes.md)
 - [What a `member` may do to the books](members-and-the-books.md)
+- [A crowd does not wait to hear "sold out"](no-check-for-a-crowd.md)
 - [One allowance for each device](one-allowance.md)
 - [One audit, and few ways to start a cluster](one-audit.md)
 - [One beat, and no waiting for far batches](one-beat.md)
@@ -70,10 +75,13 @@
 - [A detached read that has the device's own edits](own-edits-in-detached-reads.md)
 - [Packages, and one RocksDB for a clone](packages.md)
 - [The server's parts, and their threads](parts-and-threads.md)
+- [Settling a backlog of pending sales](pending-backlogs.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
 - [Rationing the root's stock to the end, and how much offline fill can be had](rations.md)
 - [Servers that waited for a core while they had one](real-time.md)
+- [A new leader counts loans within a budget](recounting-loans.md)
 - [Releasing stranded and frozen units](releasing-units.md)
+- [Reservations](reservations.md)
 - [The restart rule](restart-rule.md)
 - [Retiring dead lanes, and why we took it out again](retiring-lanes.md)
 - [Retiring rights](retiring-rights.md)
@@ -81,6 +89,7 @@
 - [Rights that prove themselves](sealed-rights.md)
 - [A recall too large to commit, and two answers that came too soon](seam-limits.md)
 - [The seam has no state of its own](seam-without-state.md)
+- [Finding an order](search.md)
 - [A second attack: work that no budget saw, and ways round the audit](second-attack.md)
 - [Saying "sold out" of a best-seller, truthfully](selling-out.md)
 - [A crate for each of the server's parts](server-crates.md)
@@ -95,12 +104,14 @@
 - [When every machine is slow](slow-everywhere.md)
 - [Stock scopes](stock-scopes.md)
 - [Telling the store from the machine](store-or-machine.md)
+- [A device syncs only for a reason](syncing-for-a-reason.md)
 - [Three answers, given at once](three-answers.md)
 - [An audit of the tickets against the rights](ticket-audit.md)
 - [Races between refunds, upgrades and scans](ticket-races.md)
 - [The rows of a sale](ticket-rows.md)
 - [Names with stamps, and a ledger that is the cash](ticket-stamps.md)
 - [Scripts that print their messages, and assertions that nobody outside can trip](traces-and-invariants.md)
+- [Transfers and voids](transfers.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
 - [Two Unicode spellings are one name](unicode-spellings.md)
 - [Which commands need a flag](unsafe-commands.md)

@@ -4,6 +4,8 @@
 
 - [A check of every promise at 7ae7b907, on a crowded machine](a-check-before-the-redesigns.md)
 - [A rush on one machine](a-rush-on-one-machine.md)
+- [Gates and the box office, tried as a festival would use them](attacking-hints-and-the-box-office.md)
+- [Attacking the rings, and syncing only for a reason](attacking-the-rings.md)
 - [The audit's runs](audit-runs.md)
 - [The baseline: 0.1.0 on own disks](baseline-on-own-disks.md)
 - [Benchmarks up to 0.1.0](benchmarks-before-0.1.0.md)
