@@ -1,10 +1,11 @@
 //! Consistent reads.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use seamline_core::protocol::ShapeId;
-use seamline_core::{Bytes, Row, Scope, Shape, codec, fail_point, key, register};
+use seamline_core::{Bytes, Dot, Row, Scope, Shape, WriterId, codec, fail_point, key, register};
 use serde::de::DeserializeOwned;
 
 use super::shapes::Stack;
@@ -28,6 +29,10 @@ pub struct View<'a> {
     pub(super) sight: Sight,
     /// The edits of the transaction that is reading, if one is.
     pub(super) draft: Overlay,
+    /// The storage of the view that is shown, if this is an app's latest view.
+    shown_storage: Option<&'a dyn Storage>,
+    /// Whose versions it has read that are not shown yet.
+    read_ahead: RefCell<BTreeSet<WriterId>>,
 }
 
 /// Which state a view reads, and what follows if it reads a row with unsynced news.
@@ -51,11 +56,16 @@ impl<'a> View<'a> {
     ) -> Self {
         let before = unsynced.into_iter().find_map(|unsynced| unsynced.shapes_before.as_ref());
         let shapes = before.filter(|_| sight == Sight::Shown).unwrap_or(shapes);
-        Self { storage, shapes, overlay, unsynced, sight, draft: Overlay::default() }
+        let (draft, shown_storage, read_ahead) = Default::default();
+        Self { storage, shapes, overlay, unsynced, sight, draft, shown_storage, read_ahead }
+    }
+
+    pub(super) fn ahead_of(self, shown_storage: &'a dyn Storage) -> Self {
+        Self { shown_storage: Some(shown_storage), ..self }
     }
 
     pub(super) fn without_draft(&self) -> Self {
-        Self { draft: Overlay::default(), ..*self }
+        Self { draft: Overlay::default(), read_ahead: self.read_ahead.clone(), ..*self }
     }
 
     /// Whether a key, or every key with that prefix, can be read.
@@ -145,6 +155,13 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn row(&self, scope: Scope, key: &str) -> Result<Row, Error> {
+        let row = self.look_up(scope, key)?;
+        self.note_versions_read(scope, key, &row)?;
+        Ok(row)
+    }
+
+    /// A row whose versions the app does not get to see.
+    fn look_up(&self, scope: Scope, key: &str) -> Result<Row, Error> {
         self.note_read(scope, Bound::Included(key), |news| news == key);
         let row = self.stack(scope, key)?.row(self.storage, key)?;
         Ok(self.with_own_edits(scope, key, row))
@@ -158,10 +175,46 @@ impl<'a> View<'a> {
     /// What the device can tell of a row, held or not.
     pub(super) fn row_as_known(&self, scope: Scope, key: &str) -> Result<Row, Error> {
         if self.holds(scope, key) {
-            self.row(scope, key)
+            self.look_up(scope, key)
         } else {
             Ok(self.with_own_edits(scope, key, Row::default()))
         }
+    }
+
+    /// The versions of a row that a write by `writer` replaces: those that are shown, and those that an app has read.
+    /// A transaction that has read another writer's version ahead of what is shown has seen its causes too, so it replaces all.
+    pub(super) fn seen_versions(
+        &self,
+        scope: Scope,
+        key: &str,
+        row: &Row,
+        writer: WriterId,
+    ) -> Result<Vec<Dot>, Error> {
+        let mut versions = row.dots();
+        if self.read_ahead.borrow().iter().all(|other| *other == writer) {
+            let unshown = self.unshown_versions(scope, key, row)?;
+            let is_read = |dot: &Dot| self.unsynced.iter().any(|it| it.versions_read.borrow().contains(dot));
+            versions.retain(|dot| !unshown.contains(dot) || is_read(dot));
+        }
+        Ok(versions)
+    }
+
+    fn unshown_versions(&self, scope: Scope, key: &str, row: &Row) -> Result<BTreeSet<Dot>, Error> {
+        let may_differ = || row.is_written() && self.unsynced.iter().any(|it| it.may_touch(scope, key));
+        let Some(storage) = self.shown_storage.filter(|_| may_differ()) else { return Ok(BTreeSet::new()) };
+        let shown = View::new(storage, self.shapes, self.overlay, self.unsynced, Sight::Shown);
+        let stored = shown.shapes.holding(scope, key).map(|stack| stack.row(storage, key)).transpose()?;
+        let shown = shown.with_own_edits(scope, key, stored.unwrap_or_default());
+        Ok(&BTreeSet::from_iter(row.dots()) - &BTreeSet::from_iter(shown.dots()))
+    }
+
+    fn note_versions_read(&self, scope: Scope, key: &str, row: &Row) -> Result<(), Error> {
+        let [_, open] = self.unsynced;
+        for version in self.unshown_versions(scope, key, row)? {
+            self.read_ahead.borrow_mut().insert(version.writer);
+            open.versions_read.borrow_mut().insert(version);
+        }
+        Ok(())
     }
 
     pub(crate) fn shape_id(&self, shape: &Shape) -> Option<ShapeId> {
@@ -197,10 +250,10 @@ impl<'a> View<'a> {
         });
         let entry =
             |(key, row): (String, Row)| Entry { scope, row: self.with_own_edits(scope, &key, row), key };
-        Ok((
-            rows.into_iter().take(limit).map(entry).filter(|entry| !entry.is_removed()).collect(),
-            stopped_at,
-        ))
+        let entries =
+            Vec::from_iter(rows.into_iter().take(limit).map(entry).filter(|entry| !entry.is_removed()));
+        entries.iter().try_for_each(|entry| self.note_versions_read(scope, &entry.key, &entry.row))?;
+        Ok((entries, stopped_at))
     }
 
     fn stack(&self, scope: Scope, key: &str) -> Result<&Stack, Error> {

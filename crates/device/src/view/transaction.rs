@@ -19,7 +19,8 @@ use crate::storage::{self, Table, WriteBatch};
 ///
 /// It reads like a [`View`] that includes its own edits so far. A write or a removal replaces what the
 /// device can see under its key, and what the device itself last wrote there. Keys that it doesn't hold can be
-/// written too, blindly: what others wrote there then stays, as if concurrent.
+/// written too, blindly: what others wrote there then stays, as if concurrent. So does a value that has arrived, but
+/// that the device has not shown yet and no transaction has read.
 pub struct Transaction<'a> {
     view: View<'a>,
     topology: &'a Topology,
@@ -68,7 +69,7 @@ impl<'a> Transaction<'a> {
     /// Writes a register. Of writes that did not see each other, the later by their devices' clocks wins.
     pub fn put(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
         let row = self.row_of_kind(scope, key, Kind::Register)?;
-        self.write_over_own(scope, key, row.dots(), Some(self.timed(&value.into())))
+        self.write_over_own(scope, key, self.seen(scope, key, &row)?, Some(self.timed(&value.into())))
     }
 
     /// Like [`Self::put`], for a value to be stored as JSON, which every SDK can read. NaN and infinity are errors.
@@ -92,7 +93,7 @@ impl<'a> Transaction<'a> {
     /// keeps no record of it. Use either this or [`Self::put`] for a key, not both.
     pub fn put_greatest(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
         let row = self.row_of_kind(scope, key, Kind::Register)?;
-        self.write(scope, key, row.dots(), Some(register::untimed(value.into())));
+        self.write(scope, key, self.seen(scope, key, &row)?, Some(register::untimed(value.into())));
         Ok(())
     }
 
@@ -102,7 +103,7 @@ impl<'a> Transaction<'a> {
             Error::WrongType { key, is: Kind::Counter, .. } => Error::CounterRemoved(key),
             other => other,
         })?;
-        self.write_over_own(scope, key, row.dots(), None)
+        self.write_over_own(scope, key, self.seen(scope, key, &row)?, None)
     }
 
     /// Adds to a counter.
@@ -220,7 +221,11 @@ impl<'a> Transaction<'a> {
         self.row_of_kind(scope, set, Kind::Set)?;
         let key = key::of_member(set, member);
         let row = self.view.row_as_known(scope, &key)?;
-        self.write_over_own(scope, &key, row.dots(), value)
+        self.write_over_own(scope, &key, self.seen(scope, &key, &row)?, value)
+    }
+
+    fn seen(&self, scope: Scope, key: &str, row: &Row) -> Result<Vec<Dot>, Error> {
+        self.view.seen_versions(scope, key, row, self.dot.writer)
     }
 
     fn timed(&self, value: &[u8]) -> Bytes {

@@ -1,7 +1,7 @@
 //! How the latest view differs from the one that is shown.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use seamline_core::protocol::KeyedRow;
@@ -24,6 +24,8 @@ pub(super) struct Unsynced {
     pub groups: Vec<Dot>,
     /// Whether a transaction may have read any of this, so that answers must wait for the sync.
     pub is_awaited: Cell<bool>,
+    /// The versions that are not shown yet, but that an app has read in the latest view.
+    pub versions_read: RefCell<BTreeSet<Dot>>,
     /// Whether a reader was shown a row that is among the news.
     pub is_missed: Cell<bool>,
 }
@@ -38,6 +40,11 @@ impl Unsynced {
         self.news.get(&scope)?.range::<str, _>((start, Bound::Unbounded)).next().map(|(key, _)| key.as_str())
     }
 
+    /// Whether these changes may have touched a row.
+    pub fn may_touch(&self, scope: Scope, key: &str) -> bool {
+        self.shapes_before.is_some() || self.news.get(&scope).is_some_and(|keys| keys.contains_key(key))
+    }
+
     /// Adds the changes that came after these.
     pub fn absorb(&mut self, later: Self) {
         self.shapes_before = self.shapes_before.take().or(later.shapes_before);
@@ -47,6 +54,7 @@ impl Unsynced {
         }
         self.reloaded.extend(later.reloaded);
         self.groups.extend(later.groups);
+        self.versions_read.get_mut().extend(later.versions_read.into_inner());
         *self.is_awaited.get_mut() |= later.is_awaited.get();
     }
 }

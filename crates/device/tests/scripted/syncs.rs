@@ -67,6 +67,48 @@ fn a_transaction_that_writes_nothing_waits_just_if_it_read_what_a_cut_has_change
 }
 
 #[test]
+fn a_write_replaces_a_value_only_once_that_is_shown_or_read() {
+    type Step = fn(&mut Transaction<'_>) -> Result<(), Error>;
+    let writes: [(&str, Step); 4] = [
+        ("k", |tx| tx.put(home(), "k", "mine")),
+        ("k", |tx| tx.put_greatest(home(), "k", "mine")),
+        ("k", |tx| tx.remove(home(), "k")),
+        (&seamline_core::key::of_member("k", "m"), |tx| tx.remove_member(home(), "k", "m")),
+    ];
+    for (key, write) in writes {
+        for how in ["unseen", "shown", "read", "scanned", "read before", "its effect read"] {
+            let mut bench = incurious();
+            news(&mut bench, key, "theirs");
+            let mut effect = Row::default();
+            let dot = Dot { writer: seamline_core::WriterId([8; 10]), sequence: 1 };
+            effect.merge(dot, &Op::Write { replaces: Vec::new(), value: "later".into() });
+            bench.cut(&[], vec![(FIRST_SHAPE, vec![("effect".to_owned(), effect).into()])]);
+            if how == "shown" {
+                bench.idle_ms(1100);
+                bench.end_sync();
+            } else if how == "read before" {
+                bench.replica.latest_view().entry(home(), key).unwrap();
+            }
+            let transaction = |tx: &mut Transaction<'_>| {
+                match how {
+                    "read" => drop(tx.entry(home(), key)?),
+                    "scanned" => drop(tx.scan(home(), key)?),
+                    "its effect read" => drop(tx.entry(home(), "effect")?),
+                    _ => drop(tx.entry(home(), "ticket/1")?),
+                }
+                write(tx)
+            };
+            bench.commit(transaction).unwrap();
+            bench.end_sync();
+            let (Op::Write { replaces, .. } | Op::Remove { replaces }) = bench.receipt().remove(0).op else {
+                panic!("not a write")
+            };
+            assert_eq!(replaces.len(), usize::from(how != "unseen"), "{key:?}, {how}");
+        }
+    }
+}
+
+#[test]
 fn a_grant_is_sold_at_once_and_the_sales_sync_covers_it() {
     for is_disk_busy in [false, true] {
         let mut bench = incurious();
