@@ -236,3 +236,34 @@ async fn the_gateway_finds_transfers_and_voids() {
     assert_eq!(shop.post("/v1/voids", "3", &json!({ "sale": sale("2") })).await.body["total"], 50);
     assert_eq!(shop.post("/v1/voids", "4", &json!({ "sale": sale("2") })).await.error(), (409, "conflict"));
 }
+
+#[tokio::test]
+async fn a_pending_sale_is_the_last_until_another_is_made_however_late_it_settles() {
+    let Festival { cluster, .. } = festival().await;
+    let mut cashier = Staff::join_as(&cluster, "cashier", north(), "cashier").await;
+    let ask = |op, id| json!({ "op": op, "sale": sale(id) });
+    let beer =
+        |id| merged(ask("sell", id), json!({ "lines": [{ "item": "beer", "price": 5, "unlimited": true }] }));
+    let seat = |id, seat| merged(ask("sell", id), json!({ "lines": [line(seat, 50)], "pending": true }));
+    let confirmed = json!({ "order": { "state": "confirmed" } });
+    cashier.ask(json!({ "op": "watch_orders", "day": "fri" })).await;
+
+    cashier.go_offline(&cluster).await;
+    cashier.ask(beer("2")).await;
+    assert_eq!(cashier.ask(seat("3", "2A")).await["outcome"], "pending");
+    for id in ["2", "3"] {
+        assert_eq!(cashier.error(ask("void", id)).await, "conflict");
+    }
+    cashier.go_online(&cluster, &[1, 2, 3]).await;
+    cashier.until(ask("order", "3"), confirmed.clone()).await;
+    assert_eq!(cashier.error(ask("void", "2")).await, "conflict");
+    assert_eq!(cashier.ask(ask("void", "3")).await["total"], 50);
+
+    cashier.go_offline(&cluster).await;
+    assert_eq!(cashier.ask(seat("4", "2B")).await["outcome"], "pending");
+    cashier.ask(beer("5")).await;
+    cashier.go_online(&cluster, &[1, 2, 3]).await;
+    cashier.until(ask("order", "4"), confirmed).await;
+    assert_eq!(cashier.error(ask("void", "4")).await, "conflict");
+    assert_eq!(cashier.ask(ask("void", "5")).await["total"], 5);
+}

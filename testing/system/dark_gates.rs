@@ -327,3 +327,47 @@ async fn a_transfer_that_crosses_a_refund_is_void_at_a_gate_that_has_heard_both(
     till.ask(json!({ "op": "refund", "sale": sale })).await;
     until_void(&mut east, &heirs_code, "fri").await;
 }
+
+#[tokio::test]
+async fn a_transfer_that_crosses_a_refund_is_void_at_a_gate_whose_list_lacks_the_sale() {
+    let Site { mut cluster, mut till, east: mut late, west: _west } = Site::open().await;
+    let mut desk = join(&cluster, "desk", "supervisor").await;
+    until_neighbours(&mut desk, 3).await;
+    until_neighbours(&mut late, 3).await;
+    late.ask(json!({ "op": "set_offline", "offline": true })).await;
+    until_neighbours(&mut late, 0).await;
+    sell(&mut till, "1").await;
+    till.sync().await;
+    desk.ask(json!({ "op": "sync", "every_host": true })).await;
+    go_dark(&mut cluster).await;
+
+    let sale = "north/fri/box/1";
+    let transfer = json!({ "op": "transfer", "sale": sale, "to": { "name": "Heir" }, "codes": true });
+    let heirs_code = desk.ask(transfer).await["codes"][0]["code"].take();
+    till.ask(json!({ "op": "refund", "sale": sale })).await;
+    late.ask(json!({ "op": "set_offline", "offline": false })).await;
+    until_void(&mut late, &heirs_code, "fri").await;
+}
+
+#[tokio::test]
+async fn a_gate_with_neighbours_lifts_a_revocation_as_soon_as_the_till_is_reinstated() {
+    let Site { cluster, mut till, mut east, west: _west } = Site::open().await;
+    let elsewhere = cluster.device("elsewhere", south()).await;
+    // A sale that is on the list would stand, whoever signed its code.
+    till.ask(json!({ "op": "set_offline", "offline": true })).await;
+    till.until(json!({ "op": "status" }), json!({ "server": null })).await;
+    let look = json!({ "op": "scan", "code": sell(&mut till, "1").await, "day": "fri", "items": ["none"] });
+    east.ask(json!({ "op": "revoke", "code": cluster.order("revoke --on-site north/till").await })).await;
+    east.until(look.clone(), json!({ "reason": "revoked" })).await;
+    eventually("the servers to hear", async || elsewhere.topology().unwrap().revoked.len() == 1).await;
+    // The gate checks in often until it hears that the revocation is delivered, and then not for a minute.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+
+    eventually("the reinstatement to hold", async || {
+        cluster.order("reinstate north/till").await;
+        elsewhere.topology().unwrap().revoked.is_empty()
+    })
+    .await;
+    let lifted = east.until(look, json!({ "verdict": "wrong_item" }));
+    tokio::time::timeout(std::time::Duration::from_secs(40), lifted).await.expect("it waited for its minute");
+}

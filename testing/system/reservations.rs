@@ -1,6 +1,7 @@
 //! Reserving a basket while its card is charged. All under the shipped roles.
 
 use std::fs;
+use std::process::Command;
 
 use nix::sys::signal::Signal;
 use seamline_api::show::merged;
@@ -139,4 +140,41 @@ async fn the_gateways_reservations_outlive_its_restart_and_each_seat_goes_to_one
         assert_has(&first.body, if index < 3 { ended } else { json!({ "lines": winner.body["lines"] }) });
     }
     office.until_stock("north", "arena", json!({ "sold": 5, "free": 3 })).await;
+}
+
+#[tokio::test]
+async fn a_restored_till_never_says_that_a_sale_which_stands_has_ended() {
+    let (cluster, _office, mut till) = shop().await;
+    let (data, copy) = (cluster.path("till"), cluster.path("copy"));
+    reserve(&mut till, "1", "1A").await;
+    let back_up = || assert!(Command::new("cp").arg("-r").args([&data, &copy]).status().unwrap().success());
+    let mut till = till.restart(&cluster, back_up).await;
+    reserve(&mut till, "2", "1B").await;
+    for id in ["1", "2"] {
+        till.ask(about("confirm", id)).await;
+    }
+    till.until(json!({ "op": "sync", "every_host": true }), json!({})).await;
+    let restore = || {
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(&copy, &data).unwrap();
+    };
+    let mut till = till.restart(&cluster, restore).await;
+    let requests = [about("confirm", "1"), about("confirm", "2"), about("cancel", "1"), about("cancel", "2")];
+
+    till.ask(json!({ "op": "set_offline", "offline": true })).await;
+    till.until(json!({ "op": "status" }), json!({ "server": null })).await;
+    assert_eq!(till.event(json!({ "event": "ready" })).await["restored"], true);
+    for request in &requests {
+        assert_eq!(till.error(request.clone()).await, "unavailable");
+    }
+    till.ask(json!({ "op": "set_offline", "offline": false })).await;
+    // The second run does not know of the restore.
+    for state_of_unsold in ["lost", "ended"] {
+        till.until(json!({ "op": "sync", "every_host": true }), json!({})).await;
+        for request in &requests {
+            assert_eq!(till.whole_error(request.clone()).await["state"], "confirmed");
+        }
+        assert_eq!(till.whole_error(about("confirm", "3")).await["state"], state_of_unsold);
+        till = till.restart(&cluster, || {}).await;
+    }
 }

@@ -8,17 +8,17 @@
 
 use std::time::Duration;
 
-use seamline_core::codec;
+use seamline_core::{Shape, codec};
 use seamline_device::{Error as DeviceError, Refused, Reserve, Transaction};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::books::Intent;
 use crate::books::row::{self, Nested};
+use crate::books::{Book, Intent};
 use crate::till::{check_customer, memo_name, write_sale};
 use crate::turns::Turn;
 use crate::void::Counterfoil;
-use crate::{Customer, Error, Line, Money, Offer, Purchase, Receipt, Sale, SaleName, Till};
+use crate::{Customer, Error, Line, Money, Offer, Order, Purchase, Receipt, Sale, SaleName, State, Till};
 
 /// Before the name of a sale's memo, this makes that of its receipt's.
 pub(crate) const RECEIPT_MEMO_PREFIX: &str = "till/receipt/";
@@ -99,6 +99,9 @@ impl Till {
     /// The device's error says why it cannot: [`DeviceError::NoReservation`] if it has expired or was cancelled,
     /// [`DeviceError::ReservationLost`] after a restore, and [`DeviceError::Barred`] if the till is revoked. Reverse the
     /// charge then. After an error of the disk, the sale may yet be saved: [`Self::cancel`] tells.
+    ///
+    /// A restored till may have forgotten a sale that stands, so it asks a server. That gives [`Error::NameInUse`] if there is
+    /// one, and the read's own error, such as [`DeviceError::Offline`], if it cannot find out. Keep the charge after either.
     pub async fn confirm(&self, sale: &SaleName, confirmation: Confirmation) -> Result<Receipt, Error> {
         self.confirm_with(sale, confirmation, |_, _| Ok(())).await
     }
@@ -133,8 +136,11 @@ impl Till {
         });
         match commit.await {
             // The app would reverse the charge, so it must hear if the name was sold some other way.
-            Err(ended @ Error::Device(DeviceError::NoReservation(_) | DeviceError::ReservationLost(_))) => {
-                self.check_not_sold(sale).await.and(Err(ended))
+            Err(Error::Device(gone @ (DeviceError::NoReservation(_) | DeviceError::ReservationLost(_)))) => {
+                let is_lost =
+                    matches!(gone, DeviceError::ReservationLost(_)) || self.may_have_forgotten(sale)?;
+                self.check_not_sold(sale, is_lost).await?;
+                Err(if is_lost { DeviceError::ReservationLost(name) } else { gone }.into())
             }
             outcome => Ok(outcome?.value),
         }
@@ -150,7 +156,7 @@ impl Till {
         if !is_anothers && self.device.cancel_reservation(&sale.unstamped().to_string()).await? {
             return Ok(true);
         }
-        self.check_not_sold(sale).await.map(|()| false)
+        self.check_not_sold(sale, self.may_have_forgotten(sale)?).await.map(|()| false)
     }
 
     /// This till's reservations, in order of name.
@@ -180,11 +186,34 @@ impl Till {
         }
     }
 
-    async fn check_not_sold(&self, sale: &SaleName) -> Result<(), Error> {
+    fn may_have_forgotten(&self, sale: &SaleName) -> Result<bool, Error> {
+        Ok(self.device.status()?.restored && !sale.id.was_stamped_by(self.device.writer()))
+    }
+
+    /// Fails if this till has sold under a name. Only the first run after a restore knows of it, so any run that has a server
+    /// asks that too. If the till `is_in_doubt`, it must have an answer.
+    async fn check_not_sold(&self, sale: &SaleName, is_in_doubt: bool) -> Result<(), Error> {
         match self.check_unused(sale).await {
-            Err(Error::NameTaken(_)) => Ok(()),
-            outcome => outcome,
+            Ok(()) | Err(Error::NameTaken(_)) => {}
+            Err(error) => return Err(error),
         }
+        let is_of_this_run = sale.id.was_stamped_by(self.device.writer());
+        if !is_in_doubt && (is_of_this_run || self.device.status()?.server.is_none()) {
+            return Ok(());
+        }
+        match self.fetch_own_sale(sale).await {
+            Ok(Some(sold)) => Err(Error::NameInUse(sold)),
+            Err(error) if is_in_doubt => Err(error.into()),
+            Ok(None) | Err(_) => Ok(()),
+        }
+    }
+
+    /// This till's confirmed sale of a name, as a server has it. A restored view would be as old as its copy.
+    async fn fetch_own_sale(&self, sale: &SaleName) -> Result<Option<SaleName>, DeviceError> {
+        let (Shape { scope, prefix }, tag) = (Book::Orders.shape(sale), self.device.identity().device.tag());
+        let entries = self.device.fetch(scope, &[], &[&prefix]).await?.entries;
+        let is_own = |order: &Order| order.state == State::Confirmed && order.sale.id.device_tag() == tag;
+        Ok(Order::read_all(&entries).flatten().find(is_own).map(|order| order.sale))
     }
 }
 

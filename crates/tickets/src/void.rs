@@ -26,6 +26,7 @@ pub(crate) struct Counterfoil {
     sale: SaleName,
     gate: GateList,
     group: Dot,
+    /// Empty if the sale is pending, or was declined.
     basket: Vec<Nested<Purchase>>,
     drawer: Drawer,
     /// Whether this till has since refunded, upgraded, transferred or voided any of it.
@@ -52,6 +53,14 @@ impl Counterfoil {
 
     pub fn keep_as_last(&self, transaction: &mut Transaction<'_>) {
         transaction.memo_with(LAST_SALE_MEMO, self);
+    }
+
+    /// For a pending sale that is now confirmed. It must not displace one that the till has made since.
+    pub fn keep_if_still_last(&self, transaction: &mut Transaction<'_>) -> Result<(), DeviceError> {
+        if Self::read(transaction, LAST_SALE_MEMO)?.is_some_and(|last| last.sale == self.sale) {
+            self.keep_as_last(transaction);
+        }
+        Ok(())
     }
 
     pub fn into_receipt(self) -> Receipt {
@@ -134,6 +143,7 @@ fn voidable(view: &View<'_>, name: &SaleName) -> Result<Counterfoil, Error> {
     let last = Counterfoil::read(view, LAST_SALE_MEMO)?;
     match last.filter(|last| last.sale == *name || last.sale.unstamped() == *name) {
         Some(last) if last.is_changed => Err(Error::ChangedSinceSale(last.sale)),
+        Some(last) if last.basket.is_empty() => Err(Error::NotConfirmed(last.sale)),
         // A day that is forgotten has no takings to pay from.
         Some(last) if view.has_memo(&memo_name(&last.sale))? => Ok(last),
         _ => Err(Error::NotLastSale(name.clone())),

@@ -116,6 +116,8 @@ impl Liaison {
         let topology = Some((replica.topology().next_edition(), replica.topology().revoked.len()));
         if std::mem::replace(&mut self.topology, topology) != topology {
             neighbourhood.call(|mesh, _| mesh.set_topology(replica.topology().clone()));
+            // It may reinstate a device, and only the answer to a check-in lifts a revocation that was made on site.
+            self.checked_in = None;
         }
         let shapes = replica.shapes();
         if shapes != self.shapes {

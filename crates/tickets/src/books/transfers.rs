@@ -16,7 +16,7 @@ use seamline_core::Units;
 use seamline_device::Entry;
 
 use super::line::AddedRow;
-use super::{Endings, Line, Purchase, Slot, parse, row};
+use super::{Ending, Endings, Line, Purchase, Slot, parse, row};
 use crate::{Customer, Name};
 
 /// An heir's row in the order book, with its new holder.
@@ -79,6 +79,13 @@ impl Transfers {
         freed.into_iter().map(|(origin, places)| (origin, places.into_iter().collect())).collect()
     }
 
+    /// What refunds and upgrades have ended of the lines that an heir came from. It needs none of those lines' own rows.
+    pub fn freed_of_forebears(&self, heir: &Name) -> impl Iterator<Item = Ending> {
+        let forebears = std::iter::successors(self.parents.get(heir), |&line| self.parents.get(line));
+        // A forger can make a cycle.
+        forebears.take(self.parents.len()).filter_map(|line| self.freed.get(line)).map(Endings::joined)
+    }
+
     /// Applies the two rules.
     pub fn settle<T>(&self, lines: &mut [Line<T>]) {
         let descents = self.descents(lines);
@@ -107,7 +114,6 @@ pub(crate) fn holder_in(entry: &Entry) -> Option<Customer> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::Ending;
     use super::*;
 
     /// The valid places of line `1`, which has places 1 to 4, and then of each heir.
