@@ -387,6 +387,7 @@
 - [unread-2: a lost pull was not repeated until a scope's copy had ended (partly fixed)](unread-2-lost-pull-amid-a-copy.md)
 - [unread-3: a garbled tail made a latecomer count as a lost disk](unread-3-garbled-tail-erases-the-starts.md)
 - [unread-4: a copy waited for ever for a source that did not hear it, while other bulk kept arriving](unread-4-copy-from-a-deaf-source.md)
+- [unseen-1: a blind write replaced a value that its device had never shown](unseen-1-blind-write-replaces-unshown-value.md)
 - [uploads-1: a restore lost the edition that a device had saved under](uploads-1-lost-edition.md)
 - [uploads-2: a group was refused if no one edition of its role allowed it all](uploads-2-mixed-editions.md)
 - [uploads-3: one small upload held the store's thread for over a second](uploads-3-dear-groups.md)
@@ -399,6 +400,7 @@
 - [uploads-10: a salvage or a move that ran out of room left the disk full](uploads-10-scratch-fills-the-disk.md)
 - [uploads-11: a shift with many scattered seat maps could not end](uploads-11-shift-of-seat-maps.md)
 - [uploads-12: an outbox waited if a restore had lost its edition or its scope altogether](uploads-12-edition-lost-twice.md)
+- [usher: four wrong answers at gates and tills](usher-gates-and-tills.md)
 - [versions-1: a restart dropped the alarm for lost history](versions-1-alarm-lost-in-a-restart.md)
 - [versions-2: the simulator could no longer measure metadata](versions-2-metadata-command.md)
 - [voters-1: where a commit took over five seconds, pending sales that had to be declined stayed pending](voters-1-slow-last-units.md)
