@@ -6,6 +6,8 @@
 
 **Fix.** A write replaces the versions that are shown, or that an app has read. A transaction that has read another writer's unshown version replaces all, since it has seen that version's causes too.
 
-**Left.** A commit that the ring has room for is still taken after a failed sync, and waits. 7ae7b907 had no check for that either, and one would refuse commits for up to a second after there is room.
+A commit also fails from a failed sync until one succeeds, which is up to a second after there is room (promise 43). The simulator allows that refusal.
+
+**Left.** A commit before the first failed sync waits, where at 7ae7b907 it failed. A read that is still waiting then counts as made, although it may fall back to what is shown.
 
 **Tests.** `a_write_replaces_a_value_only_once_that_is_shown_or_read`. The simulator's model takes a write of a held key to have read it, so its workload now makes that read itself. It has no model of blind writes to held keys.

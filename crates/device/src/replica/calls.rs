@@ -372,6 +372,8 @@ impl<S: Storage> Replica<S> {
             self.wallet.holds_units_of(checked.edits()),
             "a device uses only units that it holds, and each once"
         );
+        // A write only reaches memory, so it is the last sync that tells of a full disk.
+        self.check_saving()?;
         let group = self.outbox.append(now, &mut self.io, checked, batch, is_final)?;
         self.wallet.note_group(self.outbox.committed(), &group.edits);
         self.view.note_group(&group);

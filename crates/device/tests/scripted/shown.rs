@@ -77,6 +77,7 @@ fn a_sale_stays_out_of_sight_while_the_disk_cannot_save_it_and_reads_go_on() {
     bench.held_sync = None;
     bench.replica.synced(bench.now, Err(SyncFailure::Witness("no space left".into())));
     assert!(bench.replica.check_saving().is_err());
+    assert!(matches!(bench.commit(|tx| tx.put(home(), "late", "x")), Err(Error::Storage(_))));
     bench.cut(&[], vec![(FIRST_SHAPE, vec![register("news", "rain")])]);
     // That cut cannot be saved either, so reads go on from the one before.
     bench.idle_ms(1100);

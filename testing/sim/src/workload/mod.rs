@@ -406,6 +406,11 @@ impl App<'_> {
                 self.coverage.note("device: a call failed on a full disk");
                 Ok(None)
             }
+            // Only a full disk fails a sync here.
+            Err(error) if self.run.replica.check_saving().as_ref() == Err(&error) => {
+                self.coverage.note("device: a call failed on a full disk");
+                Ok(None)
+            }
             Err(Error::Forbidden(_)) if !self.run.replica.permit().permissions.refund => {
                 self.coverage.note("access: the library refused a call");
                 Ok(None)
