@@ -52,7 +52,8 @@ pub(crate) fn one_server_that_lags_does_not_keep_the_others_from_pruning() -> Ve
 #[cfg_attr(test, test)]
 pub(crate) fn a_server_that_was_deaf_while_the_floor_passed_its_batches_serves_again() -> Verdict {
     const TILLS: usize = 20;
-    let tuning = Tuning { seal_interval: ms(2), ..two_sites(LOG_BYTES_MAX).tuning };
+    // The beat slows as batches go unacknowledged, and the lane must be full before the tills stop sending to it.
+    let tuning = Tuning { seal_interval: Duration::from_micros(250), ..two_sites(LOG_BYTES_MAX).tuning };
     for deaf in super::ids(&[1, 2, 3]) {
         let mut world = stage(Plan { tuning: tuning.clone(), ..one_site(3, TILLS) }, 0)?;
         write_for(&mut world, 3)?;
@@ -88,12 +89,13 @@ pub(crate) fn a_log_that_is_being_pruned_raises_no_alarm() -> Verdict {
     world.links.divide(&super::ids(&[1, 2, 3]), &super::ids(&[4, 5, 6]), false, FOR_GOOD);
     write_for(&mut world, 20)?;
     world.links.rejoin();
-    machine(&mut world, ServerId(1)).deletion_time = ms(150);
+    machine(&mut world, ServerId(1)).deletion_time = ms(1000);
     let began_at = world.now;
     while status(&world, 1).log_bytes > LOG_BYTES_MAX && world.now < began_at + ms(300_000) {
         Rule::Alarm.require(!status(&world, 1).log_overlong, || "a shrinking log raises the alarm".into())?;
         world.run_for(ms(100))?;
     }
+    assert!(world.now - began_at > ms(35_000), "the log was pruned within the alarm's wait");
     Rule::Progress.require(status(&world, 1).log_bytes <= LOG_BYTES_MAX, || "the log stays long".into())
 }
 
