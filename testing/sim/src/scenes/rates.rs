@@ -60,21 +60,26 @@ pub(crate) fn pending_sales_at_a_roles_limit_leave_each_other_some_of_its_rate()
 /// The till that has the seats hands them back only after the seam has put the claim off, and soon stocks up on them again.
 #[cfg_attr(test, test)]
 pub(crate) fn a_pending_sale_gets_recalled_seats_although_its_role_has_room_for_only_one_claim() -> Verdict {
-    let sales = settle_on_recalled_seats(300, 3000)?;
+    let sales = settle_on_recalled_seats(0, 300, 3000)?;
     Rule::Progress.require(sales == 1, || "the sale is declined".into())
 }
 
 /// A slower holder's seats come back just while the sale's last claim blocks its next, every time.
+/// The seller's own round trip sets how far into a turn the limit lets a claim by.
 #[cfg_attr(test, test)]
 pub(crate) fn it_is_settled_however_slowly_and_whenever_they_come_back() -> Verdict {
-    let round_trips = [1000, 1200, 1400].into_iter();
-    round_trips
-        .flat_map(|it| [3000, 4000, 5000, 6000].map(|period| (it, period)))
-        .try_for_each(|(it, period)| settle_on_recalled_seats(it, period).map(drop))
+    for seller_trip_ms in [0, 160, 200] {
+        for holder_trip_ms in [1000, 1200, 1400] {
+            for restart_ms in [3000, 4000, 5000, 6000] {
+                settle_on_recalled_seats(seller_trip_ms, holder_trip_ms, restart_ms)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns how many sales were made. A holder that is restarting cannot be asked, so the sale may be declined.
-fn settle_on_recalled_seats(round_trip_ms: u64, restart_ms: u64) -> Verdict<usize> {
+fn settle_on_recalled_seats(seller_trip_ms: u64, holder_trip_ms: u64, restart_ms: u64) -> Verdict<usize> {
     let mut plan = one_site(3, 2);
     let tight = Permissions { units_max: Some(3), ..Roles::default().current(Role::Operator).clone() };
     plan.topology
@@ -88,7 +93,11 @@ fn settle_on_recalled_seats(round_trip_ms: u64, restart_ms: u64) -> Verdict<usiz
     let held = world.with_app(1, |app| Ok(app.run.replica.holdings().remove(0)))?;
     let need = Need::seats(held.scope, &held.item, held.units.iter().map(seat_label));
     world.handhelds[1].machine.slow_link =
-        SlowLink { until: FOR_GOOD, round_trip: ms(round_trip_ms), lost_percent: 0 };
+        SlowLink { until: FOR_GOOD, round_trip: ms(holder_trip_ms), lost_percent: 0 };
+    if seller_trip_ms > 0 {
+        world.handhelds[0].machine.slow_link =
+            SlowLink { until: FOR_GOOD, round_trip: ms(seller_trip_ms), lost_percent: 0 };
+    }
     world.with_app(0, |app| app.defer_needs(vec![need]))?;
     for _ in 0..20 {
         world.run_for(ms(restart_ms))?;
