@@ -32,6 +32,10 @@ fn ask(world: &mut World) -> Verdict<Result<(), Refusal>> {
 
 fn ask_for(world: &mut World, item: usize) -> Verdict<Result<(), Refusal>> {
     world.with_app(0, |app| app.insist(item, 1))?;
+    await_answer(world)
+}
+
+fn await_answer(world: &mut World) -> Verdict<Result<(), Refusal>> {
     let answer = |world: &World| world.handhelds[0].run.as_ref().and_then(|run| run.insistent?.1);
     catch_moment(world, "the customer is answered", |world| answer(world).is_some())?;
     Ok(answer(world).expect("it has just come"))
@@ -43,7 +47,7 @@ fn restock(world: &mut World) -> Verdict {
     catch_moment(world, "the item is restocked", |world| world.oracle.sales.stock[0].surely_gained() > 0)
 }
 
-/// The leader is held up while it is replaced, and the north cannot hear of that. The claim is waiting when it goes on.
+/// The leader is held up while it is replaced, and the north cannot hear of that. The claim comes just after it goes on.
 #[cfg_attr(test, test)]
 pub(crate) fn nobody_hears_sold_out_from_a_leader_that_has_been_replaced() -> Verdict {
     let (mut world, old) = (sold_out(&[1, 4, 5])?, ServerId(1));
@@ -55,7 +59,8 @@ pub(crate) fn nobody_hears_sold_out_from_a_leader_that_has_been_replaced() -> Ve
     machine(&mut world, old).paused_until = until;
     restock(&mut world)?;
     assert!(world.now + ms(100) < until, "the leader is replaced while it is held up");
-    world.run_for(until - ms(100) - world.now)?;
+    // Until the till's server has heard a voter again, it refuses claims itself.
+    world.run_for(until + ms(400) - world.now)?;
     ask(&mut world).map(drop)?;
     heal(&mut world)?;
     audit(&mut world, false)
@@ -91,12 +96,22 @@ pub(crate) fn a_new_item_sells_although_the_tills_server_has_yet_to_hear_of_its_
         machine(&mut world, server).slow_link =
             SlowLink { until: FOR_GOOD, round_trip: ms(400), lost_percent: 0 };
     }
+    // The listing is held back until the claim has reached the till's server.
+    let northward = [4, 5, 6].map(|from| [1, 2, 3].map(|to| (ServerId(from), ServerId(to)))).concat();
+    northward.iter().for_each(|&(from, to)| world.links.hold(from, to));
     world.oracle.sales.stock.push(Stock::new(1, scope("root"), false, 1));
     world.with_app(1, |app| app.create_item(1))?;
     catch_moment(&mut world, "the item is created", |world| {
         world.handhelds[1].run.as_ref().is_some_and(|run| !run.is_waiting())
     })?;
-    let answer = ask_for(&mut world, 1)?;
+    world.with_app(0, |app| app.insist(1, 1))?;
+    world.run_for(ms(300))?;
+    for (from, to) in northward {
+        for message in world.links.take_held(from, to) {
+            world.deliver_to_peer(from, to, message);
+        }
+    }
+    let answer = await_answer(&mut world)?;
     Rule::TrueRefusal
         .require(answer.is_ok(), || format!("a customer with time to spare hears {answer:?}"))?;
     heal(&mut world)?;
