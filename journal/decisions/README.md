@@ -5,6 +5,7 @@
 - [A busy server, and how it stayed busy](a-busy-server.md)
 - [A hot site: the cost of each sale](a-hot-site.md)
 - [A tampered till, and the rights that it can lie about](a-tampered-till.md)
+- [Acknowledging alarms](acknowledging-alarms.md)
 - [Addresses are hints](addresses-are-hints.md)
 - [A returning backlog, and the gates behind it](backlog-at-the-gates.md)
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)

@@ -10,7 +10,7 @@
 | **One countersignature for each connection.** | all | One signature on a peer, two checks on the device, about 200 bytes, and one more round trip before the greeting. Nothing for each sale. |
 
 **How.** The device asks in its TLS hello. Both ends export 16 bytes from the handshake. The server sends those to the peer that last answered first, and after 25 ms to all. A peer signs them with the asker's id, unless the asker is shut out.
-The answer is the connection's first frame. No state machine and no disk takes part, so a slow disk does not delay it.
+The answer is the connection's first frame. No state machine and no disk takes part, but a challenge can wait on its link behind messages for a store that is blocked.
 
 The first draft made the challenge and its answer messages of the session. But a server may dismiss a device before it reads any message, and `Discarded` is a goodbye that the device must believe. So the exchange became part of the handshake, and the protocol has no new message.
 

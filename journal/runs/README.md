@@ -2,6 +2,7 @@
 
 `scripts/journal-index` writes this list.
 
+- [A check of every promise at 7332fcb6, after the redesigns](a-check-after-the-redesigns.md)
 - [A check of every promise at 7ae7b907, on a crowded machine](a-check-before-the-redesigns.md)
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [Gates and the box office, tried as a festival would use them](attacking-hints-and-the-box-office.md)
@@ -27,4 +28,5 @@
 - [The second check after 0.1.0](second-check-after-0.1.0.md)
 - [The sell-out at full size, twice](sellout-at-full-size.md)
 - [What a sale costs a server](server-cost.md)
+- [The peak after the speed work](the-peak-after-the-speed-work.md)
 - [A verdict at full size](verdict-at-full-size.md)
