@@ -72,3 +72,14 @@ Dark gates admitted none of 6,748 barred entries, and refused none of 8,112 welc
 Not run, for lack of time: `faults.toml`, `offline.toml`, `flash.toml`, and `peak-small.toml` on own disks.
 
 `peak-small.toml` is `peak.toml` with 1,000 devices, 2,000 actions a second, 40,000 items, no past sales and 15 s. One more run of it, at `0a62a5d5` on 16 cores of a busy machine with seed 680537, had a p99 of 150.2 ms.
+
+## The rush
+
+One run of `flash.toml --own-disks` at `7332fcb6`, with 15,000 requests a second and seed 7549692, had no violation and sold every seat. The worst server was starved for 8% of the time.
+
+| | measured | limit |
+| --- | ---: | ---: |
+| winners' p99, ms | 265 | 500 |
+| losers' p99 in the dense rush; in the thin one | 68; **120** | 100 |
+| the rise in others' p99 | **113** | 25 |
+| false refusals, all in the dense rush | **2.4%** | 1% |
