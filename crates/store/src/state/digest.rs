@@ -84,6 +84,15 @@ impl Digest {
         }
     }
 
+    /// Counts some other entries of the same scope.
+    #[cfg(feature = "rocksdb")]
+    pub(crate) fn add_part(&mut self, part: &Self) {
+        self.gain(part);
+        self.rows.add_sum(part.rows);
+        self.drawers.iter_mut().zip(part.drawers).for_each(|(sum, more)| sum.add_sum(more));
+        self.turn = self.turn.max(part.turn);
+    }
+
     /// Undoes [`Self::add`] for an entry of [`Drawer::Late`].
     pub(super) fn subtract_late(&mut self, stored: &[u8], value: Fingerprint) {
         self.drawer_mut(Drawer::Late).subtract(stored, &value);

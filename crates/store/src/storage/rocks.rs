@@ -13,8 +13,8 @@ use std::thread::{self, JoinHandle};
 
 use rocksdb::{
     BlockBasedOptions, Cache, ColumnFamily, DB, DBCompactionStyle, DBCompressionType,
-    DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, LogLevel, Options, PerfContext, PerfMetric,
-    ReadOptions, WriteBatch, WriteOptions, properties,
+    DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, IngestExternalFileOptions, LogLevel, Options,
+    PerfContext, PerfMetric, ReadOptions, WriteBatch, WriteOptions, properties,
 };
 use seamline_core::Format;
 
@@ -157,6 +157,13 @@ impl Rocks {
         Ok(())
     }
 
+    /// Moves some sorted files in.
+    pub fn ingest(&self, files: Vec<impl AsRef<Path>>) -> Result<()> {
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        self.database.ingest_external_file_opts(&options, files).map_err(failed)
+    }
+
     /// Makes all that was written durable.
     pub fn flush(&self) -> Result<()> {
         let names = [DEFAULT_COLUMN_FAMILY_NAME, COPIES_FAMILY];
@@ -203,7 +210,7 @@ impl Drop for Rocks {
     }
 }
 
-fn options(cache: &Cache) -> Options {
+pub(super) fn options(cache: &Cache) -> Options {
     // A row that is read is in one file, and the filters of the others say so without a search. They and the indexes
     // stay in memory, outside the cache.
     let mut tables = BlockBasedOptions::default();
@@ -331,7 +338,7 @@ pub(super) fn skipped_keys() -> usize {
 
 /// Only what is certain to last counts as damage: a bad checksum, or a file that is gone. RocksDB also reports
 /// as corruption a file that it merely failed to read while opening, and then quotes that error.
-fn failed(error: rocksdb::Error) -> DiskError {
+pub(super) fn failed(error: rocksdb::Error) -> DiskError {
     let is_corrupt = error.kind() == ErrorKind::Corruption;
     let message = error.into_string();
     if message.contains("No such file or directory") || (is_corrupt && !message.contains("IO error")) {
