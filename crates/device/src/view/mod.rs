@@ -6,6 +6,7 @@
 //! Reads and live queries get the one that is *shown*: the latest as it was when the last successful sync began. A power cut
 //! therefore takes back nothing that was shown. Whatever comes of a transaction waits until all that it read is synced.
 
+mod blank;
 mod detached;
 mod finite;
 mod overlay;
