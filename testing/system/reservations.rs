@@ -144,7 +144,7 @@ async fn the_gateways_reservations_outlive_its_restart_and_each_seat_goes_to_one
 
 #[tokio::test]
 async fn a_restored_till_never_says_that_a_sale_which_stands_has_ended() {
-    let (cluster, _office, mut till) = shop().await;
+    let (mut cluster, _office, mut till) = shop().await;
     let (data, copy) = (cluster.path("till"), cluster.path("copy"));
     reserve(&mut till, "1", "1A").await;
     let back_up = || assert!(Command::new("cp").arg("-r").args([&data, &copy]).status().unwrap().success());
@@ -161,15 +161,15 @@ async fn a_restored_till_never_says_that_a_sale_which_stands_has_ended() {
     let mut till = till.restart(&cluster, restore).await;
     let requests = [about("confirm", "1"), about("confirm", "2"), about("cancel", "1"), about("cancel", "2")];
 
-    till.ask(json!({ "op": "set_offline", "offline": true })).await;
-    till.until(json!({ "op": "status" }), json!({ "server": null })).await;
-    assert_eq!(till.event(json!({ "event": "ready" })).await["restored"], true);
-    for request in &requests {
-        assert_eq!(till.error(request.clone()).await, "unavailable");
-    }
-    till.ask(json!({ "op": "set_offline", "offline": false })).await;
-    // The second run does not know of the restore.
-    for state_of_unsold in ["lost", "ended"] {
+    // Only the first run finds the restore, and the second must not be any surer for that.
+    for (is_first_run, state_of_unsold) in [(true, "lost"), (false, "ended")] {
+        till.ask(json!({ "op": "set_offline", "offline": true })).await;
+        till.until(json!({ "op": "status" }), json!({ "server": null })).await;
+        assert_eq!(till.event(json!({ "event": "ready" })).await["restored"], is_first_run);
+        for request in &requests {
+            assert_eq!(till.error(request.clone()).await, "unavailable");
+        }
+        till.ask(json!({ "op": "set_offline", "offline": false })).await;
         till.until(json!({ "op": "sync", "every_host": true }), json!({})).await;
         for request in &requests {
             assert_eq!(till.whole_error(request.clone()).await["state"], "confirmed");
@@ -177,4 +177,10 @@ async fn a_restored_till_never_says_that_a_sale_which_stands_has_ended() {
         assert_eq!(till.whole_error(about("confirm", "3")).await["state"], state_of_unsold);
         till = till.restart(&cluster, || {}).await;
     }
+
+    // The host that is down may be the only one to have a sale.
+    cluster.kill(2).await;
+    till.sync().await;
+    assert_eq!(till.whole_error(about("confirm", "2")).await["state"], "confirmed");
+    assert_eq!(till.error(about("confirm", "3")).await, "unavailable");
 }

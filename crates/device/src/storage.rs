@@ -12,6 +12,8 @@ use serde::de::DeserializeOwned;
 pub(crate) enum Table {
     /// The latest format that the cluster has shown.
     Format = b'F',
+    /// Present for good once the database has been restored or salvaged, and so may lack groups that the device made.
+    Gap = b'G',
     Reservations = b'R',
     /// The seal of each right that the device holds, or that one of its groups uses.
     Seals = b'S',

@@ -100,8 +100,8 @@ impl Till {
     /// [`DeviceError::ReservationLost`] after a restore, and [`DeviceError::Barred`] if the till is revoked. Reverse the
     /// charge then. After an error of the disk, the sale may yet be saved: [`Self::cancel`] tells.
     ///
-    /// A restored till may have forgotten a sale that stands, so it asks a server. That gives [`Error::NameInUse`] if there is
-    /// one, and the read's own error, such as [`DeviceError::Offline`], if it cannot find out. Keep the charge after either.
+    /// A till that was ever restored or salvaged may have forgotten a sale that stands, so it asks its home's hosts. That gives
+    /// [`Error::NameInUse`] if there is one, and [`DeviceError::Offline`] if it cannot find out. Keep the charge after either.
     pub async fn confirm(&self, sale: &SaleName, confirmation: Confirmation) -> Result<Receipt, Error> {
         self.confirm_with(sale, confirmation, |_, _| Ok(())).await
     }
@@ -137,9 +137,10 @@ impl Till {
         match commit.await {
             // The app would reverse the charge, so it must hear if the name was sold some other way.
             Err(Error::Device(gone @ (DeviceError::NoReservation(_) | DeviceError::ReservationLost(_)))) => {
-                let is_lost =
-                    matches!(gone, DeviceError::ReservationLost(_)) || self.may_have_forgotten(sale)?;
-                self.check_not_sold(sale, is_lost).await?;
+                let has_lost_rights = matches!(gone, DeviceError::ReservationLost(_));
+                let is_in_doubt = has_lost_rights || self.may_have_forgotten(sale)?;
+                self.check_not_sold(sale, is_in_doubt).await?;
+                let is_lost = has_lost_rights || (is_in_doubt && self.device.status()?.restored);
                 Err(if is_lost { DeviceError::ReservationLost(name) } else { gone }.into())
             }
             outcome => Ok(outcome?.value),
@@ -187,25 +188,36 @@ impl Till {
     }
 
     fn may_have_forgotten(&self, sale: &SaleName) -> Result<bool, Error> {
-        Ok(self.device.status()?.restored && !sale.id.was_stamped_by(self.device.writer()))
+        Ok(!sale.id.was_stamped_by(self.device.writer()) && self.device.may_have_forgotten_groups()?)
     }
 
-    /// Fails if this till has sold under a name. Only the first run after a restore knows of it, so any run that has a server
-    /// asks that too. If the till `is_in_doubt`, it must have an answer.
+    /// Fails if this till has sold under a name. The app may have had it forget the day, so it asks a server too if it has one.
+    /// If the till `is_in_doubt`, it must have an answer.
     async fn check_not_sold(&self, sale: &SaleName, is_in_doubt: bool) -> Result<(), Error> {
         match self.check_unused(sale).await {
             Ok(()) | Err(Error::NameTaken(_)) => {}
             Err(error) => return Err(error),
         }
-        let is_of_this_run = sale.id.was_stamped_by(self.device.writer());
-        if !is_in_doubt && (is_of_this_run || self.device.status()?.server.is_none()) {
-            return Ok(());
+        let sold = if is_in_doubt {
+            // Any other error would tell the app to reverse the charge.
+            self.ask_hosts_for_own_sale(sale).await.map_err(|_| DeviceError::Offline)?
+        } else if sale.id.was_stamped_by(self.device.writer()) || self.device.status()?.server.is_none() {
+            None
+        } else {
+            self.fetch_own_sale(sale).await.unwrap_or(None)
+        };
+        sold.map_or(Ok(()), |sold| Err(Error::NameInUse(sold)))
+    }
+
+    /// A forgotten sale may have reached only one host so far, so there is none only if every host lacks it.
+    async fn ask_hosts_for_own_sale(&self, sale: &SaleName) -> Result<Option<SaleName>, DeviceError> {
+        if let Some(sold) = self.fetch_own_sale(sale).await? {
+            return Ok(Some(sold));
         }
-        match self.fetch_own_sale(sale).await {
-            Ok(Some(sold)) => Err(Error::NameInUse(sold)),
-            Err(error) if is_in_doubt => Err(error.into()),
-            Ok(None) | Err(_) => Ok(()),
+        for host in self.device.topology()?.hosts(self.device.home()) {
+            self.device.catch_up_with(host).await?;
         }
+        self.fetch_own_sale(sale).await
     }
 
     /// This till's confirmed sale of a name, as a server has it. A restored view would be as old as its copy.

@@ -71,10 +71,18 @@ impl Restores {
 }
 
 impl<S: Storage> Replica<S> {
+    /// Whether the database has ever been restored or salvaged. If so, the device may have made groups that it has forgotten.
+    pub fn may_have_forgotten_groups(&self) -> Result<bool, Error> {
+        Ok(self.io.storage().get(&Table::Gap.key())?.is_some())
+    }
+
     /// Records the run, and watches this holder's rights in place of any earlier holder's.
     pub(super) fn begin_run(&mut self, stored_epoch: Option<HolderEpoch>) -> Result<(), Error> {
         let mut batch = WriteBatch::default();
         self.outbox.epoch().store(&mut batch);
+        if stored_epoch.is_some_and(|stored| self.outbox.epoch().has_found_copy(stored)) {
+            batch.put(Table::Gap.key(), &true);
+        }
         let rights = &self.wallet.holder().rights;
         if self.view.read(self.io.storage()).shape_id(rights).is_some() {
             return self.io.write(&batch);

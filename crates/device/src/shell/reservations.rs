@@ -72,6 +72,12 @@ impl Device {
         self.all_saved().await.map(|()| all)
     }
 
+    /// Whether the database has ever been restored or salvaged. If so, [`Error::NoReservation`] does not prove that a
+    /// reservation of an earlier run was never spent.
+    pub fn may_have_forgotten_groups(&self) -> Result<bool, Error> {
+        self.shared().call(|replica, _| replica.may_have_forgotten_groups())
+    }
+
     /// Waits until every change to the reservations so far is on the disk.
     async fn reservations_saved(&self) -> Result<(), Error> {
         let sync = self.shared().call(|replica, _| Ok::<_, Error>(replica.reservations_sync()))?;
