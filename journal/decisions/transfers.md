@@ -5,7 +5,7 @@ No unit is freed and nothing is paid. It needs format 34, since the old console 
 
 Rejected: refunding and selling again, which puts the seat on sale in between; and having the seam move the unit to a new grant, which needs a network and a new decision.
 
-**Crossings** are settled by readers, in any order. A refund ends its places in every heir. Of two transfers of a place, the lesser id stands, and the console raises an alarm. A gate of format 33 knows neither rule, so after a crossing it admits a code that newer gates void.
+**Crossings** are settled by readers, in any order. A refund ends its places in every heir. Of two transfers of a place, the lesser id stands, and the console raises an alarm. A device of format 33 knows neither rule, so [its server works them out for it](crossed-transfers-at-old-gates.md).
 
 **A void** is a refund of the till's last sale, from a memo, so it needs neither a network nor a watch. A server cannot tell which sale was last. A tampered till could void any of its own, and pocket the cash. So the shipped `till` cannot void, and the new role `cashier` can.
 

@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use seamline_console::{Console, start_patrol};
 use seamline_link::{AddressBook, Dialer, Proxy, ServerIdentity};
-use seamline_server::FOUNDING_VERSION;
 use seamline_server::shell::{self, Addresses, Admin, Options};
+use seamline_server::{FOUNDING_VERSION, Restater};
+use seamline_tickets::{end_lost_heirs, endings_around};
 
 use crate::config::{Config, HAS_PEERS_NOTE};
 use crate::open_files::allow_many_connections;
@@ -78,8 +79,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
         anyhow::Ok(Admin { address, logins: config.logins.unwrap_or_default(), console, alarms })
     });
     let admin = admin.transpose()?;
-    let options =
-        Options { identity, topology, tuning, data, found, listen, admin, proxy, addresses, real_time };
+    let restater = Some(Restater { set_of: endings_around, restate: end_lost_heirs });
+    let options = Options {
+        identity,
+        topology,
+        tuning,
+        data,
+        found,
+        listen,
+        admin,
+        proxy,
+        addresses,
+        real_time,
+        restater,
+    };
     Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)
 }
 

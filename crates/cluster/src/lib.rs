@@ -38,4 +38,4 @@ pub use placement::{FOUNDING_VERSION, PLACEMENT_KEY, Placement, Progress, are_sa
 pub use pressure::Pressure;
 pub use probe::{Phase, Probe, Wait};
 pub use rulings::{AccessOrder, AccessRefusal, Ruling, Rulings};
-pub use settings::{InvalidTuning, Settings, Tuning};
+pub use settings::{InvalidTuning, Restater, Settings, Tuning};

@@ -31,6 +31,7 @@ impl Server {
             proxy: None,
             addresses: Default::default(),
             real_time: false,
+            restater: None,
         };
         let (stop, stopped) = oneshot::channel();
         let (announce, serving) = oneshot::channel();

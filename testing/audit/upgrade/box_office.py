@@ -44,10 +44,10 @@ class BoxOffice:
     def hold_all(name, till):
         wait_until(lambda: till.call("hold", item=name, count=HELD)["outcome"] == "held", f"{name} holds its stock")
 
-    def sell(self, name, **options):
+    def sell(self, name, count=1, **options):
         sale = f"{SITE}/{DAY}/{name}/{next(self.numbers)}"
         self.tapped_at[sale] = time.monotonic()
-        answer = self.tills[name].call("sell", sale=sale, lines=[{"item": name, "count": 1, "price": 5, "admits": True}], **options)
+        answer = self.tills[name].call("sell", sale=sale, lines=[{"item": name, "count": count, "price": 5, "admits": True}], **options)
         self.verdict.expect("held_rights_sell", answer and answer["outcome"] == "confirmed", sale, answer)
         return answer
 

@@ -14,6 +14,7 @@ from ..rig.hardware import Disk, replace_contents
 from ..rig.threads import wait_until
 from ..store.run import HOSTS, SMALL
 from .box_office import SITE, BoxOffice
+from .crossings import check_crossings
 from .devices import UPGRADE_FLAG
 from .releases import add_old_binary, old_binary
 
@@ -158,6 +159,7 @@ class Upgrade:
         self.trade()
         box_office.check_codes()
         box_office.check_transfers()
+        check_crossings(box_office, {"old": self.old, "new": self.new})
 
 
 def report_times(times, verdict):

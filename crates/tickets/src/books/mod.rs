@@ -7,6 +7,7 @@
 //! A reader ignores keys that it doesn't know, so a later release can add kinds of rows. `row` says how it can add fields.
 
 mod audit;
+mod crossings;
 mod exits;
 mod gate;
 pub(crate) mod hints;
@@ -22,6 +23,7 @@ mod transfers;
 pub(crate) mod write;
 
 pub use audit::{Listed, Sold, rows_around_line};
+pub use crossings::{end_lost_heirs, endings_around};
 pub use gate::{Admission, Scan, Ticket, Trust, Verdict};
 pub(crate) use gate::{ScanRow, valid};
 pub(crate) use key::{Book, Slot, parse};

@@ -163,6 +163,7 @@ impl World {
         let _span = tracing::info_span!("server", %id).entered();
         tracing::info!("starting");
         let settings = Settings {
+            restater: None,
             id,
             topology: host.configured.clone(),
             found: !std::mem::replace(&mut host.was_founded, true)

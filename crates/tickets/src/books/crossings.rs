@@ -1,0 +1,76 @@
+//! Crossed transfers, for a reader of format 33.
+//!
+//! Such a reader knows neither of the [two rules](super::transfers), so a row must tell it that an heir has lost. No device
+//! can be relied on to write that row, since neither till need ever learn of the other. So a server works the rules out as it
+//! sends a sale's endings to such a reader, and has the transfer's own row end what its heir has lost. Nothing is stored.
+//!
+//! A loser never gets a place back, so a row that was once sent like that stays true.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::{Scope, Units, Usage};
+use seamline_device::Entry;
+
+use super::line::EndRowWithHeir;
+use super::pages::Page;
+use super::transfers::Descent;
+use super::{Ending, Landmark, Line, Slot, parse, row};
+use crate::Name;
+
+/// Bounds one sale's heirs times the runs of places in its endings, and so a server's work for a forged sale.
+const WORK_MAX: usize = 1 << 21;
+
+/// If this row of any book is an ending: the prefix of all its sale's endings there.
+pub fn endings_around(scope: Scope, key: &str) -> Option<&str> {
+    let prefix = &key[..=key.rmatch_indices('/').nth(1)?.0];
+    let is_ending = prefix.ends_with(Landmark::Ending.key_part())
+        && matches!(parse(scope, key), Some((_, Slot::Ended { .. })));
+    is_ending.then_some(prefix)
+}
+
+/// Of one sale's endings in one book, the transfers whose heirs have lost places. Each now ends those too.
+pub fn end_lost_heirs(endings: &[Entry]) -> Vec<Entry> {
+    let transfers = Vec::from_iter(endings.iter().filter_map(|entry| {
+        let EndRowWithHeir { row, heir } = EndRowWithHeir::read(entry.row.value()?);
+        Some((entry, row, heir?))
+    }));
+    let taken = BTreeMap::from_iter(transfers.iter().map(|(_, row, heir)| (heir, &row.ending)));
+    let mut losses = losses(endings, &taken).unwrap_or_default();
+    let restated = transfers.into_iter().filter_map(|(entry, mut row, heir)| {
+        row.others.insert(heir.clone(), losses.remove(&heir)?);
+        let mut entry = entry.clone();
+        entry.row.versions[0].value = row::encode(&EndRowWithHeir { row, heir: Some(heir) }).into();
+        Some(entry)
+    });
+    restated.collect()
+}
+
+/// By heir, the places that the rules end and no row does. `taken` has what each heir took of its parent.
+fn losses(endings: &[Entry], taken: &BTreeMap<&Name, &Ending>) -> Option<BTreeMap<Name, Ending>> {
+    if taken.is_empty() {
+        return None;
+    }
+    let page = Page::collect(endings).into_values().next()?;
+    let (transfers, written) = (page.transfers()?, page.endings());
+    let runs = |ending: &Ending| ending.part().map_or(1, |part| part.ranges().len());
+    let freed_runs = transfers.freed.values().map(|endings| runs(&endings.joined()));
+    if taken.values().map(|ending| runs(ending)).chain(freed_runs).sum::<usize>() * taken.len() > WORK_MAX {
+        return None;
+    }
+    // Endings do not say which places a sold line has, so it is given every place.
+    let places = |id| taken.get(id).and_then(|it| it.part().cloned()).unwrap_or_else(Usage::all_units);
+    let family = transfers.parents.iter().flat_map(|(heir, parent)| [heir, parent]);
+    let family = BTreeSet::from_iter(family);
+    let mut lines = Vec::from_iter(family.into_iter().map(|id| Line::new(id.clone(), places(id), ())));
+    for Descent { heir, parent, .. } in transfers.descents(&lines) {
+        lines[heir].places = &lines[heir].places & &lines[parent].places;
+    }
+    for line in &mut lines {
+        written.get(&line.id).into_iter().for_each(|endings| line.end(&endings.joined()));
+    }
+    let before: Vec<Units> = lines.iter().map(|line| line.ended_places.clone()).collect();
+    transfers.settle(&mut lines);
+    let lost = lines.iter().zip(before).map(|(line, before)| (line, &line.ended_places - &before));
+    let lost = lost.filter(|(_, lost)| !lost.is_empty());
+    Some(lost.map(|(line, lost)| (line.id.clone(), Ending::of(line, &lost))).collect())
+}
