@@ -350,6 +350,36 @@ async fn a_transfer_that_crosses_a_refund_is_void_at_a_gate_whose_list_lacks_the
 }
 
 #[tokio::test]
+async fn a_gate_whose_list_lacks_the_sale_settles_rival_transfers_as_the_list_will() {
+    let Site { mut cluster, mut till, east: mut late, west: _west } = Site::open().await;
+    let mut desk = join(&cluster, "desk", "supervisor").await;
+    until_neighbours(&mut desk, 3).await;
+    until_neighbours(&mut late, 3).await;
+    late.ask(json!({ "op": "set_offline", "offline": true })).await;
+    until_neighbours(&mut late, 0).await;
+    sell(&mut till, "1").await;
+    till.sync().await;
+    desk.ask(json!({ "op": "sync", "every_host": true })).await;
+    go_dark(&mut cluster).await;
+
+    let (sale, heir) = ("north/fri/box/1", json!({ "name": "Heir" }));
+    let transfer =
+        |line| json!({ "op": "transfer", "sale": sale, "to": heir, "new_line": line, "codes": true });
+    let loser = desk.ask(transfer("second")).await["codes"][0]["code"].take();
+    let winner = till.ask(transfer("first")).await["codes"][0]["code"].take();
+    late.ask(json!({ "op": "set_offline", "offline": false })).await;
+    until_void(&mut late, &loser, "fri").await;
+    assert_has(&late.ask(entry(&loser)).await, json!({ "verdict": "void" }));
+    assert_has(&late.ask(entry(&winner)).await, json!({ "verdict": "admitted", "on_trust": true }));
+
+    (1..=3).for_each(|server| cluster.restart(server));
+    let look = json!({ "op": "scan", "code": winner, "day": "sat", "items": ["none"] });
+    late.until(look, json!({ "verdict": "wrong_item", "on_trust": false })).await;
+    let look = json!({ "op": "scan", "code": loser, "day": "sat", "items": ["none"] });
+    late.until(look, json!({ "verdict": "void", "on_trust": false, "hinted_by": [] })).await;
+}
+
+#[tokio::test]
 async fn a_gate_with_neighbours_lifts_a_revocation_as_soon_as_the_till_is_reinstated() {
     let Site { cluster, mut till, mut east, west: _west } = Site::open().await;
     let elsewhere = cluster.device("elsewhere", south()).await;

@@ -16,7 +16,7 @@ use seamline_core::Units;
 use seamline_device::Entry;
 
 use super::line::AddedRow;
-use super::{Ending, Endings, Line, Purchase, Slot, parse, row};
+use super::{Endings, Line, Purchase, Slot, parse, row};
 use crate::{Customer, Name};
 
 /// An heir's row in the order book, with its new holder.
@@ -79,30 +79,40 @@ impl Transfers {
         freed.into_iter().map(|(origin, places)| (origin, places.into_iter().collect())).collect()
     }
 
-    /// What refunds and upgrades have ended of the lines that an heir came from. It needs none of those lines' own rows.
-    pub fn freed_of_forebears(&self, heir: &Name) -> impl Iterator<Item = Ending> {
-        let forebears = std::iter::successors(self.parents.get(heir), |&line| self.parents.get(line));
-        // A forger can make a cycle.
-        forebears.take(self.parents.len()).filter_map(|line| self.freed.get(line)).map(Endings::joined)
-    }
-
     /// Applies the two rules.
     pub fn settle<T>(&self, lines: &mut [Line<T>]) {
-        let descents = self.descents(lines);
-        let freed = self.freed_places(lines, &descents);
+        let family = self.with_absent_parents(lines);
+        let descents = self.descents(&family);
+        let freed = self.freed_places(&family, &descents);
         // What each line has come by, and has not passed on.
-        let mut owned =
-            BTreeMap::from_iter(freed.iter().map(|(&origin, freed)| (origin, &lines[origin].places - freed)));
+        let mut owned = BTreeMap::from_iter(
+            freed.iter().map(|(&origin, freed)| (origin, &family[origin].places - freed)),
+        );
         for Descent { heir, parent, .. } in descents {
             let left = owned.entry(parent).or_default();
-            let passed = &*left & &lines[heir].places;
+            let passed = &*left & &family[heir].places;
             *left = &*left - &passed;
             owned.insert(heir, passed);
         }
-        for (index, owned) in owned {
-            let lost = &lines[index].places - &owned;
+        for (&index, owned) in owned.range(..lines.len()) {
+            let lost = &lines[index].places - owned;
             lines[index].end_places(&lost);
         }
+    }
+
+    /// Some lines, and after them each parent that is not among them, with the places that its heirs show it to have had.
+    /// A gate that lacks a sale can have hints of its transfers, and must settle those as the whole list will.
+    fn with_absent_parents<T>(&self, lines: &[Line<T>]) -> Vec<Line<()>> {
+        let present = BTreeSet::from_iter(lines.iter().map(|line| &line.id));
+        let mut absent = BTreeMap::<_, RangeSet<u64>>::new();
+        for heir in lines {
+            if let Some(parent) = self.parents.get(&heir.id).filter(|parent| !present.contains(parent)) {
+                absent.entry(parent).or_default().extend(heir.places.ranges());
+            }
+        }
+        let present = lines.iter().map(|line| (&line.id, line.places.clone()));
+        let absent = absent.into_iter().map(|(id, places)| (id, places.into_iter().collect()));
+        present.chain(absent).map(|(id, places)| Line::new(id.clone(), places, ())).collect()
     }
 }
 
@@ -115,6 +125,7 @@ pub(crate) fn holder_in(entry: &Entry) -> Option<Customer> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Ending;
 
     /// The valid places of line `1`, which has places 1 to 4, and then of each heir.
     fn valid(heirs: &[(&str, &str, std::ops::Range<u64>)], refunds: &[(&str, u64)]) -> Vec<Vec<u64>> {
@@ -129,7 +140,10 @@ mod tests {
             let ending = Ending::of(&lines[0], &(place..place + 1).into());
             transfers.freed.entry(name(line)).or_default().add(&ending);
         }
+        let mut without_origin = lines[1..].to_vec();
         transfers.settle(&mut lines);
+        transfers.settle(&mut without_origin);
+        assert_eq!(without_origin, lines[1..], "a reader that lacks the sale settles its heirs otherwise");
         lines.iter().map(|line| line.valid_places().iter().collect()).collect()
     }
 
