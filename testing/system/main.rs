@@ -35,6 +35,7 @@ mod gateway_monitoring;
 mod growing_rows;
 mod harness;
 mod hostile;
+mod hung_disks;
 mod identity;
 mod judged;
 mod last_copies;

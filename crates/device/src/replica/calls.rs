@@ -115,7 +115,7 @@ impl<S: Storage> Replica<S> {
             pending: self.wallet.pending_count(),
             last_error: self.io.last_error(),
             restored: self.restores.is_restored_copy(),
-            barred: self.bar(),
+            barred: self.shown_bar(),
             neighbours: 0,
         }
     }

@@ -133,7 +133,7 @@ impl<S: Storage> Replica<S> {
         self.outbox.start_over(&mut self.io, RunId(self.random.random()), epoch, requeued);
         self.restores.late_runs = late_runs;
         self.dial_by(&topology);
-        self.topology = topology;
+        self.set_topology(topology);
         self.lost = lost;
         let awaited = self.await_causes().map_err(Error::from);
         match self.wallet.change_holder(now, holder, &self.view.read(self.io.storage())).and(awaited) {

@@ -31,7 +31,7 @@ pub struct Status {
     pub last_error: Option<String>,
     /// Whether this run found the database to be a restored copy, and so gave up the rights in it.
     pub restored: bool,
-    /// Set while the device knows that it is revoked, and then it confirms no sale. Or if a server has said in this run that
+    /// Set once the device has saved that it is revoked, and then it confirms no sale. Or if a server has said in this run that
     /// its certificate has expired, and none has welcomed it since.
     pub barred: Option<Bar>,
     /// How many of its site's devices it is talking to directly. It is 0 without [`crate::Options::nearby`], and at most 8.

@@ -11,10 +11,11 @@
 //! Every sync covers all that was written before it began, so a sale's sync also covers the grant that the sale spends.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::time::Duration;
 
-use seamline_core::protocol::ToDevice;
-use seamline_core::{Moment, fail_point};
+use seamline_core::protocol::{Bar, ToDevice};
+use seamline_core::{Moment, Topology, fail_point};
 
 use super::Replica;
 use crate::pace::{Pace, Urgency};
@@ -30,6 +31,8 @@ pub(super) struct Syncs {
     pub of_catch_up: Option<u64>,
     /// Replies that wait for the sync of the cut before them. They are dropped with their session, and asked for again.
     replies: VecDeque<(u64, ConnectionId, ToDevice)>,
+    /// The topologies that were replaced, each with the sync that saves its replacement. The first is the one that is shown.
+    earlier_topologies: VecDeque<(u64, Topology)>,
 }
 
 impl<S: Storage> Replica<S> {
@@ -61,6 +64,30 @@ impl<S: Storage> Replica<S> {
         self.view.is_missed()
     }
 
+    /// The cluster's layout, as last synced.
+    pub fn shown_topology(&self) -> &Topology {
+        self.syncs.earlier_topologies.front().map_or(&self.topology, |(_, topology)| topology)
+    }
+
+    /// Like [`Self::bar`], but with no revocation that a crash would take back, and none that was made on site.
+    pub(super) fn shown_bar(&self) -> Option<Bar> {
+        let is_revoked = self.shown_topology().revoked.contains(&self.identity.device);
+        // A server sends the topology before the bar.
+        let is_saved = self.syncs.earlier_topologies.is_empty() && self.outbox.has_begun();
+        is_revoked
+            .then_some(Bar::Revoked)
+            .or(self.uplink.bar().filter(|bar| *bar != Bar::Revoked || is_saved))
+    }
+
+    /// Goes by a topology that has just been written.
+    pub(super) fn set_topology(&mut self, topology: Topology) {
+        let earlier = mem::replace(&mut self.topology, topology);
+        let sync = self.io.next_sync();
+        if self.syncs.earlier_topologies.back().is_none_or(|(last, _)| *last != sync) {
+            self.syncs.earlier_topologies.push_back((sync, earlier));
+        }
+    }
+
     /// Asks for a sync of every cut so far, as before a close.
     pub fn sync_cuts(&mut self) {
         if self.syncs.of_last_cut == self.io.next_sync() {
@@ -82,6 +109,7 @@ impl<S: Storage> Replica<S> {
             return;
         }
         self.syncs.pace.end_sync(now);
+        self.syncs.earlier_topologies.retain(|(sync, _)| !self.io.has_synced(*sync));
         self.view.end_sync(&mut self.io);
         self.wallet.note_saved(self.outbox.saved());
         if self.syncs.of_catch_up.take_if(|sync| self.io.has_synced(*sync)).is_some() {
@@ -125,6 +153,7 @@ impl<S: Storage> Replica<S> {
     /// Shows the latest state with no sync.
     pub(super) fn show_all(&mut self) {
         self.io.publish_all();
+        self.syncs.earlier_topologies.clear();
         self.view.begin_sync();
         self.view.end_sync(&mut self.io);
     }

@@ -84,7 +84,7 @@ impl Device {
         };
         Ok(match self.decide(reserve, finish).await? {
             Ok(committed) => Outcome::Confirmed(self.sold(committed, tapped_at).await?),
-            Err(refused) => Outcome::Refused(self.once_true(refused, basket.wait).await),
+            Err(refused) => Outcome::Refused(self.once_true(refused, tapped_at, basket.wait).await?),
         })
     }
 
@@ -111,7 +111,7 @@ impl Device {
         Ok(match self.decide(reserve, finish).await? {
             Ok((committed, true)) => Outcome::Confirmed(self.sold(committed, tapped_at).await?),
             Ok((committed, false)) => Outcome::Pending(self.saved(committed).await?),
-            Err(refused) => Outcome::Refused(self.once_true(refused, basket.wait).await),
+            Err(refused) => Outcome::Refused(self.once_true(refused, tapped_at, basket.wait).await?),
         })
     }
 
@@ -240,9 +240,14 @@ impl Device {
     /// The answer is saved before it is returned, so a grant that comes too late always goes back. If the disk fails, this
     /// returns [`Error::Storage`] instead, and the units may be among the [`Self::holdings`] after a restart.
     pub async fn hold(&self, need: Need, wait: Duration) -> Result<Result<(), Refused>, Error> {
-        let decision =
-            self.decide(|replica, now| replica.hold(now, need, wait), |_, _, _, decision| decision).await?;
-        self.holdings_saved().await?;
+        let asked_at = self.shared().now();
+        let deciding =
+            self.decide(|replica, now| replica.hold(now, need, wait), |_, _, _, decision| decision);
+        let decision = self.unless_hung(asked_at, wait, deciding).await??;
+        match decision {
+            Ok(()) => self.holdings_saved().await?,
+            Err(_) => self.unless_hung(asked_at, wait, self.holdings_saved()).await??,
+        }
         Ok(decision)
     }
 
@@ -309,7 +314,7 @@ impl Device {
         let id = match self.shared().call(open) {
             Ok(id) => id,
             // It may tell of a revocation that is not saved yet.
-            Err(error) => return self.all_saved().await.and(Err(error)),
+            Err(error) => return self.all_saved_in_time().await.and(Err(error)),
         };
         let _cleanup = self.shared().on_drop(Signal::Decided(id), |replica| replica.release(id));
         let mut finish = Some(finish);
@@ -330,12 +335,17 @@ impl Device {
 
     /// Holds back a refusal until the holdings that it tells of are synced. One that only says that the time to `wait` is up
     /// tells of none.
-    pub(super) async fn once_true(&self, refused: Refused, wait: Duration) -> Refused {
+    pub(super) async fn once_true(
+        &self,
+        refused: Refused,
+        tapped_at: Moment,
+        wait: Duration,
+    ) -> Result<Refused, Error> {
         if refused.reason != Refusal::Unavailable || wait.is_zero() {
-            // Nothing was sold, whatever the disk does.
-            self.holdings_saved().await.ok();
+            // Nothing was sold, even if the sync fails.
+            self.unless_hung(tapped_at, wait, self.holdings_saved()).await?.ok();
         }
-        refused
+        Ok(refused)
     }
 
     pub(super) async fn sold<T, E: From<Error>>(

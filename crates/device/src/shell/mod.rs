@@ -14,6 +14,7 @@ mod limited;
 mod live;
 mod moving;
 mod open;
+mod patience;
 mod reservations;
 mod shared;
 mod stock;

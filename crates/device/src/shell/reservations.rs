@@ -21,16 +21,20 @@ impl Device {
         rehearsal: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<(), E>,
     ) -> Result<Result<Reservation, Refused>, E> {
         reserve.check()?;
+        let tapped_at = self.shared().now();
         let open = |replica: &mut Replica<Store>, now| replica.reserve(now, &basket.needs, basket.wait);
         let finish = |replica: &mut Replica<Store>, now, id, decision: Result<(), Refused>| {
             decision.map(|()| replica.set_aside(now, id, reserve, rehearsal))
         };
         let outcome = self.decide(open, finish).await?;
-        self.reservations_saved().await?;
+        match outcome {
+            Ok(_) => self.reservations_saved().await?,
+            Err(_) => self.unless_hung(tapped_at, basket.wait, self.reservations_saved()).await??,
+        }
         match outcome {
             Ok(Ok(reservation)) => Ok(Ok(reservation)),
             Ok(Err(error)) => Err(self.all_saved().await.map_or_else(E::from, |()| error)),
-            Err(refused) => Ok(Err(self.once_true(refused, basket.wait).await)),
+            Err(refused) => Ok(Err(self.once_true(refused, tapped_at, basket.wait).await?)),
         }
     }
 

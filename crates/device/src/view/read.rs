@@ -13,6 +13,7 @@ use super::{Entry, Overlay, Shapes, Unsynced};
 use crate::Error;
 use crate::storage::{Storage, Table};
 
+const SCAN_PAGE_ROWS_MIN: usize = 16;
 const SCAN_PAGE_ROWS: usize = 1024;
 
 /// One state of all that the device holds: every group is in it whole or not at all, and after its causes.
@@ -62,6 +63,11 @@ impl<'a> View<'a> {
 
     pub(super) fn ahead_of(self, shown_storage: &'a dyn Storage) -> Self {
         Self { shown_storage: Some(shown_storage), ..self }
+    }
+
+    /// The same view, whose reads do not count as the app's when a later write [decides what it replaces](Self::seen_versions).
+    pub(crate) fn leaving_unread(self) -> Self {
+        Self { shown_storage: None, ..self }
     }
 
     pub(super) fn without_draft(&self) -> Self {
@@ -143,7 +149,7 @@ impl<'a> View<'a> {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<Entry>, Error> {
-        let page_rows = limit.clamp(16, SCAN_PAGE_ROWS);
+        let page_rows = limit.clamp(SCAN_PAGE_ROWS_MIN, SCAN_PAGE_ROWS);
         let (mut entries, mut stopped_at) = self.page(scope, prefix, after, page_rows)?;
         while let Some(after) = stopped_at.take_if(|_| entries.len() < limit) {
             let page;
@@ -230,6 +236,32 @@ impl<'a> View<'a> {
         after: Option<&str>,
         limit: usize,
     ) -> Result<(Vec<Entry>, Option<String>), Error> {
+        let (entries, stopped_at) = self.look_up_page(scope, prefix, after, limit)?;
+        entries.iter().try_for_each(|entry| self.note_versions_read(scope, &entry.key, &entry.row))?;
+        Ok((entries, stopped_at))
+    }
+
+    /// Whether any row has a prefix. The app does not get to see their versions.
+    pub(super) fn has_rows(&self, scope: Scope, prefix: &str) -> Result<bool, Error> {
+        let mut after = None;
+        loop {
+            let (entries, stopped_at) =
+                self.look_up_page(scope, prefix, after.as_deref(), SCAN_PAGE_ROWS_MIN)?;
+            if !entries.is_empty() || stopped_at.is_none() {
+                return Ok(!entries.is_empty());
+            }
+            after = stopped_at;
+        }
+    }
+
+    /// A [page](Self::page) whose versions the app does not get to see.
+    fn look_up_page(
+        &self,
+        scope: Scope,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<(Vec<Entry>, Option<String>), Error> {
         // The first keys of all the sources together are among the first keys of each.
         let mut rows = BTreeMap::new();
         for layer in self.stack(scope, prefix)?.layers() {
@@ -252,7 +284,6 @@ impl<'a> View<'a> {
             |(key, row): (String, Row)| Entry { scope, row: self.with_own_edits(scope, &key, row), key };
         let entries =
             Vec::from_iter(rows.into_iter().take(limit).map(entry).filter(|entry| !entry.is_removed()));
-        entries.iter().try_for_each(|entry| self.note_versions_read(scope, &entry.key, &entry.row))?;
         Ok((entries, stopped_at))
     }
 

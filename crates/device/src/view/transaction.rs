@@ -275,7 +275,7 @@ impl<'a> Transaction<'a> {
 
     fn has_members(&self, scope: Scope, set: &str) -> Result<bool, Error> {
         let prefix = key::of_member(set, "");
-        Ok(self.holds(scope, &prefix) && !self.scan_after(scope, &prefix, None, 1)?.is_empty())
+        Ok(self.holds(scope, &prefix) && self.has_rows(scope, &prefix)?)
     }
 }
 

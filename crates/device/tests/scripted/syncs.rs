@@ -252,3 +252,21 @@ fn a_forecast_that_was_answered_outlasts_a_power_cut_and_so_does_its_end() {
         assert_eq!(bench.top_ups().is_empty(), is_ended);
     }
 }
+
+#[test]
+fn the_status_and_the_topology_show_a_revocation_only_once_a_crash_cannot_take_it_back() {
+    let mut bench = incurious();
+    let mut topology = bench.replica.topology().clone();
+    topology.revoked.insert(bench.replica.identity().device);
+    bench.receive(ToDevice::Topology(topology));
+    bench.receive(ToDevice::Barred(Bar::Revoked));
+    let shown = |bench: &Bench| {
+        (bench.replica.status(bench.now).barred, bench.replica.shown_topology().revoked.len())
+    };
+    assert_eq!(bench.replica.bar(), Some(Bar::Revoked));
+    assert_eq!(shown(&bench), (None, 0));
+    bench.end_sync();
+    assert_eq!(shown(&bench), (Some(Bar::Revoked), 1));
+    bench.cut_power();
+    assert_eq!(shown(&bench), (Some(Bar::Revoked), 1));
+}

@@ -64,6 +64,7 @@ pub struct Neighbourhood {
     poke_driver: Notify,
     poke_keeper: Notify,
     standing: watch::Sender<Standing>,
+    saved_revoked: Mutex<BTreeSet<DeviceId>>,
     runtime: runtime::Handle,
 }
 
@@ -97,6 +98,7 @@ impl Neighbourhood {
         file.set_port(address.port());
         let neighbourhood = Arc::new(Self {
             standing: watch::Sender::new(standing_of(&mesh)),
+            saved_revoked: Mutex::new(standing_of(&mesh).revoked),
             mesh: Mutex::new(mesh),
             file: Mutex::new(Some(file)),
             address,
@@ -137,6 +139,11 @@ impl Neighbourhood {
         self.standing.subscribe()
     }
 
+    /// The [revoked](Standing::revoked) devices as of the file's last sync.
+    pub fn saved_revoked(&self) -> BTreeSet<DeviceId> {
+        lock(&self.saved_revoked).clone()
+    }
+
     /// Cuts it off from every neighbour, or lets it call again. Once this has cut it off, it takes in and sends nothing new.
     pub fn set_cut_off(&self, is_cut_off: bool) {
         self.call(|_, _| self.is_cut_off.store(is_cut_off, Ordering::Relaxed));
@@ -144,7 +151,14 @@ impl Neighbourhood {
 
     /// Returns once all that the mesh holds now would outlast a power cut.
     pub async fn sync(self: &Arc<Self>) -> io::Result<()> {
-        self.with_file(|file, neighbourhood| file.write(neighbourhood).and_then(|()| file.sync())).await
+        self.with_file(|file, neighbourhood| {
+            let revoked = neighbourhood.standing.borrow().revoked.clone();
+            file.write(neighbourhood)?;
+            file.sync()?;
+            *lock(&neighbourhood.saved_revoked) = revoked;
+            Ok(())
+        })
+        .await
     }
 
     /// Syncs the file for the last time. Drop the tasks first.

@@ -154,7 +154,7 @@ impl Catalog {
         for (need, offer) in offers.iter_mut().enumerate() {
             let listing = self.listing_for(offer).await?;
             if listing.closed == Some(true) {
-                self.device.all_saved().await?;
+                self.device.all_saved_in_time().await?;
                 return Ok(Err(Refused { need, reason: Refusal::Closed }));
             }
             let scope = offer.need.scope;

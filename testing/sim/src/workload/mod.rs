@@ -415,7 +415,7 @@ impl App<'_> {
                 self.coverage.note("access: the library refused a call");
                 Ok(None)
             }
-            Err(Error::Barred(_)) if self.run.replica.status(self.now).barred.is_some() => {
+            Err(Error::Barred(_)) if self.run.replica.bar().is_some() => {
                 self.coverage.note("access: a barred device refused a call");
                 Ok(None)
             }
