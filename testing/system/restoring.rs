@@ -1,5 +1,7 @@
 //! Backing up a cluster while it runs, losing it, and selling on from the backup without selling anything twice.
 
+mod partial;
+
 use std::fs;
 use std::ops::Range;
 use std::time::Duration;

@@ -25,7 +25,7 @@ mod revocations;
 mod rulings;
 mod settings;
 
-pub use backups::WENT_BACK_KEY;
+pub use backups::{BackupStage, WENT_BACK_KEY, cuts_of_backups};
 pub use charter::{CHARTER_KEY, Charter, Epoch};
 pub use cluster_map::{ClusterMap, Edition};
 pub use counters::Counters;

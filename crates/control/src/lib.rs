@@ -16,8 +16,8 @@ mod retention;
 #[cfg(feature = "rocksdb")]
 pub use backup::Writer;
 pub use backup::{
-    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, GroupsPage, Label,
-    Piece, RowsPage, Shortfall, genesis,
+    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, Extent,
+    GroupsPage, Label, Partial, Piece, Reach, RowsPage, Shortfall, genesis, list,
 };
 pub use bulk::{BulkJob, BulkResult};
 pub use placement::{

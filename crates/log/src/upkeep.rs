@@ -8,11 +8,11 @@ use super::Lanes;
 use crate::status::Condition;
 
 impl Lanes {
-    /// For a scope that is whole as of `from`, about `bytes_max` of the groups that bring it to `to`, and whether
+    /// For scopes that are whole as of `from`, about `bytes_max` of the groups that bring them to `to`, and whether
     /// there are more. Advances `from` past them. None if the log no longer reaches back that far.
     pub fn replay(
         &mut self,
-        scope: Scope,
+        is_chosen: impl Fn(Scope) -> bool,
         from: &mut Frontier,
         to: &Frontier,
         bytes_max: usize,
@@ -25,9 +25,9 @@ impl Lanes {
         {
             let batch = self.log.read(position)?;
             bytes += codec::encoded_len(&batch);
-            if batch.contents.touches(|other| other == scope) {
+            if batch.contents.touches(&is_chosen) {
                 bytes += batch.contents.bytes as usize;
-                let unpacked = self.packer.unpack(&batch.contents, |other| other == scope);
+                let unpacked = self.packer.unpack(&batch.contents, &is_chosen);
                 groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
             }
             from.advance(position);

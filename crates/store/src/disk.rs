@@ -127,6 +127,10 @@ pub trait Store: Snapshot {
     fn prefetch(&self, _keys: &mut dyn FnMut(&mut Vec<u8>) -> Option<()>) {}
     /// Makes later reads go to the files again, whatever it has cached of them.
     fn empty_cache(&self) {}
+    /// How much room is left on its disk.
+    fn free_bytes(&self) -> u64 {
+        u64::MAX
+    }
     /// How many deleted keys its scans have stepped over in all. No visitor sees that work.
     fn skipped_keys(&self) -> usize {
         0

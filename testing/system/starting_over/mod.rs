@@ -33,19 +33,19 @@ async fn assert_no_alarm(cluster: &Cluster) {
 }
 
 /// What a device that has never seen the lost history reads.
-async fn fresh_count(cluster: &Cluster, name: &str) -> i64 {
+pub async fn fresh_count(cluster: &Cluster, name: &str) -> i64 {
     let reader = cluster.device(name, north()).await;
     in_time("every host", reader.sync_with_every_host()).await.unwrap();
     count(&reader, north(), "sold")
 }
 
-async fn deliver_one(till: &Device) {
+pub async fn deliver_one(till: &Device) {
     bump(till, north(), "sold").await;
     in_time("a sync", till.sync()).await.unwrap();
 }
 
 /// Delivers about so many megabytes, and counts each in `sold`.
-async fn deliver_megabytes(till: &Device, megabytes: usize) {
+pub async fn deliver_megabytes(till: &Device, megabytes: usize) {
     for _ in 0..megabytes {
         for _ in 0..10 {
             till.commit(|tx| tx.put(north(), "large", vec![7; 100_000])).unwrap();

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use seamline_cluster::Placement;
+use seamline_cluster::{BackupStage, Placement};
 use seamline_core::{Position, ServerId, Topology, fail_point};
 use seamline_store::Frontier;
 
-use super::{Answer, Ask, BackupAnswer, BackupRequest, Course};
+use super::contents::{batches, list};
+use super::{Answer, Ask, BackupAnswer, BackupRequest, Course, Reach};
 
 const HOLDERS_MIN: usize = 3;
 
@@ -19,6 +20,7 @@ pub struct Census {
     removed: Vec<ServerId>,
     /// For each that has answered: what it holds, and the peers that it has caught up with since it started.
     answered: BTreeMap<ServerId, (Frontier, Vec<ServerId>)>,
+    reaches: BTreeMap<ServerId, Reach>,
 }
 
 /// Why a backup may lack edits that had receipts.
@@ -41,15 +43,11 @@ pub enum Shortfall {
     Removed(Vec<ServerId>),
 }
 
-fn list(servers: &[ServerId]) -> String {
-    servers.iter().map(ServerId::to_string).collect::<Vec<_>>().join(", ")
-}
-
 impl Census {
     /// Begins one of this topology's members.
     pub fn new(topology: &Topology) -> Self {
         let members = topology.servers.keys().copied().collect();
-        Self { members, removed: Vec::new(), answered: BTreeMap::new() }
+        Self { members, removed: Vec::new(), answered: BTreeMap::new(), reaches: BTreeMap::new() }
     }
 
     /// Notes the removed servers that may hold what no member has.
@@ -62,11 +60,27 @@ impl Census {
         BackupRequest(Ask::Held)
     }
 
+    /// What else to ask each, if the backup may be partial.
+    pub fn request_for_reach() -> BackupRequest {
+        BackupRequest(Ask::Reach)
+    }
+
     /// Takes one member's answer.
     pub fn on_answer(&mut self, member: ServerId, answer: BackupAnswer) {
-        if let Some(Answer::Held { held, caught_up_with }) = answer.0 {
-            self.answered.insert(member, (held, caught_up_with));
+        match answer.0 {
+            Some(Answer::Held { held, caught_up_with }) => {
+                drop(self.answered.insert(member, (held, caught_up_with)))
+            }
+            Some(Answer::Reach(reach)) => drop(self.reaches.insert(member, reach)),
+            _ => {}
         }
+    }
+
+    /// Of the members that are fit, the one whose log reaches furthest back.
+    pub fn longest_log(&self, is_fit: impl Fn(ServerId) -> bool) -> Option<(ServerId, Reach)> {
+        let fit = self.reaches.iter().filter(|(member, _)| is_fit(**member));
+        let longest = fit.min_by_key(|(_, reach)| (!reach.meets_latest_backup, batches(&reach.base)));
+        longest.map(|(&member, reach)| (member, reach.clone()))
     }
 
     /// Takes a member for silent if the backup's cut lacks something that it held.
@@ -76,8 +90,7 @@ impl Census {
 
     /// None if these answers cover every receipt.
     pub fn shortfall(&self) -> Option<Shortfall> {
-        let silent: Vec<_> =
-            self.members.iter().copied().filter(|it| !self.answered.contains_key(it)).collect();
+        let silent = self.silent();
         match silent[..] {
             [] | [_] if silent.len() + self.removed.len() > 1 => {
                 Some(Shortfall::Removed([&silent[..], &self.removed].concat()))
@@ -91,13 +104,18 @@ impl Census {
         }
     }
 
-    /// What to ask on the root's line once the backup's file is whole, if this census was taken since.
+    /// What to ask a server once a whole backup is written, if this census was taken since.
     ///
     /// Devices drop what a recorded backup has. So it is recorded only if its cut is also in three members' logs, or in all
     /// if there are fewer: a cluster that loses two disks should need no restore.
     pub fn request_to_record(&self, cut: &Frontier) -> Option<BackupRequest> {
         let holders = self.answered.values().filter(|(held, _)| held.covers(cut)).count();
-        (holders >= self.members.len().min(HOLDERS_MIN)).then_some(BackupRequest(Ask::Record))
+        (holders >= self.members.len().min(HOLDERS_MIN))
+            .then_some(BackupRequest(Ask::Record(BackupStage::Written, cut.clone())))
+    }
+
+    pub(super) fn silent(&self) -> Vec<ServerId> {
+        self.members.iter().copied().filter(|it| !self.answered.contains_key(it)).collect()
     }
 
     pub(super) fn held(&self) -> impl Iterator<Item = Position> {
@@ -157,7 +175,12 @@ mod tests {
         let is_recorded = |members: u16, held: &[u64]| {
             let answered = (1..).zip(held).map(|(id, &last)| (ServerId(id), (through(last), Vec::new())));
             let members = (1..=members).map(ServerId).collect();
-            let census = Census { members, removed: Vec::new(), answered: answered.collect() };
+            let census = Census {
+                members,
+                removed: Vec::new(),
+                answered: answered.collect(),
+                reaches: BTreeMap::new(),
+            };
             census.request_to_record(&through(10)).is_some()
         };
         assert!(is_recorded(5, &[10, 11, 12]) && is_recorded(1, &[10]));

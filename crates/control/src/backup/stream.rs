@@ -19,19 +19,27 @@ const FIRST_LINE_BYTES_MAX: u64 = 64;
 /// Backups are written with a window of 2 MiB. A damaged header could ask for 128.
 const WINDOW_BITS_MAX: u32 = 24;
 
-struct Reader<R>(zstd::Decoder<'static, BufReader<R>>);
+pub(super) struct Reader<R>(zstd::Decoder<'static, BufReader<R>>);
 
 impl<R: Read> Reader<R> {
-    fn open(file: R) -> Result<(Self, Label), BackupError> {
+    pub fn open(file: R) -> Result<(Self, Label), BackupError> {
         let (mut file, mut line) = (BufReader::new(file), Vec::new());
         (&mut file).take(FIRST_LINE_BYTES_MAX).read_until(b'\n', &mut line)?;
         let line = String::from_utf8_lossy(&line);
         let number = line.strip_prefix(TITLE).and_then(|rest| rest.strip_suffix('\n')?.parse::<u32>().ok());
         let number = number.ok_or(BackupError::NoBackup)?;
-        Format::try_from(number).map_err(|_| BackupError::OtherFormat(number))?;
+        let format = Format::try_from(number).map_err(|_| BackupError::OtherFormat(number))?;
         let mut reader = Self(zstd::Decoder::with_buffer(file)?);
         reader.0.window_log_max(WINDOW_BITS_MAX)?;
-        reader.read().map(|label| (reader, label))
+        let mut label: Label = reader.read()?;
+        if format >= Format::V34 {
+            label.extent = reader.read()?;
+        }
+        Ok((reader, label))
+    }
+
+    pub fn pieces(mut self) -> impl Iterator<Item = Result<Piece, BackupError>> {
+        std::iter::repeat_with(move || self.next())
     }
 
     /// The next piece. Before it returns the last, it verifies the checksum.
@@ -57,17 +65,13 @@ impl<R: Read> Reader<R> {
 }
 
 impl Backup {
-    /// Loads a backup into an empty store. It is read twice, each time from the start that `open` gives.
+    /// Loads a backup into an empty store. `open` gives its bytes, each time from the first.
     pub fn read<R: Read>(
         open: impl Fn() -> io::Result<R>,
         key: FingerprintKey,
         store: Box<dyn Store>,
     ) -> Result<Self, BackupError> {
-        // Merging takes its input on trust, so the checksum is verified first.
-        let (mut reader, _) = Reader::open(open()?)?;
-        while !matches!(reader.next()?.0, Content::End) {}
-
-        let (mut reader, label) = Reader::open(open()?)?;
-        Self::assemble(label, std::iter::repeat_with(|| reader.next()), key, store)
+        let (_, label) = Reader::open(open()?)?;
+        Self::assemble(&[label], |_| Ok(Reader::open(open()?)?.0.pieces()), key, store)
     }
 }

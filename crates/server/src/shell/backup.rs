@@ -40,54 +40,76 @@ pub struct BackedUp {
     pub shortfall: Option<Shortfall>,
     /// The scopes of which it has only the old rows that a server had set aside.
     pub set_aside: Vec<(Scope, ServerId)>,
+    /// Whether it is partial, and its log reaches back to the latest whole backup.
+    pub meets_latest_backup: bool,
+}
+
+/// What a backup may settle for, if some of the cluster is out of reach.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Concession {
+    /// Nothing: it fails.
+    None,
+    /// Every scope, whatever edits that lacks.
+    MissingEdits,
+    /// A partial backup.
+    Partial,
+}
+
+/// The servers that a backup reads.
+#[derive(Default)]
+struct Sources {
+    by_scope: BTreeMap<Scope, ServerId>,
+    set_aside: Vec<(Scope, ServerId)>,
 }
 
 /// Writes a backup of a running cluster to `path`. `dialer` must be an operator's, and `cluster` its authority's name.
 pub async fn take_backup(
     dialer: &Dialer,
-    cluster: &str,
+    (cluster, format): (&str, Format),
     overview: &Overview,
     path: &Path,
     bytes_per_s: u64,
-    accepts_missing_edits: bool,
+    concession: Concession,
 ) -> Result<BackedUp> {
     let topology = &overview.placement.topology;
-    let (mut course, mut sources, mut set_aside) = (Course::new(topology.clone()), Vec::new(), Vec::new());
-    for &scope in topology.scopes.keys() {
-        let host = topology.servers.keys().copied().find(|&server| overview.serves(server, scope));
-        sources.push(match (host, overview.keeper_of_set_aside(scope)) {
-            (Some(host), _) => host,
-            (None, Some(_)) if accepts_missing_edits && path.exists() => {
-                return Err(BackupError::WouldReplace(scope));
-            }
-            (None, Some(keeper)) if accepts_missing_edits => {
-                course.take_set_aside(scope);
-                set_aside.push((scope, keeper));
-                keeper
-            }
-            (None, Some(keeper)) => return Err(BackupError::OnlySetAside(scope, keeper)),
-            (None, None) => return Err(BackupError::NoHost(scope)),
-        });
-    }
-    let mut census = take_census(dialer, overview).await;
+    let mut course = Course::new(topology.clone());
+    let Sources { mut by_scope, set_aside } = choose_sources(&mut course, overview, path, concession)?;
+    let may_be_partial = concession == Concession::Partial;
+    let mut census = take_census(dialer, overview, may_be_partial && format >= Format::V34).await;
     let judge = |census: &Census| match census.shortfall() {
-        Some(silent @ Shortfall::Silent(_)) if !accepts_missing_edits => Err(BackupError::Incomplete(silent)),
+        Some(silent @ Shortfall::Silent(_)) if concession == Concession::None => {
+            Err(BackupError::Incomplete(silent))
+        }
         shortfall => Ok(shortfall),
     };
     judge(&census)?;
     course.include(&census);
+    let longest_log = census.longest_log(|server| overview.serves(server, topology.root));
+    by_scope.extend(longest_log.as_ref().map(|(server, _)| (topology.root, *server)));
+    let recorder = by_scope[&topology.root];
     // The lines share the operator's link, so no page is late while another is arriving.
     let activity = Activity::default();
-    let opened =
-        try_join_all(sources.into_iter().map(|server| Line::open(dialer, overview, server, &activity)))
-            .await?;
-    let mut lines: Lines = topology.scopes.keys().copied().zip(opened).collect();
-    let mut label = take_snapshots(&mut course, &mut lines).await?;
-    label.cluster = cluster.to_owned();
+    let open = |&server| Line::open(dialer, overview, server, &activity);
+    let mut lines: Lines =
+        by_scope.keys().copied().zip(try_join_all(by_scope.values().map(open)).await?).collect();
+    let format = lines.values().map(|line| line.calls.format()).fold(format, Ord::max);
+    take_snapshots(&mut course, &mut lines).await?;
     census.hold_against(&course);
     let shortfall = judge(&census)?;
 
-    let format = lines.values().map(|line| line.calls.format()).max().unwrap_or(Format::LATEST);
+    let is_partial = may_be_partial
+        && (by_scope.len() < topology.scopes.len() || matches!(shortfall, Some(Shortfall::Silent(_))));
+    let is_recorded = !is_partial && set_aside.is_empty() && format >= Format::V34;
+    let root_line = lines.get_mut(&topology.root).expect("the root has a source");
+    match &longest_log {
+        Some((_, reach)) if is_partial => course.make_partial(&census, reach),
+        None if is_partial && format < Format::V34 => return Err(BackupError::PartialTooEarly),
+        None if is_partial => return Err(root_line.failed("it did not answer")),
+        _ if is_recorded => drop(root_line.ask(course.request_to_keep_logs()).await?),
+        _ => {}
+    }
+    let mut label = course.label().expect("the snapshots are taken");
+    label.cluster = cluster.to_owned();
     let mut writer = Writer::create(path, format, &label)?;
     while !course.requests().is_empty() {
         let pages = exchange(&mut course, &mut lines).await?;
@@ -95,38 +117,75 @@ pub async fn take_backup(
         let largest_bytes = pages.iter().map(codec::encoded_len).max().unwrap_or(0);
         sleep(Duration::from_secs_f64(largest_bytes as f64 / bytes_per_s as f64)).await;
     }
-    let cut = course.frontier().clone();
+    drop(lines);
     course.finish().try_for_each(|piece| writer.write(&piece))?;
     writer.finish()?;
-    if set_aside.is_empty()
-        && let Some(root) = lines.get_mut(&topology.root).filter(|line| line.calls.format() >= Format::V34)
-        && let Some(request) = take_census(dialer, overview).await.request_to_record(&cut)
+    // The backup is whole either way. Without the record, devices only keep more. It takes a new line, since a server hangs up on
+    // one that has been idle while larger scopes were read.
+    if is_recorded
+        && let Some(request) =
+            take_census(dialer, overview, false).await.request_to_record(&label.extent.frontier)
+        && let Ok(mut line) = open(&recorder).await
     {
-        // The backup is whole either way. Without the record, devices only keep more.
-        root.ask(request).await.ok();
+        line.ask(request).await.ok();
     }
-    Ok(BackedUp { label, shortfall, set_aside })
+    let meets_latest_backup = is_partial && longest_log.is_some_and(|(_, reach)| reach.meets_latest_backup);
+    Ok(BackedUp { label, shortfall, set_aside, meets_latest_backup })
+}
+
+fn choose_sources(
+    course: &mut Course,
+    overview: &Overview,
+    path: &Path,
+    concession: Concession,
+) -> Result<Sources> {
+    let topology = &overview.placement.topology;
+    let mut sources = Sources::default();
+    for &scope in topology.scopes.keys() {
+        let host = topology.servers.keys().copied().find(|&server| overview.serves(server, scope));
+        match (host, overview.keeper_of_set_aside(scope), concession) {
+            (Some(host), ..) => drop(sources.by_scope.insert(scope, host)),
+            (None, _, Concession::Partial) if scope != topology.root => course.leave_out(scope),
+            (None, Some(_), Concession::MissingEdits) if path.exists() => {
+                return Err(BackupError::WouldReplace(scope));
+            }
+            (None, Some(keeper), Concession::MissingEdits) => {
+                course.take_set_aside(scope);
+                sources.set_aside.push((scope, keeper));
+                sources.by_scope.insert(scope, keeper);
+            }
+            (None, Some(keeper), _) => return Err(BackupError::OnlySetAside(scope, keeper)),
+            (None, None, _) => return Err(BackupError::NoHost(scope)),
+        }
+    }
+    Ok(sources)
 }
 
 /// A member that is cut off from the rest counts as silent, since no cut of theirs will include what it holds.
-async fn take_census(dialer: &Dialer, overview: &Overview) -> Census {
+async fn take_census(dialer: &Dialer, overview: &Overview, asks_reach: bool) -> Census {
     let topology = &overview.placement.topology;
     let activity = Activity::default();
     let ask = async |server| {
-        let exchange =
-            async { Line::open(dialer, overview, server, &activity).await?.ask(Census::request()).await };
+        let exchange = async {
+            let mut line = Line::open(dialer, overview, server, &activity).await?;
+            let mut answers = vec![line.ask(Census::request()).await?];
+            if asks_reach {
+                answers.push(line.ask(Census::request_for_reach()).await?);
+            }
+            Result::Ok(answers)
+        };
         Some((server, activity.unless_silent(CENSUS_PATIENCE, exchange).await.ok()?.ok()?))
     };
     let present = topology.servers.keys().copied().filter(|server| overview.present.contains_key(server));
     let mut census = Census::new(topology);
     census.note_removed(&overview.placement);
-    for (server, answer) in join_all(present.map(ask)).await.into_iter().flatten() {
-        census.on_answer(server, answer);
+    for (server, answers) in join_all(present.map(ask)).await.into_iter().flatten() {
+        answers.into_iter().for_each(|answer| census.on_answer(server, answer));
     }
     census
 }
 
-async fn take_snapshots(course: &mut Course, lines: &mut Lines) -> Result<Label> {
+async fn take_snapshots(course: &mut Course, lines: &mut Lines) -> Result<()> {
     let (started, mut rounds) = (Instant::now(), 0);
     loop {
         rounds += 1;
@@ -135,7 +194,7 @@ async fn take_snapshots(course: &mut Course, lines: &mut Lines) -> Result<Label>
         }
         exchange(course, lines).await?;
         match course.label() {
-            Some(label) => return Ok(label),
+            Some(_) => return Ok(()),
             None if started.elapsed() > PATIENCE && rounds > 2 * ROUNDS_MIN => {
                 let (laggard, _) = course.requests()[0];
                 return Err(lines[&laggard].failed("it did not catch up with the others"));

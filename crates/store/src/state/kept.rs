@@ -199,6 +199,11 @@ impl State {
         self.scopes.get(&scope).map(|kept| kept.digest)
     }
 
+    /// How much room is left on the disk.
+    pub fn free_bytes(&self) -> u64 {
+        self.store.free_bytes()
+    }
+
     /// Makes later reads go to the files again, and so notice if those have rotted.
     pub fn empty_cache(&self) {
         self.store.empty_cache();

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
+use nix::sys::statvfs::statvfs;
 use rocksdb::{
     BlockBasedOptions, Cache, ColumnFamily, DB, DBCompactionStyle, DBCompressionType,
     DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, IngestExternalFileOptions, LogLevel, Options,
@@ -181,6 +182,14 @@ impl Rocks {
         let mut options = ReadOptions::default();
         options.fill_cache(false);
         scan_family(&self.database, None, options, (from, None), visit).map(drop)
+    }
+
+    /// A disk that cannot say has no room.
+    pub fn free_bytes(&self) -> u64 {
+        let Ok(space) = statvfs(self.database.path()) else { return 0 };
+        (u128::from(space.blocks_available()) * u128::from(space.fragment_size()))
+            .try_into()
+            .unwrap_or(u64::MAX)
     }
 
     pub fn empty_cache(&self) {

@@ -273,6 +273,10 @@ impl Store for Database {
         self.shared.rocks.empty_cache();
     }
 
+    fn free_bytes(&self) -> u64 {
+        self.shared.rocks.free_bytes()
+    }
+
     fn skipped_keys(&self) -> usize {
         self.skipped_keys.get() + rocks::skipped_keys()
     }

@@ -98,13 +98,10 @@ fn take_backup() -> (Vec<u8>, Vec<u8>) {
 }
 
 fn backup(input: &[u8]) {
-    let mut parts = split(input);
-    let Some(Ok(label)) = parts.next().map(decode) else { return };
-    let pieces = parts.filter_map(|part| decode(part).ok()).map(Ok);
-    let Ok(backup) = Backup::assemble(label, pieces, Default::default(), Box::new(Memory::<Rows>::default()))
-    else {
-        return;
-    };
+    let Some(Ok(label)) = split(input).next().map(decode) else { return };
+    let pieces = |_| Ok(split(input).skip(1).filter_map(|part| decode(part).ok()).map(Ok));
+    let scratch = Box::new(Memory::<Rows>::default());
+    let Ok(backup) = Backup::assemble(&[label], pieces, Default::default(), scratch) else { return };
     let mut restored = topology(1);
     restored.incarnation = backup.label().topology.incarnation.next(Default::default());
     if restored.incarnation > backup.label().topology.incarnation {
@@ -115,7 +112,7 @@ fn backup(input: &[u8]) {
 
 fn file_of(contents: &[u8]) -> std::io::Result<Vec<u8>> {
     let mut stream =
-        zstd::Encoder::new(format!("seamline backup, format {}\n", Format::LATEST).into_bytes(), 1)?;
+        zstd::Encoder::new(format!("seamline backup, format {}\n", Format::OLDEST).into_bytes(), 1)?;
     stream.include_checksum(true)?;
     stream.write_all(contents)?;
     stream.finish()

@@ -123,12 +123,17 @@ impl World {
                 Ok(())
             }))
         };
-        Backup::assemble(label, pieces.into_iter().map(Ok), super::FINGERPRINT_KEY, open(&Rc::default()))
-            .and_then(|mut backup| {
-                backup.goes_back = goes_back;
-                backup.restore_onto(&topology, equip)
-            })
-            .map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
+        Backup::assemble(
+            &[label],
+            |_| Ok(pieces.iter().cloned().map(Ok)),
+            super::FINGERPRINT_KEY,
+            open(&Rc::default()),
+        )
+        .and_then(|mut backup| {
+            backup.goes_back = goes_back;
+            backup.restore_onto(&topology, equip)
+        })
+        .map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
         self.coverage.note("backup: restored");
         self.finalize();
         self.has_gone_back |= goes_back;
