@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Host;
 use crate::device::DeviceHandle;
-use crate::world::{COUNTER_PREFIX, Device, Job, Node, ROOT, SiteIndex, TODAY, World};
+use crate::world::{COUNTER_PREFIX, Device, Job, Node, ROOT, TODAY, World};
 
 /// The final reads are taken this long after traffic stops at the latest, whether the fleet is at rest or not.
 const SETTLING_S_MAX: f64 = 60.0;
@@ -28,6 +28,7 @@ const CLOCKS_APART_MAX: Duration = Duration::from_millis(250);
 const READ_PATIENCE: Duration = Duration::from_secs(120);
 const READ_PROGRESS_BYTES_MIN: u64 = 1 << 20;
 const READ_TIMEOUT: Duration = Duration::from_secs(1800);
+const SLOW_READ: Duration = Duration::from_secs(10);
 const READS_AT_ONCE: usize = 32;
 /// Where each office says that its server has all that its devices saved.
 const MARKER_PREFIX: &str = "lab/settled/";
@@ -36,6 +37,12 @@ const MENDED_KEY: &str = "$mended";
 const BOOKS: [&str; 4] = ["order", "stock", "ledger", "gate"];
 
 type Read<'a> = (&'a DeviceHandle, Value);
+
+/// An office's place among those of its site whose servers are there. They share the site's reads.
+struct Turn {
+    place: usize,
+    offices: usize,
+}
 
 impl Host {
     pub(super) async fn close(&self) -> Result<()> {
@@ -73,10 +80,14 @@ impl Host {
 
         self.venue.say("taking the final reads");
         let readers: Vec<_> =
-            offices.iter().copied().filter(|office| self.is_sites_reader(office, &away)).collect();
+            offices.iter().copied().filter(|office| self.turn_of(office, &away).place == 0).collect();
         self.take(handhelds.iter().flat_map(|&device| own_reads(world, device))).await;
         self.take(offices.iter().flat_map(|&office| digests().map(move |request| (office, request)))).await;
-        self.take(readers.iter().flat_map(|&office| books(world, office))).await;
+        self.take(offices.iter().flat_map(|&office| {
+            let Turn { place, offices } = self.turn_of(office, &away);
+            books(world, office).skip(place).step_by(offices)
+        }))
+        .await;
         if world.workload.traffic.mix.count > 0.0 {
             let counters =
                 json!({"op": "fetch", "prefixes": [COUNTER_PREFIX], "timeout_ms": READ_TIMEOUT.as_millis()});
@@ -123,12 +134,13 @@ impl Host {
         }
     }
 
-    /// Whether an office is the first of its site's whose server is there.
-    fn is_sites_reader(&self, office: &DeviceHandle, away: &BTreeSet<Node>) -> bool {
+    /// The office's own server must be there.
+    fn turn_of(&self, office: &DeviceHandle, away: &BTreeSet<Node>) -> Turn {
         let fleet = &self.venue.world.fleet;
         let hosts = &fleet[fleet[office.index].site].hosts;
-        let first = hosts.iter().find(|&&server| !away.contains(&Node::Server(server)));
-        first.is_some_and(|&server| fleet[office.index].job == Job::Office { server })
+        let present = || hosts.iter().filter(|&&server| !away.contains(&Node::Server(server)));
+        let before = present().take_while(|&&server| fleet[office.index].job != Job::Office { server });
+        Turn { place: before.count(), offices: present().count() }
     }
 
     /// Has each device try a step until it succeeds or time is up, and then waits for the other hosts.
@@ -157,7 +169,13 @@ impl Host {
     async fn take<'a>(&self, reads: impl Iterator<Item = Read<'a>>) {
         let reads = stream::iter(reads).map(async |(device, request)| {
             let delivered_bytes = || self.venue.proxy.bytes_delivered_to(Node::Device(device.index));
-            while_progressing(device.ask(request), READ_PATIENCE, delivered_bytes).await
+            let (began, op) = (Instant::now(), request["op"].clone());
+            let outcome = while_progressing(device.ask(request), READ_PATIENCE, delivered_bytes).await;
+            if began.elapsed() > SLOW_READ {
+                let name = &self.venue.world.fleet[device.index].name;
+                self.venue.say(format_args!("{op} took {:.0?} at {name}", began.elapsed()));
+            }
+            outcome
         });
         let outcomes: Vec<Result<()>> = reads.buffer_unordered(READS_AT_ONCE).collect().await;
         let failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
@@ -252,13 +270,15 @@ fn books<'a>(world: &World, office: &'a DeviceHandle) -> impl Iterator<Item = Re
     let stalls = (0..world.fleet[world.fleet[office.index].site].stalls).map(World::stall_name);
     let audits = stalls.map(move |stall| json!({"op": "audit", "day": TODAY, "stall": stall, "detached": true, "timeout_ms": timeout_ms}));
     let gate_list = json!({"op": "gate_list", "day": TODAY, "detached": true, "timeout_ms": timeout_ms});
-    audits.chain([gate_list]).map(move |request| (office, request))
+    [gate_list].into_iter().chain(audits).map(move |request| (office, request))
 }
 
-/// The scopes that an office answers for: its site, and for the first site's, the root too.
+/// The scopes that an office answers for: its site, and for the last site's, which is the smallest, the root too.
 fn scopes_of<'a>(world: &'a World, office: &DeviceHandle) -> impl Iterator<Item = &'a str> + use<'a> {
     let site = world.fleet[office.index].site;
-    [world.fleet[site].name.as_str()].into_iter().chain((site == SiteIndex(0)).then_some(ROOT))
+    [world.fleet[site].name.as_str()]
+        .into_iter()
+        .chain((world.fleet.site_indices().last() == Some(site)).then_some(ROOT))
 }
 
 fn stock<'a>(world: &'a World, office: &'a DeviceHandle) -> impl Iterator<Item = Read<'a>> {
