@@ -388,6 +388,7 @@
 - [unread-3: a garbled tail made a latecomer count as a lost disk](unread-3-garbled-tail-erases-the-starts.md)
 - [unread-4: a copy waited for ever for a source that did not hear it, while other bulk kept arriving](unread-4-copy-from-a-deaf-source.md)
 - [unseen-1: a blind write replaced a value that its device had never shown](unseen-1-blind-write-replaces-unshown-value.md)
+- [unseen-2: three answers did not fit a disk that had yet to sync](unseen-2-answers-and-an-unsynced-disk.md)
 - [uploads-1: a restore lost the edition that a device had saved under](uploads-1-lost-edition.md)
 - [uploads-2: a group was refused if no one edition of its role allowed it all](uploads-2-mixed-editions.md)
 - [uploads-3: one small upload held the store's thread for over a second](uploads-3-dear-groups.md)
@@ -400,6 +401,7 @@
 - [uploads-10: a salvage or a move that ran out of room left the disk full](uploads-10-scratch-fills-the-disk.md)
 - [uploads-11: a shift with many scattered seat maps could not end](uploads-11-shift-of-seat-maps.md)
 - [uploads-12: an outbox waited if a restore had lost its edition or its scope altogether](uploads-12-edition-lost-twice.md)
+- [usher-2: a gate that lacked a sale admitted the loser of two transfers](usher-2-rival-transfers.md)
 - [usher: four wrong answers at gates and tills](usher-gates-and-tills.md)
 - [versions-1: a restart dropped the alarm for lost history](versions-1-alarm-lost-in-a-restart.md)
 - [versions-2: the simulator could no longer measure metadata](versions-2-metadata-command.md)

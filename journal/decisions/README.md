@@ -27,6 +27,7 @@
 - [The cost of a sale, a third time](cost-of-a-sale.md)
 - [A second server countersigns each device's connection](countersigned-connections.md)
 - [Roles that create and cannot erase](create-only-roles.md)
+- [Crossed transfers at old gates](crossed-transfers-at-old-gates.md)
 - [A bad bit in every log](damaged-logs.md)
 - [Dealing the root's stock out to sites](dealing-stock.md)
 - [Checking dependencies](dependencies.md)

@@ -19,6 +19,7 @@
 - [Where the promises had exceptions, at `9136af7` and at 0.1.0](exceptions-at-0.1.0.md)
 - [The first check after 0.1.0](first-check-after-0.1.0.md)
 - [Full size, to a verdict](full-size-again.md)
+- [Full size, on own disks](full-size-on-own-disks.md)
 - [The first run at full size](full-size.md)
 - [Fuzzing before 0.1.0](fuzzing-before-0.1.0.md)
 - [Half-way through the redesigns, nothing was faster](half-way-figures.md)
