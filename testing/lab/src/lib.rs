@@ -5,7 +5,7 @@
 //! for `seamline-check` and its own timings, from which comes the [`report`].
 //!
 //! The store is reached only as its users reach it: through the `seamline` command and JSON lines.
-//! The exception is [`saturate`], which measures the servers alone.
+//! The exceptions are [`saturate`], which measures the servers alone, and [`past`], which makes their disks.
 
 pub mod clock;
 pub mod cluster;
@@ -13,6 +13,7 @@ mod device;
 pub mod host;
 pub mod machine;
 pub mod network;
+pub mod past;
 pub mod plan;
 mod random;
 mod recorder;

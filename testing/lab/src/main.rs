@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail};
-use clap::{Args, Parser};
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Parser, ValueEnum};
 use seamline_lab::host::{Share, make_record_folder};
 use seamline_lab::machine::{Cores, Nursery, find_seamline};
 use seamline_lab::plan::{DEFAULT_FIRST_PORT, Plan};
@@ -21,6 +22,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Where own disks are kept.
 const MEMORY: &str = "/dev/shm";
+
+/// Unless told otherwise, more past sales than this are loaded in bulk.
+const PAST_SALES_AT_TILLS_MAX: u64 = 1_000_000;
 
 /// Runs workloads on real Seamline processes, under faults, and judges them
 #[derive(Parser)]
@@ -123,6 +127,18 @@ struct WorkloadChoice {
     /// Give every process its own disk, whose syncs take 10 ms on a device and 0.5 ms on a server, whatever the workload says
     #[arg(long)]
     own_disks: bool,
+    /// How to make the catalog and the past sales [default: in bulk if the sales are over a million, the workload has no
+    /// preload_in_flight, and the seamline binary is the one beside this program]
+    #[arg(long, value_name = "HOW")]
+    preload: Option<Preload>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Preload {
+    /// Through devices, which works with any build
+    Tills,
+    /// Straight onto the servers' disks, in the layout of this program's own build
+    Bulk,
 }
 
 #[derive(Args)]
@@ -164,9 +180,10 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> Result<bool> {
     match command {
         Command::Run { workload, output, machine, reserved, without_hints } => {
-            let plan = Plan { is_without_hints: without_hints, ..Plan::on_loopback(workload.read()?) };
+            let seamline = find_seamline(machine.seamline.as_deref())?;
+            let plan = Plan { is_without_hints: without_hints, ..workload.plan(&seamline)? };
             let prepared = tempfile::tempdir()?;
-            plan.prepare(prepared.path(), &find_seamline(machine.seamline.as_deref())?)?;
+            plan.prepare(prepared.path(), &seamline)?;
             machine.run(prepared.path(), 0, None, &output.record(), reserved)?;
             prepared.close()?;
             output.judge()
@@ -186,6 +203,7 @@ fn execute(command: Command) -> Result<bool> {
             Ok(true)
         }
         Command::Prepare { workload, hosts, server_hosts, into, first_port, real_network, seamline } => {
+            let seamline = find_seamline(seamline.as_deref())?;
             let plan = Plan {
                 // A site's devices are dealt out over the hosts, and the proxy joins only those of one.
                 is_without_hints: hosts.len() > 1,
@@ -193,9 +211,9 @@ fn execute(command: Command) -> Result<bool> {
                 hosts: [hosts, server_hosts].concat(),
                 first_port,
                 is_network_real: real_network,
-                workload: workload.read()?,
+                ..workload.plan(&seamline)?
             };
-            plan.prepare(&into, &find_seamline(seamline.as_deref())?)?;
+            plan.prepare(&into, &seamline)?;
             println!("Copy {} to each host, and run `seamline-lab host` on it there.", into.display());
             Ok(true)
         }
@@ -210,6 +228,27 @@ fn execute(command: Command) -> Result<bool> {
 }
 
 impl WorkloadChoice {
+    /// A plan for this machine alone.
+    fn plan(&self, seamline: &Path) -> Result<Plan> {
+        let workload = self.read()?;
+        let (sales, is_overload) =
+            (workload.catalog.preload_sales, workload.catalog.preload_in_flight.is_some());
+        let is_own_build = find_seamline(None).is_ok_and(|own| own == seamline);
+        let is_bulk = match self.preload {
+            Some(choice) => choice == Preload::Bulk,
+            None => sales > PAST_SALES_AT_TILLS_MAX && !is_overload && is_own_build,
+        };
+        ensure!(
+            !(is_bulk && is_overload),
+            "preload_in_flight tests overload through tills: leave out --preload bulk"
+        );
+        if sales > PAST_SALES_AT_TILLS_MAX && !is_bulk {
+            eprintln!("Tills will make the {sales} past sales. `--preload bulk` is far quicker.");
+        }
+        let now_unix_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+        Ok(Plan { bulk_unix_s: is_bulk.then_some(now_unix_s), ..Plan::on_loopback(workload) })
+    }
+
     fn read(&self) -> Result<Workload> {
         let mut workload = Workload::read(&self.file)?;
         workload.seed = self.seed.unwrap_or(workload.seed);

@@ -29,6 +29,8 @@ pub struct Plan {
     /// Whether devices leave their option `nearby` off, even in a world that allows it.
     #[serde(default)]
     pub is_without_hints: bool,
+    /// If the catalog and the past sales are loaded in bulk, when the last past day ended.
+    pub bulk_unix_s: Option<u64>,
     /// What to run.
     pub workload: Workload,
 }
@@ -42,6 +44,7 @@ impl Plan {
             first_port: DEFAULT_FIRST_PORT,
             is_network_real: false,
             is_without_hints: false,
+            bulk_unix_s: None,
             workload,
         }
     }

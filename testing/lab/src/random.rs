@@ -16,6 +16,7 @@ pub(crate) enum Stream {
     Backlog,
     Targets,
     FaultSchedule,
+    PastTrade,
 }
 
 /// The generator for one purpose and one thing that it serves, such as a device.

@@ -17,7 +17,10 @@ use sha2::{Digest, Sha256};
 
 use super::{Right, SeatPrint};
 use crate::protocol::KeyedRow;
-use crate::{Bytes, DeviceId, Distrust, Edit, Issuer, Op, Position, Row, Scope, Units, codec};
+use crate::{
+    Bytes, DeviceId, Distrust, Dot, Edit, Group, Identity, Issuer, Op, Position, Row, Scope, Units, WriterId,
+    codec,
+};
 
 /// The key of the edits that carry seals, after a group's own. A server takes them off, and they are never merged.
 const SHOWN_KEY: &str = "$seal";
@@ -70,6 +73,20 @@ pub struct SealedRight {
 pub struct ShownSeals<T>(VecDeque<(String, T)>);
 
 impl SealedRight {
+    /// The key, in a device's home, of a count that is above zero once it has sold on a link that has seals.
+    pub fn first_use_key(device: DeviceId) -> String {
+        format!("$sealed/{device}")
+    }
+
+    /// The group with which a server raises that count.
+    pub fn note_of_first_use(identity: &Identity) -> Group {
+        let Identity { device, home, .. } = *identity;
+        let dot =
+            Dot { writer: WriterId::of_seam(home).derive("has seals", &codec::encode(&device)), sequence: 1 };
+        let edits = vec![Edit { scope: home, key: Self::first_use_key(device), op: Op::Add(1) }];
+        Group { dot, home, edits }
+    }
+
     /// The right in a row, if it is this device's, as of a cut that has the row. Its seal has yet to be set.
     pub fn of_row(key: &str, row: &Row, device: DeviceId, cut: Position) -> Option<Self> {
         let right: Right = codec::decode(row.value()?).ok()?;

@@ -20,7 +20,7 @@ use seamline_cluster::Current;
 use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{Allowance, Grant, Right, SealedRight, SeatPrint, ShownSeals};
 use seamline_core::{
-    DeviceId, Dot, Edit, Format, Group, Identity, Op, Permit, Scope, Units, WriterId, codec, fail_point,
+    DeviceId, Dot, Edit, Format, Group, Identity, Op, Permit, Scope, Units, codec, fail_point,
 };
 use seamline_store::Absence;
 use seamline_store::disk::Result as DiskResult;
@@ -66,19 +66,11 @@ pub(super) struct Claimant<'a> {
 /// The group that notes a device as one that has seals, unless its home knows that. It goes with a sale that is on time, so
 /// whatever loses a later right of the device's and spares this note has spared all the earlier ones too.
 pub(super) fn note_of_seals(identity: &Identity, current: &Current) -> DiskResult<Option<Group>> {
-    let Identity { device, home, .. } = *identity;
-    let dot =
-        Dot { writer: WriterId::of_seam(home).derive("has seals", &codec::encode(&device)), sequence: 1 };
-    let edits = vec![Edit { scope: home, key: sealed_key(device), op: Op::Add(1) }];
-    Ok((!has_had_seals(identity, current)?).then_some(Group { dot, home, edits }))
+    Ok((!has_had_seals(identity, current)?).then(|| SealedRight::note_of_first_use(identity)))
 }
 
 fn has_had_seals(identity: &Identity, current: &Current) -> DiskResult<bool> {
-    Ok(current.state.row(identity.home, &sealed_key(identity.device))?.count > 0)
-}
-
-fn sealed_key(device: DeviceId) -> String {
-    format!("$sealed/{device}")
+    Ok(current.state.row(identity.home, &SealedRight::first_use_key(identity.device))?.count > 0)
 }
 
 /// Whether a sale names other seats than those of its own right. A lender books a late sale by those alone.

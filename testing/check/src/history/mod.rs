@@ -31,6 +31,8 @@ pub struct History {
     pub views: Vec<View>,
     pub devices: BTreeMap<DeviceNumber, Device>,
     pub catalog: BTreeMap<Item, u64>,
+    /// The units of sales that the record does not name, and the first line that lists any.
+    pub past_sales: HashMap<Item, (Moment, Ranges)>,
     pub additions: BTreeMap<Counter, Vec<Addition>>,
     pub counts: Vec<Reading<Counts>>,
     pub digests: Vec<Reading<Digest>>,

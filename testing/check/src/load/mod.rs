@@ -84,6 +84,12 @@ impl Loader {
                     *history.catalog.entry(history.names.item(scope, item)).or_default() += stock;
                 }
             }
+            Remark::PastSales { ref scope, ref items } => {
+                for (item, units) in items {
+                    let item = history.names.item(scope, item);
+                    history.past_sales.entry(item).or_insert((moment, Vec::new())).1.extend(units);
+                }
+            }
             Remark::Preloaded { ref sale, ref lines } => self.preloaded(moment, sale, lines),
             Remark::Fault { target: Target::Device(device), kind } => {
                 history.devices.entry(device).or_default().suffer(moment.at_us, kind);

@@ -42,6 +42,13 @@ pub enum Remark {
         /// The `lines` of its confirmation.
         lines: Vec<Line>,
     },
+    /// Units that were sold before the run, in sales that the run leaves alone. It takes no room for each sale.
+    PastSales {
+        /// The scope that owns the items.
+        scope: String,
+        /// Each item's name and sold units.
+        items: Vec<(String, traffic::Ranges)>,
+    },
     /// A fault began.
     Fault {
         /// Whom it hit.

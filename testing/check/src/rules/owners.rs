@@ -69,7 +69,8 @@ pub fn judge(history: &History, ending: &Ending, claims: &[Claim], findings: &mu
         judge_labels(history, claims, findings);
         judge_count(history, claims, findings);
     }
-    let unlisted = by_item().map(|claims| claims[0].item).filter(|item| !history.catalog.contains_key(item));
+    let sold = by_item().map(|claims| claims[0].item).chain(history.past_sales.keys().copied());
+    let unlisted = sold.filter(|item| !history.catalog.contains_key(item));
     findings.gap_if_any(
         "items that were sold but are in no catalog",
         unlisted.map(|item| history.describe_item(item)),
@@ -160,6 +161,33 @@ fn judge_count(history: &History, claims: &[Claim], findings: &mut Findings) {
         );
         because(summary, claims.iter().rev().take(3).map(|claim| claim.cite(history)))
     });
+}
+
+/// Returns the units of an item's past sales. No line of those ever ends, so nobody else may have had one.
+pub fn judge_past_sales(
+    history: &History,
+    (item, stock): (Item, u64),
+    claims: &[Claim],
+    findings: &mut Findings,
+) -> Units {
+    let Some((listed_at, ranges)) = history.past_sales.get(&item) else { return Units::new() };
+    let (past, name) = (units(ranges), || history.describe_item(item));
+    let cite = || (*listed_at, format!("past sales took units {past}"));
+    let is_each_once =
+        ranges.iter().map(|&(_, count)| u128::from(count)).sum::<u128>() == unit_count(&past).into();
+    let rival = claims.iter().find(|claim| !units(&claim.line.goods.units).is_disjoint(&past));
+    findings.require(Rule::OneOwner, is_each_once && rival.is_none(), Subject::Item(item), || {
+        let rival = rival.map(|claim| claim.cite(history));
+        because(
+            format!("a unit of a past sale of {} was sold twice", name()),
+            rival.into_iter().chain([cite()]),
+        )
+    });
+    let sold = unit_count(&(units_of(claims.iter()) | &past));
+    findings.require(Rule::WithinStock, sold <= stock, Subject::Item(item), || {
+        because(format!("{sold} different units of {} were sold, but it has {stock}", name()), [cite()])
+    });
+    past
 }
 
 pub fn units_of<'a>(claims: impl Iterator<Item = &'a Claim<'a>>) -> Units {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use foldhash::{HashMap, HashSet};
 
 use super::ending::Ending;
-use super::owners::{Claim, units_of};
+use super::owners::{Claim, judge_past_sales, units_of};
 use crate::Rule;
 use crate::findings::{Citation, Findings, Subject, because};
 use crate::history::{Change, History, Item, Name, Reading, Stock, Units, unit_count, units};
@@ -50,7 +50,9 @@ struct Case<'a> {
     item: Item,
     stock: u64,
     claims: &'a [Claim<'a>],
-    /// The units of the lines that are valid in the end.
+    /// The units that were sold before the run, in sales that the record does not name.
+    past: Units,
+    /// Those, and the units of the lines that are valid in the end.
     sold: Units,
     accounts: Vec<Account<'a>>,
     spendable: &'a [Spendable<'a>],
@@ -76,9 +78,10 @@ pub fn judge(
     for (&item, &stock) in &history.catalog {
         let claims = &claims[claims.partition_point(|claim| claim.item < item)..];
         let claims = &claims[..claims.partition_point(|claim| claim.item == item)];
-        let sold = units_of(claims.iter().filter(|claim| auditor.is_valid(claim)));
+        let past = judge_past_sales(history, (item, stock), claims, findings);
+        let sold = units_of(claims.iter().filter(|claim| auditor.is_valid(claim))) | &past;
         let spendable = auditor.spendable.get(&item).map_or(&[][..], Vec::as_slice);
-        let case = Case { item, stock, claims, sold, accounts: auditor.accounts(item), spendable };
+        let case = Case { item, stock, claims, past, sold, accounts: auditor.accounts(item), spendable };
         auditor.judge_sums(&case, findings);
         if ending.is_complete {
             auditor.judge_against_sales(&case, findings);
@@ -186,7 +189,7 @@ impl<'a> Auditor<'a> {
         });
         // A sale that died with its device was still confirmed to a customer, so its units count as taken.
         let standing = case.claims.iter().filter(|claim| !self.ending.has(claim.ended()));
-        let taken = units_of(standing.clone());
+        let taken = units_of(standing.clone()) | &case.past;
         let mut forbid = |offered: Option<Units>, offer: &dyn Fn() -> Citation| {
             let clash = offered.map_or_else(|| taken.clone(), |offered| &offered & &taken);
             findings.require(Rule::OneOwner, clash.is_empty(), subject, || {

@@ -239,6 +239,19 @@ fn more_is_sold_than_there_is() {
 }
 
 #[test]
+fn a_past_sale_has_a_unit_that_is_sold_again_or_on_sale_or_not_in_stock() {
+    let with_past = |item: &str, units| {
+        let mut story = clean();
+        story.remark("past", json!({"past_sales": {"scope": "leeds", "items": [[item, units]]}}));
+        story
+    };
+    with_past("shirt", json!([[9, 1]])).assert_breaks(&[OneOwner]);
+    with_past("hat", json!([[0, 1]])).assert_breaks(&[OneOwner, StockAddsUp]);
+    with_past("arena", json!([[7, 3]])).assert_breaks(&[WithinStock, StockAddsUp]);
+    with_past("arena", json!([[7, 3], [8, 1]])).assert_breaks(&[OneOwner, WithinStock, StockAddsUp]);
+}
+
+#[test]
 fn a_confirmed_line_ends_by_itself() {
     doctored("gate shows refund", "/ended", json!([[SEAT, "1"], [PENDING, "1"]]))
         .assert_breaks(&[CausalOrder, NeverRevoked]);

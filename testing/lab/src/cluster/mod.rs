@@ -1,5 +1,6 @@
 //! A cluster of real servers, made and driven through the `seamline` command alone.
 
+mod local;
 mod server;
 pub(crate) mod status;
 
@@ -9,8 +10,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use seamline_core::FingerprintKey;
+use seamline_link::Authority;
 
 use crate::world::{Fleet, ROOT, ServerIndex};
+pub use local::LocalCluster;
 pub use server::{Endpoints, ServerHandle, ServerSample, ServerTimings};
 pub use status::Status;
 
@@ -59,6 +63,12 @@ impl Cluster {
         std::io::Write::write_all(&mut file, catalog.as_bytes())?;
         self.output(&["import".as_ref(), file.path().as_ref(), "--cluster".as_ref(), self.directory.as_ref()])
             .map(drop)
+    }
+
+    /// The key with which the servers fingerprint groups.
+    pub fn fingerprint_key(&self) -> Result<FingerprintKey> {
+        let text = std::fs::read_to_string(self.file("authority.pem"))?;
+        Ok(Authority::from_pem(&text)?.fingerprint_key())
     }
 
     fn file(&self, name: &str) -> PathBuf {

@@ -1,7 +1,7 @@
 //! The part of a server's `GET /status` that the lab reads.
 //!
 //! These are not the server's own types, on purpose. The lab knows a server only from outside, so one build of it can
-//! measure an old binary and a new one in turn, and needs no RocksDB.
+//! measure an old binary and a new one in turn.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! Makes the sales of past days, as fast as the store can take them and no faster.
+//! Makes the sales of past days through tills, as fast as the store can take them and no faster.
 //!
 //! A loader sells in rounds, and waits for a round's receipts before the next. It makes the next round larger or smaller
 //! so that one takes little longer than its round trips. All loaders together then keep only a moment's work queued,
@@ -10,8 +10,9 @@ use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
-use seamline_check::record::Remark;
+use seamline_check::record;
 use serde_json::{Value, json};
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::setup::PATIENCE;
@@ -19,7 +20,7 @@ use super::{Count, Venue};
 use crate::device::{DeviceHandle, line_request};
 use crate::random::{Stream, seeded};
 use crate::workload::RoundTrips;
-use crate::world::{ActionId, ItemIndex, Job, Line, World, customer, past_sales};
+use crate::world::{ActionId, ItemIndex, Job, Line, SoldUnits, World, customer, past_sales};
 
 const ROUND_SALES_MIN: usize = 16;
 const ROUND_SALES_MAX: usize = 512;
@@ -31,14 +32,13 @@ const QUEUEING_MS_MAX: f64 = 200.0;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Under overload a store may refuse a sale that it has units for, but not time after time.
 const ATTEMPTS_IN_OVERLOAD_MAX: u32 = 20;
-const PAST_DAYS: u32 = 30;
 
 /// Makes one loader's past sales, and waits for their receipts. The loader leaves holding nothing.
 pub(super) async fn load(venue: &Venue, loader: DeviceHandle) -> Result<()> {
     let world = &venue.world;
     let mut random = seeded(world.workload.seed, Stream::Choices, loader.index.0 as usize);
     let counts = past_sales(world, loader.index);
-    counts.iter().for_each(|&(item, count)| venue.tally.take(item, count));
+    let sold = Mutex::default();
     let items = counts.into_iter().flat_map(|(item, count)| (0..count).map(move |_| item));
     let mut requests = (0..)
         .zip(items)
@@ -46,7 +46,7 @@ pub(super) async fn load(venue: &Venue, loader: DeviceHandle) -> Result<()> {
     let sync = || loader.call_unrecorded(json!({"op": "sync", "timeout_ms": PATIENCE.as_millis()}));
     if let Some(in_flight) = world.workload.catalog.preload_in_flight {
         let sales = stream::iter(requests)
-            .map(|request| sell_for_certain(venue, &loader, request, ATTEMPTS_IN_OVERLOAD_MAX));
+            .map(|request| sell_for_certain(venue, (&loader, &sold), request, ATTEMPTS_IN_OVERLOAD_MAX));
         sales.buffer_unordered(in_flight).try_collect::<()>().await?;
     } else {
         let attempts_max = PATIENCE.div_duration_f64(RETRY_DELAY) as u32;
@@ -58,13 +58,17 @@ pub(super) async fn load(venue: &Venue, loader: DeviceHandle) -> Result<()> {
             try_join_all(
                 round
                     .iter_mut()
-                    .map(|request| sell_for_certain(venue, &loader, request.take(), attempts_max)),
+                    .map(|request| sell_for_certain(venue, (&loader, &sold), request.take(), attempts_max)),
             )
             .await?;
             sync().await?;
             round_sales = next_round_sales(round_sales, began.elapsed(), world.workload.network).max(fewest);
         }
     }
+    sold.into_inner()
+        .into_remarks()
+        .into_iter()
+        .for_each(|remark| venue.recorder.remark(loader.index, remark));
     loader.call_unrecorded(json!({"op": "hand_back"})).await?;
     sync().await?;
     loader.finish().await.map(drop)
@@ -72,9 +76,11 @@ pub(super) async fn load(venue: &Venue, loader: DeviceHandle) -> Result<()> {
 
 fn past_sale(world: &World, id: ActionId, item: ItemIndex, random: &mut impl Rng) -> Value {
     let site = &world.fleet[world.fleet[id.device].site];
-    let (day, stall) =
-        (random.random_range(0..PAST_DAYS), World::stall_name(random.random_range(0..site.stalls)));
-    let sale = format!("{}/past{day}/{stall}/{id}", site.name);
+    let (day, stall) = (
+        World::past_day_name(random.random_range(0..world.workload.catalog.preload_days)),
+        World::stall_name(random.random_range(0..site.stalls)),
+    );
+    let sale = format!("{}/{day}/{stall}/{id}", site.name);
     let lines = [line_request(world, Line::Item(item))];
     json!({"op": "sell", "sale": sale, "lines": lines, "customer": customer(true, random), "wait_ms": 30_000})
 }
@@ -82,7 +88,7 @@ fn past_sale(world: &World, id: ActionId, item: ItemIndex, random: &mut impl Rng
 /// The units are there, so a refusal only means that the seam is overloaded or still electing a leader.
 async fn sell_for_certain(
     venue: &Venue,
-    loader: &DeviceHandle,
+    (loader, sold): (&DeviceHandle, &Mutex<SoldUnits>),
     request: Value,
     attempts_max: u32,
 ) -> Result<()> {
@@ -90,9 +96,12 @@ async fn sell_for_certain(
     for _ in 0..attempts_max {
         answer = loader.call_unrecorded(request.clone()).await?;
         if answer["outcome"] == "confirmed" {
-            let sale = serde_json::from_value(request["sale"].clone())?;
-            let lines = serde_json::from_value(answer["lines"].take())?;
-            venue.recorder.remark(loader.index, Remark::Preloaded { sale, lines });
+            let mut sold = sold.lock().await;
+            for line in serde_json::from_value::<Vec<record::Line>>(answer["lines"].take())? {
+                line.units
+                    .iter()
+                    .for_each(|&(first, count)| sold.add(&line.scope, &line.item, first..first + count));
+            }
             venue.progress.add(Count::Preloaded, 1);
             return Ok(());
         }

@@ -4,6 +4,7 @@
 
 mod backlog;
 mod board;
+mod bulk;
 mod closing;
 mod director;
 mod disks;

@@ -1,5 +1,4 @@
-//! Everything before the clock starts, all through the store's public interface: the cluster, the catalog,
-//! past sales, and a fleet that is online and stocked up.
+//! Everything before the clock starts: the cluster, the catalog, past sales, and a fleet that is online and stocked up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_check::record::Remark;
-use seamline_core::limits::STOCK_CHANGES_MAX;
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -16,14 +14,12 @@ use super::loader::load;
 use super::{Host, Venue};
 use crate::cluster::{Endpoints, ServerHandle};
 use crate::device::DeviceHandle;
-use crate::world::{Device, Job, Line, Node, Owner, SiteIndex};
+use crate::world::{Device, Job, Line, Node, Owner, SiteIndex, past_sales_by_item};
 
 /// How long any one step of the set-up may take before the store is taken to be stuck.
 pub(super) const PATIENCE: Duration = Duration::from_secs(300);
 /// Devices start so many to a core at a time. All at once, their handshakes would time out together.
 const STARTS_PER_CORE: usize = 4;
-/// Seat maps are large, so fewer of them go in one request.
-const SEATS_PER_REQUEST: usize = 10_000;
 const CATALOG_REQUESTS_IN_FLIGHT: usize = 2;
 
 impl Host {
@@ -44,7 +40,7 @@ impl Host {
         let stocking = owners.filter_map(|(owner, site)| {
             let job = Job::Office { server: fleet[site].hosts[0] };
             let office = self.devices_where(move |device| device.site == site && device.job == job).next()?;
-            Some(create_items(&self.venue, office, owner))
+            Some(create_items(&self.venue, office, owner, self.plan.bulk_unix_s.is_some()))
         });
         try_join_all(stocking).await?;
         self.board.meet("catalog").await?;
@@ -64,6 +60,9 @@ impl Host {
             .server_indices()
             .filter(|&server| fleet.host_of(Node::Server(server)) == self.index)
             .collect();
+        if let Some(end_unix_s) = self.plan.bulk_unix_s {
+            self.load_in_bulk(&own, end_unix_s).await?;
+        }
         for (place, &server) in own.iter().enumerate() {
             let [listen, admin] = self.plan.listen_addresses(self.index, server)?;
             let proxy = Some(venue.proxy.url_for(&fleet.name_of(Node::Server(server))));
@@ -105,10 +104,14 @@ impl Host {
         if wanted == 0 {
             return Ok(());
         }
+        self.venue.tally.begin_with(past_sales_by_item(world).collect(), &world.catalog);
         let stock: u64 =
             world.catalog.items[..world.workload.catalog.items].iter().map(|item| item.stock).sum();
         if stock < wanted && self.index == 0 {
             self.timings.reductions.push(format!("the catalog has units for only {stock} of the past sales"));
+        }
+        if self.plan.bulk_unix_s.is_some() {
+            return Ok(());
         }
         self.venue.say(format_args!("making {wanted} past sales"));
         let loaders =
@@ -124,30 +127,15 @@ impl Host {
     }
 }
 
-async fn create_items(venue: &Venue, office: &DeviceHandle, owner: Owner) -> Result<()> {
+/// Records an owner's items, and creates them unless they `exist`.
+async fn create_items(venue: &Venue, office: &DeviceHandle, owner: Owner, exist: bool) -> Result<()> {
     let (catalog, scope) = (&venue.world.catalog, venue.world.scope_of(owner));
-    let unseated =
-        catalog.indices().filter(|&item| catalog[item].owner == owner && catalog[item].seat.is_none());
-    let sections =
-        (0..catalog.sections.len() as u32).filter(|&index| catalog.sections[index as usize].owner == owner);
-    let mut batches: Vec<Vec<Line>> = Vec::new();
-    let mut seats_in_batch = 0;
-    for line in unseated.map(Line::Item).chain(sections.map(Line::AnySeat)) {
-        let seats = if let Line::AnySeat(_) = line { catalog.stock_of(line) as usize } else { 0 };
-        match batches.last_mut() {
-            Some(batch) if batch.len() < STOCK_CHANGES_MAX && seats_in_batch + seats <= SEATS_PER_REQUEST => {
-                batch.push(line)
-            }
-            _ => {
-                batches.push(vec![line]);
-                seats_in_batch = 0;
-            }
-        }
-        seats_in_batch += seats;
-    }
     let create = async |batch: Vec<Line>| {
         let items = batch.iter().map(|&line| (catalog.listing(line).item, catalog.stock_of(line))).collect();
         venue.recorder.remark(office.index, Remark::Catalog { scope: scope.to_owned(), items });
+        if exist {
+            return Ok(());
+        }
         let supply = |&line: &Line| match line {
             Line::Item(item) => json!({"item": catalog.listing(line).item, "count": catalog[item].stock}),
             Line::AnySeat(index) => {
@@ -159,5 +147,9 @@ async fn create_items(venue: &Venue, office: &DeviceHandle, owner: Owner) -> Res
             json!({"op": "create_items", "scope": scope, "items": items, "timeout_ms": PATIENCE.as_millis()});
         office.call_unrecorded(request).await.map(drop)
     };
-    stream::iter(batches).map(create).buffer_unordered(CATALOG_REQUESTS_IN_FLIGHT).try_collect().await
+    stream::iter(catalog.batches(owner))
+        .map(create)
+        .buffer_unordered(CATALOG_REQUESTS_IN_FLIGHT)
+        .try_collect()
+        .await
 }

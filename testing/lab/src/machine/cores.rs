@@ -31,6 +31,11 @@ impl Cores {
         Self(self.0.iter().copied().take(count.max(1)).collect())
     }
 
+    /// These, and some more.
+    pub fn with(&self, more: &Self) -> Self {
+        Self(&self.0 | &more.0)
+    }
+
     /// The rest, if any are left.
     pub fn without(&self, taken: &Self) -> Option<Self> {
         Some(Self(&self.0 - &taken.0)).filter(|rest| !rest.0.is_empty())

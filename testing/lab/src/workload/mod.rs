@@ -107,6 +107,9 @@ pub struct CatalogSize {
     /// How many sales were made on past days.
     #[serde(default)]
     pub preload_sales: u64,
+    /// How many days those were.
+    #[serde(default = "default_preload_days")]
+    pub preload_days: u32,
     /// How many past sales each loader keeps in flight, whatever becomes of the store. Left out, loaders keep pace with it.
     pub preload_in_flight: Option<usize>,
     /// How many items a stall has on display.
@@ -217,6 +220,10 @@ impl Default for RoundTrips {
     fn default() -> Self {
         Self { device_ms: 20.0, region_ms: 2.0, backbone_ms: 80.0 }
     }
+}
+
+fn default_preload_days() -> u32 {
+    30
 }
 
 fn default_assortment() -> usize {

@@ -54,6 +54,7 @@ impl Workload {
     fn validate_catalog(&self) -> Result<()> {
         let catalog = &self.catalog;
         ensure!(catalog.items > 0 && catalog.assortment > 0, "items and assortment must be at least 1");
+        ensure!((1..=1000).contains(&catalog.preload_days), "preload_days must be from 1 to 1000");
         ensure!(catalog.preload_in_flight != Some(0), "preload_in_flight must be at least 1");
         let [least, most] = catalog.stock;
         ensure!(least <= most && most > 0, "stock must be [min, max], and max at least 1");

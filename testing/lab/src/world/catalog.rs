@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, SliceRandom};
-use seamline_core::limits::SEATS_MAX;
+use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX};
 use serde::{Deserialize, Serialize};
 
 use super::{SiteIndex, zipf_weight};
@@ -20,6 +20,8 @@ use crate::workload::Workload;
 
 const SEATS_PER_SECTION: usize = 200;
 const SEATS_PER_ROW: usize = 20;
+/// Seat maps are large, so fewer of them go in one request.
+const SEATS_PER_REQUEST: usize = 10_000;
 
 /// An item's rank by popularity. The seats of flash sales come after the catalog proper.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -163,6 +165,31 @@ impl Catalog {
         let drawn =
             self.ranges[site.0].0.choose_multiple_weighted(random, count, |&item| self.popularity(item));
         drawn.expect("every popularity is positive").copied().collect()
+    }
+
+    /// An owner's items and seat maps, in parts that each fit one request to create them.
+    pub fn batches(&self, owner: Owner) -> Vec<Vec<Line>> {
+        let unseated = self.indices().filter(|&item| self[item].owner == owner && self[item].seat.is_none());
+        let sections =
+            (0..self.sections.len() as u32).filter(|&index| self.sections[index as usize].owner == owner);
+        let mut batches: Vec<Vec<Line>> = Vec::new();
+        let mut seats_in_batch = 0;
+        for line in unseated.map(Line::Item).chain(sections.map(Line::AnySeat)) {
+            let seats = if let Line::AnySeat(_) = line { self.stock_of(line) as usize } else { 0 };
+            match batches.last_mut() {
+                Some(batch)
+                    if batch.len() < STOCK_CHANGES_MAX && seats_in_batch + seats <= SEATS_PER_REQUEST =>
+                {
+                    batch.push(line)
+                }
+                _ => {
+                    batches.push(vec![line]);
+                    seats_in_batch = 0;
+                }
+            }
+            seats_in_batch += seats;
+        }
+        batches
     }
 
     /// How many units could serve a line, before any is sold.

@@ -15,7 +15,8 @@ use crate::workload::Workload;
 pub const ROOT: &str = "tour";
 
 const HOSTS_PER_SCOPE: usize = 3;
-const TILLS_PER_STALL: usize = 8;
+/// How many tills share their orders.
+pub const TILLS_PER_STALL: usize = 8;
 /// How many of a site's gates are timed. With fewer, all of them might be on the same two servers.
 const TIMED_GATES_PER_SITE: usize = 8;
 const RECORDED_GATES_PER_SITE: usize = 3;

@@ -10,6 +10,7 @@ mod name;
 mod preload;
 mod schedule;
 mod shelf;
+mod sold;
 mod tally;
 
 use std::sync::Arc;
@@ -20,11 +21,14 @@ use crate::random::{Stream, seeded};
 use crate::workload::Workload;
 pub use aim::ServerLoad;
 pub use catalog::{Catalog, ItemIndex, Line, Listing, Owner, Section};
-pub use fleet::{Device, DeviceIndex, Fleet, HostCounts, Job, Node, ROOT, ServerIndex, SiteIndex};
+pub use fleet::{
+    Device, DeviceIndex, Fleet, HostCounts, Job, Node, ROOT, ServerIndex, SiteIndex, TILLS_PER_STALL,
+};
 pub use name::{ActionId, COUNTER_PREFIX, TODAY};
 pub use preload::{customer, past_sales, past_sales_by_item};
 pub use schedule::{Kind, Schedule};
 pub use shelf::{Basket, Shelf};
+pub use sold::SoldUnits;
 pub use tally::{Movements, ReturnedUnit, Tally};
 
 const NAMES_SHOWN_MAX: usize = 3;

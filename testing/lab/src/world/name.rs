@@ -50,6 +50,11 @@ impl World {
         format!("stall{stall}")
     }
 
+    /// The name of a past day, counted from 0. The names sort as the days do.
+    pub fn past_day_name(day: u32) -> String {
+        format!("past{day:03}")
+    }
+
     /// The name of the sale that an action of a till makes today.
     pub fn sale_name(&self, id: ActionId) -> String {
         let device = &self.fleet[id.device];

@@ -23,9 +23,13 @@ const LAST_NAMES: [&str; 10] = [
     "Silva",
     "Whitaker",
 ];
+/// Three of these make one of 8,000 names for a family or a street, so that a season's orders repeat no more than real ones.
+const SYLLABLES: [&str; 20] = [
+    "ash", "ber", "bury", "cald", "den", "field", "ford", "gar", "ham", "hol", "ing", "kin", "ley", "mar",
+    "nor", "ock", "ros", "stan", "ton", "wick",
+];
 const TOWNS: [&str; 6] = ["Leeds", "Bristol", "Glasgow", "Cardiff", "Norwich", "Newcastle upon Tyne"];
-const STREETS: [&str; 5] =
-    ["Station Road", "Mill Lane", "Victoria Terrace", "Church Street", "Orchard Close"];
+const STREETS: [&str; 5] = ["Road", "Lane", "Terrace", "Street", "Close"];
 
 /// The items of all past sales, one unit each, with how many are sold of each.
 ///
@@ -65,10 +69,13 @@ pub fn past_sales(world: &World, loader: DeviceIndex) -> Vec<(ItemIndex, u64)> {
 pub fn customer(is_in_full: bool, random: &mut impl Rng) -> BTreeMap<&'static str, String> {
     let mut pick = |words: &[&'static str]| *words.choose(random).expect("there are words");
     let (first, last, street, town) = (pick(&FIRST_NAMES), pick(&LAST_NAMES), pick(&STREETS), pick(&TOWNS));
+    let last = if is_in_full { made_up_name(random) } else { last.to_owned() };
     let email = format!("{first}.{last}{}@example.com", random.random_range(1..10_000)).to_lowercase();
     let mut fields = BTreeMap::from([("name", format!("{first} {last}")), ("email", email)]);
     if is_in_full {
-        let address = format!("{} {street}, {town}, United Kingdom", random.random_range(1..300));
+        let house = random.random_range(1..300);
+        let postcode = Alphanumeric.sample_string(random, 6).to_uppercase();
+        let address = format!("{house} {} {street}, {town}, {postcode}, UK", made_up_name(random));
         fields.extend([
             ("phone", format!("+44 7700 9{:05}", random.random_range(0..100_000))),
             ("billing_address", address.clone()),
@@ -85,6 +92,12 @@ pub fn customer(is_in_full: bool, random: &mut impl Rng) -> BTreeMap<&'static st
         ]);
     }
     fields
+}
+
+fn made_up_name(random: &mut impl Rng) -> String {
+    let mut name = [(); 3].map(|()| *SYLLABLES.choose(random).expect("there are syllables")).concat();
+    name[..1].make_ascii_uppercase();
+    name
 }
 
 #[cfg(test)]

@@ -44,6 +44,11 @@ struct Totals {
 }
 
 impl Tally {
+    /// Counts the sales of past days. Every host knows those, so they are not shared.
+    pub fn begin_with(&self, taken: Vec<(ItemIndex, u64)>, catalog: &Catalog) {
+        self.add_round(&[Movements { taken, ..Movements::default() }], 0.0, catalog);
+    }
+
     /// Counts units as sold or stranded.
     pub fn take(&self, item: ItemIndex, units: u64) {
         self.note(|movements| movements.taken.push((item, units)));

@@ -8,17 +8,12 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use seamline_core::Scope;
 use serde::Deserialize;
-use tokio::time::timeout;
 
-use crate::clock::Clock;
-use crate::cluster::{Cluster, Endpoints, ServerHandle};
-use crate::machine::{Exposure, Process, usage};
+use crate::cluster::{Cluster, LocalCluster, ServerHandle};
+use crate::machine::usage;
 use crate::plan::Plan;
 use crate::saturate::Bench;
 use crate::workload::Workload;
-use crate::world::ServerIndex;
-
-const START_TIME: Duration = Duration::from_secs(120);
 
 /// Dropping this kills the servers that it started.
 pub struct Servers {
@@ -52,21 +47,9 @@ impl Servers {
              catalog = {{ items = {sites}, seated_share = 0, stock = [1, 1], item_skew = 0, shared_share = 0 }}\n\
              traffic = {{ actions_per_s = 1, device_skew = 0, basket = [1, 1], mix = {{ sale = 1 }} }}"
         ))?);
-        let directory = bench.scratch.join("seamline");
-        plan.prepare(&directory, &bench.seamline)?;
-        let (cluster, mut started) = (Plan::cluster(&directory, &bench.seamline), Vec::new());
-        for server in (0..servers).map(ServerIndex) {
-            let [listen, admin] = plan.listen_addresses(0, server)?;
-            let disk = directory.join(format!("server{}", server.id()));
-            let mut process =
-                Process::new(bench.nursery.clone(), &bench.seamline, disk, Exposure::default())?;
-            process.pin(bench.cores.clone());
-            let endpoints = Endpoints { listen, admin, proxy: None };
-            started.push(ServerHandle::start(&cluster, server, process, endpoints, Clock::local()));
-        }
-        let founded = timeout(START_TIME, try_join_all(started.iter().map(ServerHandle::founded))).await;
-        founded.context("the servers did not begin to serve")??;
-        Ok(Self { cluster, started, adopted: Vec::new() })
+        let local = LocalCluster::prepare(plan, &bench.scratch.join("seamline"), &bench.seamline)?;
+        let started = local.found(&bench.nursery, &bench.cores).await?;
+        Ok(Self { cluster: local.cluster, started, adopted: Vec::new() })
     }
 
     pub fn adopt(bench: &Bench, directory: &Path) -> Self {
