@@ -2,7 +2,6 @@
 
 import itertools
 import socket
-import socket
 
 from ..rig.hardware import DeviceFiles
 from ..rig.processes import JsonLines
@@ -56,7 +55,7 @@ def check_crossings(office, binaries):
         desk = reopen(office, desk, "desk", "--proxy", f"socks5://127.0.0.1:{deaf_proxy.getsockname()[1]}")
         codes = [
             {"buyer": sale["codes"]} | carry_out(desk, sale["sale"], offline) | carry_out(tills[release], sale["sale"], online)
-            for sale, (offline, release, online, _) in zip(sales, CASES)
+            for sale, (offline, release, online, _) in zip(sales, CASES, strict=True)
         ]
     # The first gates get the two sides in different cuts. The late one gets both in one pass, and reads orders detached.
     sync(*tills.values(), *office.gates.values())
@@ -65,11 +64,11 @@ def check_crossings(office, binaries):
     assert gates["late"].call("watch_gate", day=DAY) is not None
     sync(*gates.values())
 
-    for (name, gate), (sale, by_holder, (*_, holders)) in itertools.product(gates.items(), zip(sales, codes, CASES)):
+    for (name, gate), (by_holder, (*_, holders)) in itertools.product(gates.items(), zip(codes, CASES, strict=True)):
         for holder, code in ((holder, code) for holder, theirs in by_holder.items() for code in theirs):
             expected = ("admitted", "duplicate") if holders.get(code["place"]) == holder else ("void",)
             scan = gate.call("scan", code=code["code"], day=DAY)
             office.verdict.expect("losers_are_void", scan and scan["verdict"] in expected, name, holder, expected, scan)
-    for sale, (*_, holders) in zip(sales, CASES):
+    for sale, (*_, holders) in zip(sales, CASES, strict=True):
         paid = (gates["late"].call("refund", sale=sale["sale"]) or {}).get("total", 0)
         office.verdict.expect("losers_are_void", paid == 5 * len(holders), sale["sale"], paid)
