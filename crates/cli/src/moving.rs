@@ -1,4 +1,4 @@
-//! `seamline move`: makes a device one of another site, once its own has all that it sold.
+//! `seamline move`: makes a device one of another site, or gives it a new key, once its own has all that it sold.
 
 use anyhow::Result;
 use seamline_device::Device;

@@ -14,6 +14,8 @@ pub(crate) enum Table {
     Format = b'F',
     /// Present for good once the database has been restored or salvaged, and so may lack groups that the device made.
     Gap = b'G',
+    /// The key with which a move has applied for its new certificate.
+    NextKey = b'K',
     Reservations = b'R',
     /// The seal of each right that the device holds, or that one of its groups uses.
     Seals = b'S',
