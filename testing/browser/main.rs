@@ -58,7 +58,8 @@ struct Browser {
 impl Browser {
     fn open() -> Self {
         let profile = TempDir::new().unwrap();
-        let script = "exec chromium --headless --no-sandbox --hide-scrollbars --remote-debugging-pipe \
+        let script = "exec chromium --headless --hide-scrollbars --remote-debugging-pipe \
+                      $([ $(id -u) != 0 ] || echo --no-sandbox) \
                       --disable-gpu --disable-quic --no-first-run --disable-background-networking \
                       --disable-component-update --disable-sync \
                       --user-data-dir=\"$0\" 3<&0 4>&1 >/dev/null 2>&1";
@@ -194,18 +195,30 @@ impl Demo {
 
     /// Enrols a device, and returns it with a way to ask it things.
     fn device(&self, name: &str, directory: &str) -> (Running, impl FnMut(Value) -> Value + use<>) {
-        let token = self.output(&["token", "--home", "leeds", "--role", "member", "--name", name]);
+        self.device_as("member", name, directory)
+    }
+
+    fn device_as(
+        &self,
+        role: &str,
+        name: &str,
+        directory: &str,
+    ) -> (Running, impl FnMut(Value) -> Value + use<>) {
+        let token = self.output(&["token", "--home", "leeds", "--role", role, "--name", name]);
         let mut command = self.command(&["device", "--json", "--data", directory, "--token", &token]);
         let mut device = Running(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
         let mut requests = device.0.stdin.take().unwrap();
         let mut lines = BufReader::new(device.0.stdout.take().unwrap()).lines().map(Result::unwrap);
-        let ask = move |mut request: Value| {
+        let enrolled_at = Instant::now();
+        let ask = move |mut request: Value| loop {
             request["id"] = 1.into();
             writeln!(requests, "{request}").unwrap();
             let mut said = lines.by_ref().map(|line| serde_json::from_str::<Value>(&line).unwrap());
             let mut answer = said.find(|line| line["id"] == 1).unwrap();
-            assert!(answer["error"].is_null(), "{answer}");
-            answer["ok"].take()
+            if answer["error"]["code"] != "unavailable" || enrolled_at.elapsed() > PATIENCE {
+                assert!(answer["error"].is_null(), "{answer}");
+                return answer["ok"].take();
+            }
         };
         (device, ask)
     }
@@ -250,7 +263,7 @@ fn an_operator_logs_in_and_watches_the_demo_trade() {
     browser.click("button");
 
     browser.until_text(r"Servers serving\s+3\s*of 3[^]*led by \d");
-    browser.until_text(r"Second scan\s+leeds.friday.main.dev~\w+\s+2 scans, 1 admission");
+    browser.until_text(r"Second scan\s+leeds.friday.main.dev~\w+\s+2 scans, 1 admission. \S+ \w+: admitted by \S+ at [\d:]+ UTC");
     browser.until("document.querySelector('canvas.seats')");
     // With no reload, seats are sold, and the failing Wi-Fi strands some.
     browser.until_text(r"stranded\s*[1-9]\d*\s*sold\s*[1-9]\d\d");
@@ -338,4 +351,54 @@ fn an_alarm_stops_asking_for_a_sale_once_that_is_in_quarantine() {
     browser.until_text(r"Ticket without sale\s+stray[^]*uploaded into quarantine");
     assert_eq!(browser.run("/no server has|Get it to sync/.test(document.body.innerText)"), false);
     browser.check_on_a_phone("quarantined-sale");
+}
+
+#[test]
+fn a_login_leads_to_the_page_asked_for_and_a_search_finds_another_scopes_item_with_its_listing() {
+    let (demo, mut browser) = (start_demo(), Browser::open());
+    let (_office, mut office) = demo.device_as("operator", "buyer", "buyer");
+    office(
+        json!({ "op": "create_items", "scope": "tour", "items": [{ "item": "tour-hoodie", "count": 9 }] }),
+    );
+    office(json!({
+        "op": "set_item", "scope": "tour", "item": "tour-hoodie", "title": HOSTILE, "price": 3800, "closed": true,
+    }));
+    browser.call("Page.navigate", json!({ "url": format!("{}#stock?scope=leeds", demo.address) }));
+    browser.type_into("#password", "guess");
+    browser.click("button");
+    browser.until_text("not this cluster’s password");
+    browser.type_into("#password", &demo.password);
+    browser.click("button");
+    browser.until_text("Choose an item");
+
+    browser.type_into("[name=search]", "Hoodie ");
+    browser.until_text(r"No item matches[^]*tour\s+tour-hoodie");
+    browser.check_on_a_phone("elsewhere");
+    browser.click(".elsewhere [href$='item=tour-hoodie']");
+    browser.until_text(r"9 units\s+<img src=x onerror=boom\(\)> · 38\.00\s+closed");
+    browser.check_on_a_phone("listing");
+}
+
+/// The next letter is typed just as the answer for the last has come, so before the page hears that its address has changed.
+#[test]
+fn a_search_box_loses_no_keystroke() {
+    let (demo, mut browser) = (start_demo(), Browser::open());
+    browser.log_in(&demo);
+    browser.click("nav [href='#devices']");
+    browser.until_text("1 to 8 of 8");
+    browser.run(
+        "var read = Response.prototype.json, undone = false;
+         var box = () => document.querySelector('[name=search]');
+         Response.prototype.json = async function () {
+           const answer = await read.call(this);
+           if (this.url.includes('api/cluster') && box().value == 'o') {
+             new MutationObserver(() => undone ||= box().value == 'o').observe(document.querySelector('main'), { childList: true });
+             document.execCommand('insertText', false, 'ff');
+           }
+           return answer;
+         }",
+    );
+    browser.type_into("[name=search]", "o");
+    browser.until_text("1 to 1 of 1");
+    assert_eq!(browser.run("undone"), false);
 }

@@ -260,13 +260,20 @@ async fn alarms_are_raised_for_a_double_spend_a_quarantine_and_a_second_scan() {
     eventually("the revocation", async || stolen.status().unwrap().barred.is_some()).await;
     receipt(&bump(&stolen, south(), "sold").await).await;
 
-    let stopped = "3 scans, 1 admission. A gate refused each repeat, so nobody got in twice. If a guest complains, ask at gate.";
     let alarms = json!([
         { "kind": "double_spend", "subject": "cheat" },
         { "kind": "quarantined_upload", "subject": "stolen" },
-        { "kind": "second_scan", "subject": sale("thrice"), "detail": stopped },
+        { "kind": "second_scan", "subject": sale("thrice") },
     ]);
     until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 3, "alarms": alarms })).await;
+    let stopped = "3 scans, 1 admission. arena 1B: admitted by gate at UTC, refused by gate at UTC, refused by gate at UTC. \
+                   A gate refused each repeat, so nobody got in twice. If a guest complains, ask at gate.";
+    let is_time = |word: &str| word.len() == 8 && word.split(':').count() == 3;
+    eventually("the second scan's story", async || {
+        let said = status(&cluster, "alarms").await;
+        Vec::from_iter(said.split(' ').filter(|word| !is_time(word))).join(" ").contains(stopped)
+    })
+    .await;
     assert!(status(&cluster, "alarms").await.contains("Second Scan: north/fri/main/thrice"));
     cluster.order("accept stolen").await;
     until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 2 })).await;
@@ -368,4 +375,29 @@ async fn metrics_time_each_step_of_a_sale_and_each_phase() {
         let value = metrics.lines().find_map(|line| line.strip_prefix(&format!("seamline_{series} ")));
         assert!(value.is_some_and(|value| value != "0"), "{series} has counted nothing in {metrics}");
     }
+}
+
+#[tokio::test]
+async fn second_scans_that_are_acknowledged_make_room_for_the_rest() {
+    let cluster = Cluster::start(3).await;
+    let mut gate = Staff::open_shop(&cluster, "gate", north()).await;
+    for id in (0..60).map(|number| number.to_string()) {
+        gate.sell(&id, &[json!({ "item": "pass", "price": 1, "unlimited": true, "admits": true })]).await;
+        for _ in 0..2 {
+            gate.ask(json!({ "op": "scan", "sale": sale(&id) })).await;
+        }
+    }
+    gate.sync().await;
+    until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 60 })).await;
+    eventually("the last acknowledgement", async || {
+        let listed: Value = serde_json::from_str(&status(&cluster, "alarms --json").await).unwrap();
+        let ids =
+            Vec::from_iter(listed["alarms"].as_array().unwrap().iter().filter_map(|it| it["id"].as_str()));
+        if !ids.is_empty() {
+            cluster.order(&format!("acknowledge {}", ids.join(" "))).await;
+        }
+        listed["acknowledged"].as_array().unwrap().len() == 60
+    })
+    .await;
+    until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 0 })).await;
 }

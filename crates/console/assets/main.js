@@ -16,12 +16,15 @@ let shownPage;
 async function show() {
   visit.abort();
   const { signal } = (visit = new AbortController());
-  const [name, query] = location.hash.slice(1).split("?");
+  const { hash } = location;
+  const [name, query] = hash.slice(1).split("?");
   const page = Object.hasOwn(PAGES, name) ? name : "overview";
   const section = page === "device" ? "#devices" : `#${page}`;
   for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab.hash === section ? "page" : null;
   try {
     const cluster = await ask("cluster", {}, signal);
+    // A keystroke changes the address before its event ends this visit. Drawing the older search would undo the keystroke.
+    if (signal.aborted || hash !== location.hash) return;
     replaceKeepingFocus(PAGES[page]({ signal, cluster }, Object.fromEntries(new URLSearchParams(query))));
     if (page !== shownPage) scrollTo(0, 0);
     shownPage = page;

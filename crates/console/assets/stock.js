@@ -1,6 +1,6 @@
 // Stock: a page of items, and one item with its seat map and holders.
 
-import { ago, ask, card, controls, count, deviceLink, heading, link, live, make, note, state, table } from "./draw.js";
+import { ago, ask, card, controls, count, deviceLink, heading, leftOut, link, live, make, money, note, state, table } from "./draw.js";
 
 const PARTS = ["sold", "stranded", "held", "frozen", "free"];
 const SEAT_STATES = { ".": "free", h: "held", "!": "stranded", "*": "frozen", "#": "sold" };
@@ -19,16 +19,38 @@ export function stock({ signal, cluster }, { item, ...filter }) {
   const options = cluster.scopes.map(({ scope }) => [scope, scope]);
   const list = card(
     heading("Items"),
-    controls("stock", filter, { name: "scope", options }, "The start of a name"),
-    live(signal, ["items", filter], ({ items, next }) => [
-      itemTable(items, filter, item),
+    controls("stock", filter, { name: "scope", options }, "Part of a name"),
+    live(signal, ["items", filter], ({ items, listings, next }) => [
+      itemTable(items, listings, filter, item),
       make(".pager",
         filter.after && link("stock", { ...filter, after: "" }, "First"),
-        next && link("stock", { ...filter, after: next }, "Next"))]));
+        next && link("stock", { ...filter, after: next }, "Next"))]),
+    filter.search && elsewhere(signal, filter));
   const chosen = item
     ? live(signal, ["item", { scope: filter.scope, item }], (it) => [...picture(it, filter.scope), ...holders(it)])
     : note("Choose an item to see its seats, and who holds it.");
   return [make(".columns", list, make(item ? "section.card.foremost" : "section.card.wide", chosen))];
+}
+
+/** The other scopes' items that match. That asks every scope, so it is not kept fresh. */
+function elsewhere(signal, { scope, search }) {
+  const element = make(".elsewhere");
+  const draw = ({ found, unserved }) => {
+    const others = Object.entries(found).filter(([other]) => other !== scope);
+    const links = ([scope, items]) => items.map((item) => make("", link("stock", { scope, search, item }, item)));
+    const columns = [["Elsewhere", ([scope]) => link("stock", { scope, search }, scope)], ["First matches", links]];
+    element.append(make("", others.length > 0 && table(others, columns), leftOut("No host serves", unserved)));
+  };
+  ask("whereabouts", { search }, signal).then(draw, (error) => signal.aborted || element.append(note(error.message)));
+  return element;
+}
+
+/** What the catalog says of an item, if it has a listing. */
+function terms(listings, item) {
+  if (!Object.hasOwn(listings, item.normalize())) return null;
+  const { title, price, days, closed, on_demand } = listings[item.normalize()];
+  const words = [title, price !== null && money(price), days?.join(" "), on_demand && "on demand"].filter(Boolean);
+  return make(".faint", make("bdi", words.join(" · ")), " ", closed && make("span.badge.warn", "closed"));
 }
 
 /** For the overview: one site's first items, and the largest seat map among them. */
@@ -36,7 +58,7 @@ export function glance(signal, cluster) {
   const scope = firstSite(cluster);
   const stack = make(".stack", card(
     heading(link("stock", { scope }, "Stock"), `the first items of ${scope}`),
-    live(signal, ["items", { scope }], ({ items }) => itemTable(items.slice(0, GLANCE_ITEMS), { scope }))));
+    live(signal, ["items", { scope }], ({ items, listings }) => itemTable(items.slice(0, GLANCE_ITEMS), listings, { scope }))));
   const addSeatMap = ({ items }) => {
     const [largest] = items.filter((item) => item.seated).sort((one, other) => other.stock - one.stock);
     if (largest) stack.prepend(card(live(signal, ["item", { scope, item: largest.item }], (it) => picture(it, scope))));
@@ -46,10 +68,10 @@ export function glance(signal, cluster) {
   return stack;
 }
 
-function itemTable(items, filter, chosen) {
+function itemTable(items, listings, filter, chosen) {
   const figure = (part, tone) => (item) => make(item[part] ? `span${tone}` : "span.faint", count(item[part]));
   return table(items, [
-    ["Item", ({ item }) => link("stock", { ...filter, item }, make(item === chosen ? "span.chosen" : "span", item))],
+    ["Item", ({ item }) => [link("stock", { ...filter, item }, make(item === chosen ? "span.chosen" : "span", item)), terms(listings, item)]],
     ["~", bar],
     ["#Free", figure("free", "")],
     ["#Held", figure("held", "")],
@@ -65,6 +87,7 @@ function picture(item, scope) {
   const parts = PARTS.toReversed().filter((part) => part !== "frozen" || item.frozen);
   return [
     heading(link("stock", { scope, item: item.item }, item.item), `${scope}, ${count(item.stock)} ${item.seated ? "seats" : "units"}`),
+    terms(item.listings, item.item),
     make(".legend", parts.map((part) => make("span", make(`i.${part}`), part, make("b", count(item[part]))))),
     item.seated ? seatMap(item.rows) : make("p", bar(item)),
   ];

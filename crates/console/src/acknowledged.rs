@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use seamline_core::protocol::Read;
-use seamline_core::{Scope, codec};
+use seamline_core::{Entry, codec};
 use seamline_link::unix_seconds;
 use seamline_server::Acknowledgement;
 use seamline_stock_report::RowSource;
@@ -63,18 +63,18 @@ impl AlarmKind {
 }
 
 impl Console {
+    /// Their rows. There are none if the root cannot be read.
+    pub(crate) async fn acknowledgements(&self) -> Vec<Entry> {
+        let (scope, prefixes) = (self.lines.topology().root, vec![Acknowledgement::PREFIX.into()]);
+        self.read_all(Read { scope, keys: Vec::new(), prefixes, after: None }).await.unwrap_or_default()
+    }
+
     /// Sets the acknowledged alarms apart. If the root cannot be read, every alarm stays raised.
-    pub(crate) async fn set_acknowledged_apart(&self, root: Scope, attention: &mut Attention) {
+    pub(crate) async fn set_acknowledged_apart(&self, attention: &mut Attention) {
         if attention.alarms.is_empty() && attention.warnings.is_empty() {
             return;
         }
-        let read = Read {
-            scope: root,
-            keys: Vec::new(),
-            prefixes: vec![Acknowledgement::PREFIX.into()],
-            after: None,
-        };
-        let entries = self.read_all(read).await.unwrap_or_default();
+        let entries = self.acknowledgements().await;
         let seen: BTreeMap<_, Acknowledgement> = entries
             .iter()
             .filter_map(|it| {

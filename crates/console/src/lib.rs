@@ -12,6 +12,7 @@
 //! | `trade` | sales and takings over time | the ledger |
 //! | `tap_to_gate` | tap to gate over time | what tills have told each server |
 //! | `stock` | free, held, stranded and sold; seat maps | one page of items, with their loans and rights |
+//! | `catalog` | titles, prices and closings; which scopes have an item | those items' listings; each scope's names |
 //! | `alarms` | alarms and pending sales | the servers' counters, the `survey` and the `audit` |
 //! | `acknowledged` | those that an operator has seen | rows in the root |
 //!
@@ -24,6 +25,7 @@ mod acknowledged;
 mod alarms;
 mod audit;
 mod axis;
+mod catalog;
 mod cluster;
 mod deed;
 mod device;
@@ -31,6 +33,7 @@ mod devices;
 mod lines;
 mod patrol;
 mod recent;
+mod second_scans;
 mod stock;
 mod survey;
 mod tap_to_gate;

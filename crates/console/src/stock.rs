@@ -183,7 +183,7 @@ impl Console {
     }
 
     /// At least `count` names, if there are so many.
-    async fn item_names(&self, filter: &ItemFilter, count: usize) -> Result<Vec<String>, Error> {
+    pub(crate) async fn item_names(&self, filter: &ItemFilter, count: usize) -> Result<Vec<String>, Error> {
         let mut search = Search {
             scope: filter.scope,
             prefix: Item::key(&filter.search),

@@ -27,6 +27,7 @@ use tokio::time::sleep;
 use crate::audit::{self, Audit};
 use crate::lines::lock;
 use crate::patrol::{PASS_REST_MIN, Pace};
+use crate::second_scans::SecondScan;
 use crate::walker::Walker;
 use crate::{Console, Error};
 
@@ -39,7 +40,7 @@ const ATTENTION_SPAN: Duration = Duration::from_secs(5);
 /// While an audit runs, the last one counts as the whole answer only until it is this old.
 const AUDIT_LIFE: Duration = Duration::from_secs(30);
 /// How many of each kind are kept for a scope. The rest are only counted.
-const EXAMPLES_MAX: usize = 50;
+pub(crate) const EXAMPLES_MAX: usize = 50;
 /// How many of an item's seats that are out twice are named.
 const SEATS_NAMED_MAX: usize = 10;
 /// How many tickets one step reads in full.
@@ -63,7 +64,7 @@ pub struct Coverage {
 #[derive(Default)]
 pub(crate) struct Findings {
     pub pending: Examples<PendingSale>,
-    pub second_scans: Examples<(SaleName, Vec<Scan>)>,
+    pub second_scans: Examples<SecondScan>,
     /// By the till that signed them: the sales that were admitted on its word, and have not arrived.
     pub without_sale: BTreeMap<DeviceId, Examples<SaleName>>,
     pub ended_twice: Examples<(SaleName, Option<Account>)>,
@@ -232,7 +233,7 @@ pub(crate) async fn outcome_of<T>(pass: impl Future<Output = Result<T, Error>>) 
 /// The tickets whose scans call for a closer look.
 #[derive(Default)]
 struct Suspects {
-    second_scans: Examples<(SaleName, Vec<Scan>)>,
+    second_scans: Examples<SecondScan>,
     /// The prefixes of those that were admitted by a signature alone.
     on_trust: Vec<String>,
 }
@@ -241,16 +242,9 @@ impl Suspects {
     fn sift(&mut self, (sale, rows): (SaleName, Shape), scans: &[Entry]) {
         let scans = Scan::read_all(scans);
         if scans.iter().any(|scan| scan.trust.is_some()) {
-            self.on_trust.push(rows.prefix);
+            self.on_trust.push(rows.prefix.clone());
         }
-        if scans.iter().any(|scan| scan.repeats) {
-            // Those that got in twice come first, and are never crowded out by those that a gate stopped.
-            let Examples { count, first } = &mut self.second_scans;
-            let has_got_in = scans.iter().any(|scan| scan.repeats && scan.verdict == Verdict::Admitted);
-            first.insert(if has_got_in { 0 } else { first.len() }, (sale, scans));
-            first.truncate(EXAMPLES_MAX);
-            *count += 1;
-        }
+        self.second_scans.add_if_repeated(sale, rows, scans);
     }
 }
 
@@ -265,7 +259,7 @@ impl Surveyor<'_> {
         let Suspects { second_scans, on_trust } = self.scans().await?;
         let (double_spends, sold_on_trust) = self.double_spends().await?;
         Ok(Findings {
-            second_scans,
+            second_scans: second_scans.with_tickets(self.console).await?,
             without_sale: self.without_sale(&on_trust).await?,
             ended_twice: self.ended_twice().await?,
             double_spends,

@@ -11,6 +11,7 @@ use axum::{Json, Router};
 use seamline_core::Scope;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::{Whereabouts, WithListings};
 use crate::{
     Attention, Cluster, Console, DeviceDetail, DeviceFilter, DevicePage, Error, ItemDetail, ItemFilter,
     ItemPage, TapToGate, TimingFilter, Trade, TradeFilter,
@@ -44,6 +45,11 @@ struct DeviceName {
     id: String,
 }
 
+#[derive(Deserialize)]
+struct ItemSearch {
+    search: String,
+}
+
 #[derive(Serialize)]
 struct Failure {
     error: String,
@@ -60,6 +66,7 @@ impl Console {
             .route("/api/tap-to-gate", get(tap_to_gate))
             .route("/api/items", get(items))
             .route("/api/item", get(item))
+            .route("/api/whereabouts", get(whereabouts))
             .route("/api/attention", get(attention))
             .with_state(self);
         ASSETS
@@ -88,12 +95,22 @@ async fn tap_to_gate(State(console): Shared, Query(filter): Query<TimingFilter>)
     console.tap_to_gate(&filter).await.map(Json)
 }
 
-async fn items(State(console): Shared, Query(filter): Query<ItemFilter>) -> Answer<ItemPage> {
-    console.items(&filter).await.map(Json)
+async fn items(State(console): Shared, Query(filter): Query<ItemFilter>) -> Answer<WithListings<ItemPage>> {
+    let figures = console.items(&filter).await?;
+    let listings = console.listings(filter.scope, figures.items.iter().map(|it| &*it.item).collect()).await?;
+    Ok(Json(WithListings { figures, listings }))
 }
 
-async fn item(State(console): Shared, Query(name): Query<ItemName>) -> Answer<ItemDetail> {
-    console.item(name.scope, &name.item).await.map(Json)
+async fn item(State(console): Shared, Query(name): Query<ItemName>) -> Answer<WithListings<ItemDetail>> {
+    let (figures, listings) = tokio::try_join!(
+        console.item(name.scope, &name.item),
+        console.listings(name.scope, vec![&name.item])
+    )?;
+    Ok(Json(WithListings { figures, listings }))
+}
+
+async fn whereabouts(State(console): Shared, Query(item): Query<ItemSearch>) -> Answer<Whereabouts> {
+    console.whereabouts(&item.search).await.map(Json)
 }
 
 async fn attention(State(console): Shared) -> Answer<Attention> {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::extract::{Form, Request, State};
-use axum::http::header::{ACCEPT, AUTHORIZATION, COOKIE, SET_COOKIE, WWW_AUTHENTICATE};
+use axum::http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, COOKIE, SET_COOKIE, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Json, Redirect, Response};
@@ -113,6 +113,10 @@ pub(super) async fn log_in(State(door): State<Arc<Door>>, Form(attempt): Form<At
     sessions.push_back((hash(&cookie), Instant::now() + SESSION_LIFE));
     tracing::info!("an operator has logged in to the console");
     door.go_home_with_cookie(&cookie, SESSION_LIFE)
+}
+
+pub(super) async fn script() -> impl IntoResponse {
+    ([(CONTENT_TYPE, "text/javascript")], include_str!("login.js"))
 }
 
 pub(super) async fn log_out(State(door): State<Arc<Door>>, headers: HeaderMap) -> Response {

@@ -97,6 +97,7 @@ pub(crate) async fn serve(
     let routes = Router::new()
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
+        .route("/login.js", get(login::script))
         .merge(figures.route_layer(from_fn_with_state(door.clone(), login::monitors_too)))
         .with_state(inbox)
         .merge(entrance.layer(DefaultBodyLimit::max(LOGIN_BYTES_MAX)).with_state(door.clone()))
