@@ -1,8 +1,8 @@
-/** What the festival sells, and who works where. */
+/** What the festival sells, and who works where. The titles and prices go into the catalog, and tills sell by that. */
 
 export const DAY = "sunday";
 
-export const STAGE = { item: "main-stage", label: "Main Stage", price: 4500 };
+export const STAGE = { item: "main-stage", label: "Main Stage", price: 4500, admits: true };
 export const ROWS = [11, 12, 13, 14, 15, 16].map((row) => [..."ABCDEFGHJK"].map((letter) => `${row}${letter}`));
 
 /** `per_hour` is low, so that a till with no Wi-Fi soon runs out of what it holds. */

@@ -1,6 +1,6 @@
 /** All that passes between the handhelds and their screens. */
 
-import type { BadCode, Pass, Receipt, Refused, Scanned, Takings } from "seamline";
+import type { BadCode, Code, Order, Pass, Receipt, Refused, Reservation, Scanned, Takings } from "seamline";
 
 export interface HandheldScreen {
   id: string;
@@ -22,6 +22,8 @@ export type Availability = "held" | "free" | "out";
 
 export interface TillScreen extends HandheldScreen {
   cashier: string;
+  /** By item, as the device last heard it. */
+  catalog: Record<string, { title: string; price: number; closed: boolean; unlimited: boolean }>;
   seats: Record<string, Availability | "sold">;
   goods: Record<string, { held: number; availability: Availability }>;
   own: Takings;
@@ -31,8 +33,8 @@ export interface TillScreen extends HandheldScreen {
 
 export interface GateScreen extends HandheldScreen {
   admitted: number;
-  /** Tickets that got in twice, and those that got in and are now void. */
-  flagged: { kind: "twice" | "void"; what: string }[];
+  /** Tickets that got in twice, and those that got in and are now void. A flag gets a new `id` if it gets worse. */
+  flagged: { id: string; kind: "twice" | "void"; what: string }[];
 }
 
 /** A printed ticket. It is in a customer's hand, so it gets to a gate with no network. */
@@ -55,7 +57,35 @@ export interface Basket {
   id: string;
   seats: string[];
   goods: Record<string, number>;
+  /** The customer's, if they gave it. */
+  name: string;
   tender: "cash" | "card";
+}
+
+/** One person's ticket. */
+export interface TicketName {
+  sale: string;
+  line: string;
+  place: number;
+}
+
+export type Handover = TicketName & { id: string; name: string };
+
+export interface Printed {
+  sale: string;
+  codes: Code[];
+}
+
+export interface Repayment {
+  id: string;
+  sale: string;
+  tender: string;
+}
+
+export interface Refunded {
+  total: number;
+  /** Whether the sale had been refunded already, and perhaps not by this request. */
+  isEarlier: boolean;
 }
 
 export type Sold = Omit<Receipt, "group">;
@@ -68,9 +98,16 @@ export interface Actions {
   /** Asked of `site`, and not of a handheld. */
   uplink(request: { isOn: boolean }): void;
   sell(basket: Basket): Sold | Refused;
+  reserve(basket: Basket): Reservation | Refused;
+  confirm(request: { sale: string }): Sold;
+  cancel(request: { sale: string }): void;
   /** How many of a sale's tickets have been let in. Null if the till cannot find out. */
   used(request: { sale: string }): number | null;
-  /** `isEarlier` if the sale had been refunded already, and perhaps not by this request. */
-  refund(request: { id: string; sale: string; tender: string }): { total: number; isEarlier: boolean };
-  scan(request: { code: string }): Judged;
+  refund(request: Repayment): Refunded;
+  void(request: Repayment): Refunded;
+  find(request: { text: string }): { orders: Order[]; more: boolean };
+  order(request: { sale: string }): Order;
+  reprint(request: TicketName): Printed;
+  transfer(request: Handover): Printed;
+  scan(request: { id: string; code: string }): Judged;
 }

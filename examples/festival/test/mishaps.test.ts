@@ -1,158 +1,201 @@
-/** What goes wrong at a real till: double taps, reloads, lost answers, refunds of used tickets, and revocation. */
+/** What goes wrong at a real till: double taps, reloads, lost answers, refunds of used tickets, hangs and revocation. */
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { createInterface } from "node:readline";
-import { test } from "node:test";
-import type { Locator, Page } from "playwright-core";
-import { app, button, open, photograph, sees, show } from "./demo.js";
+import { before, test } from "node:test";
+import type { Locator } from "playwright-core";
+import {
+  button, choose, command, hasTaken, loseAnswer, open, openOnly, pay, photograph, printedTicket, sees, show, startApp, startCluster, tab, takings, until, whileHung,
+} from "./festival.js";
 
-async function openTill(id: string): Promise<[Page, Locator]> {
-  const page = await open(`?only=${id}`, 360, 740);
-  await sees(page.getByRole("region"), "Online");
-  return [page, page.getByRole("region")];
-}
+let servers: number[];
+let app: Awaited<ReturnType<typeof startApp>>;
 
-/** In pounds, from the till's own disk. */
-async function takings(till: Locator): Promise<number> {
-  await till.getByRole("tab", { name: "Takings" }).click();
-  const total = await till.getByRole("table", { name: "This till" }).locator("caption b").innerText();
-  await till.getByRole("tab", { name: "Sell" }).click();
-  return Number(total.replace(/[£,]/g, ""));
-}
+before(async () => {
+  servers = await startCluster();
+  app = await startApp();
+});
 
-/** The next request of this kind is carried out, and its answer is lost, or else never comes. Resolves once it is done. */
-async function loseAnswer(page: Page, action: string, how: "reset" | "silence"): Promise<{ done: Promise<void> }> {
-  let resolve = () => {};
-  const done = new Promise<void>((it) => (resolve = it));
-  await page.route(`**/${action}`, async (route) => {
-    await route.fetch();
-    if (how === "reset") await route.abort();
-    resolve();
-  }, { times: 1 });
-  return { done };
+/** Taps twice at once, and again as soon as `next` appears. It is done in the page, so no slowness can space the taps out. */
+async function doubleTap(target: Locator, next: string): Promise<void> {
+  await target.and(target.page().locator(":enabled")).evaluate((element, next) => {
+    const { x, y, width, height } = element.getBoundingClientRect();
+    const tap = () => (document.elementFromPoint(x + width / 2, y + height / 2) as HTMLElement).click();
+    const observer = new MutationObserver(() => {
+      if (!document.body.textContent.includes(next)) return;
+      observer.disconnect();
+      tap();
+    });
+    observer.observe(document.body, { childList: true, characterData: true, subtree: true });
+    tap();
+    tap();
+  }, next);
 }
 
 test("the second tap of a double tap presses nothing", async () => {
-  const [page, till] = await openTill("west-till");
+  const [page, till] = await openOnly("west-till");
   const before = await takings(till);
   for (const tender of ["Cash", "Card"]) {
-    await button(till, "Field pass").click();
-    const { x, y, width, height } = (await button(till, tender).boundingBox())!;
-    // In the page, so that the second tap follows the receipt at once, however slow this machine is.
-    await page.evaluate(([x, y]) => {
-      const tap = () => (document.elementFromPoint(x!, y!) as HTMLElement).click();
-      const observer = new MutationObserver(() => {
-        if (!document.querySelector(".ticket")) return;
-        observer.disconnect();
-        tap();
-      });
-      observer.observe(document.body, { childList: true, subtree: true });
-      tap();
-    }, [x + width / 2, y + height / 2]);
+    await choose(till, "Field pass");
+    if (tender === "Card") {
+      await doubleTap(button(till, "Card"), "Charge");
+      await doubleTap(button(till, "Approved"), "Confirmed");
+    } else {
+      await doubleTap(button(till, "Cash"), "Confirmed");
+    }
     await button(till, "Next").and(page.locator(":enabled")).waitFor();
     await sees(till, `Confirmed · £25.00 ${tender.toLowerCase()}`);
     await button(till, "Next").click();
   }
-  assert.equal(await takings(till), before + 50);
+  await hasTaken(till, before + 50);
 });
 
 test("a reload shows the sale that was made, whether or not its answer had come", async () => {
-  const [page, till] = await openTill("west-till");
+  const [page, till] = await openOnly("west-till");
   const before = await takings(till);
-  const { done } = await loseAnswer(page, "sell", "silence");
-  await button(till, "Field pass").click();
-  await button(till, "Cash").click();
-  await done;
-  for (let reloads = 0; reloads < 2; reloads++) {
-    await page.reload();
-    await sees(till, "Confirmed · £25.00 cash");
-    await till.getByRole("img", { name: "QR code" }).waitFor();
-  }
-  assert.equal(await takings(till), before + 25);
+  const reloadAfter = async (label: string, action: string, expected: string) => {
+    const { done } = await loseAnswer(page, action, "silence");
+    await button(till, label).click();
+    await done;
+    for (let reloads = 0; reloads < 2; reloads++) {
+      await page.reload();
+      await sees(till, expected);
+    }
+  };
+  await choose(till, "Field pass");
+  await reloadAfter("Cash", "sell", "Confirmed · £25.00 cash");
+  await printedTicket(till);
+  await button(till, "Next").click();
+  await choose(till, "13B");
+  await reloadAfter("Card", "reserve", "Charge £45.00");
+  await reloadAfter("Approved", "confirm", "Confirmed · £45.00 card");
+  await printedTicket(till);
+  await hasTaken(till, before + 70);
 });
 
 test("a lost answer still ends in a ticket that admits, and in the sum to give back", async () => {
-  const [page, till] = await openTill("east-till");
-  const gatePage = await open("?only=gate-a", 360, 740);
-  const gate = gatePage.getByRole("region");
+  const [page, till] = await openOnly("east-till");
+  const [gatePage, gate] = await openOnly("gate-a");
   const before = await takings(till);
-  await loseAnswer(page, "sell", "reset");
-  await button(till, "Field pass").click();
-  await button(till, "Card").click();
-  await sees(till, "Confirmed · £25.00 card");
-  await show(gate, await till.getByRole("img", { name: "QR code" }).screenshot());
-  await sees(gate.getByRole("status"), "Welcome");
-  assert.equal(await takings(till), before + 25);
+  for (const action of ["sell", "reserve", "confirm", "refund", "void"]) await loseAnswer(page, action, "reset");
+  for (const [tender, undo, advice] of [["Cash", "Void", "Voided"], ["Card", "Refund", "Refunded"]] as const) {
+    await choose(till, "Field pass");
+    await button(till, tender).click();
+    if (tender === "Card") await button(till, "Approved").click();
+    await sees(till, `Confirmed · £25.00 ${tender.toLowerCase()}`);
+    await loseAnswer(gatePage, "scan", "reset");
+    await show(gate, await printedTicket(till));
+    await sees(gate.getByRole("status"), "Welcome");
+    await hasTaken(till, before + 25);
 
-  await loseAnswer(page, "refund", "reset");
-  await button(till, "Refund").click();
-  await button(till, "Yes, refund").click();
-  await sees(till, "Refunded. Give back £25.00.");
-  assert.equal(await takings(till), before);
+    await button(till, undo).click();
+    await button(till, "Yes, ").click();
+    await sees(till, `${advice}. Give back £25.00.`);
+    await hasTaken(till, before);
+    await button(till, "Next").click();
+    if (undo === "Void") await button(till, "Clear").click();
+  }
 });
 
-test("refunding a used ticket comes with a warning, and is no second entry", async () => {
-  const [page, till] = await openTill("west-till");
-  const gatePage = await open("?only=gate-b", 360, 740);
-  const gate = gatePage.getByRole("region");
-  await button(till, "13A").and(page.locator(".held")).click();
+test("a double tap or a double read at a gate is one entry, and refunding a used ticket comes with a warning", async () => {
+  const [page, till] = await openOnly("west-till");
+  const [gatePage, gate] = await openOnly("gate-b");
+  const scans = new Map<string, string>();
+  gatePage.on("request", (it) => it.url().endsWith("/scan") && scans.set(it.postDataJSON().id, it.postDataJSON().code));
+  await choose(till, "13A");
   await button(till, "Cash").click();
   await sees(till, /Online · all sent[^]*Confirmed/);
-  await button(gate.getByRole("listitem").filter({ hasText: "13A" }), "Scan").dblclick();
+  const scan = button(gate.getByRole("listitem").filter({ hasText: "13A" }), "Scan");
+  await scan.scrollIntoViewIfNeeded();
+  await doubleTap(scan, "Welcome");
   await sees(gate, /Online · all sent[^]*Welcome\s*Main Stage 13A/);
 
-  await button(till, "Refund").click();
-  await sees(till, "A ticket has already been used to get in.");
+  await until("the warning", async () => {
+    await button(till, "Refund").click();
+    await sees(till, "Refund £45.00 cash?");
+    if (await till.getByText("A ticket has already been used to get in.").count()) return true;
+    await button(till, "Keep the sale").click();
+    return false;
+  });
   await photograph(page, "festival-phone-refund");
   await button(till, "Yes, refund").click();
-  await sees(gate, "Refunded Main Stage 13A got in, and is no longer valid");
+  const flag = gate.getByRole("alert").filter({ hasText: "Void Main Stage 13A got in, and is no longer valid" });
+  await flag.waitFor();
   await sees(gate.getByRole("status"), "Welcome");
   assert.equal(await gate.getByText("got in twice").count(), 0);
   await photograph(gatePage, "festival-phone-refunded");
+  await button(flag, "Dismiss").click();
+  await flag.waitFor({ state: "detached" });
+
+  await gate.getByLabel("Code").evaluate((input: HTMLInputElement, code) => {
+    for (let reads = 0; reads < 2; reads++) {
+      input.value = code;
+      input.dispatchEvent(new KeyboardEvent("keydown", { key: "Enter" }));
+    }
+  }, `${[...scans.values()][0]} `);
+  await sees(gate.getByRole("status"), "Void");
+  assert.equal(scans.size, 2);
 });
 
-test("a revoked till says so and the other sells on, also after a restart", async (context) => {
-  // A cluster of its own, since the demo would not start its app again.
-  const seamline = process.env.SEAMLINE!;
-  const directory = mkdtempSync(join(tmpdir(), "festival-"));
-  const cluster = join(directory, "cluster");
-  const stops: (() => Promise<unknown>)[] = [];
-  context.after(async () => {
-    for (const stop of stops.reverse()) await stop();
-    rmSync(directory, { recursive: true });
+test("while the servers hang a till sells what it holds, and gives up on what it does not", async () => {
+  const [, till] = await openOnly("east-till");
+  const before = await takings(till);
+  await button(till, "13G").and(till.locator(".held")).waitFor();
+  await button(till, "11A").click();
+  await whileHung(servers, async () => {
+    await button(till, "Cash").click();
+    await sees(till, /No sale. (No answer in time|Seat 11A is not held)/);
+    await choose(till, "13G");
+    await button(till, "Clear").click();
+    await choose(till, "13G");
+    await button(till, "Card").click();
+    await button(till, "Approved").click();
+    await sees(till, /(No uplink|Connecting) · \d+ saved here[^]*Confirmed · £45.00 card/);
   });
-  const start = async (program: string, ...flags: string[]) => {
-    const child = spawn(program, [...flags, "--supervised"], { stdio: ["pipe", "pipe", "inherit"] });
-    const ended = once(child, "exit");
-    const stop = () => (child.kill(), ended);
-    stops.push(stop);
-    const [said] = await Promise.race([once(createInterface(child.stdout), "line"), ended]);
-    assert.equal(typeof said, "string", `${program} ended as it started`);
-    return { said: said as string, stop };
-  };
-  await start(seamline, "up", "--dir", cluster);
+  await sees(till, "Online · all sent");
+  await hasTaken(till, before + 45);
+});
 
+test("while the app hangs its screens say so, and a sale that was under way is made once", async () => {
+  const [page, till] = await openOnly("east-till");
+  const before = await takings(till);
+  await choose(till, "13H");
+  const warning = page.getByText("The app does not answer");
+  await whileHung([app.process], async () => {
+    await button(till, "Cash").click();
+    await warning.waitFor();
+    await sees(till, "Do not ring it up again");
+    await photograph(page, "festival-phone-hung");
+  });
+  await sees(till, "Confirmed · £45.00 cash");
+  await warning.waitFor({ state: "hidden" });
+  await hasTaken(till, before + 45);
+});
+
+test("a revoked till says so, and to reverse a charge, and the other sells on, also after a restart", async () => {
   for (const isFirstRun of [true, false]) {
-    const { said, stop } = await start(process.execPath, app, "--seamline", seamline, "--cluster", cluster);
-    const page = await open("", 1500, 840, /http\S+/.exec(said)![0]);
+    if (!isFirstRun) app = await app.stop().then(startApp);
+    const page = await open("", 1500, 840);
     const handheld = (name: string) => page.getByRole("region", { name });
     const [west, east] = [handheld("West box office"), handheld("East box office")];
+    if (isFirstRun) {
+      await choose(west, "15A");
+      assert.match(await pay(west, "Card"), /Charge/);
+    }
     for (const [id, name] of [["west-till", "West box office"], ["gate-a", "Gate A"]] as const) {
-      if (isFirstRun) execFileSync(seamline, ["cluster", "revoke", id, "--cluster", cluster]);
+      if (isFirstRun) await command("cluster", "revoke", id);
       await sees(handheld(name), "This handheld is revoked");
     }
+    if (isFirstRun) {
+      await button(west, "Approved").click();
+      await sees(west, "No sale. Reverse the charge of £45.00");
+      await photograph(page, "festival-revoked");
+      await button(west, "Next").click();
+    }
     assert.equal(await button(west, "Cash").count(), 0);
-    await button(east, "Poster").click();
+    await choose(east, "Poster");
     await button(east, "Cash").click();
     await sees(east, "Confirmed · £8.00 cash");
-    await east.getByRole("tab", { name: "Takings" }).click();
+    await tab(east, "Takings");
     await sees(east, "The servers' figure for this till matches");
-    await photograph(page, "festival-revoked");
-    await stop();
   }
 });

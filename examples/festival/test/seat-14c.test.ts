@@ -1,19 +1,10 @@
 /** The app in a real browser, on the cluster of `seamline demo --keep`. Run it with `scripts/test-browser festival`. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import type { Locator } from "playwright-core";
-import { PATIENCE_MS, button, open, photograph, sees, show, switchWifi } from "./demo.js";
+import { before, test } from "node:test";
+import { button, choose, open, openOnly, pay, photograph, printedTicket, sees, show, startDemo, switchWifi } from "./festival.js";
 
-/** Sells a seat that the till does not hold, and returns the answer. A slow machine may need several tries. */
-async function claim(till: Locator, seat: string): Promise<string> {
-  for (const deadline = Date.now() + PATIENCE_MS; ; ) {
-    await button(till, seat).click();
-    await button(till, "Card").click();
-    const answer = await till.getByText(/No sale|Confirmed/).innerText();
-    if (!answer.includes("No answer in time") || Date.now() > deadline) return answer;
-  }
-}
+before(startDemo);
 
 test("seat 14C is sold and admitted with no network, and the books then agree", async () => {
   const page = await open("", 1500, 840);
@@ -22,6 +13,7 @@ test("seat 14C is sold and admitted with no network, and the books then agree", 
   const all = [west, east, gateA, gateB];
   await button(west, "14C").and(page.locator(".held")).waitFor();
   await button(east, "14G").and(page.locator(".held")).waitFor();
+  await choose(east, "Poster");
   for (const one of all) await sees(one, "Online");
   await photograph(page, "festival-online");
 
@@ -30,8 +22,8 @@ test("seat 14C is sold and admitted with no network, and the books then agree", 
   assert(await button(east, "14C").isDisabled());
   assert(await button(west, "11A").isDisabled());
   await button(east, "14G").click();
-  await button(east, "Poster").click();
   await button(east, "Card").click();
+  await button(east, "Approved").click();
   await sees(east, "Confirmed · £53.00 card");
   await button(east, "Next").click();
   await button(west, "14C").click();
@@ -68,20 +60,14 @@ test("seat 14C is sold and admitted with no network, and the books then agree", 
   await photograph(page, "festival-synced");
 });
 
-test("on a phone, a seat that cannot be had greys out, and a refunded one comes back", async () => {
-  const [eastPage, westPage, gatePage] = [await open("?only=east-till", 360, 740), await open("?only=west-till", 360, 740), await open("?only=gate-a", 360, 740)];
-  const [east, west, gate] = [eastPage.getByRole("region"), westPage.getByRole("region"), gatePage.getByRole("region")];
-  await button(west, "15A").and(westPage.locator(".held")).waitFor();
-  await switchWifi(west, false);
-  assert.match(await claim(east, "15A"), /No sale/);
-  await button(east, "15A").and(eastPage.locator(":disabled")).waitFor();
-  await photograph(eastPage, "festival-phone-till");
-  assert(await east.locator(".body").evaluate((body) => body.scrollWidth <= body.clientWidth), "the seat map overflows");
-  await switchWifi(west, true);
+test("on a phone, another till's block is grey, and a refunded seat comes back", async () => {
+  const [eastPage, east] = await openOnly("east-till");
+  const [gatePage, gate] = await openOnly("gate-a");
+  await button(east, "15A").and(eastPage.locator(".out:disabled")).waitFor();
 
-  assert.match(await claim(east, "11K"), /Confirmed/);
-  const ticket = await east.getByRole("img", { name: "QR code" }).screenshot();
-  await photograph(eastPage, "festival-phone-ticket");
+  await button(east, "11K").click();
+  assert.match(await pay(east, "Cash"), /Confirmed/);
+  const ticket = await printedTicket(east);
   await show(gate, ticket);
   await sees(gate.getByRole("status"), /Welcome\s*Main Stage 11K/);
   await photograph(gatePage, "festival-phone-gate");

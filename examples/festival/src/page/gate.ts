@@ -4,7 +4,7 @@ import { type TemplateResult, html, nothing } from "lit-html";
 import type { Scanned } from "seamline";
 import { GATES, labelOf } from "../programme.js";
 import type { GateScreen, Judged, Paper } from "../screens.js";
-import { TapGuard, ask, frame, redraw } from "./handheld.js";
+import { TapGuard, frame, insist, redraw, requestId } from "./handheld.js";
 
 declare const jsQR: (pixels: Uint8ClampedArray, width: number, height: number) => { data: string } | null;
 
@@ -13,11 +13,13 @@ const PHOTO_SIDE_MAX = 1600;
 
 type Shown = { tone: "idle" | "go" | "stop"; headline: string; what: string; why: string };
 
-const FLAGS = { twice: ["Second entry", "got in twice"], void: ["Refunded", "got in, and is no longer valid"] };
+const FLAGS = { twice: ["Second entry", "got in twice"], void: ["Void", "got in, and is no longer valid"] };
 
 export class GatePage {
   readonly #guard = new TapGuard();
   #shown: Shown = { tone: "idle", headline: "Ready", what: "Scan a ticket", why: "" };
+  #isReading = false;
+  #lastCode: unknown;
 
   draw(screen: GateScreen, papers: Paper[]): TemplateResult {
     const { tone, headline, what, why } = this.#shown;
@@ -28,34 +30,57 @@ export class GatePage {
       html`<li>
         <span>${labelOf(item)} <b>${seat}</b></span>
         <button class="quiet" @click=${() => scan(altered(code))}>Altered copy</button>
-        <button ?disabled=${this.#guard.isUp} @click=${() => scan(code)}>Scan</button>
+        <button ?disabled=${this.#isBusy} @click=${() => scan(code)}>Scan</button>
       </li>`;
     return frame(
       screen,
       `Entrance · ${screen.admitted} inside`,
       html`<div class="body">
         <div class="verdict ${tone}" role="status"><i></i><strong>${headline}</strong><b>${what}</b><span>${why}</span></div>
-        ${screen.flagged.map(({ kind, what }) => html`<p class="flag" role="alert"><b>${FLAGS[kind][0]}</b> ${what} ${FLAGS[kind][1]}</p>`)}
         <div class="pair">
           <input aria-label="Code" placeholder="Scanner input" autocomplete="off" @keydown=${typed} />
           <label class="primary">Camera<input type="file" accept="image/*" capture="environment" @change=${photographed} /></label>
         </div>
+        ${screen.flagged.map((it) => flag(screen.id, it))}
         ${papers.length > 0 ? html`<h3>In the queue</h3><ul class="queue">${papers.map(customer)}</ul>` : nothing}
       </div>`,
     );
   }
 
+  get #isBusy(): boolean {
+    return this.#isReading || this.#guard.isUp;
+  }
+
+  /** A scanner may read one code twice in a moment. A scan that is sent again has the same id, and so gets the first verdict. */
   async #scan(screen: GateScreen, code: string | Promise<string>): Promise<void> {
-    this.#guard.raise();
+    if (code === this.#lastCode && this.#isBusy) return;
+    this.#lastCode = code;
+    this.#isReading = true;
     this.#shown = { tone: "idle", headline: "Reading", what: "", why: "" };
     redraw();
+    let shown: Shown;
     try {
-      this.#shown = show(await ask(screen.id, "scan", { code: await code }));
+      shown = show(await insist(screen.id, "scan", { id: requestId(), code: await code }));
     } catch (error) {
-      this.#shown = { tone: "idle", headline: "Try again", what: "", why: (error as Error).message };
+      shown = { tone: "idle", headline: "Try again", what: "", why: (error as Error).message };
     }
+    // A late verdict must not be taken for the next guest's.
+    if (code !== this.#lastCode) return;
+    this.#shown = shown;
+    this.#isReading = false;
+    this.#guard.raise();
     redraw();
   }
+}
+
+function flag(gate: string, { id, kind, what }: GateScreen["flagged"][number]): unknown {
+  const key = `dismissed/${gate}/${id}`;
+  const dismiss = () => {
+    localStorage.setItem(key, "yes");
+    redraw();
+  };
+  if (localStorage.getItem(key)) return nothing;
+  return html`<p class="flag" role="alert"><span><b>${FLAGS[kind][0]}</b> ${what} ${FLAGS[kind][1]}</span><button class="quiet" @click=${dismiss}>Dismiss</button></p>`;
 }
 
 function show(scan: Judged): Shown {
@@ -68,7 +93,7 @@ function show(scan: Judged): Shown {
     case "duplicate":
       return { tone: "stop", headline: "Already in", what, why: firstEntry(scan.entered) + source };
     case "void":
-      return { tone: "stop", headline: "Refunded", what, why: `This ticket is no longer valid.${source}` };
+      return { tone: "stop", headline: "Void", what, why: `This ticket was refunded, or passed on.${source}` };
     default:
       return { tone: "stop", headline: "Not here", what, why: "" };
   }

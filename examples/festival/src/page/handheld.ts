@@ -37,6 +37,29 @@ export class TapGuard {
   }
 }
 
+/** Makes a screen's buttons. Each tap makes a change, and shows it. */
+export class Taps {
+  readonly guard = new TapGuard();
+
+  constructor(private readonly beforeEach: () => unknown) {}
+
+  handler(change: () => unknown): () => void {
+    return () => {
+      this.beforeEach();
+      change();
+      redraw();
+    };
+  }
+
+  button(label: string, change: () => unknown, style = ""): TemplateResult {
+    return html`<button class=${style} ?disabled=${this.guard.isUp} @click=${this.handler(change)}>${label}</button>`;
+  }
+}
+
+export function requestId(): string {
+  return [...crypto.getRandomValues(new Uint32Array(2))].map((number) => number.toString(36)).join("");
+}
+
 /** The handheld's own answer, that it did not do what it was asked. After any other error, it may have. */
 class Declined extends Error {}
 

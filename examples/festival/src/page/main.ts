@@ -7,7 +7,11 @@ import { GatePage } from "./gate.js";
 import { ask } from "./handheld.js";
 import { TillPage } from "./till.js";
 
-const only = new URLSearchParams(location.search).get("only");
+/** The app sends the screens every second, changed or not. */
+const SILENCE_MAX_MS = 5000;
+
+const asked = new URLSearchParams(location.search).get("only");
+const only = (asked && [...TILLS, ...GATES].find(({ id }) => id.startsWith(asked))?.id) || null;
 const isShown = ({ id }: { id: string }) => only === null || only === id;
 const tills = new Map(TILLS.filter(isShown).map(({ id }) => [id, new TillPage(id)]));
 const gates = new Map(GATES.map(({ id }) => [id, new GatePage()]));
@@ -27,8 +31,12 @@ function draw(): void {
 document.body.classList.toggle("only", only !== null);
 addEventListener("redraw", draw);
 const source = new EventSource("/screens");
-source.onerror = () => document.body.classList.add("stopped");
+const warn = () => document.body.classList.add("stopped");
+let watchdog = setTimeout(warn, SILENCE_MAX_MS);
+source.onerror = warn;
 source.onmessage = ({ data }) => {
+  clearTimeout(watchdog);
+  watchdog = setTimeout(warn, SILENCE_MAX_MS);
   document.body.classList.remove("stopped");
   screens = JSON.parse(data);
   draw();

@@ -4,26 +4,127 @@
  * id makes that safe.
  */
 
-import type { Basket, Sold } from "../screens.js";
+import type { Code, Order, Refusal, Refused, Reservation } from "seamline";
+import { labelOf } from "../programme.js";
+import type { Basket, Handover, Sold } from "../screens.js";
+import { ask, insist, money } from "./handheld.js";
 
-export type Paid = Sold & { tender: string };
+export type Paid = Sold & { basket: Basket };
+
+/** A refund or a void. An order does not say how it was paid for, so its cashier chooses the tender. */
+export interface Reversal {
+  kind: "refund" | "void";
+  sale: string;
+  total: number;
+  tender: Basket["tender"] | null;
+}
 
 export type Step =
-  | { at: "counter" }
+  | { at: "counter"; basket?: Basket }
   | { at: "selling"; basket: Basket }
+  | { at: "charging" | "confirming" | "cancelling"; basket: Basket; reservation: Reservation }
   | { at: "receipt"; paid: Paid }
-  | { at: "asking"; paid: Paid; warning: string }
-  | { at: "refunding"; paid: Paid; id: string }
-  | { at: "refunded"; advice: string };
+  | { at: "order"; order: Order }
+  | { at: "transferring"; order: Order; handover: Handover }
+  | { at: "tickets"; title: string; sale: string; codes: Code[] }
+  | { at: "asking"; reversal: Reversal; warning: string; back: Step }
+  | { at: "reversing"; reversal: Reversal; id: string; back: Step }
+  | { at: "advising"; advice: string; next: Step };
+
+/** The next step, and what to tell the cashier there. */
+export type Outcome = [step: Step, notice?: string];
+
+const REFUSALS: Partial<Record<Refusal, string>> = {
+  sold_out: "has sold out.",
+  closed: "is no longer on sale.",
+  seat_taken: "has just been sold.",
+  none_now: "is with another till, which may have sold it. It will light up if it comes back.",
+  offline: "is not held by this till, which has no network.",
+};
 
 export function savedStep(till: string): Step {
-  return JSON.parse(localStorage.getItem(till) ?? "null") ?? { at: "counter" };
+  return JSON.parse(localStorage.getItem(`step/${till}`) ?? "null") ?? { at: "counter" };
 }
 
 export function saveStep(till: string, step: Step): void {
-  localStorage.setItem(till, JSON.stringify(step));
+  localStorage.setItem(`step/${till}`, JSON.stringify(step));
 }
 
-export function requestId(): string {
-  return [...crypto.getRandomValues(new Uint32Array(2))].map((number) => number.toString(36)).join("");
+/** Sends the request that a step stands for. Null if the step waits for the cashier instead. */
+export function carryOut(till: string, step: Step): Promise<Outcome> | null {
+  const orBackTo = (back: Step) => (error: Error): Outcome => [back, error.message];
+  switch (step.at) {
+    case "selling":
+      return sell(till, step.basket).catch(orBackTo({ at: "counter", basket: step.basket }));
+    case "confirming":
+      return confirm(till, step.basket, step.reservation);
+    case "cancelling":
+      return cancel(till, step.basket, step.reservation).catch(orBackTo({ at: "counter", basket: step.basket }));
+    case "transferring":
+      return transfer(till, step.handover).catch(orBackTo({ at: "order", order: step.order }));
+    case "reversing":
+      return reverse(till, step).catch(orBackTo(step.back));
+    default:
+      return null;
+  }
+}
+
+/** Finds out whether the tickets have been used, before the cashier is asked to go ahead. */
+export async function askToReverse(till: string, reversal: Reversal, admits: boolean, back: Step): Promise<Step> {
+  const used = admits ? await ask(till, "used", { sale: reversal.sale }).catch(() => null) : 0;
+  const warning =
+    used === null ? "This till cannot find out just now whether the tickets have been used."
+    : used > 0 ? `${used === 1 ? "A ticket has" : `${used} tickets have`} already been used to get in.`
+    : "";
+  return { at: "asking", reversal, warning, back };
+}
+
+/** Cash is in the hand already. A card may be declined, so its basket is only reserved. */
+async function sell(till: string, basket: Basket): Promise<Outcome> {
+  const answer = await insist(till, basket.tender === "card" ? "reserve" : "sell", basket);
+  if (answer.outcome === "confirmed") return [{ at: "receipt", paid: { ...answer, basket } }];
+  if (answer.outcome === "reserved") return [{ at: "charging", basket, reservation: answer }];
+  return withoutRefusedLine(basket, answer);
+}
+
+function withoutRefusedLine(basket: Basket, { reason, index }: Refused): Outcome {
+  if (reason === "unavailable") return [{ at: "counter", basket }, "No sale. No answer in time. Please try again."];
+  const seat = basket.seats[index];
+  const item = Object.keys(basket.goods)[index - basket.seats.length];
+  const seats = basket.seats.filter((other) => other !== seat);
+  const goods = Object.fromEntries(Object.entries(basket.goods).filter(([other]) => other !== item));
+  const what = seat ? `Seat ${seat}` : labelOf(item ?? "That");
+  // The network may be back in a moment.
+  const rest = reason === "offline" ? basket : { ...basket, seats, goods };
+  return [{ at: "counter", basket: rest }, `No sale. ${what} ${REFUSALS[reason] ?? `was refused: ${reason}.`}`];
+}
+
+async function confirm(till: string, basket: Basket, { sale, total }: Reservation): Promise<Outcome> {
+  try {
+    return [{ at: "receipt", paid: { ...(await insist(till, "confirm", { sale })), basket } }];
+  } catch (error) {
+    const advice = `No sale. Reverse the charge of ${money(total)} on the card terminal.`;
+    return [{ at: "advising", advice, next: { at: "counter", basket } }, (error as Error).message];
+  }
+}
+
+async function cancel(till: string, basket: Basket, { sale }: Reservation): Promise<Outcome> {
+  await insist(till, "cancel", { sale });
+  return [{ at: "counter", basket }, "The card was declined, and nothing was sold. Try another, or cash."];
+}
+
+async function transfer(till: string, handover: Handover): Promise<Outcome> {
+  const { sale, codes } = await insist(till, "transfer", handover);
+  return [{ at: "tickets", title: `Transferred to ${handover.name}. The old ticket is void.`, sale, codes }];
+}
+
+/** After a void the basket comes back, so that the cashier can correct it. */
+async function reverse(till: string, { reversal, id, back }: Step & { at: "reversing" }): Promise<Outcome> {
+  const { kind, sale, tender } = reversal;
+  const { total, isEarlier } = await insist(till, kind, { id, sale, tender: tender ?? "" });
+  const advice = isEarlier
+    ? `This sale had already been refunded. Give back ${money(total)} only if nobody has.`
+    : `${kind === "void" ? "Voided" : "Refunded"}. Give back ${money(total)}.`;
+  const next: Step = kind === "void" && back.at === "receipt" ? { at: "counter", basket: back.paid.basket } : { at: "counter" };
+  return [{ at: "advising", advice, next }];
 }

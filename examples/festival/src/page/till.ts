@@ -1,184 +1,144 @@
-/** A till's screen: the seat map and goods, the receipt with its tickets, and the takings. */
+/** A till's screen: its tabs, and what it shows at each of [its steps](./till-steps.ts). */
 
 import { type TemplateResult, html, nothing, svg } from "lit-html";
-import type { Code, Refusal, Takings } from "seamline";
+import type { Code, Order } from "seamline";
 import { encode } from "uqr";
-import { GOODS, ROWS, STAGE, labelOf } from "../programme.js";
+import { labelOf } from "../programme.js";
 import type { Basket, TillScreen } from "../screens.js";
-import { TapGuard, ask, frame, insist, money, redraw } from "./handheld.js";
-import { type Paid, type Step, requestId, saveStep, savedStep } from "./till-steps.js";
+import { Counter } from "./counter.js";
+import { Taps, ask, frame, money, redraw, requestId } from "./handheld.js";
+import { type OrderActions, OrdersPage } from "./orders.js";
+import { takings } from "./takings.js";
+import { type Paid, type Reversal, type Step, askToReverse, carryOut, saveStep, savedStep } from "./till-steps.js";
 
-const REFUSALS: Partial<Record<Refusal, string>> = {
-  sold_out: "That has sold out.",
-  seat_taken: "That seat has just been sold.",
-  none_now: "None just now. It will light up if some comes back.",
-  offline: "This till does not hold that, and has no network.",
-  unavailable: "No answer in time. Please try again.",
-};
+const TABS = ["Sell", "Orders", "Takings"] as const;
 
 export class TillPage {
-  #tab: "sell" | "takings" = "sell";
-  #basket = emptyBasket();
+  #tab: (typeof TABS)[number] = "Sell";
   #notice = "";
   #step: Step = { at: "counter" };
-  readonly #guard = new TapGuard();
+  readonly #taps = new Taps(() => (this.#notice = ""));
+  readonly #counter = new Counter(this.#taps, (basket) => this.#go({ at: "selling", basket }));
+  readonly #orders: OrdersPage;
 
   constructor(private readonly id: string) {
+    this.#orders = new OrdersPage(id, this.#taps);
     this.#go(savedStep(id));
   }
 
   draw(screen: TillScreen): TemplateResult {
-    const tab = (name: "sell" | "takings", label: string) =>
-      html`<button role="tab" aria-selected=${this.#tab === name} @click=${this.#then(() => (this.#tab = name))}>${label}</button>`;
-    const body = this.#tab === "takings" ? takings(screen) : this.#serving(screen);
-    return frame(screen, `Till · ${screen.cashier}`, html`${body}<nav role="tablist">${tab("sell", "Sell")}${tab("takings", "Takings")}</nav>`);
+    const tab = (name: (typeof TABS)[number]) => {
+      const choose = this.#taps.handler(() => {
+        this.#tab = name;
+        if (name === "Orders") void this.#orders.search();
+      });
+      // A customer is seen through to the end before another's order is opened.
+      const isBusy = name === "Orders" && this.#tab !== name && this.#step.at !== "counter";
+      return html`<button role="tab" aria-selected=${this.#tab === name} ?disabled=${isBusy} @click=${choose}>${name}</button>`;
+    };
+    const body = this.#tab === "Takings" ? takings(screen) : html`<div class="body">${this.#serving(screen)}</div>`;
+    return frame(screen, `Till · ${screen.cashier}`, html`${body}<nav role="tablist">${TABS.map(tab)}</nav>`);
   }
 
-  #serving(screen: TillScreen): TemplateResult {
+  #serving(screen: TillScreen): unknown {
     const step = this.#step;
+    const notice = this.#notice ? html`<p class="notice" role="alert">${this.#notice}</p>` : nothing;
+    const goTo = (label: string, next: Step, style = "") => this.#taps.button(label, () => this.#go(next), style);
     switch (step.at) {
       case "counter":
-        return screen.trouble?.isBarred ? html`<div class="body"></div>` : this.#counter(screen);
-      case "selling":
-      case "refunding":
-        return html`<div class="body"><p class="prompt">One moment. Do not ring it up again.</p></div>`;
+        if (screen.trouble?.isBarred) return nothing;
+        if (this.#tab === "Sell") return this.#counter.draw(screen, notice);
+        return [notice, this.#orders.drawList((sale) => this.#goLater(ask(this.id, "order", { sale }).then((order) => ({ at: "order", order }))))];
+      case "charging":
+        return html`<p class="prompt">Charge ${money(step.reservation.total)} to the card
+            <small>Set aside until ${new Date(step.reservation.expires_ms).toLocaleTimeString("en-GB", { timeStyle: "short" })}</small></p>
+          <h3>What does the card terminal say?</h3>
+          <div class="pair">${goTo("Declined", { ...step, at: "cancelling" })}${goTo("Approved", { ...step, at: "confirming" }, "primary")}</div>`;
       case "receipt":
-        return this.#printed(step.paid);
+        return this.#receipt(step.paid, screen.catalog, notice);
+      case "order":
+        return this.#orders.drawOrder(step.order, this.#actionsOn(step.order), notice);
+      case "tickets":
+        return html`<p class="confirmed">${step.title}</p>
+          <div class="tickets">${step.codes.map((code) => ticket(step.sale, code))}</div>
+          <div class="pair">${this.#taps.button("Print", () => print())}${goTo("Next", { at: "counter" }, "primary")}</div>`;
       case "asking":
-        return html`<div class="body">
-          <p class="prompt">Refund ${money(step.paid.total)} ${step.paid.tender}?</p>
-          ${step.warning ? html`<p class="notice" role="alert">${step.warning}</p>` : nothing}
-          <div class="pair">
-            ${this.#button("Keep the sale", () => this.#go({ at: "receipt", paid: step.paid }))}
-            ${this.#button("Yes, refund", () => this.#go({ at: "refunding", paid: step.paid, id: requestId() }), "primary")}
-          </div>
-        </div>`;
-      case "refunded":
-        return html`<div class="body">
-          <p class="prompt" role="alert">${step.advice}</p>
-          <div class="pair">${this.#button("Next", () => this.#go({ at: "counter" }), "primary")}</div>
-        </div>`;
+        return this.#question(step);
+      case "advising":
+        return html`<p class="prompt" role="alert">${step.advice}</p>${notice}<div class="pair">${goTo("Next", step.next, "primary")}</div>`;
+      default:
+        return html`<p class="prompt">One moment. Do not ring it up again.</p>`;
     }
   }
 
-  #button(label: string, act: () => unknown, style = ""): TemplateResult {
-    return html`<button class=${style} ?disabled=${this.#guard.isUp} @click=${this.#then(act)}>${label}</button>`;
-  }
-
-  #counter(screen: TillScreen): TemplateResult {
-    const { seats, goods } = this.#basket;
-    const total = seats.length * STAGE.price + GOODS.reduce((sum, { item, price }) => sum + (goods[item] ?? 0) * price, 0);
-    const chosen = [...seats, ...Object.entries(goods).map(([item, count]) => `${count} × ${labelOf(item)}`)];
-    const sell = (tender: Basket["tender"]) => this.#go({ at: "selling", basket: { id: requestId(), seats, goods, tender } });
-    const pay = (tender: Basket["tender"], label: string) =>
-      html`<button class="primary" ?disabled=${total === 0} @click=${this.#then(() => sell(tender))}>${label}</button>`;
-    return html`<div class="body">
-      <div class="stage">${STAGE.label} · ${money(STAGE.price)}</div>
-      <div class="seats">${ROWS.map((row) => html`<span>${parseInt(row[0]!)}</span>${row.map((seat) => this.#seat(screen, seat))}`)}</div>
-      <p class="legend"><span class="held">Held here</span><span class="free">Free</span><span class="out">Not now</span><span class="sold">Sold</span></p>
-      <div class="goods">${GOODS.map((good) => this.#good(screen, good))}</div>
-      ${this.#notice ? html`<p class="notice" role="alert">${this.#notice}</p>` : nothing}
-      <div class="basket">
-        <span>${chosen.join(", ") || "Tap a seat or an item"}</span>
-        ${total > 0 ? html`<button class="quiet" @click=${this.#then(() => (this.#basket = emptyBasket()))}>Clear</button>` : nothing}
-        <b>${money(total)}</b>
-      </div>
-      <div class="pair">${pay("cash", "Cash")}${pay("card", "Card")}</div>
-    </div>`;
-  }
-
-  #seat(screen: TillScreen, seat: string): TemplateResult {
-    const { seats } = this.#basket;
-    const state = screen.seats[seat]!;
-    const isChosen = seats.includes(seat);
-    const isGrey = (state === "sold" || state === "out") && !isChosen;
-    const toggle = this.#then(() => (this.#basket.seats = isChosen ? seats.filter((other) => other !== seat) : [...seats, seat]));
-    return html`<button class=${state} aria-label=${seat} aria-pressed=${isChosen} ?disabled=${isGrey} @click=${toggle}>${seat.at(-1)}</button>`;
-  }
-
-  #good(screen: TillScreen, { item, label, price }: (typeof GOODS)[number]): TemplateResult {
-    const { held, availability } = screen.goods[item]!;
-    const chosen = this.#basket.goods[item] ?? 0;
-    const isGrey = availability === "out" || (!screen.isOnline && chosen >= held);
-    return html`<button ?disabled=${isGrey} @click=${this.#then(() => (this.#basket.goods[item] = chosen + 1))}>
-      <b>${label}</b>${money(price)}<small>${availability === "out" ? "none now" : `${held} held here`}</small>
-    </button>`;
-  }
-
-  #printed(receipt: Paid): TemplateResult {
-    return html`<div class="body">
-      <p class="confirmed">Confirmed · ${money(receipt.total)} ${receipt.tender}</p>
+  #receipt({ sale, total, lines, codes, codes_error, basket: { tender } }: Paid, catalog: TillScreen["catalog"], notice: unknown): TemplateResult {
+    const reverse = (kind: Reversal["kind"]) => () => this.#askToReverse({ kind, sale, total, tender }, lines);
+    return html`<p class="confirmed">Confirmed · ${money(total)} ${tender}</p>
+      ${lines.map((line) => (line.admits ? nothing : html`<p class="handover">Hand over ${line.count} × ${catalog[line.item]?.title ?? line.item}</p>`))}
       <div class="tickets">
-        ${receipt.codes?.map((code) => ticket(receipt.sale, code))}
-        ${receipt.codes_error ? html`<p class="notice" role="alert">No ticket could be printed: ${receipt.codes_error.message}</p>` : nothing}
-        ${receipt.lines.map((line) => (line.admits ? nothing : html`<p class="handover">Hand over ${line.count} × ${labelOf(line.item)}</p>`))}
+        ${codes?.map((code) => ticket(sale, code))}
+        ${codes_error ? html`<p class="notice" role="alert">No ticket could be printed: ${codes_error.message}</p>` : nothing}
       </div>
-      ${this.#notice ? html`<p class="notice" role="alert">${this.#notice}</p>` : nothing}
+      ${notice}
       <div class="pair">
-        ${this.#button("Refund", () => this.#askToRefund(receipt))}
-        ${this.#button("Print", () => print())}
-        ${this.#button("Next", () => this.#go({ at: "counter" }), "primary")}
-      </div>
-    </div>`;
+        ${this.#taps.button("Void", reverse("void"))}
+        ${this.#taps.button("Refund", reverse("refund"))}
+        ${this.#taps.button("Print", () => print())}
+        ${this.#taps.button("Next", () => this.#go({ at: "counter" }), "primary")}
+      </div>`;
   }
 
-  #go(step: Step): void {
+  #question({ reversal, warning, back }: Step & { at: "asking" }): TemplateResult {
+    const { kind, total, tender } = reversal;
+    const agree = (label: string, tender: Basket["tender"]) =>
+      this.#taps.button(label, () => this.#go({ at: "reversing", reversal: { ...reversal, tender }, id: requestId(), back }), "primary");
+    return html`<p class="prompt">${kind === "void" ? "Void" : "Refund"} ${money(total)}${tender && ` ${tender}`}?</p>
+      ${warning ? html`<p class="notice" role="alert">${warning}</p>` : nothing}
+      <div class="pair">
+        ${this.#taps.button("Keep the sale", () => this.#go(back))}
+        ${tender ? agree(`Yes, ${kind}`, tender) : [agree("In cash", "cash"), agree("To card", "card")]}
+      </div>`;
+  }
+
+  #actionsOn(order: Order): OrderActions {
+    return {
+      reprint: (ticket) => this.#goLater(ask(this.id, "reprint", ticket).then((printed) => ({ at: "tickets", title: "A copy", ...printed }))),
+      transfer: (ticket, name) => {
+        if (name) this.#go({ at: "transferring", order, handover: { ...ticket, id: requestId(), name } });
+        else this.#notice = "Type the new holder's name first.";
+      },
+      refund: (total) => this.#askToReverse({ kind: "refund", sale: order.sale, total, tender: null }, order.lines),
+      close: () => this.#go({ at: "counter" }),
+    };
+  }
+
+  #askToReverse(reversal: Reversal, lines: Paid["lines"]): Promise<void> {
+    return this.#goLater(askToReverse(this.id, reversal, lines.some((line) => line.admits), this.#step));
+  }
+
+  #go(step: Step, notice = ""): void {
     saveStep(this.id, step);
     this.#step = step;
-    this.#guard.raise();
-    if (step.at === "selling") void this.#await(this.#sell(step.basket), { at: "counter" });
-    if (step.at === "refunding") void this.#await(this.#refund(step.paid, step.id), { at: "receipt", paid: step.paid });
+    this.#notice = notice;
+    this.#taps.guard.raise();
+    if (step.at === "selling") this.#counter.fill();
+    if (step.at === "counter" && step.basket) this.#counter.fill(step.basket);
+    if (step.at === "counter" && this.#tab === "Orders") void this.#orders.search();
+    void carryOut(this.id, step)?.then((outcome) => this.#go(...outcome));
     redraw();
   }
 
-  /** Goes to the step that a request leads to, or back with a notice if the handheld declines. */
-  async #await(next: Promise<Step>, back: Step): Promise<void> {
-    const declined = (error: Error) => {
-      this.#notice = error.message;
-      return back;
-    };
-    this.#go(await next.catch(declined));
-  }
-
-  async #sell(basket: Basket): Promise<Step> {
-    const answer = await insist(this.id, "sell", basket);
-    this.#basket = emptyBasket();
-    if (answer.outcome === "confirmed") return { at: "receipt", paid: { ...answer, tender: basket.tender } };
-    this.#notice = `No sale. ${REFUSALS[answer.reason] ?? answer.reason}`;
-    return { at: "counter" };
-  }
-
-  async #askToRefund(paid: Paid): Promise<void> {
-    const step = this.#step;
-    const used = paid.lines.some((line) => line.admits) ? await ask(this.id, "used", { sale: paid.sale }).catch(() => null) : 0;
-    const warning =
-      used === null ? "This till cannot find out just now whether the tickets have been used."
-      : used > 0 ? `${used === 1 ? "A ticket has" : `${used} tickets have`} already been used to get in.`
-      : "";
-    // The cashier may have moved on meanwhile.
-    if (this.#step === step) this.#go({ at: "asking", paid, warning });
-  }
-
-  async #refund({ sale, tender }: Paid, id: string): Promise<Step> {
-    const { total, isEarlier } = await insist(this.id, "refund", { id, sale, tender });
-    const advice = isEarlier
-      ? `This sale had already been refunded. Give back ${money(total)} only if nobody has.`
-      : `Refunded. Give back ${money(total)}.`;
-    return { at: "refunded", advice };
-  }
-
-  /** A tap's handler: it makes a change, and shows it. */
-  #then(change: () => unknown): () => void {
-    return () => {
-      this.#notice = "";
-      change();
+  /** Goes to a step that needs only a look at the handheld, unless the cashier has moved on meanwhile. */
+  async #goLater(next: Promise<Step>): Promise<void> {
+    const before = this.#step;
+    try {
+      const step = await next;
+      if (this.#step === before) this.#go(step);
+    } catch (error) {
+      if (this.#step === before) this.#notice = (error as Error).message;
       redraw();
-    };
+    }
   }
-}
-
-function emptyBasket(): Pick<Basket, "seats" | "goods"> {
-  return { seats: [], goods: {} };
 }
 
 function ticket(sale: string, { code, item, seat, days }: Code): TemplateResult {
@@ -190,22 +150,4 @@ function ticket(sale: string, { code, item, seat, days }: Code): TemplateResult 
     <svg role="img" aria-label="QR code" viewBox="0 0 ${size} ${size}" shape-rendering="crispEdges">${svg`<path d=${path} />`}</svg>
     <code>${sale}</code>
   </article>`;
-}
-
-function takings({ id, own, site }: TillScreen): TemplateResult {
-  const table = (title: string, source: string, { total, takings }: Takings) =>
-    html`<table aria-label=${title}>
-      <caption><span>${title}<small>${source}</small></span><b>${money(total)}</b></caption>
-      ${takings.map((row) => html`<tr><td>${row.cashier}</td><td>${row.tender}</td><td>${row.payments} ×</td><td>${money(row.total)}</td></tr>`)}
-    </table>`;
-  const atServers = site?.takings.reduce((sum, row) => sum + (row.till === id ? row.total : 0), 0);
-  return html`<div class="body">
-    ${table("This till", "from its own disk", own)}
-    ${site ? table("Whole site", "from the servers", site) : html`<p class="hint">The whole site's takings need a network.</p>`}
-    ${atServers === undefined
-      ? nothing
-      : atServers === own.total
-        ? html`<p class="confirmed">The servers' figure for this till matches</p>`
-        : html`<p class="notice">The servers have ${money(atServers)} for this till so far.</p>`}
-  </div>`;
 }

@@ -1,6 +1,7 @@
 /** An entrance. It judges a code by its signature and by what its own device has heard, so it needs no network. */
 
-import { Gate, type Ticket, type Units } from "seamline";
+import { Gate, type Ticket } from "seamline";
+import { each } from "../places.js";
 import { DAY, labelOf } from "../programme.js";
 import type { GateScreen, Judged } from "../screens.js";
 import type { Handheld } from "./handheld.js";
@@ -15,8 +16,8 @@ export class Entrance {
     return new Entrance(handheld, await Gate.open(handheld.device, DAY));
   }
 
-  scan({ code }: { code: string }): Promise<Judged> {
-    return this.gate.scan(code);
+  scan({ id, code }: { id: string; code: string }): Promise<Judged> {
+    return this.gate.scan(code, { scan: id });
   }
 
   async screen(): Promise<GateScreen> {
@@ -27,19 +28,15 @@ export class Entrance {
 }
 
 /** A scan is also `flagged` if its ticket has been refunded since, so only one that `repeats` is a second entry. */
-function flags({ lines, scans }: Ticket): GateScreen["flagged"] {
+function flags({ sale, lines, scans }: Ticket): GateScreen["flagged"] {
   const flagged = scans.filter((scan) => scan.flagged && scan.verdict === "admitted");
   const kind = flagged.some((scan) => scan.repeats) ? "twice" : "void";
   const places = flagged.flatMap((scan) => (scan.repeats || kind === "void" ? each(scan.places) : []));
-  return places.length > 0 ? [{ kind, what: describe(lines, places) }] : [];
+  return places.length > 0 ? [{ id: `${sale}/${kind}/${places.length}`, kind, what: describe(lines, places) }] : [];
 }
 
 /** What some places are for. Until its sale arrives, a ticket has scans and no lines. */
 function describe(lines: Ticket["lines"], places: number[]): string {
   const flagged = lines.filter((line) => each(line.places).some((place) => places.includes(place)));
   return flagged.map((line) => [labelOf(line.item), ...line.seats].join(" ")).join(", ") || "A ticket sold offline";
-}
-
-function each(places: Units): number[] {
-  return places.flatMap(([first, count]) => Array.from({ length: count }, (_, index) => first + index));
 }

@@ -4,8 +4,9 @@ import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
-import { Device, type OpenOptions } from "seamline";
+import { Device, type OpenOptions, SeamlineError, Till } from "seamline";
 import { GATES, GOODS, ROWS, STAGE, TILLS } from "../programme.js";
 import { Entrance } from "./gate.js";
 import { Handheld } from "./handheld.js";
@@ -43,13 +44,32 @@ async function openHandheld(post: Handheld["post"], role: string): Promise<Handh
   return new Handheld(post, device, wifi);
 }
 
-async function putOnSale(): Promise<void> {
-  await using office = await openDevice("festival-office", "operator");
+/** It leaves alone what is listed already, so a price that the office has changed outlives a restart. */
+async function putOnSale(office: Device): Promise<void> {
   const goods = GOODS.map(({ item, stock }) => ({ item, count: stock }));
   await office.stock.create(options.site, [{ item: STAGE.item, seats: ROWS }, ...goods]);
+  const till = new Till(office);
+  const listed = new Set((await till.catalog()).map(({ item }) => item));
+  for (const { item, label, price, admits } of [STAGE, ...GOODS]) {
+    if (!listed.has(item)) await till.setItem(options.site, item, { title: label, price, admits });
+  }
+  await office.sync();
 }
 
-await putOnSale();
+async function openOffice(): Promise<void> {
+  await using office = await openDevice("festival-office", "operator");
+  for (;;) {
+    try {
+      return await putOnSale(office);
+    } catch (error) {
+      if (!(error instanceof SeamlineError && error.code === "unavailable")) throw error;
+      console.error(`Waiting for the servers: ${error.message}`);
+      await setTimeout(1000);
+    }
+  }
+}
+
+await openOffice();
 const [tills, gates] = await Promise.all([
   Promise.all(TILLS.map(async (post) => BoxOffice.open(await openHandheld(post, "supervisor"), post))),
   Promise.all(GATES.map(async (post) => Entrance.open(await openHandheld(post, "gate")))),

@@ -1,24 +1,20 @@
 /** A box office: what it can offer now, and its sales. It knows only what its own device knows. */
 
-import { type Offer, type Refused, SeamlineError, type Takings, Till } from "seamline";
-import { DAY, GOODS, ROWS, STAGE, type TILLS } from "../programme.js";
-import type { Actions, Availability, Basket, Sold, TillScreen } from "../screens.js";
+import { type Offer, type Refused, type Reservation, type ReserveOptions, SeamlineError, type Takings, Till } from "seamline";
+import { DAY, GOODS, ROWS, STAGE, TILLS } from "../programme.js";
+import type { Availability, Basket, Sold, TillScreen } from "../screens.js";
+import { AfterSale } from "./after-sale.js";
 import type { Handheld } from "./handheld.js";
 
 /** No customer is waiting for these. */
 const HOLD_WAIT_MS = 60_000;
 const SITE_TAKINGS_INTERVAL_MS = 1000;
-/** A customer is waiting for this. */
-const USED_WAIT_MS = 4000;
-
-type Refunded = ReturnType<Actions["refund"]>;
 
 export class BoxOffice {
+  readonly afterSale: AfterSale;
   readonly #till: Till;
   /** The seats of each sale that this device has heard of, less those refunded. */
   readonly #seatsBySale = new Map<string, string[]>();
-  /** By the screen's id for the request, so that one which is sent again gets the first answer. */
-  readonly #refunds = new Map<string, Promise<Refunded>>();
   #siteTakings: Takings | null = null;
 
   private constructor(
@@ -26,6 +22,7 @@ export class BoxOffice {
     readonly post: (typeof TILLS)[number],
   ) {
     this.#till = new Till(handheld.device);
+    this.afterSale = new AfterSale(this.#till, post.cashier, () => [...this.#seatsBySale.keys()]);
   }
 
   static async open(handheld: Handheld, post: (typeof TILLS)[number]): Promise<BoxOffice> {
@@ -39,35 +36,27 @@ export class BoxOffice {
   }
 
   /** A basket that is sent again gets its first receipt, and sells nothing more. */
-  async sell({ id, seats, goods, tender }: Basket): Promise<Sold | Refused> {
-    // A line for each seat, so that a refusal says which one it is about.
-    const offers: Offer[] = seats.map((seat) => ({ item: STAGE.item, seats: [seat], price: STAGE.price }));
-    for (const { item, price, admits } of GOODS) {
-      if (goods[item]) offers.push({ item, count: goods[item], price, admits });
-    }
-    const sale = `${this.handheld.device.home}/${DAY}/${this.post.id}/${id}`;
+  async sell(basket: Basket): Promise<Sold | Refused> {
+    const { sale, offers, options } = this.#ringUp(basket);
     try {
-      return await this.#till.sell(sale, offers, { cashier: this.post.cashier, tender, codes: true });
+      return await this.#till.sell(sale, offers, { ...options, codes: true });
     } catch (error) {
-      if (!(error instanceof SeamlineError && error.state === "confirmed")) throw error;
-      return this.#receipt(sale);
+      return this.#earlierReceipt(sale, error);
     }
   }
 
-  async used({ sale }: { sale: string }): Promise<number | null> {
-    try {
-      const { admitted = {} } = await this.#till.order(sale, { admitted: true, timeout_ms: USED_WAIT_MS });
-      return (admitted[DAY] ?? []).reduce((sum, [, count]) => sum + count, 0);
-    } catch (error) {
-      if (!(error instanceof SeamlineError && error.code === "unavailable")) throw error;
-      return null;
-    }
+  /** Keeps a basket from other customers while its card is charged. A repeat gets the same reservation. */
+  reserve(basket: Basket): Promise<Reservation | Refused> {
+    const { sale, offers, options } = this.#ringUp(basket);
+    return this.#till.reserve(sale, offers, options);
   }
 
-  refund({ id, sale, tender }: Parameters<Actions["refund"]>[0]): Promise<Refunded> {
-    const refund = this.#refunds.get(id) ?? this.#refund(sale, tender);
-    this.#refunds.set(id, refund);
-    return refund;
+  confirm({ sale }: { sale: string }): Promise<Sold> {
+    return this.#till.confirm(sale, { codes: true }).catch((error) => this.#earlierReceipt(sale, error));
+  }
+
+  async cancel({ sale }: { sale: string }): Promise<void> {
+    await this.#till.cancel(sale);
   }
 
   async screen(): Promise<TillScreen> {
@@ -77,39 +66,46 @@ export class BoxOffice {
     const soldSeats = new Set([...this.#seatsBySale.values()].flat());
     // What was refused stays grey until the library says that it is worth offering again.
     const short = new Set(this.handheld.device.shortages().flatMap(({ item, seats }) => seats ?? [item]));
-    const availability = (name: string, isHeld: boolean): Availability =>
-      isHeld ? "held" : screen.isOnline && !short.has(name) ? "free" : "out";
+    const catalog = await this.#catalog();
+    const availability = (item: string, name: string, isHeld: boolean): Availability =>
+      catalog[item]?.closed ? "out" : isHeld ? "held" : screen.isOnline && !short.has(name) ? "free" : "out";
 
+    // A hold is firm, so there is no point in asking for a seat of another till's block.
+    for (const seat of TILLS.filter((other) => other !== this.post).flatMap((other) => other.block.flat())) short.add(seat);
     const seats: TillScreen["seats"] = {};
-    for (const seat of ROWS.flat()) seats[seat] = soldSeats.has(seat) ? "sold" : availability(seat, heldSeats.has(seat));
+    for (const seat of ROWS.flat()) seats[seat] = soldSeats.has(seat) ? "sold" : availability(STAGE.item, seat, heldSeats.has(seat));
     const goods: TillScreen["goods"] = {};
-    for (const { item } of GOODS) {
+    for (const item of Object.keys(catalog).filter((item) => item !== STAGE.item)) {
       const units = holdings.find((holding) => holding.item === item)?.units ?? [];
       const held = units.reduce((sum, [, count]) => sum + count, 0);
-      goods[item] = { held, availability: availability(item, held > 0) };
+      goods[item] = { held, availability: availability(item, item, held > 0 || catalog[item]!.unlimited) };
     }
     const own = await this.#till.takings(DAY);
-    return { ...screen, cashier: this.post.cashier, seats, goods, own, site: screen.isOnline ? this.#siteTakings : null };
+    return { ...screen, cashier: this.post.cashier, catalog, seats, goods, own, site: screen.isOnline ? this.#siteTakings : null };
   }
 
-  async #receipt(name: string): Promise<Sold> {
-    const { sale, lines } = await this.#till.order(name);
-    const total = lines.reduce((sum, { count, price }) => sum + count * price, 0);
-    const signed = await this.#till.codes(sale).then(
-      (codes) => ({ codes }),
-      ({ code, message }: SeamlineError) => ({ codes_error: { code, message } }),
-    );
-    return { outcome: "confirmed", sale, total, lines, ...signed };
+  /** The lines name no price, so the catalog's counts. Each seat has a line, so that a refusal says which one it is about. */
+  #ringUp({ id, seats, goods, name, tender }: Basket): { sale: string; offers: Offer[]; options: ReserveOptions } {
+    const offers: Offer[] = seats.map((seat) => ({ item: STAGE.item, seats: [seat] }));
+    for (const [item, count] of Object.entries(goods)) offers.push({ item, count });
+    const options: ReserveOptions = { cashier: this.post.cashier, tender, customer: name.trim() ? { name: name.trim() } : {} };
+    return { sale: `${this.handheld.device.home}/${DAY}/${this.post.id}/${id}`, offers, options };
   }
 
-  async #refund(sale: string, tender: string): Promise<Refunded> {
-    try {
-      const { total } = await this.#till.refund(sale, { cashier: this.post.cashier, tender, day: DAY });
-      return { total, isEarlier: false };
-    } catch (error) {
-      if (!(error instanceof SeamlineError && error.code === "conflict")) throw error;
-      return { total: (await this.#receipt(sale)).total, isEarlier: true };
-    }
+  #earlierReceipt(sale: string, error: unknown): Promise<Sold> {
+    if (!(error instanceof SeamlineError && error.state === "confirmed")) throw error;
+    return this.afterSale.receipt(sale);
+  }
+
+  /** Empty until the device has first received it. */
+  async #catalog(): Promise<TillScreen["catalog"]> {
+    const catalog: TillScreen["catalog"] = {};
+    await this.handheld.inBackground("read the catalog", async () => {
+      for (const { scope, item, title, price, closed, unlimited } of await this.#till.catalog()) {
+        if (scope === this.handheld.device.home && price !== null) catalog[item] = { title: title ?? item, price, closed, unlimited };
+      }
+    });
+    return catalog;
   }
 
   /** Gets the rights that it would need if the Wi-Fi failed. Seats that are sold are refused, and that is fine. */

@@ -4,12 +4,15 @@ import { readFile } from "node:fs/promises";
 import { type IncomingMessage, type Server, type ServerResponse, createServer } from "node:http";
 import { extname } from "node:path";
 import { json } from "node:stream/consumers";
-import type { Paper, Screens } from "../screens.js";
+import { SeamlineError } from "seamline";
+import type { Paper, Printed, Screens } from "../screens.js";
 import type { Entrance } from "./gate.js";
 import type { BoxOffice } from "./till.js";
 import type { Router } from "./wifi.js";
 
 const REFRESH_INTERVAL_MS = 200;
+/** Even screens that have not changed are sent this often, so that a page can tell that the app hangs. */
+const HEARTBEAT_MS = 1000;
 const PAPERS_MAX = 3;
 const BODY_BYTES_MAX = 16_384;
 const PACKAGE = new URL("../../../", import.meta.url);
@@ -20,6 +23,7 @@ const FILES: Record<string, string> = {
   "/lit-html.js": "node_modules/lit-html/lit-html.js",
   "/uqr.js": "node_modules/uqr/dist/index.mjs",
   "/jsqr.js": "node_modules/jsqr/dist/jsQR.js",
+  "/places.js": "dist/src/places.js",
   "/programme.js": "dist/src/programme.js",
 };
 const TYPES: Record<string, string> = { ".html": "text/html", ".css": "text/css", ".woff2": "font/woff2" };
@@ -41,6 +45,14 @@ export function serve(tills: BoxOffice[], gates: Entrance[], router: Router): Se
     shown = event;
   }
   setInterval(() => watchers.size > 0 && refresh().catch(console.error), REFRESH_INTERVAL_MS);
+  setInterval(() => (shown = ""), HEARTBEAT_MS);
+
+  /** Whoever is handed a ticket joins the queue at the gates. */
+  function handOut(answer: unknown): unknown {
+    const { sale, codes } = (answer ?? {}) as Partial<Printed>;
+    if (sale && codes) papers = [...codes.map((code) => ({ ...code, sale })), ...papers.filter((paper) => paper.sale !== sale)].slice(0, PAPERS_MAX);
+    return answer;
+  }
 
   async function act(id: string, action: string, request: any): Promise<unknown> {
     const till = tills.find((till) => till.handheld.post.id === id);
@@ -49,15 +61,9 @@ export function serve(tills: BoxOffice[], gates: Entrance[], router: Router): Se
     if (id === "site" && action === "uplink") return router.switchUplink(request.isOn === true);
     if (handheld && action === "wifi") return handheld.wifi.switch(request.isOn === true);
     if (gate && action === "scan") return gate.scan(request);
-    if (till && action === "used") return till.used(request);
-    if (till && action === "refund") return till.refund(request);
-    if (till && action === "sell") {
-      const answer = await till.sell(request);
-      if (answer.outcome === "confirmed") {
-        const { sale, codes = [] } = answer;
-        papers = [...codes.map((code) => ({ ...code, sale })), ...papers.filter((paper) => paper.sale !== sale)].slice(0, PAPERS_MAX);
-      }
-      return answer;
+    if (till && isOneOf(action, ["sell", "reserve", "confirm", "cancel"])) return handOut(await till[action](request));
+    if (till && isOneOf(action, ["find", "order", "reprint", "transfer", "used", "refund", "void"])) {
+      return handOut(await till.afterSale[action](request));
     }
     throw new Error(`${id} cannot ${action}`);
   }
@@ -86,5 +92,14 @@ export function serve(tills: BoxOffice[], gates: Entrance[], router: Router): Se
     return response.writeHead(200, { "content-type": TYPES[extname(file)] ?? "text/javascript" }).end(content);
   }
 
-  return createServer((request, response) => answer(request, response).catch((error) => response.writeHead(400).end(error.message)));
+  return createServer((request, response) => answer(request, response).catch((error) => response.writeHead(statusOf(request, error)).end(error.message)));
+}
+
+/** 400 says that nothing was done. A confirmation that needs a server may have been, so the page must ask again. */
+function statusOf(request: IncomingMessage, error: unknown): number {
+  return request.url!.endsWith("/confirm") && error instanceof SeamlineError && error.code === "unavailable" ? 503 : 400;
+}
+
+function isOneOf<const Name extends string>(text: string, names: Name[]): text is Name {
+  return names.includes(text as Name);
 }
