@@ -12,6 +12,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 
+use super::leaves::PAGE_BYTES;
 use super::lock;
 
 pub(super) const SECTOR_BYTES: usize = 512;
@@ -57,8 +58,7 @@ impl SectorFile {
         let mut room = lock(&self.room);
         let had = room.intact;
         let mut grow = |sectors: usize| {
-            self.file
-                .write_all_at(&blanks(had, sectors, self.blank), offset(had))
+            write_by_pages(&self.file, &blanks(had, sectors, self.blank), offset(had))
                 .map(|()| room.intact = sectors)
         };
         if had <= end + SPARE_SECTORS && grow(end + GROWTH_SECTORS).is_err() && had <= end {
@@ -97,6 +97,14 @@ impl SectorFile {
         self.file.set_len(0)?;
         self.file.sync_all()
     }
+}
+
+/// The kernel caches a larger write as one piece. Each frame that later overwrote a sector of it would make all of it dirty.
+pub(super) fn write_by_pages(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    bytes
+        .chunks(PAGE_BYTES)
+        .zip((offset..).step_by(PAGE_BYTES))
+        .try_for_each(|(page, at)| file.write_all_at(page, at))
 }
 
 /// How many sectors a frame of so many bytes takes.

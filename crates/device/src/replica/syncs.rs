@@ -95,6 +95,12 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// Reports that an [`Output::Sync`] has made its witness durable, and with that all its writes, although those would not
+    /// yet outlast the loss of the witness. Their upload can then begin. A driver need not report this.
+    pub fn witness_written(&mut self) {
+        self.outbox.note_witness_written();
+    }
+
     /// Reports the end of an [`Output::Sync`].
     pub fn synced(&mut self, now: Moment, result: Result<(), SyncFailure>) {
         let (only_delivered, has_succeeded) = (self.outbox.only_delivers(), result.is_ok());
