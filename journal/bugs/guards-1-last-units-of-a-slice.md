@@ -12,3 +12,5 @@ If the slice refuses again, the copy joins the one that is with the keeper. Judg
 **Cost.** Such a customer still waits a second. A claim that waits that long at a keeper that is only slow may be granted by both seams, and one grant is handed back.
 
 **Test.** The scene `a_site_that_is_cut_off_from_the_keeper_sells_its_slice_to_the_end`, with the fail points `claim-stays-with-keeper` and `claim-never-shrinks`.
+
+**A second way.** Once a server refused at once what only a cut-off keeper could meet, it also refused a claim for units that it had just lent to the same till, whose earlier claim another grant had met. The same scene found that when the simulator's timing changed. A till with an open loan of the slice now waits.
