@@ -5,7 +5,7 @@
 //! for `seamline-check` and its own timings, from which comes the [`report`].
 //!
 //! The store is reached only as its users reach it: through the `seamline` command and JSON lines.
-//! The exceptions are [`saturate`], which measures the servers alone, and [`past`], which makes their disks.
+//! The exceptions are [`saturate`] and [`season`], which measure the servers alone, and [`past`], which makes their disks.
 
 pub mod clock;
 pub mod cluster;
@@ -19,6 +19,7 @@ mod random;
 mod recorder;
 pub mod report;
 pub mod saturate;
+pub mod season;
 mod timings;
 pub mod workload;
 pub mod world;

@@ -1,5 +1,6 @@
 //! `seamline-lab`: the command line. `testing/lab/README.md` is its manual.
 
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -13,7 +14,9 @@ use seamline_lab::machine::{Cores, Nursery, find_seamline};
 use seamline_lab::plan::{DEFAULT_FIRST_PORT, Plan};
 use seamline_lab::report;
 use seamline_lab::saturate::{self, Bench};
+use seamline_lab::season;
 use seamline_lab::workload::{OwnDisks, Workload, draw_faults};
+use serde::Serialize;
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -53,6 +56,16 @@ enum Command {
     Saturate {
         #[command(flatten)]
         options: saturate::Options,
+        /// Where to write the figures as JSON too
+        #[arg(long, value_name = "OUT.json")]
+        report: Option<PathBuf>,
+        #[command(flatten)]
+        machine: Machine,
+    },
+    /// Time backups, restarts and reports on three servers that have a season's data, while they sell
+    Season {
+        #[command(flatten)]
+        options: season::Options,
         /// Where to write the figures as JSON too
         #[arg(long, value_name = "OUT.json")]
         report: Option<PathBuf>,
@@ -194,13 +207,11 @@ fn execute(command: Command) -> Result<bool> {
             Ok(verdict.passed())
         }
         Command::Saturate { options, report, machine } => {
-            let findings = machine.saturate(options)?;
-            println!("{findings}");
-            if let Some(path) = report {
-                fs::write(&path, serde_json::to_string_pretty(&findings)? + "\n")
-                    .with_context(|| format!("cannot write {}", path.display()))?;
-            }
-            Ok(true)
+            publish(&machine.saturate(options)?, report).map(|()| true)
+        }
+        Command::Season { options, report, machine } => {
+            let findings = machine.season(options)?;
+            publish(&findings, report).map(|()| findings.is_complete())
         }
         Command::Prepare { workload, hosts, server_hosts, into, first_port, real_network, seamline } => {
             let seamline = find_seamline(seamline.as_deref())?;
@@ -225,6 +236,14 @@ fn execute(command: Command) -> Result<bool> {
             output.judge()
         }
     }
+}
+
+/// Prints some findings, and writes them as JSON if there is a path for that.
+fn publish(findings: &(impl Display + Serialize), path: Option<PathBuf>) -> Result<()> {
+    println!("{findings}");
+    let Some(path) = path else { return Ok(()) };
+    fs::write(&path, serde_json::to_string_pretty(findings)? + "\n")
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 impl WorkloadChoice {
@@ -290,6 +309,14 @@ impl Machine {
         share.server_cores.iter().try_for_each(Cores::reserve)?;
         supervise(async |nursery| share.run(nursery).await)?;
         all_cores.pin_thread()
+    }
+
+    fn season(&self, options: season::Options) -> Result<season::Report> {
+        let (seamline, scratch) = (find_seamline(self.seamline.as_deref())?, make_scratch(&self.scratch)?);
+        let cores = saturate::reserve(options.cores.clone(), usize::MAX)?;
+        supervise(async |nursery| {
+            options.run(cores, &seamline, &scratch.path().canonicalize()?, nursery).await
+        })
     }
 
     fn saturate(&self, options: saturate::Options) -> Result<saturate::Report> {

@@ -47,7 +47,7 @@ impl LocalCluster {
                 Process::new(nursery.clone(), &self.cluster.seamline, disk, Exposure::default())?;
             process.pin(cores.clone());
             let endpoints = Endpoints { listen, admin, proxy: None };
-            started.push(ServerHandle::start(&self.cluster, server, process, endpoints, Clock::local()));
+            started.push(ServerHandle::start(&self.cluster, server, process, endpoints, Clock::local())?);
         }
         let founded = timeout(START_TIME, try_join_all(started.iter().map(ServerHandle::founded))).await;
         founded.context("the servers did not begin to serve")??;

@@ -1,10 +1,10 @@
 //! One server process: started, kept running, harmed when told, and sampled twice a second.
 
 use std::ffi::OsString;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -69,9 +69,19 @@ pub struct ServerSample {
 pub struct ServerHandle {
     /// Which one.
     pub index: ServerIndex,
+    admin: Admin,
+    process_id: watch::Receiver<Option<u32>>,
     blows: mpsc::Sender<Blow>,
     timings: watch::Receiver<ServerTimings>,
     task: AbortOnDropHandle<Result<()>>,
+}
+
+/// The way to a server's status.
+#[derive(Clone)]
+struct Admin {
+    client: reqwest::Client,
+    url: String,
+    token: String,
 }
 
 struct Server {
@@ -79,6 +89,7 @@ struct Server {
     arguments: Vec<OsString>,
     clock: Clock,
     runs: u32,
+    process_id: watch::Sender<Option<u32>>,
     starvation: StarvationMeter,
     status: watch::Sender<Option<Status>>,
     timings: watch::Sender<ServerTimings>,
@@ -92,7 +103,7 @@ impl ServerHandle {
         process: Process,
         at: Endpoints,
         clock: Clock,
-    ) -> Self {
+    ) -> Result<Self> {
         let mut arguments: Vec<OsString> = vec!["server".into()];
         let identity = cluster.file(&format!("server-{}.pem", index.id()));
         arguments.extend([
@@ -115,13 +126,19 @@ impl ServerHandle {
         };
         let (publisher, timings) = watch::channel(nothing);
         let (supervisor, status) = (Supervisor::new(process), watch::Sender::default());
-        let polling =
-            poll_status(format!("http://{}/status", at.admin), cluster.file("monitor.token"), status.clone());
+        let admin = Admin {
+            client: reqwest::Client::builder().no_proxy().timeout(STATUS_TIMEOUT).build()?,
+            url: format!("http://{}/status", at.admin),
+            token: std::fs::read_to_string(cluster.file("monitor.token"))?,
+        };
+        let polling = poll_status(admin.clone(), status.clone());
+        let (started, process_id) = watch::channel(None);
         let server = Server {
             supervisor,
             arguments,
             clock,
             runs: 0,
+            process_id: started,
             starvation: StarvationMeter::default(),
             status,
             timings: publisher,
@@ -129,7 +146,7 @@ impl ServerHandle {
         let task = tokio::spawn(async move {
             tokio::select! { outcome = server.run(inbox) => outcome, outcome = polling => outcome }
         });
-        Self { index, blows, timings, task: AbortOnDropHandle::new(task) }
+        Ok(Self { index, admin, process_id, blows, timings, task: AbortOnDropHandle::new(task) })
     }
 
     /// Returns once it serves. Fails if it exits first, which a new server has no reason to do.
@@ -161,6 +178,16 @@ impl ServerHandle {
             (seam.scope.clone(), seam.entries.saturating_sub(before))
         });
         Some(ServerLoad { sessions: now.sessions, leads: leads.collect() })
+    }
+
+    /// All of its status, asked for now.
+    pub async fn whole_status(&self) -> Result<serde_json::Value> {
+        Ok(serde_json::from_slice(&self.admin.status().await?)?)
+    }
+
+    /// The process id of its latest run.
+    pub fn process_id(&self) -> Option<u32> {
+        *self.process_id.borrow()
     }
 
     /// Its latest sample.
@@ -213,6 +240,7 @@ impl Server {
         let found = (self.runs == 0).then(|| "--found".into());
         self.supervisor.process.start(&self.arguments.iter().cloned().chain(found).collect::<Vec<_>>())?;
         self.status.send_replace(None);
+        self.process_id.send_replace(self.supervisor.process.id());
         self.runs += 1;
         Ok(())
     }
@@ -242,16 +270,24 @@ impl Server {
     }
 }
 
+impl Admin {
+    async fn status(&self) -> reqwest::Result<Bytes> {
+        self.client
+            .get(&self.url)
+            .bearer_auth(self.token.trim())
+            .send()
+            .await?
+            .error_for_status()?
+            .bytes()
+            .await
+    }
+}
+
 /// Asks for the status over and over, apart from the supervision, which a frozen server must not hold up.
-async fn poll_status(url: String, token: PathBuf, latest: watch::Sender<Option<Status>>) -> Result<()> {
-    let token = std::fs::read_to_string(token)?;
-    let client = reqwest::Client::builder().no_proxy().timeout(STATUS_TIMEOUT).build()?;
+async fn poll_status(admin: Admin, latest: watch::Sender<Option<Status>>) -> Result<()> {
     loop {
         let next = Instant::now() + SAMPLE_INTERVAL / 2;
-        let body = async {
-            client.get(&url).bearer_auth(token.trim()).send().await?.error_for_status()?.bytes().await
-        };
-        let status = body.await.ok().map(|body| serde_json::from_slice(&body)).transpose();
+        let status = admin.status().await.ok().map(|body| serde_json::from_slice(&body)).transpose();
         latest.send_replace(anyhow::Context::context(status, "a server's status is not as the lab expects")?);
         tokio::time::sleep_until(next).await;
     }

@@ -27,6 +27,7 @@ use crate::world::{Catalog, DeviceIndex, ItemIndex};
 use driver::Driver;
 use output::{HeldBy, Rights, items_in};
 pub use queue::Queues;
+pub use terminal::Terminal;
 pub use trade::{Noticeable, line_request};
 
 const ORDERS_QUEUED_MAX: usize = 64;

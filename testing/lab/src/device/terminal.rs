@@ -11,7 +11,7 @@ use tokio::net::unix::pipe;
 const UNSENT_BYTES_MAX: usize = 16 << 20;
 const READ_BYTES_MIN: usize = 4 << 10;
 
-pub(super) struct Terminal {
+pub struct Terminal {
     output: pipe::Receiver,
     unread: BytesMut,
     /// How much of `unread` is known to have no line end. A final read is one line of many megabytes.

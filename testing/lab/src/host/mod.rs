@@ -65,7 +65,7 @@ pub struct Share {
 
 /// What everything that runs on a host shares.
 pub(crate) struct Venue {
-    pub world: World,
+    pub world: Arc<World>,
     pub cluster: Cluster,
     pub clock: Clock,
     pub proxy: Proxy,
@@ -140,7 +140,7 @@ impl Share {
             progress: Progress::new(),
             nursery,
             disks: Disks::new(&self.scratch, &self.memory)?,
-            world,
+            world: Arc::new(world),
             clock,
             network,
             exposures,

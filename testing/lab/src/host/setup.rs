@@ -78,7 +78,7 @@ impl Host {
                 process,
                 endpoints,
                 venue.clock.clone(),
-            ));
+            )?);
         }
         venue.say(format_args!("starting {} servers", self.servers.len()));
         let founded = timeout(PATIENCE, try_join_all(self.servers.iter().map(ServerHandle::founded))).await;

@@ -37,6 +37,11 @@ pub fn written_bytes(id: u32) -> Option<u64> {
     Some(Process::new(id as i32).ok()?.io().ok()?.write_bytes)
 }
 
+/// How much a process has read from real disks and written to them.
+pub fn disk_traffic_bytes(id: u32) -> Option<u64> {
+    Process::new(id as i32).ok()?.io().ok().map(|io| io.read_bytes + io.write_bytes)
+}
+
 /// The most memory that a process has had resident at once.
 pub fn peak_resident_bytes(id: u32) -> Option<u64> {
     Some(Process::new(id as i32).ok()?.status().ok()?.vmhwm? << 10)

@@ -15,6 +15,7 @@ mod till;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
@@ -23,7 +24,10 @@ use seamline_control::genesis;
 use seamline_core::{FingerprintKey, Format, Incarnation, Scope, ServerId, ServerInfo, Topology};
 use seamline_store::storage::{Database, STATE_FOLDER, SortedRun, ingest};
 use seamline_store::{Digest, Readiness, State, Step};
+use tokio_util::sync::CancellationToken;
 
+use crate::cluster::Cluster;
+use crate::machine::Cores;
 use crate::world::{Fleet, Owner, ROOT, ServerIndex, SiteIndex, SoldUnits, World};
 use history::History;
 use lots::Lots;
@@ -116,6 +120,33 @@ impl<'a> Past<'a> {
     fn scope_of(&self, owner: Owner) -> Scope {
         self.world.scope_of(owner).parse().expect("the topology was made of the same names")
     }
+}
+
+/// Does [`Past::load`] on some cores, and tells `count` of the sales as they are made. Dropping the future stops the work.
+pub(crate) async fn load_on(
+    cores: Cores,
+    world: Arc<World>,
+    cluster: &Cluster,
+    end_unix_s: u64,
+    servers: BTreeMap<ServerIndex, PathBuf>,
+    count: impl Fn(usize) + Send + Sync + 'static,
+) -> Result<SoldUnits> {
+    let Some(scratch) = servers.values().next().cloned() else { return Ok(SoldUnits::default()) };
+    std::fs::create_dir_all(&scratch)?;
+    let (key, interruption) = (cluster.fingerprint_key()?, CancellationToken::new());
+    let _interrupts = interruption.clone().drop_guard();
+    let on_progress = move |sales| {
+        count(sales);
+        ensure!(!interruption.is_cancelled(), "interrupted");
+        Ok(())
+    };
+    let load = move || {
+        let past = Past::new(&world, key, end_unix_s, &on_progress)?;
+        let threads =
+            cores.pinning(|| Ok(rayon::ThreadPoolBuilder::new().num_threads(cores.count()).build()?))?;
+        threads.install(|| past.load(&servers, &scratch))
+    };
+    tokio::task::spawn_blocking(load).await?
 }
 
 /// As much of the cluster's topology as seams and tills look at.

@@ -40,9 +40,12 @@ pub struct Market {
     run: String,
 }
 
+/// The scope and the name of the item that has a rank at a site.
+type Naming = Box<dyn Fn(Scope, usize) -> (Scope, String) + Send + Sync>;
+
 /// Every site sells as many items, ranked by popularity.
 struct Catalog {
-    root: Scope,
+    item: Naming,
     items: usize,
     popularity: WeightedIndex<f64>,
 }
@@ -63,16 +66,30 @@ impl Market {
         let sites: Vec<_> = (0..all_sites.len()).filter(is_ours).map(|index| all_sites[index]).collect();
         ensure!(!sites.is_empty(), "there is no site to load: the cluster has {}", all_sites.len());
         let tills_per_site = (options.clients / all_sites.len()).max(1);
+        let share = sites.len() as f64 / all_sites.len() as f64;
+        let item = move |site, rank| {
+            let is_shared = rank % SHARED_ONE_IN == SHARED_ONE_IN - 1;
+            (if is_shared { root } else { site }, format!("ware-{rank}"))
+        };
+        let catalog = (options.items, options.item_skew);
+        Ok(Self { share, ..Self::selling(sites, tills_per_site, catalog, Box::new(item), options.seed)? })
+    }
 
-        let weight = |rank| zipf_weight(rank, options.item_skew);
-        let popularity = WeightedIndex::new((0..options.items).map(weight))?;
-        let catalog = Arc::new(Catalog { root, items: options.items, popularity });
-        let (mut random, mut counters) = (ChaCha8Rng::seed_from_u64(options.seed), Vec::new());
+    /// A market in which each site sells so many items, whose popularity has a Zipf exponent.
+    pub fn selling(
+        sites: Vec<Scope>,
+        tills_per_site: usize,
+        (items, skew): (usize, f64),
+        item: Naming,
+        seed: u64,
+    ) -> Result<Self> {
+        let weight = |rank| zipf_weight(rank, skew);
+        let popularity = WeightedIndex::new((0..items).map(weight))?;
+        let catalog = Arc::new(Catalog { item, items, popularity });
+        let (mut random, mut counters) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
         for &site in &sites {
             for first in (0..tills_per_site).step_by(TILLS_PER_STALL) {
-                let ranks =
-                    sample_weighted(&mut random, options.items, weight, SHELF_ITEMS.min(options.items))?
-                        .into_vec();
+                let ranks = sample_weighted(&mut random, items, weight, SHELF_ITEMS.min(items))?.into_vec();
                 let draw = WeightedIndex::new(ranks.iter().copied().map(weight))?;
                 let stall = format!("stall{}", first / TILLS_PER_STALL).parse()?;
                 let counter =
@@ -80,26 +97,24 @@ impl Market {
                 counters.extend(vec![counter; TILLS_PER_STALL.min(tills_per_site - first)]);
             }
         }
-        let share = sites.len() as f64 / all_sites.len() as f64;
-        Ok(Self { sites, share, counters, catalog, run: Alphanumeric.sample_string(&mut rand::rng(), 5) })
+        Ok(Self {
+            sites,
+            share: 1.0,
+            counters,
+            catalog,
+            run: Alphanumeric.sample_string(&mut rand::rng(), 5),
+        })
     }
 
     /// Every item, once.
     pub fn items(&self) -> BTreeSet<(Scope, String)> {
-        let of_site = |&site| (0..self.catalog.items).map(move |rank| self.catalog.item(site, rank));
+        let of_site = |&site| (0..self.catalog.items).map(move |rank| (self.catalog.item)(site, rank));
         self.sites.iter().flat_map(of_site).collect()
     }
 
     /// Each step is a trading day of its own, so that it has its own gate list.
     pub fn day(&self, step: usize) -> Name {
         format!("{}-{step}", self.run).parse().expect("letters, digits and '-' make a name")
-    }
-}
-
-impl Catalog {
-    fn item(&self, site: Scope, rank: usize) -> (Scope, String) {
-        let is_shared = rank % SHARED_ONE_IN == SHARED_ONE_IN - 1;
-        (if is_shared { self.root } else { site }, format!("ware-{rank}"))
     }
 }
 
@@ -121,7 +136,7 @@ impl Counter {
         let is_on_shelf = random.random_bool(SHELF_SHARE);
         let rank =
             if is_on_shelf { ranks[draw.sample(random)] } else { self.catalog.popularity.sample(random) };
-        let (scope, item) = self.catalog.item(self.site, rank);
+        let (scope, item) = (self.catalog.item)(self.site, rank);
         Offer::pass(Need::count(scope, item, 1), Money(500 + 250 * (rank % 37) as i64))
     }
 }

@@ -22,8 +22,10 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 
 use crate::machine::{Cores, Nursery, make_room_for};
+pub(crate) use market::Market;
 pub use options::{Options, Rival, Share};
 pub use report::Report;
+pub(crate) use seamline::{Crowd, Servers};
 use step::Step;
 
 const DEFAULT_CORES_MAX: usize = 4;
@@ -41,11 +43,16 @@ pub struct Bench {
 /// Moves this thread off the cores that the servers will have, and returns those. Call it before any other
 /// thread is started, so that all of the load is kept off them.
 pub fn reserve_cores(options: &Options) -> Result<Cores> {
-    let all = Cores::allowed()?;
     if options.cluster.is_some() && options.cores.is_none() {
-        return Ok(all);
+        return Cores::allowed();
     }
-    let reserved = options.cores.clone().unwrap_or(all.first(DEFAULT_CORES_MAX.min(all.count() / 2)));
+    reserve(options.cores.clone(), DEFAULT_CORES_MAX)
+}
+
+/// The same for the chosen cores, or else for half of all, up to so many.
+pub fn reserve(chosen: Option<Cores>, count_max: usize) -> Result<Cores> {
+    let all = Cores::allowed()?;
+    let reserved = chosen.unwrap_or(all.first(count_max.min(all.count() / 2)));
     ensure!(reserved.without(&all).is_none(), "--cores names a core that this process may not use");
     match all.without(&reserved) {
         Some(rest) => rest.pin_thread()?,

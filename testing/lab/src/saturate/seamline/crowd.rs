@@ -1,16 +1,17 @@
 //! All the clients of a run. Each is a task that stays connected between steps, and works a shift in each.
 
 use std::mem;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::Scope;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::client::Client;
@@ -26,6 +27,7 @@ const ENROLMENTS_AT_ONCE: usize = 32;
 const LEAD_TIME: Duration = Duration::from_millis(300);
 /// Tills keep little in flight, so a sale that is not through this long after a step has been lost.
 const DRAIN_TIME: Duration = Duration::from_secs(120);
+const TRADE_TIME_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 
 type Order = (Arc<Shift>, oneshot::Sender<Result<Tally>>);
 
@@ -72,33 +74,78 @@ impl<'a> Crowd<'a> {
 
     /// Has every till sell at a pace for so long, and waits until all its sales are at the gates.
     pub async fn step(&mut self, pace: Pace, length: Duration) -> Result<Step> {
-        self.steps += 1;
         let cpu_before = Cpu::now(self.servers.cpu_time().await?);
         let (start, tills) = (Instant::now() + LEAD_TIME, self.market.counters.len());
-        let shift = |_| {
-            let (day, tills_open) = (self.market.day(self.steps), (tills / self.market.sites.len()).into());
-            Arc::new(Shift { day, pace, start, end: start + length, tills_open, unseen: Unseen::default() })
-        };
-        let shifts: Vec<_> = self.market.sites.iter().map(shift).collect();
-        let work = try_join_all(self.workers.iter().map(|worker| worker.work(shifts[worker.site].clone())));
-        let tallies = timeout_at(start + length + DRAIN_TIME, work).await;
+        let worked = self.work(pace, start..start + length, sleep_until(start + length)).await;
         // Read first, because a server that has died is the better explanation.
         let cpu = Cpu::now(self.servers.cpu_time().await?).since(cpu_before);
-        let tallies = tallies.with_context(|| {
-            let unseen: usize = shifts.iter().map(|shift| shift.unseen.lock().len()).sum();
-            format!("the tills did not get all their receipts, or {unseen} sales never reached their gates")
-        })??;
+        let tallies = worked?;
 
         let lags: Vec<_> = tallies.iter().flat_map(|tally| &tally.lags).copied().collect();
         let last_seen_s = lags.iter().map(|lag| lag.due_s + lag.lag_ms / 1e3).fold(0.0, f32::max);
         let step = Step::new(tills, lags, Duration::from_secs_f32(last_seen_s), cpu);
         let total = |part: fn(&Tally) -> u64| tallies.iter().map(part).sum::<u64>();
         Ok(Step {
-            missed: total(|tally| tally.missed),
+            missed: total(|tally| tally.missed.len() as u64),
             claims_per_sale: Some(total(|tally| tally.claims) as f64 / step.sales as f64),
             reconnections: total(|tally| tally.reconnections),
             ..step
         })
+    }
+
+    /// Offers a rate of sales for as long as something else takes. Returns when each was due, and how many milliseconds
+    /// later it showed at its gate, which is infinity if it was refused.
+    pub async fn trade_during<T>(
+        &mut self,
+        sales_per_s: f64,
+        meanwhile: impl Future<Output = T>,
+    ) -> Result<(T, Vec<(Instant, f64)>)> {
+        let pace = Pace::PerSecond(sales_per_s / self.market.counters.len() as f64);
+        let (start, mut outcome) = (Instant::now() + LEAD_TIME, None);
+        let tallies =
+            self.work(pace, start..start + TRADE_TIME_MAX, async { outcome = Some(meanwhile.await) }).await?;
+        let mut sales = Vec::new();
+        for Tally { lags, missed, .. } in tallies {
+            sales.extend(
+                lags.iter().map(|lag| (start + Duration::from_secs_f32(lag.due_s), lag.lag_ms.into())),
+            );
+            sales.extend(missed.into_iter().map(|due| (due, f64::INFINITY)));
+        }
+        Ok((outcome.context("the tills closed first")?, sales))
+    }
+
+    /// Has every client work a shift, until its end or until `closing` is ready. Then waits for what is in flight.
+    async fn work(
+        &mut self,
+        pace: Pace,
+        Range { start, end }: Range<Instant>,
+        closing: impl Future<Output = ()>,
+    ) -> Result<Vec<Tally>> {
+        self.steps += 1;
+        let tills = self.market.counters.len() / self.market.sites.len();
+        let shift = |_| {
+            let (day, closed_at) = (self.market.day(self.steps), OnceLock::new());
+            Arc::new(Shift {
+                day,
+                pace,
+                start,
+                end,
+                closed_at,
+                tills_open: tills.into(),
+                unseen: Unseen::default(),
+            })
+        };
+        let shifts: Vec<_> = self.market.sites.iter().map(shift).collect();
+        let overdue = async {
+            closing.await;
+            shifts.iter().for_each(|shift| _ = shift.closed_at.set(end.min(Instant::now())));
+            sleep(DRAIN_TIME).await;
+            shifts.iter().map(|shift| shift.unseen.lock().len()).sum::<usize>()
+        };
+        tokio::select! {
+            tallies = try_join_all(self.workers.iter().map(|worker| worker.work(shifts[worker.site].clone()))) => tallies,
+            unseen = overdue => bail!("the tills did not get all their receipts, or {unseen} sales never reached their gates"),
+        }
     }
 }
 

@@ -16,8 +16,8 @@ use tokio::task::block_in_place;
 use super::market::{Market, STOCK};
 use super::search::Search;
 use super::{Bench, Options, Step};
-use crowd::Crowd;
-use servers::Servers;
+pub(crate) use crowd::Crowd;
+pub(crate) use servers::Servers;
 use shift::Pace;
 
 /// A flood runs at a lag that no paced load would, so a little less is the likelier answer.

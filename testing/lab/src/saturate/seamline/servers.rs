@@ -52,6 +52,10 @@ impl Servers {
         Ok(Self { cluster: local.cluster, started, adopted: Vec::new() })
     }
 
+    pub fn unmeasured(cluster: Cluster) -> Self {
+        Self { cluster, started: Vec::new(), adopted: Vec::new() }
+    }
+
     pub fn adopt(bench: &Bench, directory: &Path) -> Self {
         let cluster = Cluster { seamline: bench.seamline.clone(), directory: directory.to_owned() };
         Self { cluster, started: Vec::new(), adopted: bench.options.server_pids.clone() }

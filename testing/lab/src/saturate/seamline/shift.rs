@@ -1,7 +1,7 @@
 //! What the clients of one site are told to do in one step, and what they bring back.
 
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use foldhash::HashMap;
 use seamline_core::Dot;
@@ -28,6 +28,8 @@ pub struct Shift {
     pub pace: Pace,
     pub start: Instant,
     pub end: Instant,
+    /// Its end, once that has come or has been brought forward.
+    pub closed_at: OnceLock<Instant>,
     /// How many of the tills may yet confirm a sale.
     pub tills_open: AtomicUsize,
     pub unseen: Unseen,
@@ -41,7 +43,8 @@ pub struct Unseen(Mutex<HashMap<Dot, Instant>>);
 #[derive(Default)]
 pub struct Tally {
     pub lags: Vec<Lag>,
-    pub missed: u64,
+    /// When each sale was due that was refused, or never begun.
+    pub missed: Vec<Instant>,
     pub claims: u64,
     pub reconnections: u64,
 }

@@ -28,13 +28,19 @@ struct Till<'a> {
     begun: u64,
     /// The sales that lack rights, with when each was due.
     waiting: BTreeMap<BasketId, (Sale, Instant)>,
-    missed: u64,
+    missed: Vec<Instant>,
 }
 
 /// Returns once every sale has a receipt and has come back in a cut.
 pub async fn sell(client: &mut Client, counter: &Counter, seller: usize, shift: &Shift) -> Result<Tally> {
-    let mut till =
-        Till { client, shift, next_due: Some(shift.start), begun: 0, waiting: BTreeMap::new(), missed: 0 };
+    let mut till = Till {
+        client,
+        shift,
+        next_due: Some(shift.start),
+        begun: 0,
+        waiting: BTreeMap::new(),
+        missed: Vec::new(),
+    };
     till.schedule_next();
     loop {
         while let Some(due) = till.next_due.filter(|&due| due <= Instant::now() && till.has_room()) {
@@ -44,8 +50,8 @@ pub async fn sell(client: &mut Client, counter: &Counter, seller: usize, shift: 
             )?;
             till.schedule_next();
         }
-        while till.next_due.is_some() && Instant::now() > shift.end + OVERTIME {
-            till.missed += 1;
+        while let Some(due) = till.next_due.filter(|_| Instant::now() > shift.end + OVERTIME) {
+            till.missed.push(due);
             till.schedule_next();
         }
         while let decided @ [_, ..] = &till.client.act()?[..] {
@@ -69,7 +75,7 @@ impl Till<'_> {
             Pace::Preload(quota) if self.begun >= quota => None,
             Pace::Flood | Pace::Preload(_) => Some(last.max(Instant::now())),
         });
-        self.next_due = next.filter(|&next| next < self.shift.end);
+        self.next_due = next.filter(|&next| next < *self.shift.closed_at.get().unwrap_or(&self.shift.end));
     }
 
     fn in_flight(&self) -> usize {
@@ -97,7 +103,7 @@ impl Till<'_> {
         let Some((sale, due)) = self.waiting.remove(&basket) else { return Ok(()) };
         if decision.is_err() {
             replica.release(basket);
-            self.missed += 1;
+            self.missed.push(due);
             return Ok(());
         }
         let till = replica.identity().clone();
