@@ -7,6 +7,24 @@ use std::process::Command;
 use serde_json::Value;
 
 #[test]
+fn a_past_that_is_kept_serves_later_runs_of_the_same_world_and_no_other() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |seed| {
+        let mut lab = Command::new(env!("CARGO_BIN_EXE_seamline-lab"));
+        lab.args(
+            "season --gigabytes 0.002 --sites 1 --rate 20 --calm-s 0 --only takings --past kept --seed"
+                .split(' '),
+        );
+        let output = lab.arg(seed).current_dir(directory.path()).output().unwrap();
+        (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+    };
+    let [first, second, other] = ["1", "1", "2"].map(run);
+    assert!(first.0 == 0 && first.1.contains("loading"), "{first:?}");
+    assert!(second.0 == 0 && !second.1.contains("loading"), "{second:?}");
+    assert!(other.0 == 2 && other.1.contains("another --past"), "{other:?}");
+}
+
+#[test]
 fn every_operation_is_done_and_timed_while_the_tills_sell() {
     let directory = tempfile::tempdir().unwrap();
     let mut lab = Command::new(env!("CARGO_BIN_EXE_seamline-lab"));

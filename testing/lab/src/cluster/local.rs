@@ -29,7 +29,16 @@ impl LocalCluster {
     /// Makes the cluster's identities.
     pub fn prepare(plan: Plan, directory: &Path, seamline: &Path) -> Result<Self> {
         plan.prepare(directory, seamline)?;
-        Ok(Self { cluster: Plan::cluster(directory, seamline), plan, directory: directory.to_owned() })
+        Self::open(directory, directory, seamline)
+    }
+
+    /// The cluster that was prepared in one directory, with its servers' files in another.
+    pub fn open(prepared: &Path, directory: &Path, seamline: &Path) -> Result<Self> {
+        Ok(Self {
+            cluster: Plan::cluster(prepared, seamline),
+            plan: Plan::read(prepared)?,
+            directory: directory.to_owned(),
+        })
     }
 
     /// Where each server keeps its data.

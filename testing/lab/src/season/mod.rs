@@ -1,18 +1,19 @@
 //! How long the operations that meet all of history take, on three servers that have a season's data and go on selling.
 //!
-//! The servers begin with a [past](crate::past), and [`saturate`](crate::saturate)'s crowd of tills and gates keeps up a
+//! The servers begin with the `original` of a [past](crate::past), and [`saturate`](crate::saturate)'s crowd of tills and gates keeps up a
 //! steady trade. The `operations` are then done one after another, through the `seamline` command and JSON lines, while
 //! `memory` keeps the machine's spare memory from caching the servers' files.
 
 mod memory;
 mod operations;
+mod original;
 mod programs;
 mod report;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
@@ -22,8 +23,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::LocalCluster;
 use crate::machine::{Cores, Nursery, is_in_memory, make_room_for, usage};
-use crate::past::load_on;
-use crate::plan::Plan;
 use crate::saturate::{Crowd, Market, Servers};
 use crate::workload::Workload;
 use crate::world::{Line, Owner, World};
@@ -67,6 +66,9 @@ pub struct Options {
     /// The cores that the servers share. The tills and the operations run on the others [default: half]
     #[arg(long, value_name = "0-3,8")]
     pub cores: Option<Cores>,
+    /// Keep the loaded data here, and begin from what is here if an earlier run has. It should be on the disk of --scratch
+    #[arg(long, value_name = "DIR", requires = "seed")]
+    pub past: Option<PathBuf>,
     /// Decides the catalog, the past and the shelves [default: a new one each run]
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
@@ -90,16 +92,14 @@ impl Options {
                 scratch.display()
             );
         }
-        let local = LocalCluster::prepare(Plan::on_loopback(world.workload.clone()), scratch, seamline)?;
-        let (catalog, data) = (&world.workload.catalog, local.data_directories());
-        eprintln!("loading {} items and {} past sales", catalog.items, catalog.preload_sales);
-        let (began, now_unix_s) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
-        let all_cores = Cores::allowed()?.with(&cores);
-        load_on(all_cores, Arc::clone(&world), &local.cluster, now_unix_s, data.clone(), |_| {}).await?;
-        let (load_s, disk_bytes) =
-            (began.elapsed().as_secs_f64(), usage::disk_bytes(scratch) / SERVERS as u64);
+        let (kept, began) = (self.past.clone().unwrap_or_else(|| scratch.join("past")), Instant::now());
+        let data = original::make(&world, &kept, seamline, Cores::allowed()?.with(&cores)).await?;
+        let (load_s, disk_bytes) = (began.elapsed().as_secs_f64(), usage::disk_bytes(&data));
+        let local = LocalCluster::open(&kept, scratch, seamline)?;
+        let directories = Vec::from_iter(local.data_directories().into_values());
+        directories.iter().try_for_each(|directory| original::share(&data, directory))?;
 
-        let mut limit = MemoryLimit::impose((self.memory * 1e9) as u64, data.into_values().collect());
+        let mut limit = MemoryLimit::impose((self.memory * 1e9) as u64, directories);
         let servers = local.found(&nursery, &cores).await?;
         let mut stage = Stage::new(&world, &local.cluster, &servers, nursery, scratch).await?;
         eprintln!("loaded {:.1} GB in {load_s:.0} s", stage.live_bytes as f64 / 1e9);
@@ -111,7 +111,7 @@ impl Options {
             sleep(calm).await;
             let mut done = Vec::new();
             for &operation in Operation::value_variants() {
-                if operation == Operation::Calm || self.only.is_empty() || self.only.contains(&operation) {
+                if self.includes(operation) {
                     done.push(stage.perform(operation, calm, patience).await);
                 }
             }
@@ -123,6 +123,14 @@ impl Options {
         };
         let set_up = report::SetUp { live_bytes: stage.live_bytes, disk_bytes, load_s };
         Ok(Report::new(self, set_up, limit.peak_resident_bytes, done, &sales))
+    }
+
+    fn includes(&self, operation: Operation) -> bool {
+        match operation {
+            Operation::Calm => true,
+            Operation::Backup if self.includes(Operation::Restore) => true,
+            _ => self.only.is_empty() || self.only.contains(&operation),
+        }
     }
 
     fn workload(&self) -> Result<Workload> {

@@ -213,10 +213,7 @@ impl<'a> Stage<'a> {
     }
 
     async fn restore(&mut self) -> Result<Measured> {
-        if self.backup.is_none() {
-            self.back_up().await?;
-        }
-        let folder = self.backup.take().expect("a backup was made");
+        let folder = self.backup.take().context("there is no backup")?;
         uncache(folder.path());
         let arguments =
             [folder.path().join("file").into(), "--into".into(), folder.path().join("restored").into()];
