@@ -19,6 +19,7 @@ mod delivery;
 mod device_limits;
 mod disks;
 mod early_versions;
+mod erasing;
 mod expiry;
 mod export;
 mod false_alarms;

@@ -91,6 +91,7 @@ pub enum Op {
     Upgrade(Upgrade),
     Transfer(Transfer),
     Void(NamedSale),
+    Erase(Erase),
     FindOrders(FindOrders),
     Scan(Scan),
     Codes {
@@ -399,6 +400,13 @@ pub struct Transfer {
 #[serde(deny_unknown_fields)]
 pub struct NamedSale {
     pub sale: SaleName,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Erase {
+    pub sale: SaleName,
+    pub matching: Option<Customer>,
 }
 
 #[derive(Deserialize)]

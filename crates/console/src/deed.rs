@@ -216,6 +216,7 @@ pub fn describe_edit(Edit { scope, key, op }: &Edit) -> String {
             format!("write \"{}\"", value[..value.len().min(VALUE_BYTES_SHOWN)].escape_ascii())
         }
         Op::Remove { .. } => "remove".to_owned(),
+        Op::Erase(_, bytes) => format!("erase {} bytes", bytes.len()),
         Op::Add(amount) => format!("add {amount}"),
         Op::Spend(units, _) => format!("sell {} units", units.len()),
         Op::HandBack(units) => format!("hand back {} units", units.len()),

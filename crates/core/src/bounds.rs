@@ -49,6 +49,7 @@ impl ToServer {
             Self::Watch(_, shape, _) => check_key(&shape.prefix),
             Self::Read(_, read) | Self::ReadHeld(_, read, _) => read.check(),
             Self::ReadSettlement(_, key) => check_key(key),
+            Self::Scrub(_, scrub) => check_key(&scrub.erasure.key),
             Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),
             Self::TopUps(top_ups) => at_most(CLAIMS_MAX, "top-ups in a message", top_ups.len()),
             Self::AskForSeals(keys) => {

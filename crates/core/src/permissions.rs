@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::erasure::{PUT_AWAY_KEY, RECORD_PREFIX};
 use crate::key::shortened;
 use crate::limits::{CLAIMS_PER_S_DEFAULT, HOLD_MAX_DEFAULT};
 use crate::protocol::Read;
@@ -9,6 +10,7 @@ use crate::rights::{REFUND_PREFIX, Return, Right};
 use crate::{Area, Edit, Identity, Op, Role, Scope, codec, key};
 
 const VOID_PREFIX: &str = "$void/";
+const ERASE_PREFIX: &str = "$erase/";
 
 /// What a role allows. Whatever is not listed is forbidden.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +25,7 @@ pub struct Permissions {
     /// The items that it may claim, by name. It can always sell or hand back a right that it has.
     ///
     /// Ticketing also looks here for `$any-price/ITEM` and `$pay-out/ITEM`, which let a till depart from the catalog.
+    /// `$erase/PREFIX` lets a device [erase](crate::erasure) from keys that it may not write.
     pub sell: Vec<Area>,
     /// Whether it may put sold units back on sale. Without it, `$void/ITEM` under `sell` allows that for the units which
     /// the device has itself sold, from format 34 on.
@@ -62,6 +65,8 @@ pub enum Forbidden {
     Refund(Role),
     #[error("the role {0} may only create {2:?} in {1}, not change it: write to a new key")]
     Change(Role, Scope, String),
+    #[error("the role {0} may not erase from {2:?}: ask an operator to add \"{1}:$erase/\" to its `sell`")]
+    Erase(Role, Scope, String),
 }
 
 impl Permissions {
@@ -91,7 +96,9 @@ impl Permit<'_> {
     pub fn check_watch(&self, scope: Scope, key: &str) -> Result<(), Forbidden> {
         let Identity { device, home, role, .. } = *self.identity;
         let is_allowed = self.is_within(&self.permissions.read, scope, key)
-            || (scope == home && key.starts_with(&Right::prefix_of_device(device)));
+            || (scope == home && key.starts_with(&Right::prefix_of_device(device)))
+            || (scope == self.root
+                && key.strip_prefix(RECORD_PREFIX).is_some_and(|writer| writer.contains('/')));
         if is_allowed { Ok(()) } else { Err(Forbidden::Read(role, scope, shortened(key))) }
     }
 
@@ -110,8 +117,17 @@ impl Permit<'_> {
             if key.starts_with(REFUND_PREFIX) && !self.permissions.refund && !self.may_void(op) {
                 return Err(Forbidden::Refund(role));
             }
+            if key == PUT_AWAY_KEY && role != Role::Operator {
+                return Err(Forbidden::Write(role, *scope, key.clone()));
+            }
             if key::is_system(key) || self.is_within(&self.permissions.write, *scope, key) {
                 continue;
+            }
+            if matches!(op, Op::Erase(..)) {
+                if self.may_sell(*scope, &format!("{ERASE_PREFIX}{key}")) {
+                    continue;
+                }
+                return Err(Forbidden::Erase(role, *scope, key.clone()));
             }
             if !self.is_within(&self.permissions.create, *scope, key) {
                 return Err(Forbidden::Write(role, *scope, key.clone()));

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::erasure::blanked;
 use crate::{Dot, Op, Units, fail_point};
 
 /// The merged value of one key. An absent row and a default one are the same thing.
@@ -162,6 +163,11 @@ impl Row {
                 if !forged.is_empty() {
                     let usage = self.usage.get_or_insert_default();
                     usage.twice = &usage.twice | &forged;
+                }
+            }
+            Op::Erase(version, bytes) => {
+                if let Some(Version { value, .. }) = self.versions.iter().find(|it| it.dot == *version) {
+                    self.write(*version, &[], &blanked(value, bytes));
                 }
             }
             Op::Retire => {

@@ -34,6 +34,12 @@ pub trait Storage {
         Ok(())
     }
 
+    /// Takes a step towards overwriting all that its files have left of deleted and replaced values. It does not wait for
+    /// the disk. Repeat it, and sync in between, until it returns true: all from before the first call is then gone.
+    fn purge(&mut self) -> Result<bool, StorageError> {
+        Ok(true)
+    }
+
     /// How much more its disk can take, if that is known.
     fn room_bytes(&self) -> Option<u64> {
         None

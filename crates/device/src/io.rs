@@ -135,6 +135,15 @@ impl<S: Storage> Io<S> {
         self.storage.end_sync();
     }
 
+    /// Takes a step of [`Storage::purge`].
+    pub fn purge(&mut self) -> Result<bool, Error> {
+        if self.is_read_only {
+            return Err(crate::storage::StorageError::Full.into());
+        }
+        self.is_sync_wanted |= self.storage.has_open_batches();
+        Ok(self.storage.synced.purge()?)
+    }
+
     pub fn want_sync(&mut self) {
         self.is_sync_wanted = true;
     }

@@ -35,6 +35,11 @@ impl<S: Storage> Latest<S> {
         Ok(())
     }
 
+    /// Whether anything has been written since the last sync began.
+    pub fn has_open_batches(&self) -> bool {
+        self.open.batches > 0
+    }
+
     pub fn begin_sync(&mut self) {
         self.syncing.batches += mem::take(&mut self.open.batches);
         self.syncing.changes.append(&mut self.open.changes);

@@ -10,6 +10,8 @@ use serde::de::DeserializeOwned;
 #[derive(Debug, Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
+    /// The tally of erasures that the files are rid of.
+    Erasures = b'E',
     /// The latest format that the cluster has shown.
     Format = b'F',
     /// Present for good once the database has been restored or salvaged, and so may lack groups that the device made.

@@ -21,6 +21,7 @@ mod books;
 mod catalog;
 mod code;
 mod customers;
+mod erase;
 mod error;
 mod gate;
 mod lost;
@@ -48,6 +49,7 @@ pub use books::{
 pub use catalog::{Catalog, Listing, Seat, SeatState, Shelved};
 pub use code::{BadCode, Code, Pass};
 pub use customers::OrdersByCustomer;
+pub use erase::{Erased, may_be_erased, sale_naming};
 pub use error::Error;
 pub use gate::{Direction, Entered, Gate, Scanned};
 pub use lost::lost_sales;

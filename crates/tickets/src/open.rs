@@ -41,6 +41,13 @@ impl OpenOrder {
 
     /// The order as it stands now.
     pub fn read(&self, view: &View<'_>) -> Result<Order, Error> {
+        Ok(Order::read_all(&self.entries(view)?)
+            .next()
+            .ok_or_else(|| Error::NoSuchSale(self.sale.clone()))??)
+    }
+
+    /// The order's rows as they stand now.
+    pub(crate) fn entries(&self, view: &View<'_>) -> Result<Vec<Entry>, Error> {
         let mut entries = match (held_rows(view, &self.sale)?, &self.detached) {
             (Some(entries), _) => entries,
             (None, Some(rows)) => rows.entries_in(view),
@@ -49,7 +56,7 @@ impl OpenOrder {
         };
         let is_its = |owner: SaleName| owner == self.sale || owner == self.sale.unstamped();
         entries.retain(|entry| Books::sale_of(entry).is_some_and(is_its));
-        Ok(Order::read_all(&entries).next().ok_or_else(|| Error::NoSuchSale(self.sale.clone()))??)
+        Ok(entries)
     }
 }
 

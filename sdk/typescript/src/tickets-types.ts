@@ -292,3 +292,11 @@ export interface News {
   notes?: [sale: string, note: string][];
   scans?: [sale: string, scan: string][];
 }
+
+/** What an erasure has taken out of an order. A repeat finds nothing. */
+export interface Erased {
+  sale: string;
+  people: number;
+  notes: number;
+  group: string | null;
+}

@@ -125,6 +125,14 @@ export class Till {
     return this.#native.ask({ op: "void", sale });
   }
 
+  /**
+   * Erases for good an order's notes, and its buyer and holders, or just those who have all the `matching` fields.
+   * The sale stays whole and refundable.
+   */
+  erase(sale: string, options?: { matching?: Record<string, string> }): Promise<tickets.Erased> {
+    return this.#native.ask({ op: "erase", sale, ...options });
+  }
+
   /** Finds orders by parts of a customer's name or address. Those that are not watched are read from a server. */
   findOrders(text: string, options?: tickets.SearchOptions): Promise<{ orders: tickets.Order[]; more: boolean }> {
     return this.#native.ask({ op: "find_orders", text, ...options });

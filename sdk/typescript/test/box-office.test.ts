@@ -38,6 +38,8 @@ test("an order is found, transferred and voided", async (context) => {
   await till.sell(`north/${item}/box/2`, ticket, WAIT);
   assert.equal((await till.void(`north/${item}/box/2`)).total, 900);
   await assert.rejects(till.void(`north/${item}/box/2`), { code: "conflict" });
+  assert.equal((await till.erase(`north/${item}/box/1`, { matching: { name: "Nobody" } })).people, 0);
+  assert.equal((await till.erase(`north/${item}/box/1`)).people, 2);
 });
 
 test("a reservation is confirmed once, or cancelled", async (context) => {

@@ -112,6 +112,21 @@ impl Festival {
 }
 
 #[tokio::test]
+async fn a_customer_of_format_33_is_erased_once_the_cluster_is_finalized() {
+    let festival = Festival::start().await;
+    assert_fails(&mut festival.command("erase", "--matching name=ZOË"), "finalize").await;
+    output_of(&mut festival.command("cluster", "finalize")).await;
+    let mut expected = festival.json("export", "north --orders -").await;
+    assert!(
+        output_of(&mut festival.command("erase", "--matching name=ZOË")).await.contains("erased 1 person")
+    );
+    let hers = expected.iter_mut().find(|order| order["customer"]["name"] == "Zoë").unwrap();
+    (hers["customer"], hers["notes"]) = (json!({}), json!({}));
+    eventually("the erasure", async || festival.json("export", "north --orders -").await == expected).await;
+    festival.trade_on().await;
+}
+
+#[tokio::test]
 async fn servers_open_with_all_their_books_and_take_what_old_tills_have_saved() {
     let festival = Festival::start().await;
     festival.check_books().await;

@@ -1,14 +1,14 @@
-//! What follows a sale: finding its order, transferring its tickets, and voiding it.
+//! What follows a sale: finding its order, transferring its tickets, voiding it, and erasing its people.
 
 use std::time::Duration;
 
 use seamline_device::{Error, Transaction};
-use seamline_tickets::{Answer, Books, Found, Receipt, Search};
+use seamline_tickets::{Answer, Books, Erased, Found, Receipt, Search};
 use serde_json::json;
 
 use super::{Commands, Reply, within};
 use crate::failure::Failure;
-use crate::request::{FindOrders, NamedSale, Transfer};
+use crate::request::{Erase, FindOrders, NamedSale, Transfer};
 use crate::show;
 
 impl Commands {
@@ -32,6 +32,15 @@ impl Commands {
         let order = within(timeout, self.till.open_at_once(&sale)).await?;
         let transfer = seamline_tickets::Transfer { line, places, to, new_line };
         Ok(self.answer(Answer::Confirmed(self.till.transfer_with(&order, &transfer, also).await?), codes))
+    }
+
+    pub async fn erase(&self, Erase { sale, matching }: Erase, timeout: Duration) -> Reply {
+        let order = within(timeout, self.till.open_at_once(&sale)).await?;
+        let Erased { sale, people, notes, group } =
+            self.till.erase(&order, &matching.unwrap_or_default()).await?;
+        Ok(
+            json!({ "sale": sale, "people": people, "notes": notes, "group": group.map(|dot| dot.to_string()) }),
+        )
     }
 
     /// `also` adds edits to the void's group.

@@ -9,22 +9,16 @@ mod sheet;
 mod table;
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::ArgGroup;
-use seamline_device::{Device, Options, Proxy, Role, Scope, Shape, Token};
+use seamline_device::{Device, Proxy, Role, Scope, Shape, Token};
 use seamline_tickets::{Books, Name, Roster};
-use tempfile::TempDir;
-use tokio::time::timeout;
 
 use self::sheet::{Format, Sheet};
 use self::table::Table;
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
-use crate::signals::stop_signal;
-
-const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
-const CONNECT_TIME: Duration = Duration::from_secs(30);
+use crate::errand;
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("files").required(true).multiple(true)))]
@@ -72,29 +66,13 @@ struct Job {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let stop = stop_signal()?;
     let mut jobs = jobs(&arguments)?;
-    let directory = TempDir::with_prefix("seamline-export-")?;
-    let options = Options {
-        proxy: arguments.proxy.clone(),
-        ..Options::new(directory.path()).token(token(&arguments)?)
-    };
-    let exporting = async {
-        let device = Device::open(options).await?;
-        let outcome = export(&device, &mut jobs).await;
-        device.close().await;
-        outcome
-    };
-    tokio::select! {
-        outcome = exporting => outcome?,
-        // Dying of the signal would leave a copy of the scope behind.
-        () = stop => anyhow::bail!("stopped, and no file was written"),
-    }
+    let work = async |device: &Device| export(device, &mut jobs).await;
+    errand::run(token(&arguments)?, arguments.proxy, "stopped, and no file was written", work).await?;
     jobs.into_iter().try_for_each(|job| job.sheet.finish())
 }
 
 async fn export(device: &Device, jobs: &mut [Job]) -> Result<()> {
-    timeout(CONNECT_TIME, device.sync()).await.context("no server answers: is the cluster up?")??;
     for Job { shape, .. } in jobs.iter() {
         device.watch(shape.scope, &shape.prefix)?;
     }
@@ -138,6 +116,5 @@ fn token(Arguments { scope, cluster, token, .. }: &Arguments) -> Result<Token> {
     if let Some(token) = token {
         return Ok(token.clone());
     }
-    let (directory, expires) = (ClusterDirectory(cluster), SystemTime::now() + TOKEN_LIFETIME);
-    directory.token("exporter", *scope, Role::Member, expires)
+    errand::token(&ClusterDirectory(cluster), "exporter", *scope, Role::Member)
 }

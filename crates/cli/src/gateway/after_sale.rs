@@ -1,4 +1,4 @@
-//! The routes for what follows a sale: searches, transfers and voids.
+//! The routes for what follows a sale: searches, transfers, voids and erasures.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Request, State};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use seamline_api::request::Transfer;
 use seamline_api::show;
+use seamline_device::Error;
 use seamline_tickets::Books;
 use tokio::time::sleep;
 
 use super::Gateway;
+use super::once::status_once_saved;
 use super::problem::Problem;
 use super::routes::{Answer, check_no_codes, keyed, unkeyed};
 
@@ -41,6 +43,17 @@ pub(super) async fn void(State(gateway): State<Arc<Gateway>>, request: Request) 
         .commands
         .void(sale, |transaction, receipt| attempt.record(transaction, show::refunded(receipt)));
     gateway.once.answer(&attempt, voiding).await
+}
+
+/// It takes no idempotency key. A repeat is harmless, and a key's row would keep a digest of the person's details.
+pub(super) async fn erase(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let answer = gateway.commands.erase(unkeyed(request).await?, Duration::MAX).await?;
+    // With no edits, this stands for every group so far.
+    let commit = gateway.commands.device.commit(|_| Ok::<_, Error>(()))?;
+    Ok((status_once_saved(&commit).await?, Json(answer)).into_response())
 }
 
 /// Keeps the orders that the gateway follows ready for a search.

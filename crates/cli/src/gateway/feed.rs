@@ -22,11 +22,12 @@ use anyhow::Result;
 use rusqlite::{Connection, OptionalExtension, Params, params};
 use seamline_core::codec;
 use seamline_device::{Changes, Entry, Row, Scope};
-use seamline_tickets::{Books, Roster};
+use seamline_tickets::{Books, Roster, may_be_erased};
 
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
+    PRAGMA secure_delete = ON;
     CREATE TABLE IF NOT EXISTS rows (key TEXT PRIMARY KEY, row BLOB NOT NULL, number INTEGER NOT NULL);
     CREATE INDEX IF NOT EXISTS rows_by_number ON rows (number);
     CREATE TABLE IF NOT EXISTS tills (tag TEXT NOT NULL, name TEXT NOT NULL);
@@ -56,6 +57,10 @@ impl Feed {
         make_private(path);
         let database = Connection::open(std::path::absolute(path)?)?;
         database.execute_batch(SCHEMA)?;
+        if database.pragma_query_value(None, "user_version", |row| row.get::<_, i64>(0))? == 0 {
+            // Release 0.1.0 left old rows in the file's free room. A full disk puts this off until the next start.
+            database.execute_batch("VACUUM; PRAGMA user_version = 1;").ok();
+        }
         let number =
             database.query_row("SELECT coalesce(max(last_number), 0) FROM runs", [], |row| row.get(0))?;
         let mut roster = Roster::default();
@@ -132,6 +137,9 @@ impl Feed {
         self.position = next;
         if let Some(grown) = grown {
             self.roster = grown;
+        }
+        if *reset || entries.iter().any(may_be_erased) {
+            self.database.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use seamline_core::erasure::{PUT_AWAY_KEY, TALLY_KEY};
 use seamline_core::protocol::{Bar, Hold, Read, ReadError, RequestId, ToServer};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::{
@@ -340,6 +341,11 @@ impl<S: Storage> Replica<S> {
         // A server of format 33 would refuse the group, and the outbox would be stuck behind it.
         let is_refund = |edit: &Edit| edit.key.starts_with(seamline_core::rights::REFUND_PREFIX);
         if self.format < Format::V34 && self.permit().permissions.only_voids() && edits.iter().any(is_refund)
+        {
+            return Err(Error::NotFinalized);
+        }
+        if self.format < Format::V34
+            && edits.iter().any(|edit| [TALLY_KEY, PUT_AWAY_KEY].contains(&&*edit.key))
         {
             return Err(Error::NotFinalized);
         }

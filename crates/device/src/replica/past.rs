@@ -52,6 +52,9 @@ impl<S: Storage> Replica<S> {
         let is_from_before = |requeued: &Requeued| requeued.from < self.topology.incarnation;
         let requeued = self.requeued()?.filter(|it| is_from_before(it) && !self.uplink.is_welcome());
         let Some(Requeued { last, .. }) = requeued else { return Ok(()) };
+        if let Err(error) = self.repeat_erasures(now, last) {
+            self.io.note_error(error);
+        }
         let mut batch = WriteBatch::default();
         let rest = self.outbox.give_up_through(self.io.storage(), GroupNumber(last), &mut batch)?;
         self.io.hold_writes(true);

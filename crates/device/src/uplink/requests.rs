@@ -23,6 +23,8 @@ pub enum Reply {
     Page(Page),
     /// To a stock request.
     Done,
+    /// To the library's own request to blank a group.
+    Voucher(Option<seamline_core::erasure::Voucher>),
 }
 
 #[derive(Debug, Default)]

@@ -4,7 +4,7 @@
 //! with each sale made offline. So edits are folded in as they are committed, and folded out again, oldest
 //! first, as cuts cover them. Both take constant time, and so does a read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use seamline_core::{Dot, Edit, Op, Row, Scope, Units, WriterId};
@@ -22,6 +22,8 @@ struct Delta {
     edits: usize,
     /// Each run's last write or removal, oldest first. It also names all that the run's earlier ones replaced.
     writes: Vec<(Dot, Op)>,
+    /// Oldest first.
+    erasures: VecDeque<Op>,
     count: i64,
     spent: Units,
     handed_back: Units,
@@ -40,6 +42,7 @@ impl Overlay {
                 }
                 delta.writes.push((dot, op));
             }
+            Op::Erase(..) => delta.erasures.push_back(edit.op.clone()),
             Op::Add(amount) => delta.count = delta.count.wrapping_add(*amount),
             Op::Spend(units, _) => delta.spent = &delta.spent | units,
             Op::HandBack(units) => delta.handed_back = &delta.handed_back | units,
@@ -59,6 +62,7 @@ impl Overlay {
                     replaced(later).retain(|named| !replaces.contains(named));
                 }
             }
+            Op::Erase(..) => drop(delta.erasures.pop_front()),
             Op::Add(amount) => delta.count = delta.count.wrapping_sub(*amount),
             Op::Spend(units, _) => delta.spent = &delta.spent - units,
             Op::HandBack(units) => delta.handed_back = &delta.handed_back - units,
@@ -79,6 +83,7 @@ impl Overlay {
         for (dot, op) in &delta.writes {
             row.merge(*dot, op);
         }
+        delta.erasures.iter().for_each(|erasure| row.merge(ANY, erasure));
         row.merge(ANY, &Op::Add(delta.count));
         if !delta.spent.is_empty() {
             row.merge(ANY, &Op::Spend(delta.spent.clone(), Vec::new()));

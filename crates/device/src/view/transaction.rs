@@ -2,10 +2,11 @@
 
 use std::ops::Deref;
 
+use seamline_core::erasure::{Erasure, PUT_AWAY_KEY};
 use seamline_core::protocol::Read;
 use seamline_core::rights::{Return, Spend};
 use seamline_core::{
-    Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, Topology, check_edits, fail_point, key, register,
+    Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, Topology, Units, check_edits, fail_point, key, register,
 };
 use serde::Serialize;
 
@@ -136,6 +137,30 @@ impl<'a> Transaction<'a> {
         check_kind(&seen.key, &seen.row, Kind::Register)
             .map_err(|_| Error::CounterRemoved(seen.key.clone()))?;
         self.write_over_own(seen.scope, &seen.key, seen.row.dots(), None)
+    }
+
+    /// Blanks the bytes at some offsets in one version of a row that has been read, as that version is stored. They leave the
+    /// files of servers and of devices as those sync, and no restore brings them back. See [`seamline_core::erasure`].
+    pub fn erase(&mut self, seen: &Entry, version: Dot, bytes: Units) -> Result<(), Error> {
+        check_not_system(&seen.key)?;
+        let erasure = Erasure { scope: seen.scope, key: seen.key.clone(), version, bytes };
+        erasure.edits(self.topology.root).into_iter().for_each(|edit| self.push(edit));
+        Ok(())
+    }
+
+    /// Removes just the versions that some rows had when they were copied to an archive, and has servers free their room.
+    /// Only an operator may. It raises no alarm, even for rows that are written once.
+    pub fn put_away(&mut self, archived: &[Entry]) -> Result<(), Error> {
+        let mut counts = std::collections::BTreeMap::<Scope, i64>::new();
+        for Entry { scope, key, row } in archived {
+            check_not_system(key)?;
+            self.write(*scope, key, row.dots(), None);
+            *counts.entry(*scope).or_default() += 1;
+        }
+        for (scope, count) in counts {
+            self.push(Edit { scope, key: PUT_AWAY_KEY.into(), op: Op::Add(count) });
+        }
+        Ok(())
     }
 
     /// Puts sold units back on sale, whichever device sold them. However often a spend is refunded, and by

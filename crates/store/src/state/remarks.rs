@@ -3,6 +3,7 @@
 //! Only that server knows whose the group is, what its role allows, and its salt. It says so in one more edit, after the
 //! device's own and before any [late marker](super::late). That edit is never merged. A group with no write and no creation needs none.
 
+use seamline_core::erasure::VOUCHER_KEY;
 use seamline_core::{DeviceId, Edit, Group, Op, Salt, Scope, codec};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,7 @@ impl Remarks {
 
 /// A group's edits, less those that a server has added.
 pub(super) fn own_edits(edits: &[Edit]) -> &[Edit] {
-    let added = edits.iter().rev().take_while(|edit| edit.key == LATE_KEY || edit.key == REMARKS_KEY);
+    let added =
+        edits.iter().rev().take_while(|edit| [LATE_KEY, REMARKS_KEY, VOUCHER_KEY].contains(&&*edit.key));
     &edits[..edits.len() - added.count()]
 }

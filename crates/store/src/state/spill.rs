@@ -22,6 +22,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
+use seamline_core::erasure::RECORD_PREFIX;
 use seamline_core::limits::{GROUP_EDITS_MAX, ROW_BYTES_SHOWN_MAX, ROW_VERSIONS_SHOWN_MAX};
 use seamline_core::rights::RETURN_PREFIX;
 use seamline_core::{Bytes, Dot, Hidden, Op, Rank, Row, Scope, Version, WriterId, codec, key, rank_of};
@@ -95,7 +96,7 @@ pub(super) struct Spill {
 
 /// Whether devices write a key's versions. The rest are written by servers, which bound them and read them whole.
 pub(super) fn may_spill(key: &str) -> bool {
-    !key::is_system(key) || key.starts_with(RETURN_PREFIX)
+    !key::is_system(key) || key.starts_with(RETURN_PREFIX) || key.starts_with(RECORD_PREFIX)
 }
 
 /// Whether a row with just this value would stay as it is.
@@ -290,6 +291,23 @@ impl Spill {
     pub fn delete_doomed(&mut self, list: Vec<u8>, shelf: Shelf) -> Result<()> {
         let dots = self.dooms.take(&mut self.tally.doomed, list, shelf.scope)?;
         self.forget_all(&dots, shelf)
+    }
+
+    /// The value of one of the versions that are left.
+    pub fn value_of(&self, dot: Dot, shelf: Shelf) -> Result<Option<Bytes>> {
+        if let Some(added) = self.added.get(&dot.writer) {
+            return Ok((added.dot == dot).then(|| added.value.clone()));
+        }
+        let is_left = |stub: &Stub| stub.sequence == dot.sequence && !self.dropped.contains_key(&dot.writer);
+        let Some(stub) = shelf.stub(dot.writer)?.filter(is_left) else { return Ok(None) };
+        let mut short = None;
+        if is_short(stub.value_bytes as usize) {
+            let place =
+                shelf.store.get(&shelf.place(dot.writer, &stub.rank))?.ok_or_else(|| shelf.lacks(dot))?;
+            let (_, value) = codec::decode_front::<(Dot, usize)>(&place).map_err(Volume::State.damaged())?;
+            short = Some(Bytes::copy_from_slice(value));
+        }
+        shelf.version(dot, short).map(|version| Some(version.value))
     }
 
     /// Whether the row has any versions, taking each doomed dot for one that it had.

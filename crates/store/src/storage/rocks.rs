@@ -22,6 +22,7 @@ use seamline_core::Format;
 use super::filter::Filters;
 use super::hash::KeyHash;
 use super::layer::Layer;
+use super::reclaim::Reclaimer;
 use crate::disk::{DiskError, Result, Snapshot, Visit, Volume};
 use crate::state::layout::{COPIES, copies_end};
 
@@ -47,6 +48,7 @@ const RECLAIMED_DIVISOR: u64 = 16;
 const COPIES_FAMILY: &str = "copies";
 
 pub(super) struct Rocks {
+    _rewriter: Reclaimer,
     database: Arc<DB>,
     /// For a read of one key. They cost more to make than a filter does to ask.
     read_options: ReadOptions,
@@ -87,6 +89,8 @@ impl Rocks {
             ControlFlow::Break(())
         })?;
         Ok(Self {
+            _rewriter: Reclaimer::start(database.clone())
+                .map_err(|error| DiskError::Io(error.to_string()))?,
             database,
             read_options: ReadOptions::default(),
             cache,

@@ -6,6 +6,7 @@
 use std::ops::Add;
 use std::time::Duration;
 
+use seamline_core::limits::VALUE_BYTES_MAX;
 use seamline_core::protocol::ToServer;
 use seamline_core::rights::{Claim, TopUp, Want};
 use seamline_core::{Edit, Op, codec};
@@ -87,6 +88,9 @@ impl Cost {
             }
             ToServer::ReadSettlement(_, key) => Self::of_time(LOOKUP_NS) + Self::of_bytes(key.len()),
             ToServer::AskForSeals(keys) => Self::of_time(keys.len() * LOOKUP_NS),
+            ToServer::Scrub(_, scrub) => {
+                Self::of_group(&scrub.edits) + Self::of_bytes(codec::encoded_len(scrub))
+            }
             ToServer::Lost(lost) => Self::of_bytes(codec::encoded_len(lost)),
             ToServer::Past(_) | ToServer::IsBackedUp(_) => Self::of_time(LOOKUP_NS),
             ToServer::CheckIn(check_in) => Self::of_time((1 + check_in.revocations.len()) * CHECK_IN_NS),
@@ -108,6 +112,7 @@ impl Cost {
         let (mut lookups, mut bytes) = (1, 0);
         for edit in edits {
             lookups += 1 + edit.replaces().len();
+            lookups += usize::from(matches!(edit.op, Op::Erase(..))) * VALUE_BYTES_MAX * BYTE_NS / LOOKUP_NS;
             bytes += edit.key.len() + size_of_val(edit.replaces());
             bytes += match &edit.op {
                 Op::Write { value, .. } => value.len(),

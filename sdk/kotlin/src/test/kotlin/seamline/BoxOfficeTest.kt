@@ -35,6 +35,8 @@ class BoxOfficeTest : ClusterTest() {
         till.sell("north/$name/box/2", ticket, wait = DEADLINE)
         assertEquals(-900, till.void("north/$name/box/2").total)
         assertFailsWith<SeamlineException.OrderState> { till.void("north/$name/box/2") }
+        assertEquals(0, till.erase("north/$name/box/1", mapOf("name" to "Nobody")))
+        assertEquals(2, till.erase("north/$name/box/1"))
     }
 
     @Test

@@ -1,0 +1,79 @@
+//! A server's part in [erasing](seamline_core::erasure) the groups that devices keep.
+
+use seamline_cluster::{Current, SessionId};
+use seamline_core::erasure::{Erasure, TALLY_KEY, Voucher};
+use seamline_core::protocol::{OwnGroup, RequestId, Scrub, ToDevice};
+use seamline_core::{Dot, Edit, Format, Group, Identity, Salt, Scope, WriterId, check_edits, key};
+use seamline_store::disk::Result;
+
+use super::{Phase, Sessions};
+
+impl Sessions {
+    /// Tells each open session the tally of erasures, once, and again whenever it changes.
+    pub(super) fn announce_erasures(&mut self, current: &Current) -> Result<()> {
+        let tally = current.state.row(current.topology.root, TALLY_KEY)?.count;
+        for (&id, session) in self.sessions.iter_mut().filter(|(_, session)| session.erasures != tally) {
+            if matches!(session.phase, Phase::Open(_)) && session.link.agreed >= Format::V34 {
+                session.erasures = tally;
+                self.outbox.tell_device(id, ToDevice::Erasures(tally));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn vouch(
+        &mut self,
+        id: SessionId,
+        request: RequestId,
+        scrub: Scrub,
+        current: &Current,
+    ) -> Result<()> {
+        let voucher = voucher_for(scrub, &self.sessions[&id].identity, current)?;
+        self.outbox.tell_device(id, ToDevice::Voucher(request, voucher));
+        Ok(())
+    }
+}
+
+/// A voucher repeats its erasures. So it is only for one that somebody has ordered, or that changes no row any more.
+fn voucher_for(scrub: Scrub, identity: &Identity, current: &Current) -> Result<Option<Voucher>> {
+    let Scrub { group: OwnGroup { run, sequence }, mut edits, erasure } = scrub;
+    let (state, earlier) = (current.state, Voucher::take(&mut edits));
+    let dot = Dot { writer: WriterId::of_run(identity.device, run), sequence };
+    let Erasure { scope, key, version, .. } = &erasure;
+    if *version != dot.salted(Salt::of(run, sequence))
+        || key::is_system(key)
+        || check_edits(&edits, identity.home, current.topology).is_err()
+    {
+        return Ok(None);
+    }
+    let is_allowed = is_recorded(&erasure, current)?
+        || (state.hosts(*scope)
+            && state.is_merged(*scope, dot)?
+            && state.dot_of(*scope, key, dot.writer)? != Some(*version));
+    Ok(is_allowed.then(|| state.vouch((dot, edits), earlier, erasure)).flatten())
+}
+
+/// Gives an uploaded group its voucher back. Returns what must enter the lane first: the erasures that a restore has lost.
+pub(super) fn lost_erasures(
+    voucher: Option<Voucher>,
+    (dot, home): (Dot, Scope),
+    edits: &mut Vec<Edit>,
+    current: &Current,
+) -> Result<Vec<Group>> {
+    let Some(voucher) = voucher else { return Ok(Vec::new()) };
+    if !current.state.believes(&voucher, (dot, edits)) {
+        // A false server may have made it up. The sale must still be taken, and only counts as another group.
+        tracing::warn!(%dot, "a group has come with a false voucher");
+        return Ok(Vec::new());
+    }
+    edits.push(voucher.edit(home));
+    let mut groups = Vec::new();
+    for erasure in &voucher.erasures {
+        groups.extend((!is_recorded(erasure, current)?).then(|| erasure.group(current.topology.root)));
+    }
+    Ok(groups)
+}
+
+fn is_recorded(erasure: &Erasure, current: &Current) -> Result<bool> {
+    Ok(!current.state.dots(current.topology.root, &erasure.record_key(), 1)?.is_empty())
+}

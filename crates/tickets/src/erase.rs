@@ -1,0 +1,111 @@
+//! Erasing a person from an order. The sale stays whole: its lines, payments, stock and codes do not change.
+
+use seamline_core::erasure::{BLANK, GROUP_ERASURES_MAX};
+use seamline_core::{Dot, spelling};
+use seamline_device::{Entry, Transaction};
+
+use crate::books::{Details, Landmark, Slot, parse};
+use crate::till::check_customer;
+use crate::{Customer, Error, OpenOrder, Order, SaleName, State, Till};
+
+/// What an erasure has taken out of an order.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Erased {
+    /// The sale's whole name.
+    pub sale: SaleName,
+    /// How many buyers and holders. A repeat finds none.
+    pub people: u64,
+    /// How many notes.
+    pub notes: u64,
+    /// The last group that it wrote, if it wrote any.
+    pub group: Option<Dot>,
+}
+
+/// One version that is to be blanked.
+struct Target {
+    entry: Entry,
+    slot: Slot,
+    version: Dot,
+    details: Details,
+}
+
+impl Till {
+    /// Erases those of an order's buyer and holders who have all the fields in `matching`, whatever their case. With no
+    /// fields, that is everybody. The order's notes go too, since any may name them.
+    ///
+    /// It needs no network, and a role with `"SCOPE:$erase/order/"` under `sell`. It cannot be undone. A pending sale must
+    /// first settle or be abandoned, since its till would write the buyer again.
+    pub async fn erase(&self, order: &OpenOrder, matching: &Customer) -> Result<Erased, Error> {
+        check_customer(matching)?;
+        let entries = self.device.read_latest(|view| order.entries(view)).await?;
+        let is_pending = Order::read_all(&entries).flatten().any(|order| order.state == State::Pending);
+        let targets = targets(entries, matching);
+        if is_pending && !targets.is_empty() {
+            return Err(Error::NamePending(order.sale().clone()));
+        }
+        let mut group = None;
+        for part in targets.chunks(GROUP_ERASURES_MAX) {
+            let erase = |transaction: &mut Transaction<'_>| {
+                part.iter()
+                    .try_for_each(|it| transaction.erase(&it.entry, it.version, it.details.bytes.clone()))
+            };
+            group = self.device.transact(erase).await?.dot();
+        }
+        Ok(Erased {
+            sale: order.sale().clone(),
+            people: targets.iter().filter(|it| !it.details.person.is_empty()).count() as u64,
+            notes: targets.iter().filter(|it| matches!(it.slot, Slot::Note(_))).count() as u64,
+            group,
+        })
+    }
+}
+
+/// The sale that a row of the order book is of, if the row names somebody who has all the fields in `matching`.
+pub fn sale_naming(entry: &Entry, matching: &Customer) -> Option<SaleName> {
+    let (sale, slot) = parse(entry.scope, &entry.key)?;
+    let mut details =
+        entry.row.versions.iter().filter_map(|version| Details::of((&entry.key, &slot), &version.value));
+    details.any(|details| matches(&details.person, matching)).then_some(sale)
+}
+
+/// Whether an earlier value of a row may have had details that are gone now. Whoever copies rows should then purge its files.
+pub fn may_be_erased(entry: &Entry) -> bool {
+    entry.key.starts_with(Landmark::Pending.book_prefix())
+        && (entry.key.ends_with(Landmark::Pending.key_part())
+            || entry.values().any(|value| memchr::memmem::find(value, &[BLANK; 2]).is_some()))
+}
+
+/// Those that name a person come last, so that a repeat still finds the person if only some of the groups were saved.
+fn targets(entries: Vec<Entry>, matching: &Customer) -> Vec<Target> {
+    let mut targets = Vec::new();
+    for entry in entries {
+        let Some((_, slot)) = parse(entry.scope, &entry.key) else { continue };
+        for version in &entry.row.versions {
+            let Some(details) = Details::of((&entry.key, &slot), &version.value) else { continue };
+            let is_meant = match slot {
+                // The row has been replaced, but its till keeps the group that made the sale pending.
+                Slot::Pending => true,
+                Slot::Note(_) => !details.bytes.is_empty(),
+                _ => matches(&details.person, matching),
+            };
+            if is_meant {
+                targets.push(Target {
+                    entry: entry.clone(),
+                    slot: slot.clone(),
+                    version: version.dot,
+                    details,
+                });
+            }
+        }
+    }
+    targets.sort_by_key(|target| !target.details.person.is_empty());
+    let has_found = matching.is_empty() || targets.iter().any(|it| matches(&it.details.person, matching));
+    if has_found { targets } else { Vec::new() }
+}
+
+fn matches(person: &Customer, matching: &Customer) -> bool {
+    let plain = |text: &str| spelling::composed(text.trim()).to_lowercase();
+    let has =
+        |(name, text): (&String, &String)| person.get(name).is_some_and(|own| plain(own) == plain(text));
+    !person.is_empty() && matching.iter().all(has)
+}

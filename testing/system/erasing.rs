@@ -1,0 +1,246 @@
+//! Erasing a customer, judged by searching the bytes of every process's files.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::restoring::{back_up, found, restore_with};
+
+/// Neither has four bytes twice, so LZ4 stores them as they are.
+const ADA: &str = "Qzwxvjk-Lovelace.Hgfdypm";
+const BOB: &str = "Wbnmcrt_Babbage+Ykqjzxvu";
+/// The logs keep nothing that is below the floor.
+const SHORT_LOGS: &str = "checkpoint_interval_ms = 200\nlog_bytes_min = 1\nsegment_bytes = 4096";
+
+fn pass() -> Value {
+    json!({ "item": "pass", "count": 2, "price": 100, "admits": true, "unlimited": true })
+}
+
+fn sell_to(id: &str, name: &str) -> Value {
+    json!({ "op": "sell", "sale": sale(id), "lines": [pass()], "customer": { "name": name }, "gate_day": "sat" })
+}
+
+fn order(id: &str) -> Value {
+    json!({ "op": "order", "sale": sale(id) })
+}
+
+/// The files that have either half of a name, since the end of a sector or a page may split it.
+fn files_with(path: &Path, name: &str) -> Vec<PathBuf> {
+    if let Ok(children) = fs::read_dir(path) {
+        return children.flatten().flat_map(|child| files_with(&child.path(), name)).collect();
+    }
+    let bytes = fs::read(path).unwrap_or_default();
+    let has_it =
+        name.as_bytes().chunks(name.len() / 2).any(|half| memchr::memmem::find(&bytes, half).is_some());
+    Vec::from_iter(has_it.then(|| path.to_owned()))
+}
+
+async fn until_in_files(cluster: &Cluster, name: &str, places: &[&str]) {
+    for place in places {
+        eventually(&format!("{name} in {place}"), async || {
+            !files_with(&cluster.path(place), name).is_empty()
+        })
+        .await;
+    }
+}
+
+/// Waits until no file of any process has a name. Somebody goes on writing meanwhile, so that the logs are pruned.
+async fn until_in_no_file(cluster: &Cluster, name: &str) {
+    let (writer, began_at) =
+        (cluster.device(&format!("writer-{}", rand::random::<u32>()), south()).await, Instant::now());
+    while let files @ [_, ..] = &files_with(&cluster.path(""), name)[..] {
+        assert!(began_at.elapsed() < PATIENCE, "{name} is still in {files:?}");
+        let noise = Vec::from_iter((0..1024).map(|_| rand::random::<u8>()));
+        receipt(&writer.transact(|it| it.put(south(), "noise", noise)).await.unwrap()).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+pub async fn assert_no_alarm(cluster: &Cluster) {
+    let alarms = output_of(&mut cluster.command("status", "alarms --json --cluster .")).await;
+    assert_has(&serde_json::from_str(&alarms).unwrap(), json!({ "alarms": [] }));
+    (1..=3).for_each(|server| assert!(!cluster.log(server).contains("alarm"), "{}", cluster.log(server)));
+}
+
+/// Restores the cluster, and destroys the old disks and the backup.
+async fn restore_and_clear_up(cluster: &mut Cluster, flags: &str) {
+    restore_with(cluster, 3, "old", flags).await;
+    fs::remove_dir_all(cluster.path("old")).unwrap();
+    fs::remove_file(cluster.path("backup.bin")).unwrap();
+    found(cluster, &[1, 2, 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_name_leaves_every_file_and_the_sale_stays_whole() {
+    let cluster = Cluster::start_tuned(3, SHORT_LOGS).await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    let mut desk = Staff::open_shop(&cluster, "desk", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    let mut away = Staff::join_as(&cluster, "away", south(), "supervisor").await;
+    till.ask(sell_to("bob", BOB)).await;
+    till.go_offline(&cluster).await;
+    let mut pending = sell_to("waited", ADA);
+    (pending["lines"], pending["pending"]) = (json!([line("1A", 50)]), json!(true));
+    assert_eq!(till.ask(pending).await["outcome"], "pending");
+    till.go_online(&cluster, &[1, 2, 3]).await;
+    desk.until(order("waited"), json!({ "order": { "state": "confirmed" } })).await;
+    let mut large = sell_to("ada", ADA);
+    large["customer"]["address"] = "x".repeat(4000).into();
+    till.ask(large).await;
+    till.ask(json!({ "op": "note", "sale": sale("ada"), "note": "n", "text": format!("ring {ADA}") })).await;
+    till.sync().await;
+    away.until(
+        json!({ "op": "transfer", "sale": sale("bob"), "places": [2], "to": { "name": ADA } }),
+        json!({}),
+    )
+    .await;
+    away.sync().await;
+    desk.ask(json!({ "op": "sync", "every_host": true })).await;
+    let before = desk.ask(order("ada")).await["order"].take();
+    until_in_files(&cluster, ADA, &["till", "desk", "away", "web", "data-1/state", "data-3/state"]).await;
+    // The till hears of the erasure only in its next run.
+    till.stop().await;
+
+    let arguments = format!("--cluster . --matching name={}", ADA.to_lowercase());
+    assert_eq!(
+        output_of(&mut cluster.command("erase", &arguments)).await.matches("erased 1 person").count(),
+        3
+    );
+    let _till = Staff::reopen(&cluster, "till").await;
+    until_in_no_file(&cluster, ADA).await;
+
+    let mut expected = before;
+    (expected["customer"], expected["notes"]) = (json!({}), json!({}));
+    assert_eq!(desk.ask(order("ada")).await["order"], expected);
+    assert_eq!(desk.ask(order("bob")).await["order"]["customer"]["name"], BOB);
+    assert_eq!(away.ask(json!({ "op": "refund", "sale": sale("ada") })).await["total"], 200);
+    desk.ask(json!({ "op": "refund", "sale": sale("waited") })).await;
+    desk.until_stock("north", "arena", json!({ "sold": 0 })).await;
+
+    let erased = shop.post_once("/v1/erasures", "unused", &json!({ "sale": sale("bob") })).await;
+    assert_has(&erased.body, json!({ "people": 1, "notes": 0 }));
+    until_in_no_file(&cluster, BOB).await;
+    assert_no_alarm(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_till_that_offers_blanked_groups_again_is_no_forger_and_brings_their_erasures_back() {
+    let mut cluster = Cluster::start_tuned(3, SHORT_LOGS).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    till.ask(sell_to("backed-up", ADA)).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    till.ask(sell_to("later", ADA)).await;
+    for id in ["backed-up", "later"] {
+        desk.until(json!({ "op": "erase", "sale": sale(id) }), json!({ "people": 1 })).await;
+    }
+    eventually("the till to blank its groups", async || files_with(&cluster.path("till"), ADA).is_empty())
+        .await;
+    eventually("the desk to purge", async || files_with(&cluster.path("desk"), ADA).is_empty()).await;
+    desk.stop().await;
+
+    restore_and_clear_up(&mut cluster, "").await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    for id in ["later", "backed-up"] {
+        assert_eq!(office.until(order(id), json!({})).await["order"]["customer"], json!({}));
+    }
+    until_in_no_file(&cluster, ADA).await;
+    assert_no_alarm(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_repeats_the_operators_erasures_also_for_a_sale_that_a_till_brings_back() {
+    let mut cluster = Cluster::start_tuned(3, SHORT_LOGS).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    till.ask(sell_to("backed-up", ADA)).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    till.ask(sell_to("later", ADA)).await;
+    till.ask(json!({ "op": "sync", "every_host": true })).await;
+    till.stop().await;
+    until_in_files(&cluster, ADA, &["data-1/state"]).await;
+    let arguments = format!("--cluster . {} {}", sale("backed-up"), sale("later"));
+    eventually("both sales to be found", async || {
+        cluster.command("erase", &arguments).status().await.unwrap().success()
+    })
+    .await;
+
+    restore_and_clear_up(&mut cluster, "").await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    assert_eq!(office.ask(order("backed-up")).await["order"]["customer"], json!({}));
+    assert_eq!(office.error(order("later")).await, "not_found");
+    let _till = Staff::reopen(&cluster, "till").await;
+    assert_eq!(office.until(order("later"), json!({})).await["order"]["customer"], json!({}));
+    assert_eq!(files_with(&cluster.path("office"), ADA), [""; 0].map(PathBuf::from));
+    until_in_no_file(&cluster, ADA).await;
+    assert_no_alarm(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn going_back_in_time_gives_up_no_erasure() {
+    let mut cluster = Cluster::start(3).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    till.ask(sell_to("ada", ADA)).await;
+    till.sync().await;
+    till.stop().await;
+    back_up(&cluster).await;
+    desk.until(json!({ "op": "erase", "sale": sale("ada") }), json!({ "people": 1 })).await;
+    desk.sync().await;
+
+    restore_and_clear_up(&mut cluster, "--go-back").await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    eventually("the erasure", async || office.ask(order("ada")).await["order"]["customer"] == json!({}))
+        .await;
+}
+
+#[tokio::test]
+async fn erasing_needs_a_role_and_a_settled_sale_and_no_network() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut desk = Staff::open_shop(&cluster, "desk", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    let erase =
+        |id: &str, name: &str| json!({ "op": "erase", "sale": sale(id), "matching": { "name": name } });
+    till.ask(sell_to("ada", ADA)).await;
+    till.sync().await;
+    assert_eq!(till.error(erase("ada", ADA)).await, "rejected");
+    desk.until(order("ada"), json!({})).await;
+
+    desk.go_offline(&cluster).await;
+    let pending = json!({ "op": "sell", "sale": sale("p"), "lines": [line("1A", 5)], "pending": true, "customer": { "name": ADA } });
+    assert_eq!(desk.ask(pending).await["outcome"], "pending");
+    assert_has(&desk.whole_error(erase("p", ADA)).await, json!({ "code": "conflict", "state": "pending" }));
+    for (name, people) in [(BOB, 0), (ADA, 1), (ADA, 0)] {
+        assert_eq!(desk.ask(erase("ada", name)).await["people"], people);
+    }
+    assert_eq!(desk.ask(order("ada")).await["order"]["customer"], json!({}));
+}
+
+#[tokio::test]
+async fn an_erasure_of_every_byte_takes_only_the_customer() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut desk = Staff::open_shop(&cluster, "desk", north()).await;
+    let mut request = sell_to("ada", ADA);
+    request["lines"] = json!([line("1A", 50)]);
+    desk.until(request, json!({ "outcome": "confirmed" })).await;
+    desk.sync().await;
+    let mut expected = desk.ask(order("ada")).await["order"].take();
+
+    let vandal = cluster.device("vandal", north()).await;
+    vandal.sync_with_every_host().await.unwrap();
+    let rows =
+        async || vandal.fetch(north(), &[], &["gate/", "ledger/", "order/", "stock/"]).await.unwrap().entries;
+    let before = rows().await;
+    for entry in &before {
+        vandal.transact(|it| it.erase(entry, entry.row.versions[0].dot, (0..u64::MAX).into())).await.unwrap();
+    }
+    vandal.sync().await.unwrap();
+    let changed = Vec::from_iter(rows().await.into_iter().filter(|entry| !before.contains(entry)));
+    assert!(before.len() == 4 && changed.len() == 1, "{changed:?}");
+    expected["customer"] = json!({});
+    eventually("the erasure", async || desk.ask(order("ada")).await["order"] == expected).await;
+}
