@@ -234,6 +234,7 @@
 - [room-1: a late sale that came just after its item was created again never reached a stock scope](room-1-sale-just-after-a-creation.md)
 - [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
 - [screens-2: a hung console looked healthy](screens-2-a-hung-console-looked-healthy.md)
+- [screens-3: the console's search box lost keystrokes](screens-3-a-search-box-lost-keystrokes.md)
 - [seals-1: a claim that had just been granted was refused when its till sent it again](seals-1-granted-claim-is-refused.md)
 - [seals-2: after a restore, a true right could be spent on any seat](seals-2-late-sale-names-any-seat.md)
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)

@@ -66,6 +66,7 @@
 - [Levels: one rule shares stock among tills and sites](levels.md)
 - [Secondary indexes](local-indexes.md)
 - [What a `member` may do to the books](members-and-the-books.md)
+- [New keys for servers, devices and the root](new-keys.md)
 - [A crowd does not wait to hear "sold out"](no-check-for-a-crowd.md)
 - [One allowance for each device](one-allowance.md)
 - [One audit, and few ways to start a cluster](one-audit.md)
