@@ -43,6 +43,7 @@ mod web;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use seamline_core::{Role, Scope, ServerId, Topology};
@@ -79,6 +80,7 @@ pub struct Console {
     fleet: Arc<Recent<Fleet>>,
     quarantines: Arc<Recent<Vec<Alarm>>>,
     surveys: Surveys,
+    rows_walked: AtomicU64,
     tallies: Tallies,
     timings: BTreeMap<Span, Recent<Reports>>,
 }
@@ -117,6 +119,7 @@ impl Console {
             fleet,
             quarantines,
             surveys,
+            rows_walked: AtomicU64::default(),
             tallies: Tallies::default(),
             timings: Span::ALL.map(|span| (span, Recent::default())).into(),
         })

@@ -4,6 +4,7 @@
 //! hold the cut that it has reached, and reads the rest from that. What is written later is left to the next pass.
 
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use seamline_core::Position;
@@ -30,6 +31,13 @@ pub(crate) struct Walker {
 /// Some cuts: of each lane, only the latest, which includes the others.
 #[derive(Clone, Default)]
 pub(crate) struct Cuts(Vec<Position>);
+
+impl Console {
+    /// How many rows its searches have gone through so far.
+    pub fn rows_walked(&self) -> u64 {
+        self.rows_walked.load(Ordering::Relaxed)
+    }
+}
 
 impl Walker {
     pub fn new(search: Search) -> Self {
@@ -61,6 +69,7 @@ impl Walker {
                     stride.search.after = page.stopped_at;
                     self.next.take_if(|stride| stride.search.after.is_none());
                     self.steps += 1;
+                    console.rows_walked.fetch_add(page.rows.len() as u64, Ordering::Relaxed);
                     at.into_iter().for_each(|at| self.cuts.add(at));
                     return Ok(page.rows);
                 }

@@ -11,6 +11,7 @@ use seamline_server::{DeviceAnswer, DeviceCall, DeviceRefusal, Ruling, Unsold};
 use tokio::time::sleep;
 
 use super::operator::{Homes, Operator, PATIENCE, POLL_INTERVAL};
+use crate::progress;
 
 /// How much is refunded at a time.
 const CALL_GRANTS_MAX: usize = 512;
@@ -98,7 +99,10 @@ async fn find_unordered(
 ) -> Result<Vec<Unordered>> {
     let ruling = operator.overview().placement.rulings.on(device);
     ensure!(ruling == Some(Ruling::Discarded), DeviceRefusal::NotDiscarded(device));
-    patiently(|| console.unordered(device)).await.context("nothing was released")
+    let search = patiently(|| console.unordered(device));
+    progress::during(search, "Searching the orders: {human_pos} rows", || console.rows_walked())
+        .await
+        .context("nothing was released")
 }
 
 /// Reads again while a scope has no host to answer, as it may for a moment.

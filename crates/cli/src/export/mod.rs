@@ -8,7 +8,8 @@ mod ledger;
 mod sheet;
 mod table;
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::ArgGroup;
@@ -18,7 +19,7 @@ use seamline_tickets::{Books, Name, Roster};
 use self::sheet::{Format, Sheet};
 use self::table::Table;
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
-use crate::errand;
+use crate::{errand, progress};
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("files").required(true).multiple(true)))]
@@ -67,25 +68,36 @@ struct Job {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
     let mut jobs = jobs(&arguments)?;
-    let work = async |device: &Device| export(device, &mut jobs).await;
+    let work = async |device: &Device, directory: &Path| export(device, directory, &mut jobs).await;
     errand::run(token(&arguments)?, arguments.proxy, "stopped, and no file was written", work).await?;
     jobs.into_iter().try_for_each(|job| job.sheet.finish())
 }
 
-async fn export(device: &Device, jobs: &mut [Job]) -> Result<()> {
+async fn export(device: &Device, directory: &Path, jobs: &mut [Job]) -> Result<()> {
     for Job { shape, .. } in jobs.iter() {
         device.watch(shape.scope, &shape.prefix)?;
     }
     for Job { shape, .. } in jobs.iter() {
-        device.held(shape.scope, &shape.prefix).await?;
+        let fetching = device.held(shape.scope, &shape.prefix);
+        progress::during(fetching, "Fetching: {decimal_bytes} on this disk", || bytes_in(directory)).await?;
     }
     let roster = match jobs.iter().find(|job| matches!(job.table, Table::Ledger { .. } | Table::Accounts)) {
         Some(ledger) => Roster::fetch(device, ledger.shape.scope).await?,
         None => Roster::default(),
     };
     device.read(|view| {
-        jobs.iter_mut().try_for_each(|job| job.table.write(view, &job.shape, &roster, &mut job.sheet))
+        jobs.iter_mut().try_for_each(|Job { table, shape, sheet }| {
+            if sheet.is_file() {
+                sheet.progress = progress::counter("Writing: {human_pos} records");
+            }
+            table.write(view, shape, &roster, sheet).inspect(|()| sheet.progress.finish_and_clear())
+        })
     })
+}
+
+fn bytes_in(directory: &Path) -> u64 {
+    let files = fs::read_dir(directory).into_iter().flatten();
+    files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
 }
 
 fn jobs(

@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use indicatif::ProgressBar;
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempPath};
 
@@ -21,6 +22,8 @@ pub struct Sheet {
     columns: &'static [&'static str],
     /// None if it goes straight to a pipe or the like.
     draft: Option<Draft>,
+    /// Counts what is written.
+    pub progress: ProgressBar,
 }
 
 enum Writer {
@@ -50,7 +53,12 @@ impl Sheet {
                 Writer::Csv(Box::new(writer))
             }
         };
-        Ok(Self { writer, columns, draft })
+        Ok(Self { writer, columns, draft, progress: ProgressBar::hidden() })
+    }
+
+    /// Whether it is a file, and not a pipe, which may lead to the terminal.
+    pub fn is_file(&self) -> bool {
+        self.draft.is_some()
     }
 
     /// Writes an object as one line of JSON, or as the CSV records that `flatten` makes of it.
@@ -59,6 +67,7 @@ impl Sheet {
         object: Value,
         flatten: impl FnOnce(Value) -> Records,
     ) -> Result<()> {
+        self.progress.inc(1);
         match &mut self.writer {
             Writer::Jsonl(writer) => writeln!(writer, "{object}")?,
             Writer::Csv(writer) => {

@@ -15,6 +15,7 @@ use seamline_link::Proxy;
 use serde::Serialize;
 
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::progress;
 
 /// How long the summary waits for the search for alarms. It then says which scopes are left out.
 const SUMMARY_PATIENCE: Duration = Duration::from_secs(2);
@@ -115,13 +116,16 @@ pub async fn find_alarms(console: &Arc<Console>, ids: &[String]) -> Result<BTree
 }
 
 async fn search(console: &Arc<Console>, will_do: impl Fn(&Attention) -> bool) -> Result<Attention> {
-    loop {
-        let attention = console.attention().await?;
-        if attention.coverage.searching.is_empty() || will_do(&attention) {
-            return Ok(attention);
+    let searching = async {
+        loop {
+            let attention = console.attention().await?;
+            if attention.coverage.searching.is_empty() || will_do(&attention) {
+                return Ok(attention);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+    };
+    progress::during(searching, "Searching for alarms: {human_pos} rows", || console.rows_walked()).await
 }
 
 fn print<T: Serialize>(view: &T, json: bool, in_words: impl FnOnce(&T) -> Vec<String>) -> Result<()> {
