@@ -1,0 +1,32 @@
+"""The Python SDK's part of run.py. Kotlin and Swift call the same library."""
+
+import os
+import statistics
+import sys
+import time
+
+from seamline import Device, Need, Offer, Till
+
+directory, token, day, old_sale = sys.argv[1:]
+with Device(directory, token=token) as device:
+    device.sync()
+    till = Till(device)
+    till.watch_orders("today")
+    cap = Offer(need=Need(scope="north", item="cap", count=1), price=5)
+    for name, call in {
+        "transact": lambda: device.transact(lambda transaction: transaction.add("north", "visits", 1)),
+        "read": lambda: device.read(lambda view: view.scan("north", "order/today/")),
+        "sync": device.sync,
+        "sell": lambda: till.sell(f"north/today/app/{os.urandom(6).hex()}", [cap]),
+        "order": lambda: till.order(old_sale),
+        "item_report": lambda: device.item_report("north", "ware-0"),
+        "stock_report": lambda: device.stock_report("north"),
+        "takings": lambda: till.takings(day, site="north"),
+        "find_orders": lambda: till.find_orders("nobody"),
+    }.items():
+        times = []
+        for _ in range(4):
+            began = time.monotonic()
+            call()
+            times.append(1000 * (time.monotonic() - began))
+        print(f"| python: {name} | {times[0]:.0f} | {statistics.median(times[1:]):.0f} | |", flush=True)
