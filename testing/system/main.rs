@@ -79,6 +79,7 @@ mod stock_scopes;
 mod stolen_servers;
 mod stolen_tills;
 mod strangers;
+mod summaries;
 mod takings;
 mod tampering;
 mod true_answers;

@@ -92,6 +92,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         addresses,
         real_time,
         restater,
+        summaries: &seamline_tickets::SUMMARIES,
     };
     Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)
 }

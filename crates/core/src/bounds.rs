@@ -10,6 +10,7 @@ use crate::limits::{
 };
 use crate::nearby::{ADDRESSES_MAX, CHECK_IN_REVOCATIONS_MAX};
 use crate::protocol::{Bookmark, Hello, Read, ToServer};
+use crate::summary::QUESTION_BYTES_MAX;
 
 /// A message with too much of something.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -48,6 +49,14 @@ impl ToServer {
             Self::Upload(upload) => at_most(UPLOAD_WINDOW_GROUPS, "groups in an upload", upload.groups.len()),
             Self::Watch(_, shape, _) => check_key(&shape.prefix),
             Self::Read(_, read) | Self::ReadHeld(_, read, _) => read.check(),
+            Self::Summarize(_, read, _, question) => {
+                at_most(
+                    QUESTION_BYTES_MAX,
+                    "bytes in a question",
+                    question.summary.len() + question.detail.len(),
+                )?;
+                read.check()
+            }
             Self::ReadSettlement(_, key) => check_key(key),
             Self::Scrub(_, scrub) => check_key(&scrub.erasure.key),
             Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),

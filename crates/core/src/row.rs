@@ -122,6 +122,11 @@ impl Row {
         !self.versions.is_empty() || self.hidden.is_some()
     }
 
+    /// Whether it is a right of which some unit was used more than once.
+    pub fn was_used_twice(&self) -> bool {
+        self.usage.as_ref().is_some_and(|usage| !usage.twice.is_empty())
+    }
+
     /// How many of its versions are not shown.
     pub fn hidden_count(&self) -> u64 {
         self.hidden.as_ref().map_or(0, |hidden| hidden.unnamed.saturating_add(hidden.dots.len() as u64))

@@ -5,8 +5,8 @@
 use std::ops::ControlFlow;
 
 use seamline_control::Overview;
-use seamline_core::protocol::{Page, Read};
-use seamline_core::{Position, Row, Scope};
+use seamline_core::protocol::{KeyedRow, Page, Read};
+use seamline_core::{Position, Row, Scope, Shape};
 use seamline_store::disk::Result;
 use seamline_store::{ScopeSnapshot, State, StoredRow};
 use seamline_sync::{Contact, Span, TimingSlot};
@@ -36,6 +36,8 @@ pub enum Inquiry {
     Held,
     /// A [`Self::Read`] whose cut is to be held, under this name, for its further pages. Each page says which cut it is of.
     ReadHeld(Read, u64),
+    /// Which rows have changed since one of its cuts? Since format 34.
+    Changes(Changes),
 }
 
 /// The answer to the [`Inquiry`] of the same name.
@@ -57,6 +59,33 @@ pub enum Finding {
     },
     /// Empty if it does not know yet.
     Held(Vec<Position>),
+    Changes(Changed),
+}
+
+/// One step of a walk over the rows of a shape that have changed. It reads the latest cut.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// The shape.
+    pub shape: Shape,
+    /// Only keys after this one.
+    pub after: Option<String>,
+    /// Only rows that have changed after this cut of the server that is asked.
+    pub since: Position,
+    /// The cut that the next walk will go on from.
+    pub until: Position,
+    /// Only rows that no longer have a value.
+    pub removals_only: bool,
+}
+
+/// The answer to [`Changes`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changed {
+    /// Each with whether it has changed after [`Changes::until`], so that the next walk has it too. A removed row is empty.
+    pub rows: Vec<(KeyedRow, bool)>,
+    /// The [`Changes::after`] of the next step, unless this was the last.
+    pub stopped_at: Option<String>,
+    /// Whether the server may have forgotten rows that were removed.
+    pub has_lost_removals: bool,
 }
 
 /// One step of a walk over a prefix. The page says where to go on, even if it has no rows.
@@ -131,7 +160,7 @@ impl Search {
                 Sieve::KeyContains(_) | Sieve::NameResembles(_) => {
                     Some(stored.decode()?).filter(|row| !row.is_empty())
                 }
-                Sieve::UsedTwice => Some(stored.decode()?).filter(was_used_twice),
+                Sieve::UsedTwice => Some(stored.decode()?).filter(Row::was_used_twice),
             };
             if let Some(row) = found {
                 bytes += stored.bytes();
@@ -146,8 +175,4 @@ impl Search {
         })?;
         Ok(page)
     }
-}
-
-fn was_used_twice(row: &Row) -> bool {
-    row.usage.as_ref().is_some_and(|usage| !usage.twice.is_empty())
 }

@@ -51,7 +51,9 @@ impl fmt::Display for PeerMessage {
         match &self.0 {
             Topic::Lanes(message) => message.fmt(f),
             Topic::Seam(message) => message.fmt(f),
-            Topic::Reads(ReadMessage::Ask { read, .. }) => write!(f, "read {}", read.scope),
+            Topic::Reads(ReadMessage::Ask { read, .. } | ReadMessage::Summarize { read, .. }) => {
+                write!(f, "read {}", read.scope)
+            }
             Topic::Reads(ReadMessage::Answer { at, .. }) => write!(f, "page as of {at}"),
             Topic::Reads(ReadMessage::Canvass(CanvassMessage::Ask { home, .. })) => {
                 write!(f, "canvass {home}")

@@ -1,7 +1,9 @@
 //! Where a report gets its rows: a device makes detached reads, and the console asks servers.
 
-use seamline_core::Entry;
 use seamline_core::protocol::Read;
+use seamline_core::summary::Summary;
+use seamline_core::{Bytes, Entry, Shape, codec};
+use serde::de::DeserializeOwned;
 
 /// Whatever can read the rows of any scope, a page at a time.
 pub trait RowSource: Sync {
@@ -16,6 +18,56 @@ pub trait RowSource: Sync {
 
     /// All the pages, from one cut. A host must hold that meanwhile, and holds only a few.
     fn fetch_from_one_cut(&self, read: Read) -> impl Future<Output = Result<Vec<Entry>, Self::Error>> + Send;
+
+    /// Whether its hosts work summaries out, so that one costs far less than its rows.
+    fn has_summaries(&self) -> bool {
+        false
+    }
+
+    /// A summary's answer about one page of a prefix. If there may be more, also the next page's [`Read::after`].
+    fn summarize_page(
+        &self,
+        read: &Read,
+        summary: &Summary,
+    ) -> impl Future<Output = Result<(Bytes, Option<String>), Self::Error>> + Send {
+        async {
+            let (entries, after) = self.fetch_page(read).await?;
+            Ok((summary.answer_from(&[], &entries), after))
+        }
+    }
+
+    /// Takes the answer about each page of a shape.
+    fn summarize_each<T: DeserializeOwned + Default>(
+        &self,
+        shape: Shape,
+        summary: &Summary,
+        mut take: impl FnMut(T) + Send,
+    ) -> impl Future<Output = Result<(), Self::Error>> + Send {
+        async move {
+            let mut read = Read::of(shape);
+            loop {
+                let (answer, after) = self.summarize_page(&read, summary).await?;
+                take(codec::decode(&answer).unwrap_or_default());
+                read.after = after;
+                if read.after.is_none() {
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// The same, for answers that are short lists.
+    fn summarize_all<T: DeserializeOwned + Send>(
+        &self,
+        shape: Shape,
+        summary: &Summary,
+    ) -> impl Future<Output = Result<Vec<T>, Self::Error>> + Send {
+        async {
+            let mut all = Vec::new();
+            self.summarize_each(shape, summary, |found: Vec<T>| all.extend(found)).await?;
+            Ok(all)
+        }
+    }
 
     /// Reads every page. Each is from one cut.
     ///

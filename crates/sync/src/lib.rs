@@ -19,5 +19,5 @@ pub use access::{
     QuarantinedRun, Unsold, has_quarantine, may_enrol,
 };
 pub use credit::SlowedDevice;
-pub use cuts::{ReadMessage, read_page, read_page_in, read_page_of};
+pub use cuts::{ReadMessage, SummaryJob, SummaryJobs, read_page, read_page_in, read_page_of};
 pub use sessions::{CanvassMessage, Contact, Legs, Presence, Sessions, Span, TimingSlot, WrongClock};

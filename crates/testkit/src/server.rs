@@ -31,6 +31,7 @@ impl Server {
             proxy: None,
             addresses: Default::default(),
             real_time: false,
+            summaries: &[],
             restater: None,
         };
         let (stop, stopped) = oneshot::channel();

@@ -64,3 +64,6 @@ pub use search::{Found, Search};
 pub use takings::{Drawer, Sum, Takings};
 pub use till::{ORDERS_INTERVAL, Till};
 pub use transfer::Transfer;
+
+/// What a server works out for tills, so that takings and searches need not fetch a whole book.
+pub const SUMMARIES: [seamline_core::summary::Summary; 2] = [takings::TAKINGS, search::CUSTOMERS];

@@ -7,8 +7,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::{Scope, spelling};
-use seamline_device::{Device, Entry, Read, Transaction, View};
+use seamline_core::summary::{ANSWER_BYTES, Parts, Summary};
+use seamline_core::{Scope, codec, spelling};
+use seamline_device::{Device, Entry, Transaction};
 use serde::{Deserialize, Serialize};
 
 use crate::books::row::{self, Nested};
@@ -37,7 +38,7 @@ pub struct Takings {
 }
 
 /// Some payments, added up.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sum {
     /// How many sales, refunds and upgrades.
     pub payments: u64,
@@ -47,51 +48,37 @@ pub struct Sum {
     pub paid_out: Money,
 }
 
-/// What each device wrote, under the names that its payments have.
-type ByTag = BTreeMap<String, Takings>;
+/// Of a ledger: a [`Written`].
+pub(crate) const TAKINGS: Summary = Summary { name: "takings", condense, answer };
+
+/// Some rows of the ledger, added up by the tag of the device that wrote each, the name that it gave, and the drawer.
+#[derive(Default, Serialize, Deserialize)]
+struct Written {
+    sums: BTreeMap<(String, String, Drawer), Sum>,
+    unreadable: u64,
+}
 
 impl Takings {
     /// All of a site's tills' payments that have reached a server. It needs one, even if the device watches that day's ledger.
     ///
     /// Each is booked to the device that wrote it, as far as the site's [`Roster`] tells.
     pub async fn of_site(device: &Device, site: Scope, day: Name) -> Result<Self, Error> {
-        let by_tag = Self::of_each_writer(device, site, day).await?;
-        let (roster, mut takings) = (Roster::fetch(device, site).await?, Self::default());
+        let mut written = Written::default();
+        for answer in device.summarize(Sample::day(site, day).ledger(), &TAKINGS).await? {
+            written.join(&answer);
+        }
+        let roster = Roster::fetch(device, site).await?;
         // The roster is empty for a role that may not read it, and lacks the devices that a restore has lost.
         let mut bearers = BTreeMap::<_, BTreeSet<_>>::new();
-        for (tag, Self { sums, .. }) in &by_tag {
-            for (claimed, _) in sums.keys() {
-                bearers.entry(roster.name(tag, claimed.clone())).or_default().insert(tag.clone());
-            }
+        for (tag, claimed, _) in written.sums.keys() {
+            bearers.entry(roster.name(tag, claimed.clone())).or_default().insert(tag.clone());
         }
-        for (tag, Self { sums, unreadable }) in by_tag {
-            takings.unreadable += unreadable;
-            for ((claimed, drawer), part) in sums {
-                let name = roster.name(&tag, claimed);
-                let till = if bearers[&name].len() > 1 { tagged(&name, &tag) } else { name };
-                let sum = takings.sums.entry((till, drawer)).or_default();
-                sum.payments += part.payments;
-                (sum.taken, sum.paid_out) = (sum.taken + part.taken, sum.paid_out + part.paid_out);
-            }
+        let mut takings = Self { unreadable: written.unreadable, ..Self::default() };
+        for ((tag, claimed, drawer), sum) in written.sums {
+            let name = roster.name(&tag, claimed);
+            takings.add(if bearers[&name].len() > 1 { tagged(&name, &tag) } else { name }, drawer, sum);
         }
         Ok(takings)
-    }
-
-    async fn of_each_writer(device: &Device, site: Scope, day: Name) -> Result<ByTag, Error> {
-        let (ledger, mut takings) = (Sample::day(site, day).ledger(), ByTag::new());
-        let held = |view: &View<'_>| {
-            view.holds(site, &ledger.prefix).then(|| view.scan(site, &ledger.prefix)).transpose()
-        };
-        if device.read(|view| Ok::<_, Error>(view.holds(site, &ledger.prefix)))? {
-            // The view may be hours old. The answer to any read follows a cut that is at least as new.
-            device.fetch(site, &[], &[]).await?;
-        }
-        if let Some(entries) = device.read(held)? {
-            add_ledger(&mut takings, &entries);
-            return Ok(takings);
-        }
-        let read = Read { scope: site, keys: Vec::new(), prefixes: vec![ledger.prefix], after: None };
-        Ok(device.fold_pages(read, |takings, entries| add_ledger(takings, &entries)).await?)
     }
 
     pub(crate) fn of_till(device: &Device, day: Name) -> Result<Self, Error> {
@@ -100,7 +87,9 @@ impl Takings {
         // A sale that is pending or was declined has a memo with no value.
         for (_, value) in memos.iter().filter(|(_, value)| !value.is_empty()) {
             match row::decode::<Nested<(Money, Drawer)>>(value) {
-                Ok(Nested((amount, drawer))) => takings.add(device.identity().name.clone(), drawer, amount),
+                Ok(Nested((amount, drawer))) => {
+                    takings.add(device.identity().name.clone(), drawer, Sum::of(amount))
+                }
                 Err(_) => takings.unreadable += 1,
             }
         }
@@ -112,31 +101,63 @@ impl Takings {
         self.sums.values().map(Sum::total).sum()
     }
 
-    fn add(&mut self, till: String, drawer: Drawer, amount: Money) {
+    fn add(&mut self, till: String, drawer: Drawer, sum: Sum) {
         let [cashier, tender] =
             [&drawer.cashier, &drawer.tender].map(|it| spelling::composed(it).into_owned());
-        let sum = self.sums.entry((till, Drawer { cashier, tender })).or_default();
-        sum.payments += 1;
-        if amount.0 < 0 {
-            sum.paid_out = sum.paid_out - amount;
-        } else {
-            sum.taken = sum.taken + amount;
-        }
+        self.sums.entry((till, Drawer { cashier, tender })).or_default().add(sum);
     }
 }
 
-fn add_ledger(by_tag: &mut ByTag, entries: &[Entry]) {
-    for entry in entries {
-        let Some(payment) = payment_of_day(entry) else { continue };
-        let takings = by_tag.entry(writer_of(&entry.key).to_owned()).or_default();
-        match payment {
-            Ok((PaymentRow { amount, drawer, .. }, till)) => takings.add(till, drawer, amount),
-            Err(_) => takings.unreadable += 1,
+fn condense(ledger: &[Entry]) -> Vec<u8> {
+    let mut written = Written::default();
+    for entry in ledger {
+        match payment_of_day(entry) {
+            Some(Ok((PaymentRow { amount, drawer, .. }, till))) => written
+                .sums
+                .entry((writer_of(&entry.key).to_owned(), till, drawer))
+                .or_default()
+                .add(Sum::of(amount)),
+            Some(Err(_)) => written.unreadable += 1,
+            None => {}
         }
+    }
+    codec::encode(&written)
+}
+
+fn answer(_: &[u8], parts: Parts<'_>) -> Vec<u8> {
+    let mut written = Written::default();
+    while written.sums.len() * DRAWER_BYTES_MAX < ANSWER_BYTES
+        && let Some(part) = parts.next()
+    {
+        written.join(&part);
+    }
+    codec::encode(&written)
+}
+
+impl Written {
+    fn join(&mut self, encoded: &[u8]) {
+        let Self { sums, unreadable } = codec::decode(encoded).unwrap_or_default();
+        self.unreadable += unreadable;
+        sums.into_iter().for_each(|(whose, sum)| self.sums.entry(whose).or_default().add(sum));
     }
 }
 
 impl Sum {
+    fn of(amount: Money) -> Self {
+        let one = Self { payments: 1, ..Self::default() };
+        if amount.0 < 0 {
+            Self { paid_out: one.paid_out - amount, ..one }
+        } else {
+            Self { taken: amount, ..one }
+        }
+    }
+
+    fn add(&mut self, other: Self) {
+        self.payments += other.payments;
+        self.taken = self.taken + other.taken;
+        self.paid_out = self.paid_out + other.paid_out;
+    }
+
     /// What is left in the drawer.
     pub fn total(&self) -> Money {
         self.taken - self.paid_out

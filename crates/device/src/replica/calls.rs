@@ -7,6 +7,7 @@ use rand::Rng;
 use seamline_core::erasure::{PUT_AWAY_KEY, TALLY_KEY};
 use seamline_core::protocol::{Bar, Hold, Read, ReadError, RequestId, ToServer};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
+use seamline_core::summary::Question;
 use seamline_core::{
     Dot, Edit, EditionId, Format, HolderId, Identity, Moment, Op, Permit, Scope, ServerId, Shape, Topology,
     WriterId, codec, fail_point, invariant,
@@ -207,6 +208,20 @@ impl<S: Storage> Replica<S> {
     pub fn request_held_read(&mut self, now: Moment, read: Read, hold: Hold) -> Result<RequestId, Error> {
         let id = self.check_read(&read)?;
         self.uplink.request(now, id, ToServer::ReadHeld(id, read, hold))
+    }
+
+    /// Either of those, with a question about the rows. The cluster must have shown format 34.
+    pub fn request_summary(
+        &mut self,
+        now: Moment,
+        read: Read,
+        question: Question,
+        hold: Option<Hold>,
+    ) -> Result<RequestId, Error> {
+        let id = self.check_read(&read)?;
+        let message = ToServer::Summarize(id, read, hold, question.into());
+        message.check().map_err(|error| Error::InvalidArgument(error.to_string()))?;
+        self.uplink.request(now, id, message)
     }
 
     /// Names a read that a server would take.

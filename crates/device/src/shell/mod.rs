@@ -19,6 +19,7 @@ mod reservations;
 mod shared;
 mod stock;
 mod stopwatch;
+mod summaries;
 
 pub use device::{Commit, Device, Fetched};
 pub use index::Index;

@@ -32,14 +32,19 @@ pub(super) fn start<'scope>(
     let (sender, inputs) = mpsc::channel();
     thread::Builder::new().name(name.into()).spawn_scoped(scope, move || {
         let _guard = AbortOnPanic;
-        // Only Linux gives each thread a niceness of its own.
-        #[cfg(target_os = "linux")]
-        rustix::process::nice(NICENESS).ok();
+        give_way();
         if let Err(failure) = inputs.into_iter().try_for_each(|input| carry_out(input, inbox)) {
             inbox.post(Input::Stop(Err(failure)));
         }
     })?;
     Ok(sender)
+}
+
+/// Has the calling thread run after all others.
+pub(super) fn give_way() {
+    // Only Linux gives each thread a niceness of its own.
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(NICENESS).ok();
 }
 
 fn carry_out(input: BulkInput, inbox: &Inbox) -> Result<()> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use seamline_core::limits::VALUE_BYTES_MAX;
 use seamline_core::protocol::ToServer;
 use seamline_core::rights::{Claim, TopUp, Want};
+use seamline_core::summary::ANSWER_BYTES;
 use seamline_core::{Edit, Op, codec};
 use seamline_store::Surcharge;
 
@@ -86,6 +87,8 @@ impl Cost {
                 let time = request.changes.iter().map(|(_, change)| LOOKUP_NS + change.seats() * SEAT_NS);
                 Self::of_time(time.sum()) + Self::of_bytes(codec::encoded_len(request))
             }
+            // Another thread reads the rows, and gives devices turns. It is the answer that takes the store's time.
+            ToServer::Summarize(..) => Self::of_time(SCAN_NS) + Self::of_bytes(ANSWER_BYTES / 4),
             ToServer::ReadSettlement(_, key) => Self::of_time(LOOKUP_NS) + Self::of_bytes(key.len()),
             ToServer::AskForSeals(keys) => Self::of_time(keys.len() * LOOKUP_NS),
             ToServer::Scrub(_, scrub) => {

@@ -6,6 +6,7 @@
 //! that it takes: each earns as long as it needs on a thin link. A row earns that only once, and a cut has only so many.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::limits::time_on_a_thin_link;
@@ -30,7 +31,7 @@ type Key = (DeviceId, u64, u64);
 pub(super) struct Holds(BTreeMap<Key, Held>);
 
 struct Held {
-    cut: ScopeSnapshot,
+    cut: Arc<ScopeSnapshot>,
     until: Moment,
     read_at: Moment,
     /// How long the last page may take to arrive.
@@ -52,7 +53,7 @@ impl Holds {
             self.make_room(device, now);
         }
         if self.has_room(device)
-            && let Some(cut) = cut()
+            && let Some(cut) = cut().map(Arc::new)
         {
             let held =
                 Held { cut, until: now + AGE_MAX, read_at: now, page_time: Duration::ZERO, through: None };
@@ -61,7 +62,13 @@ impl Holds {
     }
 
     /// The cut for a later page, if it is still held.
-    pub fn get(&mut self, device: DeviceId, hold: Hold, scope: Scope, now: Moment) -> Option<&ScopeSnapshot> {
+    pub fn get(
+        &mut self,
+        device: DeviceId,
+        hold: Hold,
+        scope: Scope,
+        now: Moment,
+    ) -> Option<&Arc<ScopeSnapshot>> {
         let at = hold.at?;
         let is_its = |held: &&mut Held| held.cut.at == at && held.cut.scope() == scope;
         let held = self.0.get_mut(&(device, hold.name, at.number)).filter(is_its)?;

@@ -41,7 +41,12 @@ impl Words {
     pub fn are_in(&self, customer: &Customer) -> bool {
         let mut line = String::new();
         customer.values().for_each(|field| fold(field, &mut line));
-        self.first_missing(line.as_bytes()).is_none()
+        self.are_in_text(line.as_bytes())
+    }
+
+    /// The text must be [folded](fold).
+    pub fn are_in_text(&self, text: &[u8]) -> bool {
+        self.first_missing(text).is_none()
     }
 
     fn first_missing(&self, line: &[u8]) -> Option<&Finder<'static>> {
@@ -83,7 +88,12 @@ impl Index {
 }
 
 /// Appends a text without its case, its accents and its line breaks, and then a space.
-fn fold(text: &str, folded: &mut String) {
+pub(super) fn fold(text: &str, folded: &mut String) {
+    if text.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
+        let start = folded.len();
+        folded.extend([text, " "]);
+        return folded[start..].make_ascii_lowercase();
+    }
     let letters = text.nfkd().flat_map(char::to_lowercase).filter(|&c| !is_combining_mark(c));
     folded.extend(letters.map(|c| if c.is_control() { ' ' } else { c }).chain([' ']));
 }

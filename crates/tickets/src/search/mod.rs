@@ -1,27 +1,32 @@
 //! Finding orders by part of a name or an address, over any days.
 //!
 //! A device that watches the orders keeps an `index` of them in memory, fed by a live query, so a sale costs servers nothing
-//! more. Any other device reads the orders from a server, page by page. Either way only candidates are found. Each is read
+//! more. Any other device asks a server, which keeps a `summary` of them. Either way only candidates are found. Each is read
 //! again and must still match, so an entry that is out of date gives no wrong answer.
 
 mod index;
+mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::{fmt, slice};
 
-use seamline_core::{Scope, Shape};
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::{Scope, Shape, codec};
 use seamline_device::{Device, Entry, LiveQuery, Read};
 use tokio::sync::Mutex;
 use tokio::task::yield_now;
 
 use self::index::{Index, Words};
-use crate::books::holder_in;
+pub(crate) use self::summary::CUSTOMERS;
+use crate::books::{holder_in, parse};
 use crate::{Books, Customer, Error, Name, News, Order, SaleName, Till};
 
 pub(crate) const FOUND_MAX: usize = 200;
 pub(crate) const SEARCH_BYTES_MAX: usize = 256;
 const FOUND_DEFAULT: usize = 20;
+/// How many orders are fetched side by side. A usual search then takes one round trip for them all.
+const FETCHES_AT_ONCE: usize = FOUND_DEFAULT + 1;
 /// Few enough that a sale on the same thread hardly notices.
 const STEP_ROWS: usize = 256;
 
@@ -62,6 +67,7 @@ struct Followed {
 /// A search that is under way.
 struct Gathering<'a> {
     till: &'a Till,
+    text: &'a str,
     words: &'a Words,
     days: &'a [Name],
     limit: usize,
@@ -70,7 +76,7 @@ struct Gathering<'a> {
 
 impl Till {
     /// Finds orders by their customers. If the device watches them it needs no network, and is quick once this till has
-    /// [indexed](Self::index_orders) them. Otherwise it reads them all from a server, so name the days if there are many.
+    /// [indexed](Self::index_orders) them. Otherwise a server searches them. Name the days if there are millions.
     pub async fn find_orders(&self, Search { text, site, days, limit }: &Search) -> Result<Found, Error> {
         let limit = limit.unwrap_or(FOUND_DEFAULT);
         let is_in_bounds = text.len() <= SEARCH_BYTES_MAX && (1..=FOUND_MAX).contains(&limit);
@@ -84,7 +90,8 @@ impl Till {
         };
         // So that the index has this till's last sale.
         self.device.all_saved().await.ok();
-        let mut gathering = Gathering { till: self, words: &words, days, limit, orders: BTreeMap::new() };
+        let mut gathering =
+            Gathering { till: self, text, words: &words, days, limit, orders: BTreeMap::new() };
         for shape in shapes {
             if holds(&self.device, &shape)? {
                 gathering.search_index(shape).await?;
@@ -106,8 +113,12 @@ impl Till {
 
 impl Gathering<'_> {
     /// One more than the limit, to know that there are more.
+    fn wanted(&self) -> usize {
+        (self.limit + 1).saturating_sub(self.orders.len())
+    }
+
     fn has_enough(&self) -> bool {
-        self.orders.len() > self.limit
+        self.wanted() == 0
     }
 
     async fn search_index(&mut self, shape: Shape) -> Result<(), Error> {
@@ -117,19 +128,25 @@ impl Gathering<'_> {
         while !self.has_enough()
             && let Some(sale) = sales.next()
         {
-            self.consider(sale.parse().expect("the index has the names of sales")).await?;
+            let order = self.matching(sale.parse().expect("the index has the names of sales")).await?;
+            self.orders.extend(order);
         }
         Ok(())
     }
 
-    async fn search_server(&mut self, Shape { scope, prefix }: Shape) -> Result<(), Error> {
-        let mut read = Read { scope, keys: Vec::new(), prefixes: vec![prefix], after: None };
+    async fn search_server(&mut self, shape: Shape) -> Result<(), Error> {
+        let mut read = Read::of(shape);
         while !self.has_enough() {
-            let (entries, after) = self.till.device.fetch_page(&read).await?;
-            for (sale, customer) in Vec::from_iter(entries.iter().filter_map(customer_in)) {
-                if !self.has_enough() && self.words.are_in(&customer) {
-                    self.consider(sale).await?;
-                }
+            let detail = codec::encode(&(self.text, self.wanted()));
+            let (answer, after) = self.till.device.summarize_page(&read, &CUSTOMERS, &detail).await?;
+            let keys: Vec<&str> = codec::decode(&answer).unwrap_or_default();
+            let mut sales = Vec::from_iter(keys.iter().filter_map(|key| Some(parse(read.scope, key)?.0)));
+            while !sales.is_empty() && !self.has_enough() {
+                let rest = sales.split_off(self.wanted().min(sales.len()));
+                let orders = stream::iter(sales).map(|sale| self.matching(sale)).buffered(FETCHES_AT_ONCE);
+                let orders: Vec<_> = orders.try_collect().await?;
+                self.orders.extend(orders.into_iter().flatten());
+                sales = rest;
             }
             if after.is_none() {
                 break;
@@ -139,17 +156,15 @@ impl Gathering<'_> {
         Ok(())
     }
 
-    async fn consider(&mut self, sale: SaleName) -> Result<(), Error> {
+    /// A candidate's order, if it still matches.
+    async fn matching(&self, sale: SaleName) -> Result<Option<(SaleName, Order)>, Error> {
+        let matches =
+            |order: &Order| order.transfers.values().chain([&order.customer]).any(|it| self.words.are_in(it));
         match self.till.order(&sale).await {
-            Ok(order)
-                if order.transfers.values().chain([&order.customer]).any(|it| self.words.are_in(it)) =>
-            {
-                self.orders.insert(sale, order);
-            }
-            Ok(_) | Err(Error::NoSuchSale(_) | Error::Broken(_)) => {}
-            Err(error) => return Err(error),
+            Ok(order) => Ok(matches(&order).then_some((sale, order))),
+            Err(Error::NoSuchSale(_) | Error::Broken(_)) => Ok(None),
+            Err(error) => Err(error),
         }
-        Ok(())
     }
 }
 
