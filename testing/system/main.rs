@@ -24,6 +24,7 @@ mod expiry;
 mod export;
 mod false_alarms;
 mod faults;
+mod following;
 mod foreign;
 mod forged_books;
 mod formats;

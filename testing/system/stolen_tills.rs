@@ -136,7 +136,7 @@ async fn slow_books_with_a_forgery() -> (Cluster, Device) {
 }
 
 /// Writes notes in the order book, under names that sort after all others.
-async fn fill(thief: &Device, numbers: std::ops::Range<u64>) {
+pub async fn fill(thief: &Device, numbers: std::ops::Range<u64>) {
     let tag = thief.identity().device.tag();
     let write = thief.transact(|tx| {
         let mut keys =

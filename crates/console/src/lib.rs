@@ -53,7 +53,7 @@ use seamline_server::Span;
 pub use self::access::{Standing, Terms};
 pub use self::acknowledged::Acknowledged;
 pub use self::alarms::{Alarm, AlarmKind, Attention};
-pub use self::audit::Unordered;
+pub use self::audit::{Doubt, Follower, Unordered};
 pub use self::axis::Axis;
 use self::cluster::RollCall;
 pub use self::cluster::{Cluster, ScopeRow, ServerRow};

@@ -24,7 +24,7 @@ use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::audit::{self, Audit};
+use crate::audit::{Audit, Schedule, Traces};
 use crate::lines::lock;
 use crate::patrol::{PASS_REST_MIN, Pace};
 use crate::second_scans::SecondScan;
@@ -37,8 +37,6 @@ const STEP_PAUSE: Duration = Duration::from_millis(40);
 const REST_MIN: Duration = Duration::from_secs(2);
 /// How long after the last request somebody is taken to be looking.
 const ATTENTION_SPAN: Duration = Duration::from_secs(5);
-/// While an audit runs, the last one counts as the whole answer only until it is this old.
-const AUDIT_LIFE: Duration = Duration::from_secs(30);
 /// How many of each kind are kept for a scope. The rest are only counted.
 pub(crate) const EXAMPLES_MAX: usize = 50;
 /// How many of an item's seats that are out twice are named.
@@ -58,6 +56,8 @@ pub struct Coverage {
     pub unserved: Vec<Scope>,
     /// How long ago the oldest of the finished passes began.
     pub age_ms: u64,
+    /// The same for the audit alone, once it has an answer.
+    pub audit_age_ms: Option<u64>,
 }
 
 /// What one pass found in one scope.
@@ -112,9 +112,12 @@ pub(crate) struct Examples<T> {
 #[derive(Default)]
 pub(crate) struct Surveys {
     scopes: Mutex<BTreeMap<Scope, Survey<Findings>>>,
-    audit: Mutex<Survey<Audit>>,
+    pub audit: Mutex<Schedule>,
     /// What the audit that is under way has found so far.
     pub audit_so_far: Mutex<Audit>,
+    /// What rounds over the changes have found and when, until a whole pass has judged it.
+    pub followed: Mutex<Vec<(Instant, Audit)>>,
+    pub traces: Mutex<Traces>,
     looked_at: Mutex<Option<Instant>>,
     on_look: Notify,
     /// Only a patrol has one.
@@ -140,6 +143,15 @@ impl<Found> Survey<Found> {
 
     pub fn is_running(&self) -> bool {
         self.is_running
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    /// What the last pass found, and when that began.
+    pub fn latest(&self) -> Option<(&Arc<Found>, Instant)> {
+        self.latest.as_ref().map(|(found, began_at)| (found, *began_at))
     }
 
     /// What the last pass over a scope found. Notes its age, or that there is none.
@@ -191,36 +203,6 @@ impl Console {
             began_at,
             self.surveys.rest(STEP_PAUSE * surveyor.steps),
         );
-    }
-
-    /// What the last audit found, and what that takes from the coverage. Starts the next if it is due.
-    pub(crate) fn last_audit(self: &Arc<Self>, scopes: &[Scope], coverage: &mut Coverage) -> Arc<Audit> {
-        let mut survey = lock(&self.surveys.audit);
-        if survey.start_if_due() {
-            tokio::spawn(self.clone().run_audit());
-        }
-        if survey.has_failed
-            || survey
-                .latest
-                .as_ref()
-                .is_none_or(|(_, began_at)| survey.is_running && began_at.elapsed() > AUDIT_LIFE)
-        {
-            coverage.searching =
-                scopes.iter().copied().filter(|it| !coverage.unserved.contains(it)).collect();
-        }
-        let Some((audit, began_at)) = &survey.latest else { return Arc::default() };
-        coverage.age_ms = coverage.age_ms.max(began_at.elapsed().as_millis() as u64);
-        coverage.unserved = Vec::from_iter(&audit.unserved | &coverage.unserved.iter().copied().collect());
-        audit.clone()
-    }
-
-    async fn run_audit(self: Arc<Self>) {
-        let began_at = Instant::now();
-        let ended = outcome_of(self.audit(&self.surveys.audit_so_far).map(Ok)).await;
-        let mut survey = lock(&self.surveys.audit);
-        let audit = std::mem::take(&mut *lock(&self.surveys.audit_so_far));
-        let pauses = self.surveys.rest(audit::STEP_PAUSE * audit.steps);
-        survey.finish(ended.map(|()| audit), began_at, pauses);
     }
 }
 
@@ -490,15 +472,19 @@ impl Surveys {
     }
 
     /// How long to rest after a pass that paused for so long.
-    fn rest(&self, pauses: Duration) -> Duration {
+    pub fn rest(&self, pauses: Duration) -> Duration {
         if self.pace.is_some() { PASS_REST_MIN } else { pauses }
+    }
+
+    pub fn is_looked_at(&self) -> bool {
+        lock(&self.looked_at).is_some_and(|looked_at| looked_at.elapsed() <= ATTENTION_SPAN)
     }
 
     /// Waits until the next step of a pass is wanted, and can be afforded.
     pub async fn until_looked_at(&self) {
         OptionFuture::from(self.pace.as_ref().map(Pace::rest)).await;
         let next_look = self.on_look.notified();
-        if lock(&self.looked_at).is_none_or(|looked_at| looked_at.elapsed() > ATTENTION_SPAN) {
+        if !self.is_looked_at() {
             next_look.await;
         }
     }
@@ -555,13 +541,11 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn a_search_and_an_audit_outlive_their_panics() {
+    fn a_search_outlives_its_panic() {
         let (console, scope) = doomed_console();
         console.surveys.note_look();
         console.clone().run_pass(scope).now_or_never().unwrap();
         assert!(lock(&console.surveys.scopes)[&scope].has_failed);
-        console.clone().run_audit().now_or_never().unwrap();
-        assert!(lock(&console.surveys.audit).has_failed);
     }
 
     #[test]

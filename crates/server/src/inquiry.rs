@@ -69,8 +69,8 @@ pub struct Changes {
     pub shape: Shape,
     /// Only keys after this one.
     pub after: Option<String>,
-    /// Only rows that have changed after this cut of the server that is asked.
-    pub since: Position,
+    /// Only rows that have changed after this cut of the server that is asked. With none, all.
+    pub since: Option<Position>,
     /// The cut that the next walk will go on from.
     pub until: Position,
     /// Only rows that no longer have a value.

@@ -3,21 +3,21 @@
 //! A gateway writes an answer only where it sees none. So one that was out of its sight stays beside the second.
 
 use seamline_core::{Row, Scope};
-use seamline_server::{Search, Sieve};
+use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve};
 
-use super::{Auditor, STEP_ROWS};
+use super::Auditor;
 use crate::Error;
 use crate::lines::lock;
 use crate::walker::Walker;
 
-const PREFIX: &str = "gateway/";
+pub(super) const PREFIX: &str = "gateway/";
 /// It tells an answer from the other rows that are kept there.
 const ANSWER_START: &[u8] = br#"{"request_digest":"#;
 
 impl Auditor<'_> {
     pub(super) async fn find_second_answers(&self, scope: Scope) -> Result<(), Error> {
         let (prefix, sieve) = (PREFIX.to_owned(), Sieve::KeyContains(String::new()));
-        let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max: STEP_ROWS });
+        let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX });
         while !walker.is_done() {
             for keyed in walker.step(self.console).await?.iter().filter(|keyed| has_two_answers(&keyed.1)) {
                 lock(self.found).answered_twice.entry(scope).or_default().add(keyed.0.clone());
@@ -31,7 +31,7 @@ impl Auditor<'_> {
 }
 
 /// Equal ones do no harm: they are refusals, or a change to stock, which its seam has made once.
-fn has_two_answers(row: &Row) -> bool {
+pub(super) fn has_two_answers(row: &Row) -> bool {
     let mut answers = row.versions.iter().map(|it| &it.value).filter(|it| it.starts_with(ANSWER_START));
     answers.next().is_some_and(|first| answers.any(|other| other != first))
 }

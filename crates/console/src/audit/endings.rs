@@ -20,6 +20,7 @@ use seamline_stock_report::RowSource;
 use super::stock::{Case, values};
 use super::{Auditor, Sources};
 use crate::Error;
+use crate::lines::lock;
 
 /// A line, and a part of one of its spends that has ended.
 type Ended<'a> = (&'a Case, Spend);
@@ -34,6 +35,7 @@ impl Auditor<'_> {
         let mut ended = Vec::new();
         for case @ Case { sold, .. } in cases.iter().filter(|case| case.sold.is_well_formed()) {
             let spends = sold.line.part(&sold.line.ended_places).detail.spends;
+            spends.iter().for_each(|spend| lock(&self.console.surveys.traces).endings.add(spend));
             let is_judged = |it: &Spend| case.seller.may_hold(&it.grant);
             ended.extend(spends.into_iter().filter(is_judged).map(|spend| (case, spend)));
         }

@@ -2,7 +2,7 @@
 //!
 //! A refunded unit is sold again under another grant. So this is wrong whenever each line was read, and whether or not
 //! either has ended. It takes a memory of every grant, so a *round* remembers only those whose hashes are in one range,
-//! and very large books take several rounds.
+//! and very large books take a second. That one takes only the grants that the `census` has left in doubt.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
@@ -76,12 +76,25 @@ impl Repeats {
 }
 
 impl Auditor<'_> {
-    pub(super) async fn find_repeats(&self, folios: &[Folio]) -> Result<(), Error> {
-        let (fleet, mut repeats) = (self.console.fleet().await?, Vec::new());
-        for sold in folios.iter().flat_map(|folio| Sold::read_all(&folio.entries)) {
-            let seller = Seller::of(&sold, &fleet);
+    pub(super) async fn find_repeats(&self, folios: &[Folio], is_first_round: bool) -> Result<(), Error> {
+        for part in Folio::in_parts(folios) {
+            let (_turn, fleet) = (self.turn_for(part).await, self.console.fleet().await?);
+            let lines = part.iter().flat_map(|folio| Sold::read_all(&folio.entries));
+            let lines = Vec::from_iter(lines.map(|sold| (Seller::of(&sold, &fleet), sold)));
+            if is_first_round {
+                self.count_lines(&lines).await?;
+            }
+            self.find_repeats_in(&lines, is_first_round).await?;
+        }
+        Ok(())
+    }
+
+    async fn find_repeats_in(&self, lines: &[(Seller, Sold)], is_first_round: bool) -> Result<(), Error> {
+        let mut repeats = Vec::new();
+        for line @ (seller, sold) in lines {
             // A line that names another's right must not get that device blamed.
-            for spend in sold.line.detail.spends.iter().filter(|spend| seller.may_hold(&spend.grant)) {
+            let own = sold.line.detail.spends.iter().filter(|spend| seller.may_hold(&spend.grant));
+            for spend in own.filter(|spend| is_first_round || self.may_be_repeated(line, &spend.grant)) {
                 let units = lock(&self.repeats).note(spend);
                 if !units.is_empty() {
                     let right = (seller.home, spend.grant.right_key());

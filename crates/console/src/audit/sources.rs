@@ -37,6 +37,10 @@ impl<'a> Sources<'a> {
         Self { console, chosen: None }
     }
 
+    pub fn of(console: &'a Console, hosts: BTreeMap<Scope, ServerId>) -> Self {
+        Self { console, chosen: Some(hosts) }
+    }
+
     /// Narrows these to one host of `home`, and hosts of other scopes that are in step with it and with each other.
     pub async fn in_step(self, home: Scope) -> Result<Self, Error> {
         let (console, roll_call) = (self.console, self.console.roll_call().await?);

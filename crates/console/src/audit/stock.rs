@@ -131,6 +131,7 @@ impl Auditor<'_> {
         let mut charges = Vec::from_iter(folios.iter().map(Folio::lost_sale));
         let places = self.places_of_old_seats(&cases, &rows);
         for case in &cases {
+            lock(&self.console.surveys.traces).note_unlisted(self.catalog_places(&case.sold));
             let flaw = self.flaw(sources, case, &rows, &places);
             charges[case.folio].extend(flaw.map(|it| (case.sold.seller().to_owned(), it)));
         }

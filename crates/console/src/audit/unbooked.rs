@@ -68,6 +68,7 @@ impl Auditor<'_> {
                 (&spend.units - &loans.iter().flat_map(|loan| loan.out.ranges()).collect::<Units>()).len()
             });
             let units = unbooked.fold(0, u64::saturating_add);
+            lock(self.found).has_unbooked |= units > 0;
             // An item that was created after the backup has no stock to exceed until it is created again.
             if let Some(item) = self.items_meant(sold).into_iter().find(is_listed).filter(|_| units > 0) {
                 lock(&self.unbooked).add(item, units, sold);

@@ -20,7 +20,7 @@ use rangemap::RangeSet;
 use seamline_core::protocol::{KeyedRow, Read};
 use seamline_core::rights::{Grant, Head, Item, Page, RIGHT_PREFIX, Right, Spend};
 use seamline_core::{Area, DeviceId, Entry, Permissions, Row, Scope, Units};
-use seamline_server::{Search, Sieve};
+use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve};
 use seamline_stock_report::RowSource;
 use seamline_tickets::Sold;
 
@@ -70,7 +70,7 @@ impl Shortfall {
 
 /// Where a ticket seller's orders can be.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Reach {
+pub(super) enum Reach {
     Home,
     Anywhere,
 }
@@ -140,17 +140,13 @@ impl Auditor<'_> {
                 let (rows, fleet) = (rights.step(self.console).await?, self.console.fleet().await?);
                 for (key, row) in rows.iter().map(Arc::as_ref) {
                     if let Some((device, grant, units)) = spent_of(key, row, &fleet)
+                        && lock(&self.census).is_in_doubt(&grant)
                         && let Some(seller) = fleet.get(device)
                         && reaches.entry(device).or_insert_with(|| self.reach(seller)).is_some()
                         && only.is_none_or(|only| only == device)
                     {
                         unnamed.add(Unordered { device, home, grant, units });
                     }
-                }
-                if only.is_none()
-                    && let Err(error) = self.check_closings(home, &rows).await
-                {
-                    self.note_unserved(home, &error);
                 }
                 self.pause().await;
             }
@@ -269,7 +265,7 @@ impl Auditor<'_> {
         Ok(frozen)
     }
 
-    fn reach(&self, device: &DeviceRow) -> Option<Reach> {
+    pub(super) fn reach(&self, device: &DeviceRow) -> Option<Reach> {
         reach_of(self.console.lines.topology().roles.editions(device.role))
     }
 }
@@ -291,7 +287,7 @@ fn reach_of(editions: &[Permissions]) -> Option<Reach> {
 
 /// What a right's row shows as spent, and by whom. Of a right that is lost or made up, there is only the alarm,
 /// unless it is from before a restore.
-fn spent_of(key: &str, row: &Row, fleet: &Fleet) -> Option<(DeviceId, Grant, Units)> {
+pub(super) fn spent_of(key: &str, row: &Row, fleet: &Fleet) -> Option<(DeviceId, Grant, Units)> {
     let usage = row.usage.as_ref()?;
     match Right::from_row(row) {
         Some((Right { grant, device, .. }, _)) => Some((device, grant, usage.spent.clone())),
@@ -299,8 +295,8 @@ fn spent_of(key: &str, row: &Row, fleet: &Fleet) -> Option<(DeviceId, Grant, Uni
     }
 }
 
-fn all_rows(scope: Scope, prefix: String) -> Search {
-    Search { scope, prefix, after: None, sieve: Sieve::KeyContains(String::new()), rows_max: STEP_ROWS }
+pub(super) fn all_rows(scope: Scope, prefix: String) -> Search {
+    Search { scope, prefix, after: None, sieve: Sieve::KeyContains(String::new()), rows_max: SEARCH_ROWS_MAX }
 }
 
 /// What a row of the order book sells, whether or not that has been refunded since.

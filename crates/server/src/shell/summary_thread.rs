@@ -46,7 +46,7 @@ enum Task {
 
 struct Listing {
     changes: Changes,
-    window: [Stamp; 2],
+    window: (Option<Stamp>, Stamp),
     has_lost_removals: bool,
     reply: oneshot::Sender<OperatorAnswer>,
 }
@@ -91,12 +91,13 @@ impl SummaryThread {
     ) {
         let (scope, is_fit) = (changes.shape.scope, server.is_fit());
         let (state, ..) = server.for_summaries();
-        let window = stamp_of(state, changes.since).zip(stamp_of(state, changes.until));
+        let since = changes.since.map_or(Some(None), |since| stamp_of(state, since).map(Some));
+        let window = since.zip(stamp_of(state, changes.until));
         let Some((cut, (since, until))) = state.snapshot(scope).filter(|_| is_fit).zip(window) else {
             return drop(reply.send(OperatorAnswer::Inquiry(Finding::NotAHost)));
         };
-        let has_lost_removals = state.horizon(scope) > since;
-        let listing = Listing { changes, window: [since, until], has_lost_removals, reply };
+        let has_lost_removals = Some(state.horizon(scope)) > since;
+        let listing = Listing { changes, window: (since, until), has_lost_removals, reply };
         self.deliver(server, vec![(cut.into(), Task::List(listing.into()))]);
     }
 

@@ -115,7 +115,7 @@ impl Summarizer {
     pub fn changes(
         &mut self,
         Changes { shape, after, removals_only, .. }: Changes,
-        [since, until]: [Stamp; 2],
+        (since, until): (Option<Stamp>, Stamp),
         source: Source<'_>,
     ) -> Result<Changed> {
         let (mut stretches, mut reader) = self.take(LAST_CHANGED, shape, source);
@@ -129,12 +129,12 @@ impl Summarizer {
         {
             passed += 1;
             let last_change = stretches.part(&start, reader.stamp).and_then(|part| codec::decode(part).ok());
-            if last_change.is_some_and(|stamp: Stamp| stamp <= since) {
+            if last_change.is_some_and(|stamp: Stamp| Some(stamp) <= since) {
                 page.stopped_at = stretches.end_of(&start);
                 continue;
             }
             let take = |stored: &StoredRow| {
-                if stored.stamp > since && bytes < ANSWER_BYTES {
+                if Some(stored.stamp) > since && bytes < ANSWER_BYTES {
                     let row = stored.decode()?;
                     if !removals_only || !row.is_written() {
                         bytes += stored.bytes();

@@ -12,7 +12,7 @@ use super::pages::Page;
 use super::row::Nested;
 use super::transfers::{Descent, Transfers};
 use super::write::admission;
-use super::{Admission, GateList, Line, OrderRow, Purchase, Slot, Ticket, parse};
+use super::{Admission, Book, GateList, Line, OrderRow, Purchase, Slot, Ticket, parse};
 use crate::name::TAG_BYTES;
 use crate::{Name, SaleName};
 
@@ -80,6 +80,14 @@ impl Sold {
     /// The tag of the device that wrote it.
     pub fn seller(&self) -> &str {
         seller(&self.sale, &self.line.id)
+    }
+
+    /// The key of the row that has it.
+    pub fn key(&self) -> String {
+        let is_in_basket = self.line.id.as_str().len() < TAG_BYTES;
+        Book::Orders
+            .place(&self.sale, &if is_in_basket { Slot::Sale } else { Slot::Added(self.line.id.clone()) })
+            .1
     }
 
     /// The tags of the devices that ended any of it.
