@@ -73,8 +73,6 @@ pub struct Changes {
     pub since: Option<Position>,
     /// The cut that the next walk will go on from.
     pub until: Position,
-    /// Only rows that no longer have a value.
-    pub removals_only: bool,
 }
 
 /// The answer to [`Changes`].

@@ -14,11 +14,12 @@ use seamline_core::{DeviceId, Row, Scope, Units};
 
 use super::census::Newest;
 use super::follower::Doubt;
+use super::stock::is_as_granted;
 
 /// Two hundred for each device of the largest fleet, at some 60 bytes each.
 const QUIET_MAX: usize = 1 << 22;
-/// Half a minute of peak trade, at some 400 bytes each.
-const ACTIVE_MAX: usize = 1 << 19;
+/// Ten seconds of peak trade, if no two sales share a right, at some 600 bytes each.
+const ACTIVE_MAX: usize = 1 << 18;
 /// An honest till sells from the low end of a right, or from a seat map. Each further run makes every sale dearer to note.
 const NAMED_RUNS_MAX: usize = 1 << 13;
 /// Ten million refunds fill two fifths of them.
@@ -36,8 +37,8 @@ pub(super) struct Accounts {
 
 struct Account {
     home: Scope,
-    /// None until its right has been seen.
-    device: Option<DeviceId>,
+    /// None until it has been seen, and once it is retired.
+    right: Option<Right>,
     was_settled: bool,
     has_changed: bool,
     named: Units,
@@ -77,6 +78,11 @@ impl Accounts {
         self.quiet.len() > QUIET_MAX || self.active.len() > ACTIVE_MAX
     }
 
+    /// Whether the last round has left nothing to be matched.
+    pub fn are_quiet(&self) -> bool {
+        self.active.is_empty()
+    }
+
     /// Takes a right as the accounts are opened. A whole pass answers for what it has spent.
     pub fn open(&mut self, home: Scope, row: &Row) {
         let Some((Right { grant, .. }, left)) = Right::from_row(row) else { return };
@@ -112,15 +118,26 @@ impl Accounts {
             self.newest[1].note(home, grant);
         }
         let account = self.account(home, grant);
-        match right {
+        match &right {
             None => account.deeds[1].is_retired = true,
-            Some((Right { device, .. }, left)) => {
-                account.device = Some(device);
+            Some((_, left)) => {
                 account.is_used_up = left.is_empty();
                 account.deeds[1].spent = spent_in(row);
             }
         }
+        account.right = right.map(|(right, _)| right);
         None
+    }
+
+    /// Whether a right that has lately changed shows just these units and seats as spent. They are then out on its loan
+    /// too, unless that has freed them, which raises a doubt of its own.
+    pub fn shows(&self, spend: &Spend) -> bool {
+        let Some(Account { right: Some(right), deeds: [_, deeds], .. }) =
+            self.active.get(&spend.grant).map(Box::as_ref)
+        else {
+            return false;
+        };
+        spend.units.is_subset(&deeds.spent) && is_as_granted(spend, right)
     }
 
     pub fn note_loan(&mut self, home: Scope, grant: &Grant, freed: Units, is_closed: bool) {
@@ -155,7 +172,7 @@ impl Accounts {
             let named = self.quiet.remove(&self.hasher.hash_one(grant));
             Box::new(Account {
                 home,
-                device: None,
+                right: None,
                 was_settled: named.is_none() && self.newest[0].covers(home, grant),
                 has_changed: true,
                 named: named.unwrap_or_default(),
@@ -185,7 +202,7 @@ impl Account {
             Some(Doubt::Freed)
         } else if self.was_settled || self.deeds[1].is_retired {
             None
-        } else if !spent.is_subset(&named) && self.device.is_some_and(needs_orders) {
+        } else if !spent.is_subset(&named) && self.right.as_ref().is_some_and(|it| needs_orders(it.device)) {
             Some(Doubt::Unordered)
         } else {
             (*is_closed && !self.is_used_up).then_some(Doubt::Unspent)

@@ -1,19 +1,23 @@
 //! Auditing only what has changed.
 //!
-//! Each *round* asks a host of every scope for the rows that have changed since the last. Their sales are examined just as a
-//! whole pass examines them. But a change can also put an old sale in the wrong: a line may repeat its units, or a refund
+//! Each *round* asks a host of every scope for the rows that have changed since the last. A plain new sale has all its rows
+//! among those. Any other is examined just as a whole pass examines it.
+//!
+//! But a change can also put an old sale in the wrong: a line may repeat its units, or a refund
 //! may free them. No index leads from a unit to its sale, so the follower only tells whether that may have happened, from
 //! its `accounts`. It then has a [`Doubt`], and a whole pass says who is to blame. So a wrong doubt costs time, and accuses nobody.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use seamline_core::rights::{CLOSED_PREFIX, Grant, Loan, OPEN_PREFIX, RIGHT_PREFIX};
-use seamline_core::{Entry, Format, Position, Row, Scope, ServerId, Shape};
+use seamline_core::{Entry, Format, Position, Row, Scope, Shape};
 use seamline_server::{Changed, Changes, Finding, Inquiry};
-use seamline_tickets::{Books, Order, Sold, rows_around_line};
+use seamline_tickets::{Books, Listed, Order, SaleName, Sold, rows_around_line};
 
 use super::accounts::{Accounts, Endings};
+use super::sources::cuts_of;
 use super::stock::{Seller, values};
 use super::{Audit, Auditor, Book, Folio, Sources, answers};
 use crate::lines::lock;
@@ -21,6 +25,10 @@ use crate::{Console, Error};
 
 /// Apps sell a few things with no stock limit. A forger can name any number.
 const UNLISTED_MAX: usize = 4096;
+/// A larger folio is left to the checks that take turns at decoding.
+const PLAIN_BYTES_MAX: usize = 4096;
+/// How much of its payments' keys, and of its orders, a round remembers. Beyond that, it has to look each up.
+const REMEMBERED_BYTES_MAX: usize = 32 << 20;
 
 /// Why what a whole pass found of the past may no longer be true.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +75,15 @@ struct Round<'a> {
     windows: BTreeMap<Scope, (Option<Position>, Position)>,
     accounts: &'a Mutex<Accounts>,
     doubts: Mutex<BTreeSet<Doubt>>,
+    remembered_bytes: AtomicUsize,
+}
+
+/// What a round has read so far of one scope's new sales.
+#[derive(Default)]
+struct NewSales {
+    payments: HashSet<String>,
+    /// The lines of those that have only their own row, and no flaw in that.
+    sound: HashMap<SaleName, Vec<Sold>>,
 }
 
 /// A changed row, and whether it has changed after the round's cut.
@@ -78,17 +95,28 @@ impl Traces {
     }
 }
 
+impl NewSales {
+    /// Whether a folio of a gate list admits only whom one of these orders does.
+    fn backs(&self, ticket: &Folio) -> bool {
+        let is_backed = |listed: Listed| {
+            let mut lines = self.sound.get(&listed.sale).into_iter().flatten();
+            listed.check_against(lines.find(|sold| sold.line.id == listed.line.id)).is_ok()
+        };
+        ticket.bytes <= PLAIN_BYTES_MAX && Listed::read_all(&ticket.entries).into_iter().all(is_backed)
+    }
+}
+
 impl Follower {
     /// None while a server is of a release that cannot list changes.
     pub async fn start(console: &Arc<Console>) -> Result<Option<Self>, Error> {
-        let (roll_call, mut cuts) = (console.roll_call().await?, BTreeMap::new());
+        let (roll_call, mut hosts) = (console.roll_call().await?, BTreeMap::new());
         if roll_call.statuses().any(|status| status.formats.latest < Format::V34) {
             return Ok(None);
         }
         for scope in roll_call.scopes() {
-            let host = *roll_call.hosts(scope)?.first().ok_or(Error::Unserved(scope))?;
-            cuts.insert(scope, latest_cut(console, scope, host).await?);
+            hosts.insert(scope, *roll_call.hosts(scope)?.first().ok_or(Error::Unserved(scope))?);
         }
+        let cuts = cuts_of(console, hosts, false).await?;
         let topology_version = roll_call.overview.placement.topology.version;
         Ok(Some(Self { console: console.clone(), topology_version, cuts, accounts: None }))
     }
@@ -108,9 +136,13 @@ impl Follower {
             None => self.open_accounts().await?,
         };
         let topology = console.lines.topology();
+        // Hosts write to get in step, so an idle cluster is left alone.
+        let (hosts, in_step) =
+            (self.cuts.iter().map(|(&scope, cut)| (scope, cut.lane.server)), !lock(&accounts).are_quiet());
+        let cuts = cuts_of(&console, hosts.collect(), in_step).await?;
         for &scope in topology.scopes.keys() {
             let since = *self.cuts.get(&scope).ok_or(Error::Unserved(scope))?;
-            windows.insert(scope, (Some(since), latest_cut(&console, scope, since.lane.server).await?));
+            windows.insert(scope, (Some(since), cuts[&scope]));
         }
         let round = Round::new(&console, found, windows, &accounts);
         round.auditor.try_in_each_scope(|scope| round.follow(scope)).await?;
@@ -134,13 +166,6 @@ impl Follower {
     }
 }
 
-async fn latest_cut(console: &Console, scope: Scope, host: ServerId) -> Result<Position, Error> {
-    match console.lines.inquire(host, Inquiry::Cut(Vec::new())).await? {
-        Finding::Cut { at: Some(at), .. } => Ok(at),
-        _ => Err(Error::Unserved(scope)),
-    }
-}
-
 impl<'a> Round<'a> {
     fn new(
         console: &'a Arc<Console>,
@@ -149,11 +174,11 @@ impl<'a> Round<'a> {
         accounts: &'a Mutex<Accounts>,
     ) -> Self {
         let auditor = Auditor { needs_attention: false, ..Auditor::new(console, found) };
-        Self { auditor, windows, accounts, doubts: Mutex::default() }
+        Self { auditor, windows, accounts, doubts: Mutex::default(), remembered_bytes: 0.into() }
     }
 
     async fn open_accounts(&self, home: Scope) -> Result<(), Error> {
-        let mut walk = self.walk(Shape::new(home, RIGHT_PREFIX), false);
+        let mut walk = self.walk(Shape::new(home, RIGHT_PREFIX));
         while let Some(rights) = self.step(&mut walk).await? {
             let mut accounts = lock(self.accounts);
             for (Entry { row, .. }, is_late) in rights {
@@ -165,29 +190,37 @@ impl<'a> Round<'a> {
 
     async fn follow(&self, scope: Scope) -> Result<(), Error> {
         let [orders, _, ledger, gates] = Books { site: scope, day: None }.all();
-        let mut walk = self.walk(orders, false);
-        while let Some(rows) = self.step(&mut walk).await? {
-            self.take_orders(rows, walk.is_some()).await?;
-        }
-        walk = self.walk(gates, false);
-        while let Some(rows) = self.step(&mut walk).await? {
-            self.judge(Book::Gate, self.folios(rows, walk.is_some()).await?).await?;
-        }
-        walk = self.walk(Shape::new(scope, RIGHT_PREFIX), false);
+        let mut walk = self.walk(Shape::new(scope, RIGHT_PREFIX));
         while let Some(rights) = self.step(&mut walk).await? {
             rights.into_iter().for_each(|right| self.take_right(right));
         }
+        let (mut new, mut walk) = (NewSales::default(), self.walk(ledger));
+        while let Some(payments) = self.step(&mut walk).await? {
+            for (Entry { key, row, .. }, _) in payments {
+                if !row.is_written() {
+                    self.doubt(Some(Doubt::Removal));
+                } else if self.has_room(key.len()) {
+                    new.payments.insert(key);
+                }
+            }
+        }
+        walk = self.walk(orders);
+        while let Some(rows) = self.step(&mut walk).await? {
+            self.take_orders(rows, walk.is_some(), &mut new).await?;
+        }
+        walk = self.walk(gates);
+        while let Some(rows) = self.step(&mut walk).await? {
+            let mut folios = self.folios(rows, walk.is_some()).await?;
+            folios.retain(|folio| !new.backs(folio));
+            self.judge(Book::Gate, folios).await?;
+        }
         for prefix in [OPEN_PREFIX, CLOSED_PREFIX] {
-            walk = self.walk(Shape::new(scope, prefix), false);
+            walk = self.walk(Shape::new(scope, prefix));
             while let Some(loans) = self.step(&mut walk).await? {
                 self.take_loans(&loans, prefix == CLOSED_PREFIX).await?;
             }
         }
-        walk = self.walk(ledger, true);
-        while let Some(removed) = self.step(&mut walk).await? {
-            self.doubt((!removed.is_empty()).then_some(Doubt::Removal));
-        }
-        walk = self.walk(Shape::new(scope, answers::PREFIX), false);
+        walk = self.walk(Shape::new(scope, answers::PREFIX));
         while let Some(rows) = self.step(&mut walk).await? {
             self.doubt(
                 rows.iter().any(|(entry, _)| answers::has_two_answers(&entry.row)).then_some(Doubt::Flaw),
@@ -196,22 +229,39 @@ impl<'a> Round<'a> {
         Ok(())
     }
 
-    async fn take_orders(&self, mut rows: Vec<Change>, goes_on: bool) -> Result<(), Error> {
+    async fn take_orders(
+        &self,
+        mut rows: Vec<Change>,
+        goes_on: bool,
+        new: &mut NewSales,
+    ) -> Result<(), Error> {
         let has_gone =
             |entry: &Entry| !entry.row.is_written() && rows_around_line(entry.scope, &entry.key).is_some();
         self.doubt(rows.iter().any(|(entry, _)| has_gone(entry)).then_some(Doubt::Removal));
         // Each line must be noted once, and the next round has these again.
         rows.retain(|(_, is_late)| !is_late);
-        let new_keys = BTreeSet::from_iter(rows.iter().map(|(entry, _)| entry.key.clone()));
+        let new_keys = HashSet::<_>::from_iter(rows.iter().map(|(entry, _)| entry.key.clone()));
         let (folios, fleet) = (self.folios(rows, goes_on).await?, self.auditor.console.fleet().await?);
-        let mut tickets = Vec::new();
-        for folio in folios.iter().filter(|folio| !folio.is_oversized()) {
-            for sold in Sold::read_all(&folio.entries) {
-                if folio.entries.len() == 1 || new_keys.contains(&sold.key()) {
-                    let (home, mut accounts) = (Seller::of(&sold, &fleet).home, lock(self.accounts));
-                    sold.line.detail.spends.iter().for_each(|it| self.doubt(accounts.note_line(home, it)));
+        let (mut others, mut tickets) = (Vec::new(), Vec::new());
+        for folio in folios {
+            let is_plain = folio.entries.len() == 1 && folio.bytes <= PLAIN_BYTES_MAX;
+            let mut is_sound =
+                is_plain && folio.payment().is_some_and(|((_, key), _)| new.payments.contains(&key));
+            let lines = if folio.is_oversized() { Vec::new() } else { Sold::read_all(&folio.entries) };
+            for sold in &lines {
+                let (seller, is_new) = (Seller::of(sold, &fleet), is_plain || new_keys.contains(&sold.key()));
+                is_sound &= sold.is_well_formed() && self.auditor.catalog_places(sold).is_empty();
+                for spend in &sold.line.detail.spends {
+                    let mut accounts = lock(self.accounts);
+                    is_sound &= seller.may_hold(&spend.grant) && accounts.shows(spend);
+                    self.doubt(is_new.then(|| accounts.note_line(seller.home, spend)).flatten());
+                    self.doubt_if_restored(&spend.grant);
                 }
-                sold.line.detail.spends.iter().for_each(|spend| self.doubt_if_restored(&spend.grant));
+            }
+            if let Some(Sold { sale, .. }) = lines.first().filter(|_| is_sound) {
+                let sale = self.has_room(folio.bytes).then(|| sale.clone());
+                new.sound.extend(sale.map(|sale| (sale, lines)));
+                continue;
             }
             // A line that has ended here must have ended at the gates too.
             for order in (folio.entries.len() > 1)
@@ -223,8 +273,9 @@ impl<'a> Round<'a> {
                 let lists = order.gate_lists().into_iter().map(|list| list.shape());
                 tickets.extend(lists.map(|it| Shape::new(it.scope, format!("{}{}/", it.prefix, order.sale))));
             }
+            others.push(folio);
         }
-        self.judge(Book::Orders, folios).await?;
+        self.judge(Book::Orders, others).await?;
         let mut folios = Vec::new();
         self.auditor.read_folios(&self.sources(), tickets, |folio| folios.push(folio)).await?;
         self.judge(Book::Gate, folios).await
@@ -295,9 +346,9 @@ impl<'a> Round<'a> {
         Sources::of(self.auditor.console, hosts.collect())
     }
 
-    fn walk(&self, shape: Shape, removals_only: bool) -> Option<Changes> {
+    fn walk(&self, shape: Shape) -> Option<Changes> {
         let &(since, until) = self.windows.get(&shape.scope)?;
-        Some(Changes { shape, after: None, since, until, removals_only })
+        Some(Changes { shape, after: None, since, until })
     }
 
     /// The next rows of a walk, which is taken once it has ended.
@@ -316,6 +367,10 @@ impl<'a> Round<'a> {
         self.auditor.give_way().await;
         let rows = rows.into_iter().map(|(keyed, is_late)| (Arc::unwrap_or_clone(keyed), is_late));
         Ok(Some(rows.map(|((key, row), is_late)| (Entry { scope, key, row }, is_late)).collect()))
+    }
+
+    fn has_room(&self, bytes: usize) -> bool {
+        self.remembered_bytes.fetch_add(bytes, Ordering::Relaxed) < REMEMBERED_BYTES_MAX
     }
 
     fn doubt(&self, doubt: Option<Doubt>) {

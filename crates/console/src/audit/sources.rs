@@ -122,6 +122,29 @@ fn choose(
     chosen
 }
 
+/// A cut of each of some hosts, by its scope. If `in_step`, each has all that the others had a moment before, unless that
+/// takes too long.
+pub(super) async fn cuts_of(
+    console: &Console,
+    hosts: BTreeMap<Scope, ServerId>,
+    in_step: bool,
+) -> Result<BTreeMap<Scope, Position>, Error> {
+    let (hosts, began_at) =
+        (Hosts::from_iter(hosts.into_iter().map(|(scope, host)| (scope, vec![host]))), Instant::now());
+    let mut now = cuts(console, &hosts, &[]).await;
+    let before = Vec::from_iter(now.values().map(|(at, _)| *at));
+    while in_step && before.len() > 1 && began_at.elapsed() < PATIENCE {
+        now = cuts(console, &hosts, &before).await;
+        if now.values().all(|(_, includes)| includes.len() == before.len()) {
+            break;
+        }
+        sleep(ASK_INTERVAL).await;
+    }
+    let cut =
+        |(scope, host): (Scope, Vec<_>)| Ok((scope, now.get(&host[0]).ok_or(Error::Unserved(scope))?.0));
+    hosts.into_iter().map(cut).collect()
+}
+
 /// Leaves out the servers that do not answer.
 async fn cuts(console: &Console, hosts: &Hosts, others: &[Position]) -> Cuts {
     let servers = BTreeSet::from_iter(hosts.values().flatten().copied());

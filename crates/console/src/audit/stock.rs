@@ -228,9 +228,7 @@ impl Auditor<'_> {
             return Some(Flaw::NotOut);
         }
         let is_spent = row.and_then(|row| row.usage.as_ref()).is_some_and(|it| units.is_subset(&it.spent));
-        let is_as_granted = values(row).any(|right: Right| {
-            has_its_seats(spend, right.units.iter().zip(right.seats.iter().map(|(label, _)| label)))
-        });
+        let is_as_granted = values(row).any(|right| is_as_granted(spend, &right));
         (!is_spent || !is_as_granted).then_some(Flaw::NotSpent)
     }
 
@@ -277,7 +275,7 @@ impl Auditor<'_> {
     }
 
     /// The items that a valid line would pass for without taking their units, and so must not be in the catalog.
-    fn catalog_places(&self, sold: &Sold) -> Vec<RowKey> {
+    pub(super) fn catalog_places(&self, sold: &Sold) -> Vec<RowKey> {
         let meant = self.items_meant(sold);
         let passed_for = match meant.split_first() {
             _ if sold.line.ended => &[],
@@ -341,8 +339,9 @@ impl Auditor<'_> {
 }
 
 /// Whether a spend has just the labels that go with its units. Counted stock has none.
-fn has_its_seats<'a>(spend: &Spend, seats: impl IntoIterator<Item = (u64, &'a String)>) -> bool {
-    let labels = seats.into_iter().filter(|(unit, _)| spend.units.contains(*unit)).map(|(_, label)| label);
+pub(super) fn is_as_granted(spend: &Spend, right: &Right) -> bool {
+    let seats = right.units.iter().zip(&right.seats);
+    let labels = seats.filter(|(unit, _)| spend.units.contains(*unit)).map(|(_, (label, _))| label);
     labels.eq(&spend.seats)
 }
 

@@ -114,7 +114,7 @@ impl Summarizer {
     /// One page of the rows that have changed after the first of two cuts. A stretch's part is the stamp of its last change.
     pub fn changes(
         &mut self,
-        Changes { shape, after, removals_only, .. }: Changes,
+        Changes { shape, after, .. }: Changes,
         (since, until): (Option<Stamp>, Stamp),
         source: Source<'_>,
     ) -> Result<Changed> {
@@ -135,11 +135,8 @@ impl Summarizer {
             }
             let take = |stored: &StoredRow| {
                 if Some(stored.stamp) > since && bytes < ANSWER_BYTES {
-                    let row = stored.decode()?;
-                    if !removals_only || !row.is_written() {
-                        bytes += stored.bytes();
-                        page.rows.push(((stored.key.to_owned(), row).into(), stored.stamp > until));
-                    }
+                    bytes += stored.bytes();
+                    page.rows.push(((stored.key.to_owned(), stored.decode()?).into(), stored.stamp > until));
                 }
                 Ok(Some(stored.stamp))
             };

@@ -121,8 +121,7 @@ fn answers_are_those_of_a_fresh_reading_whichever_cut_is_asked_about_and_whereve
 
         let (latest, since) = (host.cut(), Stamp(random.random_range(0..=cut.1.0)));
         let (source, mut listed) = (host.source(&latest), Vec::new());
-        let mut walk =
-            Changes { shape: shape(), after: None, since: None, until: host.at, removals_only: false };
+        let mut walk = Changes { shape: shape(), after: None, since: None, until: host.at };
         loop {
             let page = host.summarizer.changes(walk.clone(), (Some(since), cut.1), source).unwrap();
             listed.extend(page.rows);
