@@ -104,8 +104,10 @@ impl RawDevice {
         let _never_ready = closure::with(&closures, || tasks.poll_unpin(&mut context));
         let mut lines = Vec::new();
         while let Poll::Ready(Some(message)) = output.poll_recv(&mut context) {
-            if let Message::Value(value) = message {
-                lines.push(value.to_string());
+            match message {
+                Message::Value(value) => lines.push(value.to_string()),
+                Message::Stock(answer) => lines.push(answer.into_pieces().collect()),
+                Message::Text(_) | Message::Flush(_) => {}
             }
         }
         Ok(lines)

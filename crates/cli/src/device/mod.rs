@@ -79,7 +79,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 async fn serve(Arguments { opening, json, post }: Arguments) -> Result<()> {
     let device = opening.open().await?;
-    let (output, writing) = stdio::open_output(if json { json_lines::format } else { prompt::format });
+    let (output, writing) = stdio::open_output(json);
     let mut writing = spawn_local(writing);
     let dialogue = Dialogue::start(device.clone(), output.clone()).await?;
     dialogue.importer.set(Some(crate::import::answer));

@@ -7,12 +7,14 @@ use std::os::unix::fs::FileTypeExt;
 
 use seamline_api::failure::Failure;
 use seamline_api::output::{Message, Output, UNWRITTEN_MAX};
-use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::pipe;
 
 const LINE_BYTES_MAX: usize = 16 << 20;
+
+/// A long answer is written in pieces of about this size.
+const WRITE_BYTES: usize = 64 << 10;
 
 pub struct Input(BufReader<Box<dyn AsyncRead + Unpin>>);
 
@@ -49,7 +51,7 @@ impl Input {
 }
 
 /// Also returns the work of writing, which ends only if standard output is closed.
-pub fn open_output(format: fn(&Value, &mut Vec<u8>)) -> (Output, impl Future<Output = io::Result<()>>) {
+pub fn open_output(is_json: bool) -> (Output, impl Future<Output = io::Result<()>>) {
     let mut sink: Box<dyn AsyncWrite + Unpin> =
         if let Ok(pipe) = own(io::stdout()).and_then(pipe::Sender::from_owned_fd) {
             Box::new(pipe)
@@ -58,6 +60,7 @@ pub fn open_output(format: fn(&Value, &mut Vec<u8>)) -> (Output, impl Future<Out
         } else {
             Box::new(tokio::io::stdout())
         };
+    let format = if is_json { super::json_lines::format } else { super::prompt::format };
     let (output, mut receiver) = Output::channel();
     let writing = async move {
         let mut messages = Vec::new();
@@ -66,6 +69,15 @@ pub fn open_output(format: fn(&Value, &mut Vec<u8>)) -> (Output, impl Future<Out
             for message in messages.drain(..) {
                 match message {
                     Message::Value(value) => format(&value, &mut bytes),
+                    Message::Stock(answer) if is_json => {
+                        for piece in answer.into_pieces().chain(["\n".to_owned()]) {
+                            bytes.extend(piece.bytes());
+                            if bytes.len() > WRITE_BYTES {
+                                sink.write_all(&std::mem::take(&mut bytes)).await?;
+                            }
+                        }
+                    }
+                    Message::Stock(answer) => format(&answer.into_value(), &mut bytes),
                     Message::Text(text) => bytes.extend(text.bytes()),
                     Message::Flush(done) => flushes.push(done),
                 }
