@@ -30,7 +30,9 @@ async fn assert_books(desk: &Device, guests: i64) {
     let desk = Till::new(desk.clone());
     let find = async |text: String| {
         let found =
-            in_time("a search", desk.find_orders(&Search { text, ..Search::default() })).await.unwrap();
+            in_time("a search", desk.find_orders(&Search { text, site: Some(north()), ..Search::default() }))
+                .await
+                .unwrap();
         (found.orders.len(), found.more)
     };
     assert_eq!(find(format!("ZOE guest-{}.", guests - 1)).await, (1, false));

@@ -264,12 +264,7 @@ impl<'a> Round<'a> {
                 continue;
             }
             // A line that has ended here must have ended at the gates too.
-            for order in (folio.entries.len() > 1)
-                .then(|| Order::read_all(&folio.entries))
-                .into_iter()
-                .flatten()
-                .flatten()
-            {
+            for order in Order::read_all(&folio.entries).flatten().filter(|_| folio.entries.len() > 1) {
                 let lists = order.gate_lists().into_iter().map(|list| list.shape());
                 tickets.extend(lists.map(|it| Shape::new(it.scope, format!("{}{}/", it.prefix, order.sale))));
             }
