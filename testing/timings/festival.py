@@ -26,10 +26,10 @@ class Festival:
     def __init__(self, folder, binary, stack):
         self.folder, self.binary, self.stack, self.home = folder, binary, stack, folder / "cluster"
         self.is_new = not self.home.exists()
-        up = self.start(binary, "up", "--dir", self.home, "--sites", "north", "--supervised")
+        self.up = self.start(binary, "up", "--dir", self.home, "--sites", "north", "--supervised")
         welcome = ""
         while "password is" not in welcome:
-            welcome += up.stdout.readline() or exit("the cluster did not start")
+            welcome += self.up.stdout.readline() or exit("the cluster did not start")
         self.console = re.search(r"http://[\d.:]+", welcome)[0]
         self.password = (self.home / "console.password").read_text().strip()
 
