@@ -1,5 +1,6 @@
 //! What the commands share that enrol a device for one job: that device, reading through it, and showing progress.
 
+use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
@@ -29,13 +30,23 @@ pub async fn run<T>(
     if_stopped: &'static str,
     work: impl AsyncFnOnce(&Device) -> Result<T>,
 ) -> Result<T> {
+    run_with_directory(token, proxy, if_stopped, async |device, _| work(device).await).await
+}
+
+/// The same, for work that also looks at the device's directory.
+pub async fn run_with_directory<T>(
+    token: Token,
+    proxy: Option<Proxy>,
+    if_stopped: &'static str,
+    work: impl AsyncFnOnce(&Device, &Path) -> Result<T>,
+) -> Result<T> {
     let (stop, directory) = (stop_signal()?, TempDir::with_prefix("seamline-export-")?);
     let options = Options { proxy, ..Options::new(directory.path()).token(token) };
     let working = async {
         let device = Device::open(options).await?;
         let outcome = async {
             sync(&device).await?;
-            work(&device).await
+            work(&device, directory.path()).await
         };
         let outcome = outcome.await;
         device.close().await;

@@ -69,7 +69,8 @@ struct Job {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let mut jobs = jobs(&arguments)?;
     let work = async |device: &Device, directory: &Path| export(device, directory, &mut jobs).await;
-    errand::run(token(&arguments)?, arguments.proxy, "stopped, and no file was written", work).await?;
+    errand::run_with_directory(token(&arguments)?, arguments.proxy, "stopped, and no file was written", work)
+        .await?;
     jobs.into_iter().try_for_each(|job| job.sheet.finish())
 }
 

@@ -18,8 +18,8 @@ use super::stock::is_as_granted;
 
 /// Two hundred for each device of the largest fleet, at some 60 bytes each.
 const QUIET_MAX: usize = 1 << 22;
-/// Ten seconds of peak trade, if no two sales share a right, at some 600 bytes each.
-const ACTIVE_MAX: usize = 1 << 18;
+/// A minute of peak trade, if no two sales share a right, at some 600 bytes each.
+const ACTIVE_MAX: usize = 1 << 20;
 /// An honest till sells from the low end of a right, or from a seat map. Each further run makes every sale dearer to note.
 const NAMED_RUNS_MAX: usize = 1 << 13;
 /// Ten million refunds fill two fifths of them.
