@@ -4,6 +4,7 @@
 
 mod admission;
 mod after_sale;
+mod archiving;
 mod bad_input;
 mod baskets;
 mod battered;

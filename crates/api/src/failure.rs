@@ -118,7 +118,7 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::DaysUnsaid { .. }
         | E::CustomerTooLarge
         | E::OtherSite(_) => Code::BadRequest,
-        E::NoSuchItem(..) | E::NoSuchSale(_) | E::NoSuchLine(_) => Code::NotFound,
+        E::NoSuchItem(..) | E::NoSuchSale(_) | E::Archived(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)
         | E::NamePending(_)
         | E::NameReserved(_)

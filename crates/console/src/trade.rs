@@ -215,6 +215,13 @@ impl Console {
 
 impl Tally {
     fn add(&mut self, paid: Paid, now_ms: u64) {
+        // A total has no one time, so it is on no chart.
+        if let Some(count) = paid.archived {
+            let sales = if count.are_sales { count.payments } else { 0 };
+            return self
+                .days
+                .add(&paid.day, Turnover { sales, exchanges: count.payments - sales, takings: paid.amount });
+        }
         let turnover =
             Turnover { sales: paid.is_sale.into(), exchanges: (!paid.is_sale).into(), takings: paid.amount };
         self.days.add(&paid.day, turnover);
@@ -340,7 +347,16 @@ mod tests {
         for clock_ms in [0, now_ms - 1000, now_ms + 30_000, now_ms + 3_600_000, u64::MAX] {
             let (day, tag, drawer) = ("fri".to_owned(), "abcdef".to_owned(), Drawer::default());
             tally.add(
-                Paid { sale: None, is_sale: true, day, tag, amount: Money(5), drawer, clock_ms },
+                Paid {
+                    sale: None,
+                    archived: None,
+                    is_sale: true,
+                    day,
+                    tag,
+                    amount: Money(5),
+                    drawer,
+                    clock_ms,
+                },
                 now_ms,
             );
         }

@@ -27,6 +27,11 @@ impl Byline {
         Self { mark: mark(dot)[1..].to_vec(), name: writer.name.clone(), home: writer.home.to_string() }
     }
 
+    /// One that names a writer on the word of another, and that [`Self::of`] does not return. The value sorts by `rank`.
+    pub fn unchecked(rank: Vec<u8>, name: String) -> Self {
+        Self { mark: rank, name, home: String::new() }
+    }
+
     /// The byline of a version, if it has one that a server has checked or that this device has written.
     pub fn of(version: &Version) -> Option<Self> {
         let has_mark = version.value.starts_with(&mark(version.dot.unsalted()));

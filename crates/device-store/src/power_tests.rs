@@ -21,6 +21,8 @@ const WITNESS: &str = "witness";
 const SECTOR_FILES: [&str; 3] = [journal::FILE_NAMES[0], journal::FILE_NAMES[1], WITNESS];
 const SALE: u8 = b's';
 const EDIT: u8 = b'e';
+/// An edit, and then what a purge does to the files of sectors.
+const PURGE: u8 = b'p';
 
 type Files = BTreeMap<String, Vec<u8>>;
 
@@ -147,6 +149,11 @@ impl Till {
             let witness = Witness { run: RunId(1), groups: self.count.sales.into() };
             self.disk.sync((kind == SALE).then_some(witness)).unwrap();
             WATCH.with_borrow_mut(|watch| watch.iter_mut().for_each(|it| it.confirmed = self.count));
+        }
+        if kind == PURGE {
+            self.store.finish_flush().unwrap();
+            self.store.journal.blank_ring(self.store.journal.idle_ring()).unwrap();
+            lock(&self.disk.witness).blank_frame().unwrap();
         }
     }
 
@@ -358,4 +365,11 @@ fn a_backup_of_the_database_alone_still_opens_after_the_witness_has_completed_it
         Disk::open_read_only(directory.path(), &directory.path().join(WITNESS), |_, said| Ok(said)).unwrap(),
     );
     assert_eq!(count_in(&without_witness(&read(directory.path()))).sales, 1);
+}
+
+#[test]
+fn a_power_cut_during_a_purge_loses_nothing_and_is_no_restore() {
+    run_new(&[(SALE, 3), (SALE, 2), (PURGE, 3), (SALE, 1), (PURGE, 1), (SALE, 1)])
+        .iter()
+        .for_each(check_power_cuts);
 }

@@ -94,6 +94,8 @@ pub enum Error {
     Ambiguous(String, String, String),
     #[error("there is no sale named {0}")]
     NoSuchSale(SaleName),
+    #[error("sale {0} is not in the books, and its day has been archived: look in that archive")]
+    Archived(SaleName),
     #[error("sale {0} is pending or was declined, so it has no lines")]
     NotConfirmed(SaleName),
     #[error("the sale has no line {0}")]

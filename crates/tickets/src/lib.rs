@@ -17,6 +17,7 @@
 //! A [`Till`] sells, refunds, upgrades and signs [`Code`]s, and a [`Gate`] scans them. They meet
 //! in four books of rows. `docs/tickets.md` has the keys, and the result of every race.
 
+pub mod archive;
 mod books;
 mod catalog;
 mod code;

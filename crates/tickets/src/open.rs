@@ -6,6 +6,7 @@
 use seamline_core::{Shape, Units};
 use seamline_device::{DetachedRows, Device, Entry, View};
 
+use crate::archive::marker_of_day;
 use crate::books::Book;
 use crate::{Books, Error, Line, Name, Order, Purchase, SaleName, State};
 
@@ -15,6 +16,8 @@ pub struct OpenOrder {
     sale: SaleName,
     /// None if the device watches the order.
     detached: Option<DetachedRows>,
+    /// Whether the order has no row of its own, and its day has been archived.
+    is_archived: bool,
 }
 
 impl OpenOrder {
@@ -30,8 +33,10 @@ impl OpenOrder {
             }
         };
         let sale = once_saved(device, only_sale(name, &entries)).await?;
-        let sale = sale.ok_or_else(|| Error::NoSuchSale(name.clone()))?;
-        Ok(Self { sale, detached })
+        let is_there = Order::read_all(&entries).flatten().any(|order| Some(order.sale) == sale);
+        let is_archived = !is_there && is_day_archived(device, name, detached.is_some()).await?;
+        let missing = if is_archived { Error::Archived } else { Error::NoSuchSale };
+        Ok(Self { sale: sale.ok_or_else(|| missing(name.clone()))?, detached, is_archived })
     }
 
     /// The sale's whole name.
@@ -41,6 +46,9 @@ impl OpenOrder {
 
     /// The order as it stands now.
     pub fn read(&self, view: &View<'_>) -> Result<Order, Error> {
+        if self.is_archived {
+            return Err(Error::Archived(self.sale.clone()));
+        }
         Ok(Order::read_all(&self.entries(view)?)
             .next()
             .ok_or_else(|| Error::NoSuchSale(self.sale.clone()))??)
@@ -58,6 +66,15 @@ impl OpenOrder {
         entries.retain(|entry| Books::sale_of(entry).is_some_and(is_its));
         Ok(entries)
     }
+}
+
+/// A device that watches only some stalls, and may be offline, cannot tell.
+async fn is_day_archived(device: &Device, sale: &SaleName, may_ask: bool) -> Result<bool, Error> {
+    let Shape { scope, prefix: key } = marker_of_day(sale);
+    if may_ask {
+        return Ok(device.fetch(scope, &[&key], &[]).await.is_ok_and(|fetched| !fetched.entries.is_empty()));
+    }
+    device.read(|view| Ok(view.holds(scope, &key) && view.entry(scope, &key)?.is_some()))
 }
 
 /// Holds back an error that came of [`Device::peek`], until a power cut could no longer undo the groups that it tells of.

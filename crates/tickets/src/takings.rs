@@ -12,6 +12,7 @@ use seamline_core::{Scope, codec, spelling};
 use seamline_device::{Device, Entry, Transaction};
 use serde::{Deserialize, Serialize};
 
+use crate::archive::archived_payments;
 use crate::books::row::{self, Nested};
 use crate::books::{PaymentRow, payment_of_day, writer_of};
 use crate::roster::tagged;
@@ -112,11 +113,12 @@ fn condense(ledger: &[Entry]) -> Vec<u8> {
     let mut written = Written::default();
     for entry in ledger {
         match payment_of_day(entry) {
-            Some(Ok((PaymentRow { amount, drawer, .. }, till))) => written
-                .sums
-                .entry((writer_of(&entry.key).to_owned(), till, drawer))
-                .or_default()
-                .add(Sum::of(amount)),
+            Some(Ok((PaymentRow { amount, drawer, .. }, till))) => {
+                written.sums.entry((writer_of(&entry.key).to_owned(), till, drawer)).or_default().add(Sum {
+                    payments: archived_payments(entry).map_or(1, |it| it.payments),
+                    ..Sum::of(amount)
+                })
+            }
             Some(Err(_)) => written.unreadable += 1,
             None => {}
         }

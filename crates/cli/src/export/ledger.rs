@@ -7,16 +7,17 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use seamline_api::show;
-use seamline_device::{Entry, Shape, View};
+use seamline_device::{Entry, Shape};
 use seamline_tickets::{Account, Broken, Money, Name, Payment, Roster, SaleName};
 use serde_json::{Value, json};
 
 use super::sheet::Sheet;
-use super::table::{each_row, each_sale, flat_account};
+use super::source::Source;
+use super::table::{each_sale, flat_account};
 
 /// Writes all the payments for a site's orders.
-pub fn write_accounts(view: &View<'_>, shape: &Shape, roster: &Roster, sheet: &mut Sheet) -> Result<()> {
-    each_sale(view, shape, |entries| {
+pub fn write_accounts(source: Source<'_>, shape: &Shape, roster: &Roster, sheet: &mut Sheet) -> Result<()> {
+    each_sale(source, shape, |entries| {
         accounts(entries, roster)
             .try_for_each(|(sale, account)| write(sheet, Some(sale), show::or_broken(account, show::account)))
     })
@@ -24,7 +25,7 @@ pub fn write_accounts(view: &View<'_>, shape: &Shape, roster: &Roster, sheet: &m
 
 /// Writes each payment that a site's tills made, on one trading day or on all, just once.
 pub fn write_takings(
-    view: &View<'_>,
+    source: Source<'_>,
     shape: &Shape,
     day: Option<&Name>,
     roster: &Roster,
@@ -34,7 +35,7 @@ pub fn write_takings(
         |payment: &&Payment| payment.site == shape.scope && day.is_none_or(|day| *day == payment.day);
     // Those that were written with their orders, and have copies too.
     let mut copied = BTreeSet::new();
-    each_sale(view, shape, |entries| {
+    each_sale(source, shape, |entries| {
         accounts(entries, roster).try_for_each(|(sale, account)| {
             let all: Vec<_> = match &account {
                 Ok(account) => account.payments().collect(),
@@ -53,7 +54,7 @@ pub fn write_takings(
             write(sheet, Some(sale), ledger)
         })
     })?;
-    each_row(view, shape, |entry| match Payment::of_copy(&entry) {
+    source.each_row(shape, |entry| match Payment::of_copy(&entry) {
         Some(Ok((sale, mut payment))) if !copied.contains(&payment.group) => {
             payment.till = roster.name(&payment.tag, payment.till);
             write(sheet, sale, part_of_account(&[&payment]))

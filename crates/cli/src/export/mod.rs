@@ -6,6 +6,7 @@
 
 mod ledger;
 mod sheet;
+mod source;
 mod table;
 
 use std::fs;
@@ -17,7 +18,9 @@ use seamline_device::{Device, Proxy, Role, Scope, Shape, Token};
 use seamline_tickets::{Books, Name, Roster};
 
 use self::sheet::{Format, Sheet};
+use self::source::Source;
 use self::table::Table;
+use crate::archive::file::Reader;
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 use crate::{errand, progress};
 
@@ -53,6 +56,9 @@ pub struct Arguments {
     /// Instead of --cluster: a token from `seamline token`, whose home is the scope
     #[arg(long, conflicts_with = "cluster")]
     token: Option<Token>,
+    /// Instead of a cluster: a file that `seamline archive` wrote of the scope
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["token", "proxy"])]
+    archive: Option<PathBuf>,
     /// Connect through socks5://USER:PASS@HOST:PORT
     #[arg(long, value_name = "URL")]
     proxy: Option<Proxy>,
@@ -68,9 +74,25 @@ struct Job {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
     let mut jobs = jobs(&arguments)?;
-    let work = async |device: &Device, directory: &Path| export(device, directory, &mut jobs).await;
-    errand::run_with_directory(token(&arguments)?, arguments.proxy, "stopped, and no file was written", work)
+    if let Some(path) = &arguments.archive {
+        let label = Reader::open(path)?.label;
+        ensure!(
+            label.archive.site == arguments.scope,
+            "{} is an archive of {}",
+            path.display(),
+            label.archive.site
+        );
+        write(Source::Archive(path), &label.roster(), &mut jobs)?;
+    } else {
+        let work = async |device: &Device, directory: &Path| export(device, directory, &mut jobs).await;
+        errand::run_with_directory(
+            token(&arguments)?,
+            arguments.proxy,
+            "stopped, and no file was written",
+            work,
+        )
         .await?;
+    }
     jobs.into_iter().try_for_each(|job| job.sheet.finish())
 }
 
@@ -86,13 +108,15 @@ async fn export(device: &Device, directory: &Path, jobs: &mut [Job]) -> Result<(
         Some(ledger) => Roster::fetch(device, ledger.shape.scope).await?,
         None => Roster::default(),
     };
-    device.read(|view| {
-        jobs.iter_mut().try_for_each(|Job { table, shape, sheet }| {
-            if sheet.is_file() {
-                sheet.progress = progress::counter("Writing: {human_pos} records");
-            }
-            table.write(view, shape, &roster, sheet).inspect(|()| sheet.progress.finish_and_clear())
-        })
+    device.read(|view| write(Source::View(view), &roster, jobs))
+}
+
+fn write(source: Source<'_>, roster: &Roster, jobs: &mut [Job]) -> Result<()> {
+    jobs.iter_mut().try_for_each(|Job { table, shape, sheet }| {
+        if sheet.is_file() {
+            sheet.progress = progress::counter("Writing: {human_pos} records");
+        }
+        table.write(source, shape, roster, sheet).inspect(|()| sheet.progress.finish_and_clear())
     })
 }
 
@@ -102,7 +126,7 @@ fn bytes_in(directory: &Path) -> u64 {
 }
 
 fn jobs(
-    Arguments { scope, rows, orders, ledger, accounts, prefix, day, format, .. }: &Arguments,
+    Arguments { scope, rows, orders, ledger, accounts, prefix, day, format, archive, .. }: &Arguments,
 ) -> Result<Vec<Job>> {
     ensure!(
         day.is_none() || orders.is_some() || ledger.is_some() || accounts.is_some(),
@@ -119,6 +143,13 @@ fn jobs(
     for (path, table, shape) in choices {
         let Some(path) = path else { continue };
         ensure!(!paths.contains(&path), "{} is named twice: give each its own file", path.display());
+        let is_source =
+            |archive: &PathBuf| path.canonicalize().is_ok_and(|it| Some(it) == archive.canonicalize().ok());
+        ensure!(
+            !archive.as_ref().is_some_and(is_source),
+            "{} is the archive itself: name another file",
+            path.display()
+        );
         paths.push(path);
         jobs.push(Job { sheet: Sheet::create(path, *format, table.columns())?, table, shape });
     }

@@ -4,14 +4,13 @@ use std::mem;
 
 use anyhow::Result;
 use seamline_api::show;
-use seamline_device::{Entry, Shape, View};
+use seamline_device::{Entry, Shape};
 use seamline_tickets::{Books, Name, Order, Roster};
 use serde_json::{Value, json};
 
 use super::ledger;
 use super::sheet::Sheet;
-
-const PAGE_ROWS: usize = 1024;
+use super::source::Source;
 
 pub enum Table {
     Rows,
@@ -54,36 +53,27 @@ impl Table {
         }
     }
 
-    pub fn write(&self, view: &View<'_>, shape: &Shape, roster: &Roster, sheet: &mut Sheet) -> Result<()> {
+    pub fn write(&self, source: Source<'_>, shape: &Shape, roster: &Roster, sheet: &mut Sheet) -> Result<()> {
         match self {
-            Self::Rows => each_row(view, shape, |entry| sheet.write(show::row(&entry), flat_row)),
-            Self::Orders => each_sale(view, shape, |entries| {
+            Self::Rows => source.each_row(shape, |entry| sheet.write(show::row(&entry), flat_row)),
+            Self::Orders => each_sale(source, shape, |entries| {
                 Order::read_all(entries)
                     .try_for_each(|order| sheet.write(show::or_broken(order, show::order), flat_order))
             }),
-            Self::Accounts => ledger::write_accounts(view, shape, roster, sheet),
-            Self::Ledger { day } => ledger::write_takings(view, shape, day.as_ref(), roster, sheet),
+            Self::Accounts => ledger::write_accounts(source, shape, roster, sheet),
+            Self::Ledger { day } => ledger::write_takings(source, shape, day.as_ref(), roster, sheet),
         }
     }
 }
 
-pub fn each_row(view: &View<'_>, shape: &Shape, mut visit: impl FnMut(Entry) -> Result<()>) -> Result<()> {
-    let mut page = view.scan_after(shape.scope, &shape.prefix, None, PAGE_ROWS)?;
-    while let Some(last_key) = page.last().map(|entry| entry.key.clone()) {
-        page.into_iter().try_for_each(&mut visit)?;
-        page = view.scan_after(shape.scope, &shape.prefix, Some(&last_key), PAGE_ROWS)?;
-    }
-    Ok(())
-}
-
 /// Visits the rows of all the sales of one name together, although they may run over the end of a page.
 pub fn each_sale(
-    view: &View<'_>,
+    source: Source<'_>,
     shape: &Shape,
     mut visit: impl FnMut(&[Entry]) -> Result<()>,
 ) -> Result<()> {
     let (mut together, mut sale) = (Vec::new(), None);
-    each_row(view, shape, |entry| {
+    source.each_row(shape, |entry| {
         let Some(owner) = Books::sale_of(&entry).map(|sale| sale.unstamped()) else { return Ok(()) };
         if sale.replace(owner.clone()) != Some(owner) {
             visit(&mem::take(&mut together))?;

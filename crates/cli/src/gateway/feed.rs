@@ -2,7 +2,8 @@
 //!
 //! A live query's delivery leads from one state of the view to another, and is written here in one transaction. So
 //! the rows with numbers above any N are all that differs between state N and now, and hold every group whole.
-//! A removed row is kept, empty, which is why a position never gets too old.
+//! A removed row is kept, empty, which is why a position never gets too old. But one that goes as its day's
+//! [marker](seamline_tickets::archive) rises was archived, and is just forgotten.
 //!
 //! A position also names the run of the gateway that issued it, and each run's last number is kept. A copy of this
 //! file from a backup will use numbers again, but it lacks that run or that much of it, and so knows not to resume.
@@ -22,6 +23,7 @@ use anyhow::Result;
 use rusqlite::{Connection, OptionalExtension, Params, params};
 use seamline_core::codec;
 use seamline_device::{Changes, Entry, Row, Scope};
+use seamline_tickets::archive::{day_of_sales, marker_for};
 use seamline_tickets::{Books, Roster, may_be_erased};
 
 const SCHEMA: &str = "
@@ -58,8 +60,8 @@ impl Feed {
         let database = Connection::open(std::path::absolute(path)?)?;
         database.execute_batch(SCHEMA)?;
         if database.pragma_query_value(None, "user_version", |row| row.get::<_, i64>(0))? == 0 {
-            // Release 0.1.0 left old rows in the file's free room. A full disk puts this off until the next start.
-            database.execute_batch("VACUUM; PRAGMA user_version = 1;").ok();
+            // Release 0.1.0 left old rows in the file's free room, and never gave that back. A full disk puts this off.
+            database.execute_batch("PRAGMA auto_vacuum = FULL; VACUUM; PRAGMA user_version = 1;").ok();
         }
         let number =
             database.query_row("SELECT coalesce(max(last_number), 0) FROM runs", [], |row| row.get(0))?;
@@ -100,6 +102,12 @@ impl Feed {
         tills: impl Iterator<Item = (String, String)>,
     ) -> Result<()> {
         let next = Position { number: self.position.number + 1, ..self.position };
+        let mut risen_markers = BTreeSet::new();
+        for marker in entries.iter().filter(|entry| day_of_sales(entry.scope, &entry.key).is_some()) {
+            if marker.row.value() > self.row(&marker.key)?.value() {
+                risen_markers.insert(marker.key.clone());
+            }
+        }
         let transaction = self.database.transaction()?;
         let mut absent = BTreeSet::<String>::new();
         if *reset {
@@ -107,6 +115,9 @@ impl Feed {
             absent = keys.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
         }
         let put = |key: &str, row: &Row| {
+            if row.is_empty() && marker_for(key).is_some_and(|marker| risen_markers.contains(&marker)) {
+                return transaction.prepare_cached("DELETE FROM rows WHERE key = ?1")?.execute([key]);
+            }
             transaction.prepare_cached(PUT_ROW)?.execute(params![key, &codec::encode(row)[..], next.number])
         };
         for Entry { key, row, .. } in entries {
@@ -160,6 +171,11 @@ impl Feed {
         let mut entries = self.select("key >= ?1 AND key < ?1 || x'ff'", [prefix])?;
         entries.retain(|entry| !entry.is_removed());
         Ok(entries)
+    }
+
+    /// An empty one if there is none.
+    pub fn row(&self, key: &str) -> Result<Row> {
+        Ok(self.select("key = ?1", [key])?.pop().map(|entry| entry.row).unwrap_or_default())
     }
 
     fn has_been_at(&self, Position { run, number }: Position) -> Result<bool> {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use seamline_core::rights::{Grant, Head, Item, Loan, Right, SeatMap, Slice, Spend, Terms};
 use seamline_core::{Row, Scope, Units, codec};
 use seamline_tickets::Sold;
+use seamline_tickets::archive::marker_for;
 use serde::de::DeserializeOwned;
 
 use super::{Auditor, Charge, Flaw, Folio, Sources};
@@ -71,6 +72,12 @@ impl Seller {
     }
 }
 
+/// If an order has no row of its own: the row that says that this may be in an archive.
+fn marker_if_headless(folio: &Folio) -> Option<RowKey> {
+    let is_headless = folio.entries.iter().all(|entry| entry.key != folio.shape.prefix);
+    is_headless.then(|| Some((folio.shape.scope, marker_for(&folio.shape.prefix)?))).flatten()
+}
+
 /// Where the uses of a right that were taken on trust are noted.
 fn trusted_place((home, key): &RowKey) -> RowKey {
     (*home, Right::trusted_key(key))
@@ -123,12 +130,20 @@ impl Auditor<'_> {
         let spends =
             || cases.iter().flat_map(|case| case.valid.iter().map(move |spend| (case, &spend.grant)));
         let payments = folios.iter().filter_map(|folio| Some(folio.payment()?.0));
-        let places = cases.iter().flat_map(|case| self.seam_places(case)).chain(payments).collect();
+        let places = cases
+            .iter()
+            .flat_map(|case| self.seam_places(case))
+            .chain(payments)
+            .chain(folios.iter().filter_map(marker_if_headless))
+            .collect();
         let mut rows = self.read_rows_from(sources, places).await?;
         let rights = spends().map(|(case, grant)| self.right_place(case, grant, &rows)).collect();
         rows.extend(self.read_rights(sources, rights).await?);
 
-        let mut charges = Vec::from_iter(folios.iter().map(Folio::lost_sale));
+        let is_archived = |folio| marker_if_headless(folio).is_some_and(|marker| rows.contains_key(&marker));
+        let mut charges = Vec::from_iter(
+            folios.iter().map(|folio| if is_archived(folio) { BTreeSet::new() } else { folio.lost_sale() }),
+        );
         let places = self.places_of_old_seats(&cases, &rows);
         for case in &cases {
             lock(&self.console.surveys.traces).note_unlisted(self.catalog_places(&case.sold));

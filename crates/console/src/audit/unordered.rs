@@ -23,6 +23,7 @@ use seamline_core::{Area, DeviceId, Entry, Permissions, Row, Scope, Units};
 use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve};
 use seamline_stock_report::RowSource;
 use seamline_tickets::Sold;
+use seamline_tickets::archive::archived_spends;
 
 use super::stock::values;
 use super::{Auditor, STEP_ROWS};
@@ -302,6 +303,8 @@ pub(super) fn all_rows(scope: Scope, prefix: String) -> Search {
 /// What a row of the order book sells, whether or not that has been refunded since.
 fn spends_in(scope: Scope, keyed: KeyedRow) -> impl Iterator<Item = Spend> {
     let (key, row) = Arc::unwrap_or_clone(keyed);
+    let entry = Entry { scope, key, row };
+    let (archived, Entry { key, row, .. }) = (archived_spends(&entry), entry);
     let lines = row.versions.into_iter().flat_map(move |version| {
         Sold::read_all(&[Entry {
             scope,
@@ -309,7 +312,7 @@ fn spends_in(scope: Scope, keyed: KeyedRow) -> impl Iterator<Item = Spend> {
             row: Row { versions: vec![version], ..Row::default() },
         }])
     });
-    lines.flat_map(|sold| sold.line.detail.spends)
+    lines.flat_map(|sold| sold.line.detail.spends).chain(archived)
 }
 
 impl Unnamed {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::key::{self, is_outside_payment};
 use super::pages::{Page, original};
 use super::{Broken, Ending, Endings, Slot, row};
+use crate::archive::{Count, archived_payments, is_summary};
 use crate::name::{STAMP_SIGN, TAG_BYTES};
 use crate::{Drawer, Money, Name, SaleName};
 
@@ -59,6 +60,8 @@ pub struct Paid {
     pub sale: Option<SaleName>,
     /// Whether it was for the sale itself, and not a refund or an upgrade.
     pub is_sale: bool,
+    /// Set if the row is no one payment, but the total of some that are archived.
+    pub archived: Option<Count>,
     /// The trading day whose takings it is in.
     pub day: String,
     /// The tag of the device that wrote it, from its key.
@@ -112,7 +115,17 @@ pub(crate) fn payment_of_day(entry: &Entry) -> Option<Result<(PaymentRow, String
     if payment.as_ref().is_ok_and(PaymentRow::is_outside) {
         return None;
     }
-    Some(payment.map(|payment| (payment, till_name(version, entry.scope, writer_of(&entry.key)))))
+    let named = |payment: PaymentRow| {
+        // An operator wrote it, with the name that the archived payments had.
+        let is_total = is_summary("ledger", &entry.key);
+        let till = if is_total {
+            payment.byline.name.clone()
+        } else {
+            till_name(version, entry.scope, writer_of(&entry.key))
+        };
+        (payment, till)
+    };
+    Some(payment.map(named))
 }
 
 /// Keeps the order of some payments, but for moving each after the upgrades that added the lines which it ends.
@@ -172,6 +185,7 @@ impl Paid {
         Some(payment.map(|(PaymentRow { amount, drawer, clock_ms, .. }, _)| Self {
             sale,
             is_sale: slot == Some(Slot::Sale),
+            archived: archived_payments(entry),
             day,
             tag,
             amount,

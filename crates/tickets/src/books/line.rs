@@ -12,6 +12,7 @@ use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
 use super::{Admission, Book, GateList, Landmark, Slot, key, row};
+use crate::archive::marker_for;
 use crate::{Name, SaleName};
 
 /// An upgrade to more units than it replaces puts the rest in a random one of so many blocks, each of so many places.
@@ -79,7 +80,7 @@ pub(super) struct AddedRow<Detail> {
     pub basket_day: Option<Name>,
 }
 
-/// Where a sale's own row may be. Unless the sale is lost, one of these keys has it.
+/// Where a sale's own row may be. Unless the sale is lost, one of these keys has it, or is the marker of its archive.
 pub(crate) struct Heads {
     pub scope: Scope,
     pub keys: Vec<String>,
@@ -99,7 +100,14 @@ pub(crate) fn heads_of(entry: &Entry) -> Option<(SaleName, Heads)> {
     let here = entry.key.strip_suffix(&slot.to_string())?.to_owned();
     let list = basket_day.map(|day| GateList { site: entry.scope, day });
     let there = list.map(|list| Book::Gate(&list).place(&sale, &Slot::Sale).1);
-    Some((sale, Heads { scope: entry.scope, keys: [here].into_iter().chain(there).collect() }))
+    let keys = [here].into_iter().chain(there);
+    Some((
+        sale,
+        Heads {
+            scope: entry.scope,
+            keys: keys.flat_map(|key| marker_for(&key).into_iter().chain([key])).collect(),
+        },
+    ))
 }
 
 impl<Detail> Line<Detail> {

@@ -332,7 +332,7 @@ fn is_on(line: &Line<Purchase>, (list, basket_day): &Listing) -> bool {
 }
 
 /// The same units, without their seats' labels. A sale takes an edit for each grant, and so must its refund.
-fn one_for_each_grant(spends: &[&Spend]) -> Vec<Spend> {
+pub fn one_for_each_grant(spends: &[&Spend]) -> Vec<Spend> {
     let mut runs = BTreeMap::<_, Vec<_>>::new();
     spends.iter().for_each(|spend| runs.entry(&spend.grant).or_default().extend(spend.units.ranges()));
     let runs = runs.into_iter().map(|(grant, runs)| (grant.clone(), Units::from_iter(runs)));

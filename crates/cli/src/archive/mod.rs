@@ -1,0 +1,236 @@
+//! `seamline archive`: moves one site's sales of one day to a file.
+//!
+//! The file is written first. All that is removed is then read back from that file, once it is durable and has been checked.
+//! So a run that finds the file there just goes on from it. [`seamline_tickets::archive`] says what stays in the books.
+
+pub mod file;
+mod gather;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use seamline_core::Format;
+use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
+use seamline_tickets::archive::{Archive, Remover, Stage, Standing};
+use seamline_tickets::{Books, Money, Name, Roster};
+use time::Date;
+use tokio::time::timeout;
+
+use self::file::{Label, Reader, Writer};
+use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::errand::{self, Meter, PATIENCE, Rows};
+use crate::terminal::printable;
+
+/// So long after a date begins in UTC, it has ended in every time zone.
+const DATE_LIFE: Duration = Duration::from_secs(36 * 60 * 60);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The archive. A run that was interrupted is finished by repeating it with the same file
+    #[arg(value_name = "FILE")]
+    file: PathBuf,
+    /// The site that made the sales
+    #[arg(long, required_unless_present = "check")]
+    site: Option<Scope>,
+    /// The day of sale. Sales that are pending, or that admit on a day which is not past, stay in the cluster
+    #[arg(long, required_unless_present = "check")]
+    day: Option<Name>,
+    /// The days that are past, with commas between. One that is named like 2026-07-31 need not be listed once it has ended
+    /// in every time zone
+    #[arg(long, value_name = "DAYS", value_delimiter = ',')]
+    past: Vec<Name>,
+    /// Only check that the file is intact, and say what it holds. That needs no cluster
+    #[arg(long, conflicts_with_all = ["site", "day", "past"])]
+    check: bool,
+    /// The directory that `seamline init` or `seamline up` made
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
+    cluster: PathBuf,
+    /// Connect through socks5://USER:PASS@HOST:PORT
+    #[arg(long, value_name = "URL")]
+    proxy: Option<Proxy>,
+}
+
+/// What an intact file holds.
+struct Contents {
+    label: Label,
+    sales: u64,
+    rows: u64,
+    takings: Money,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Arguments { file, site, day, past, cluster, proxy, .. }: Arguments) -> Result<()> {
+    let Some((site, day)) = site.zip(day) else {
+        return check(&file).map(|contents| println!("{} is intact. It has {contents}.", file.display()));
+    };
+    let is_past = |day: &Name| past.contains(day) || has_ended(day, SystemTime::now());
+    ensure!(is_past(&day), "nothing says that {day} is past. If it is, add --past {day}");
+    let directory = ClusterDirectory(&cluster);
+    let cluster = directory.authority()?.cluster_name();
+    let token = errand::token(&directory, "archiver", site, Role::Operator)?;
+    let work = async |device: &Device| {
+        ensure!(device.format()? >= Format::V34, Error::NotFinalized);
+        if !file.try_exists()? && !write(device, &file, (cluster.clone(), day.clone()), is_past).await? {
+            println!("{site} has no sale of {day} to archive, so no file was written.");
+            return Ok(());
+        }
+        file::make_durable(&file)?;
+        let contents = check(&file)?;
+        let Label { archive, .. } = &contents.label;
+        ensure!(
+            (&contents.label.cluster, archive.site, &archive.day) == (&cluster, site, &day),
+            "{} is the archive of another day, site or cluster: name a new file",
+            file.display()
+        );
+        remove(device, &file, &contents).await?;
+        println!("Archived {contents}. {} now has the only copy: keep it safe.", file.display());
+        Ok(())
+    };
+    errand::run(token, proxy, "stopped: run this again to finish", work).await
+}
+
+fn has_ended(day: &Name, now: SystemTime) -> bool {
+    let date = || {
+        let [year, month, day] = day.as_str().split('-').collect::<Vec<_>>()[..] else { return None };
+        let year = year.parse().ok().filter(|_| year.len() == 4)?;
+        Date::from_calendar_date(year, month.parse::<u8>().ok()?.try_into().ok()?, day.parse().ok()?).ok()
+    };
+    date().is_some_and(|date| SystemTime::from(date.midnight().assume_utc()) + DATE_LIFE <= now)
+}
+
+/// Returns whether there was anything to write.
+async fn write(
+    device: &Device,
+    path: &Path,
+    (cluster, day): (String, Name),
+    is_past: impl Fn(&Name) -> bool,
+) -> Result<bool> {
+    let (site, others) = (device.home(), standings(device, &day).await?);
+    if let Some(Standing { path, key, .. }) = others.iter().find(|other| other.stage < Stage::Withdrawn) {
+        bail!(
+            "the archive {} of that day is unfinished: repeat its command first. If that file is lost, give it up with \
+             `seamline cluster remove-row {site} {key}`",
+            printable(path)
+        );
+    }
+    let archive =
+        Archive { site, day, id: Name::random(), earlier: others.into_iter().map(|it| it.id).collect() };
+    let roster = errand::patiently(async || Roster::fetch(device, site).await).await?;
+    let tills = roster.devices().map(|(tag, name)| (tag.to_owned(), name.to_owned())).collect();
+    let label = Label { cluster, incarnation: device.topology()?.incarnation, archive, tills };
+    let cannot_write = || format!("cannot write {}", path.display());
+    let mut writer = Writer::create(path, &label).with_context(cannot_write)?;
+    let gathered = gather::gather(device, &label.archive, is_past, &mut writer).await?;
+    gathered.staying.iter().for_each(|(reason, count)| println!("{count} sale(s) stay, since {reason}."));
+    if gathered.sales > 0 {
+        writer.finish().with_context(cannot_write)?;
+    }
+    Ok(gathered.sales > 0)
+}
+
+fn check(path: &Path) -> Result<Contents> {
+    let mut reader = Reader::open(path)?;
+    let (mut remover, mut sales, mut rows) = (Remover::new(reader.label.archive.clone()), 0, 0);
+    while let Some(lot) = reader.next_lot()? {
+        remover.add(&lot);
+        sales += sales_in(&lot);
+        rows += lot.len() as u64;
+    }
+    Ok(Contents { label: reader.label, sales, rows, takings: remover.takings() })
+}
+
+fn sales_in(lot: &[Entry]) -> u64 {
+    let mut sales = Vec::from_iter(lot.iter().filter_map(Books::sale_of));
+    sales.dedup();
+    sales.iter().filter(|sale| sale.id != sale.id.unstamped()).count() as u64
+}
+
+async fn remove(device: &Device, path: &Path, Contents { label, sales, .. }: &Contents) -> Result<()> {
+    let (archive, name) = (&label.archive, std::path::absolute(path)?.display().to_string());
+    let reached = begin(device, label, &name).await?;
+    if reached == Stage::Finished {
+        println!("This archive was finished already. Sales that have come since need a new file.");
+        return Ok(());
+    }
+    let (mut reader, mut remover) = (Reader::open(path)?, Remover::new(archive.clone()));
+    let mut meter = Meter::new("sales removed", Some(*sales));
+    while let Some(lot) = reader.next_lot()? {
+        let stage = remover.add(&lot);
+        if stage > reached {
+            send(device, |it| remover.write(it, &lot).and_then(|()| archive.reach(it, stage, &name))).await?;
+        }
+        meter.add(sales_in(&lot));
+    }
+    send(device, |it| archive.reach(it, Stage::Finished, &name)).await
+}
+
+/// Makes sure that the archive has the day to itself, and returns how far it has come.
+async fn begin(device: &Device, Label { archive, incarnation, .. }: &Label, name: &str) -> Result<Stage> {
+    send(device, |it| archive.reach(it, Stage::Announced, name)).await?;
+    hear_all_receipts(device).await?;
+    let (own, others): (Vec<_>, Vec<_>) =
+        standings(device, &archive.day).await?.into_iter().partition(|it| it.id == archive.id);
+    let mut stage = own.first().map_or(Stage::Announced, |own| own.stage);
+    if stage == Stage::Announced {
+        let is_alone =
+            others.iter().all(|other| other.stage == Stage::Withdrawn || archive.earlier.contains(&other.id));
+        // A restore may have lost some of the file's sales, whose payments must not come back as totals.
+        let is_current = is_alone && device.topology()?.incarnation == *incarnation;
+        stage = if is_current { Stage::Removed(0) } else { Stage::Withdrawn };
+        send(device, |it| archive.reach(it, stage, name)).await?;
+    }
+    ensure!(
+        stage != Stage::Withdrawn,
+        "nothing was removed, since another archive of that day has begun, or the cluster was restored, after {name} was \
+         read. Name a new file"
+    );
+    Ok(stage)
+}
+
+/// Commits a group and waits for its receipt. With one group under way at a time, a sale waits behind no more than that.
+async fn send(device: &Device, write: impl FnOnce(&mut Transaction<'_>) -> Result<(), Error>) -> Result<()> {
+    let receipt = timeout(PATIENCE, device.commit(write)?.received()).await;
+    Ok(receipt.context("no two servers have taken the last step: run this again to finish")??)
+}
+
+/// Each receipt is for a group that is on a host of the home, and on one more server.
+async fn hear_all_receipts(device: &Device) -> Result<()> {
+    let topology = device.topology()?;
+    let hear = async || {
+        let ask = async |&server| device.catch_up_with(server).await.err().map(|error| (server, error));
+        let mut silent =
+            Vec::from_iter(join_all(topology.servers.keys().map(ask)).await.into_iter().flatten());
+        let is_enough =
+            silent.len() == 1 || silent.iter().all(|(server, _)| !topology.is_host(*server, device.home()));
+        silent.pop().filter(|_| !is_enough).map_or(Ok(()), |(_, error)| Err(error))
+    };
+    errand::patiently(hear).await.context("too few servers answer to rule out another archive of that day")
+}
+
+async fn standings(device: &Device, day: &Name) -> Result<Vec<Standing>> {
+    let rows = Rows::new(device, Standing::shape(device.home(), day)).all().await?;
+    Ok(rows.iter().filter_map(Standing::of).collect())
+}
+
+impl std::fmt::Display for Contents {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (Self { sales, rows, takings, .. }, Archive { site, day, .. }) = (self, &self.label.archive);
+        write!(f, "{sales} sales that {site} made on {day}, in {rows} rows, with takings of {}", takings.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_date_that_has_ended_everywhere_is_past_by_itself() {
+        let after = |hours: u64, day: &str| {
+            has_ended(&day.parse().unwrap(), SystemTime::UNIX_EPOCH + Duration::from_secs(hours * 3600))
+        };
+        assert!(!after(35, "1970-01-01") && after(36, "1970-01-01"));
+        assert!(!after(9999, "fri") && !after(9999, "1-1-1") && !after(9999, "1970-02-30"));
+    }
+}

@@ -1,0 +1,211 @@
+//! What archiving a day does to the books.
+//!
+//! Sales leave in [`Lot`]s. One group removes a lot's rows from every book, and names just the versions that the archive has,
+//! so a sale or a refund that comes later stays. The same group writes what the books still need of those sales:
+//!
+//! | key | holds |
+//! | --- | --- |
+//! | `ledger/<day>/~/archived/<archive>.<n>.<tag>` | a running total of one till and drawer, in the form of a payment |
+//! | `order/<day>/~/archived/<archive>.<lot>` | the units that the orders named, for the audit |
+//! | `<a book's prefix for the day>~archived` | a *marker*, which rises with each lot |
+//! | `order/<day>/~/archiving/<archive>` | the archive's [`Stage`] |
+//!
+//! A lot's group depends only on the archive's file, and the greatest value of each row wins. So any number of runs may
+//! send the same lot, in any order, and no payment counts twice. Two different files must not share a sale, and their
+//! stages see to that.
+
+mod lot;
+mod stage;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub use lot::{Lot, Stays, Whole};
+use seamline_core::byline::Byline;
+use seamline_core::rights::Spend;
+use seamline_core::{Scope, Shape};
+use seamline_device::{Entry, Error, Transaction};
+use serde::{Deserialize, Serialize};
+pub use stage::{Stage, Standing};
+
+use crate::books::{PaymentRow, payment_of_day, row, writer_of};
+use crate::{Drawer, Money, Name, SaleName, Sample};
+
+/// What a marker's key ends with. No stall has that name, and no shipped role may write such a key.
+const MARKER: &str = "~archived";
+/// What the keys of totals and of spends go on with after the day. In the ledger, every release takes those for payments.
+const SUMMARY: &str = "~/archived/";
+
+/// One archive of one site's day. A day has several if it is archived again, for the sales that had to stay.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Archive {
+    /// The site that made the sales.
+    pub site: Scope,
+    /// The day of sale.
+    pub day: Name,
+    /// Drawn at random.
+    pub id: Name,
+    /// The day's archives that had ended before this one read anything.
+    pub earlier: BTreeSet<Name>,
+}
+
+/// Takes an archive's lots out of the books. It must be given every lot, in order, also those that are out already.
+#[derive(Debug)]
+pub struct Remover {
+    archive: Archive,
+    lots: u64,
+    /// Each with its number.
+    totals: BTreeMap<Payer, (usize, Total)>,
+    /// Those that the last lot has changed.
+    changed: BTreeSet<Payer>,
+}
+
+/// What takings are summed by.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Payer {
+    tag: String,
+    till: String,
+    drawer: Drawer,
+    pays_out: bool,
+    is_sale: bool,
+}
+
+#[derive(Debug, Default)]
+struct Total {
+    amount: Money,
+    payments: u64,
+    last_clock_ms: u64,
+}
+
+impl Archive {
+    fn sample(&self) -> Sample {
+        Sample::day(self.site, self.day.clone())
+    }
+}
+
+impl Remover {
+    /// One that has been given no lot.
+    pub fn new(archive: Archive) -> Self {
+        Self { archive, lots: 0, totals: BTreeMap::new(), changed: BTreeSet::new() }
+    }
+
+    /// Takes the next lot. Returns the archive's stage once that lot is out.
+    pub fn add(&mut self, lot: &[Entry]) -> Stage {
+        self.lots += 1;
+        self.changed.clear();
+        for entry in lot.iter().filter(|entry| self.archive.sample().ledger().covers(entry.scope, &entry.key))
+        {
+            let Some(Ok((PaymentRow { amount, drawer, clock_ms, .. }, till))) = payment_of_day(entry) else {
+                continue;
+            };
+            let payer = Payer {
+                tag: writer_of(&entry.key).to_owned(),
+                till,
+                drawer,
+                pays_out: amount.0 < 0,
+                is_sale: entry.key.ends_with('/'),
+            };
+            let number = self.totals.len();
+            let (_, total) = self.totals.entry(payer.clone()).or_insert((number, Total::default()));
+            total.amount = total.amount + amount;
+            total.payments += 1;
+            total.last_clock_ms = total.last_clock_ms.max(clock_ms);
+            self.changed.insert(payer);
+        }
+        Stage::Removed(self.lots)
+    }
+
+    /// What the payments so far add to the day's takings.
+    pub fn takings(&self) -> Money {
+        self.totals.values().map(|(_, total)| total.amount).sum()
+    }
+
+    /// Makes the group of the lot that was last added, but for the archive's stage.
+    pub fn write(&self, transaction: &mut Transaction<'_>, lot: &[Entry]) -> Result<(), Error> {
+        let Archive { site, id, earlier, .. } = &self.archive;
+        let (orders, ledger) = (self.archive.sample().orders().prefix, self.archive.sample().ledger().prefix);
+        let rank = [earlier.len() as u64, self.lots].map(u64::to_be_bytes).concat();
+        transaction.put_away(lot)?;
+        for payer @ Payer { tag, till, drawer, .. } in &self.changed {
+            let (number, Total { amount, payments, last_clock_ms }) = self.totals[payer];
+            let (byline, drawer) = (Byline::unchecked(rank.clone(), till.clone()), drawer.clone());
+            let payment =
+                PaymentRow { byline, amount, clock_ms: last_clock_ms, drawer, ..PaymentRow::default() };
+            let total: TotalRow = (payment, None, Count { payments, are_sales: payer.is_sale });
+            transaction.put_greatest(
+                *site,
+                &format!("{ledger}{SUMMARY}{id}.{number}.{tag}"),
+                row::encode(&total),
+            )?;
+        }
+        let spends = lot::spends_in(lot);
+        if !spends.is_empty() {
+            transaction.put_greatest(
+                *site,
+                &format!("{orders}{SUMMARY}{id}.{}", self.lots),
+                row::encode(&spends),
+            )?;
+        }
+        lot::markers_of(lot)
+            .into_iter()
+            .try_for_each(|(scope, key)| transaction.put_greatest(scope, &key, rank.clone()))
+    }
+}
+
+/// To an older release it is the copy of one payment, of no known sale.
+type TotalRow = (PaymentRow, Option<SaleName>, Count);
+
+/// The archived payments that one total stands for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Count {
+    /// How many there are.
+    pub payments: u64,
+    /// Whether they were for sales, and not for refunds or upgrades.
+    pub are_sales: bool,
+}
+
+/// The key of the marker that archiving writes as it removes a row of any book.
+pub fn marker_for(key: &str) -> Option<String> {
+    let parts = match key.split_once('/')?.0 {
+        "order" | "stock" | "ledger" => 2,
+        "gate" => 4,
+        _ => return None,
+    };
+    let (slash, _) = key.match_indices('/').nth(parts - 1)?;
+    Some(format!("{}{MARKER}", &key[..=slash]))
+}
+
+/// The marker that is in the order book once any of a sale's day has been archived.
+pub fn marker_of_day(sale: &SaleName) -> Shape {
+    Shape::new(sale.site, Sample::day(sale.site, sale.day.clone()).orders().prefix + MARKER)
+}
+
+/// If a key is a marker's, in any book: the site and the day of the sales that were archived.
+pub fn day_of_sales(scope: Scope, key: &str) -> Option<(Scope, Name)> {
+    match key.strip_suffix(MARKER)?.split('/').collect::<Vec<_>>()[..] {
+        ["order" | "stock" | "ledger", day, ""] => Some((scope, day.parse().ok()?)),
+        ["gate", _, site, day, ""] => site.parse().ok().zip(day.parse().ok()),
+        _ => None,
+    }
+}
+
+/// Whether a row of some book stands for archived sales.
+pub(crate) fn is_summary(book: &str, key: &str) -> bool {
+    let mut parts = key.splitn(3, '/');
+    parts.next() == Some(book)
+        && parts
+            .nth(1)
+            .and_then(|rest| rest.strip_prefix(SUMMARY))
+            .is_some_and(|name| !name.is_empty() && !name.contains('/'))
+}
+
+/// The units that some archived orders had named, if this is the row that lists them.
+pub fn archived_spends(entry: &Entry) -> Vec<Spend> {
+    let value = entry.value().filter(|_| is_summary("order", &entry.key));
+    value.and_then(|value| row::decode(value).ok()).unwrap_or_default()
+}
+
+/// How many payments a row of the ledger stands for, if it is the total of some that are archived.
+pub fn archived_payments(entry: &Entry) -> Option<Count> {
+    let value = entry.value().filter(|_| is_summary("ledger", &entry.key))?;
+    row::decode::<TotalRow>(value).ok().map(|(_, _, count)| count)
+}
