@@ -13,12 +13,12 @@ mod bulk;
 mod placement;
 mod retention;
 
-#[cfg(feature = "rocksdb")]
-pub use backup::Writer;
 pub use backup::{
     Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, Extent,
     GroupsPage, Label, Partial, Piece, Reach, RowsPage, Shortfall, genesis, list,
 };
+#[cfg(feature = "rocksdb")]
+pub use backup::{Packed, Writer};
 pub use bulk::{BulkJob, BulkResult};
 pub use placement::{
     Order, OrderRefusal, Overview, PlacementMessage, Placing, Standing, Start, Verdict, has_news,

@@ -11,6 +11,7 @@
 
 mod changes;
 pub mod disk;
+mod entries;
 mod frontier;
 mod records;
 mod state;

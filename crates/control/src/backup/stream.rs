@@ -1,6 +1,6 @@
-//! A backup as bytes: a line that names the format, and then one checksummed zstd stream of pieces.
+//! A backup as bytes: a line that names the format, and then pieces, in one or more checksummed zstd frames.
 //!
-//! Nothing that is read from it is used until the stream's checksum has held, and each scope has added up to the
+//! Nothing that is read from it is used until every checksum has held, and each scope has added up to the
 //! digest that its host had.
 
 use std::io::{self, BufRead, BufReader, Read};
@@ -16,7 +16,7 @@ use super::{Backup, BackupError, Label, Piece};
 /// The first line, which ends with the format's number.
 pub(super) const TITLE: &str = "seamline backup, format ";
 const FIRST_LINE_BYTES_MAX: u64 = 64;
-/// Backups are written with a window of 2 MiB. A damaged header could ask for 128.
+/// Backups are written with a window of at most 2 MiB. A damaged header could ask for 128.
 const WINDOW_BITS_MAX: u32 = 24;
 
 pub(super) struct Reader<R>(zstd::Decoder<'static, BufReader<R>>);

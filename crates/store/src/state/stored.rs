@@ -46,7 +46,7 @@ impl<'a> StoredRow<'a> {
     }
 
     pub(super) fn is_tombstone(&self) -> Result<bool> {
-        self.head().map(|(row, tally)| row.is_empty() && tally.is_none())
+        Ok(!self.has_own_versions() && self.head().map(|(row, tally)| row.is_empty() && tally.is_none())?)
     }
 
     /// Whether it has any versions that have not spilled, as a right's never do. An encoded row begins with their number.

@@ -1,14 +1,17 @@
 //! The operator's part in a backup: it follows a [`Course`], over one connection for each scope.
 
+mod pages;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use seamline_control::{
-    BackupAnswer, BackupError, BackupRequest, Census, Course, Label, Overview, Piece, Shortfall, Writer,
+    BackupAnswer, BackupError, BackupRequest, Census, Course, Label, Overview, Shortfall, Writer,
 };
-use seamline_core::{Format, Scope, ServerId, codec};
+use seamline_core::limits::time_on_a_thin_link;
+use seamline_core::{Format, Scope, ServerId};
 use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
 use tokio::time::{Instant, sleep};
 
@@ -63,6 +66,7 @@ struct Sources {
 }
 
 /// Writes a backup of a running cluster to `path`. `dialer` must be an operator's, and `cluster` its authority's name.
+/// It tells `show` how many bytes of rows it has written, and how many there are.
 pub async fn take_backup(
     dialer: &Dialer,
     (cluster, format): (&str, Format),
@@ -70,6 +74,7 @@ pub async fn take_backup(
     path: &Path,
     bytes_per_s: u64,
     concession: Concession,
+    show: impl Fn(u64, u64),
 ) -> Result<BackedUp> {
     let topology = &overview.placement.topology;
     let mut course = Course::new(topology.clone());
@@ -110,16 +115,12 @@ pub async fn take_backup(
     }
     let mut label = course.label().expect("the snapshots are taken");
     label.cluster = cluster.to_owned();
-    let mut writer = Writer::create(path, format, &label)?;
-    while !course.requests().is_empty() {
-        let pages = exchange(&mut course, &mut lines).await?;
-        pages.iter().try_for_each(|page| writer.write(page))?;
-        let largest_bytes = pages.iter().map(codec::encoded_len).max().unwrap_or(0);
-        sleep(Duration::from_secs_f64(largest_bytes as f64 / bytes_per_s as f64)).await;
-    }
-    drop(lines);
-    course.finish().try_for_each(|piece| writer.write(&piece))?;
-    writer.finish()?;
+    let mut written_bytes = 0;
+    let show = |bytes| {
+        written_bytes += bytes;
+        show(written_bytes, label.live_bytes());
+    };
+    pages::write_all(course, lines, Writer::create(path, format, &label)?, bytes_per_s, show).await?;
     // The backup is whole either way. Without the record, devices only keep more. It takes a new line, since a server hangs up on
     // one that has been idle while larger scopes were read.
     if is_recorded
@@ -142,7 +143,10 @@ fn choose_sources(
     let topology = &overview.placement.topology;
     let mut sources = Sources::default();
     for &scope in topology.scopes.keys() {
-        let host = topology.servers.keys().copied().find(|&server| overview.serves(server, scope));
+        // A server reads for all its lines on one thread.
+        let lines_to = |server: &ServerId| sources.by_scope.values().filter(|it| *it == server).count();
+        let host =
+            topology.servers.keys().copied().filter(|&it| overview.serves(it, scope)).min_by_key(lines_to);
         match (host, overview.keeper_of_set_aside(scope), concession) {
             (Some(host), ..) => drop(sources.by_scope.insert(scope, host)),
             (None, _, Concession::Partial) if scope != topology.root => course.leave_out(scope),
@@ -194,7 +198,8 @@ async fn take_snapshots(course: &mut Course, lines: &mut Lines) -> Result<()> {
         }
         exchange(course, lines).await?;
         match course.label() {
-            Some(_) => return Ok(()),
+            Some(_) if course.is_at_cut() => return Ok(()),
+            Some(_) => {}
             None if started.elapsed() > PATIENCE && rounds > 2 * ROUNDS_MIN => {
                 let (laggard, _) = course.requests()[0];
                 return Err(lines[&laggard].failed("it did not catch up with the others"));
@@ -204,18 +209,17 @@ async fn take_snapshots(course: &mut Course, lines: &mut Lines) -> Result<()> {
     }
 }
 
-/// Sends all the next requests at once, and returns the pieces that they bring.
-async fn exchange(course: &mut Course, lines: &mut Lines) -> Result<Vec<Piece>> {
+/// Sends all the next requests at once. None of them may be for a page.
+async fn exchange(course: &mut Course, lines: &mut Lines) -> Result<()> {
     let mut requests = BTreeMap::from_iter(course.requests());
     let calls = lines.iter_mut().filter_map(|(&scope, line)| {
         let request = requests.remove(&scope)?;
         Some(async move { line.ask(request).await.map(|answer| (scope, answer)) })
     });
-    let mut pieces = Vec::new();
     for (scope, answer) in try_join_all(calls).await? {
-        pieces.extend(course.on_answer(scope, answer).map_err(|reason| lines[&scope].failed(reason))?);
+        course.on_answer(scope, answer).map_err(|reason| lines[&scope].failed(reason))?;
     }
-    Ok(pieces)
+    Ok(())
 }
 
 impl Line {
@@ -237,7 +241,19 @@ impl Line {
     }
 
     async fn ask(&mut self, request: BackupRequest) -> Result<BackupAnswer> {
-        match self.calls.ask(&OperatorCall::Backup(request), &mut self.answers, PATIENCE).await {
+        self.queue(request);
+        self.next_answer().await
+    }
+
+    fn queue(&mut self, request: BackupRequest) {
+        self.calls.queue(&OperatorCall::Backup(request));
+    }
+
+    /// Sends the requests that are queued, and waits for the answer to the oldest that has had none.
+    async fn next_answer(&mut self) -> Result<BackupAnswer> {
+        let patience = PATIENCE + time_on_a_thin_link(self.calls.queued_bytes());
+        let answer = try_join(self.calls.flush(), self.answers.receive_unless_silent(patience)).await;
+        match answer.map(|((), answer)| answer) {
             Ok(OperatorAnswer::Backup(answer)) => Ok(answer),
             Ok(_) | Err(LinkError::TimedOut) => Err(self.failed("it did not answer")),
             Err(error) => Err(self.failed(&error.to_string())),
