@@ -15,10 +15,10 @@ mod retention;
 
 pub use backup::{
     Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, Extent,
-    GroupsPage, Label, Partial, Piece, Reach, RowsPage, Shortfall, genesis, list,
+    GroupsPage, Label, Partial, Piece, Reach, RowsPage, Shortfall, Stage, genesis, keep_own_scopes, list,
 };
 #[cfg(feature = "rocksdb")]
-pub use backup::{Packed, Writer};
+pub use backup::{Packed, Scratch, Writer};
 pub use bulk::{BulkJob, BulkResult};
 pub use placement::{
     Order, OrderRefusal, Overview, PlacementMessage, Placing, Standing, Start, Verdict, has_news,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use seamline_core::{FingerprintKey, Group, Scope};
-use seamline_store::disk::Store;
+use seamline_store::disk::{self, Store};
 use seamline_store::{Entries, Frontier, Readiness, State};
 
 use super::contents::{Content, damaged};
@@ -14,7 +14,7 @@ use super::{Backup, BackupError, Label, Piece};
 type Result<T> = std::result::Result<T, BackupError>;
 
 /// Some backups that add up to one cut. `open` gives the pieces of one of them, each time from the first.
-struct Assembly<'a, Open> {
+pub(super) struct Assembly<'a, Open> {
     labels: &'a [Label],
     open: Open,
     plan: Plan,
@@ -31,19 +31,27 @@ impl Backup {
         key: FingerprintKey,
         scratch: Box<dyn Store>,
     ) -> Result<Self> {
-        let mut assembly = Assembly { labels, open, plan: Plan::new(labels)?, tails: Vec::new() };
+        let mut assembly = Assembly::new(labels, open)?;
         let mut state = open_state(scratch)?;
         let loading = || Readiness::Replaying(Frontier::default());
-        assembly.plan.routes.keys().try_for_each(|&scope| state.start_scope(scope, loading()))?;
-        assembly.read_rows(|scope, entries| Ok(state.copy_in(scope, entries, loading())?))?;
+        assembly.scopes().try_for_each(|scope| state.start_scope(scope, loading()))?;
+        assembly.read_rows(|scope, entries| state.copy_in(scope, entries, loading()))?;
         assembly.merge_groups(state, key)
     }
 }
 
-impl<Pieces: Iterator<Item = Result<Piece>>, Open: Fn(usize) -> Result<Pieces>> Assembly<'_, Open> {
+impl<'a, Pieces: Iterator<Item = Result<Piece>>, Open: Fn(usize) -> Result<Pieces>> Assembly<'a, Open> {
+    pub fn new(labels: &'a [Label], open: Open) -> Result<Self> {
+        Ok(Self { labels, open, plan: Plan::new(labels)?, tails: Vec::new() })
+    }
+
+    pub fn scopes(&self) -> impl Iterator<Item = Scope> {
+        self.plan.routes.keys().copied()
+    }
+
     /// Reads every backup to its end, and so verifies its checksum. No group is merged before that, since merging takes its
     /// input on trust.
-    fn read_rows(&mut self, mut store: impl FnMut(Scope, Entries) -> Result<()>) -> Result<()> {
+    pub fn read_rows(&mut self, mut store: impl FnMut(Scope, Entries) -> disk::Result<()>) -> Result<()> {
         for (place, label) in self.labels.iter().enumerate() {
             let is_wanted = |scope| match self.plan.routes.get(&scope) {
                 Some(route) if label.digests.contains_key(&scope) => Ok(route.rows == place),
@@ -62,7 +70,7 @@ impl<Pieces: Iterator<Item = Result<Piece>>, Open: Fn(usize) -> Result<Pieces>> 
     }
 
     /// Brings a state that has all the rows to the one cut.
-    fn merge_groups(self, mut state: State, key: FingerprintKey) -> Result<Backup> {
+    pub fn merge_groups(self, mut state: State, key: FingerprintKey) -> Result<Backup> {
         let Self { labels, open, plan: Plan { latest, routes }, tails } = self;
         let mut label = labels[latest].clone();
         labels.iter().for_each(|other| label.topology.distrust_mut().take_in(&other.topology.distrust));

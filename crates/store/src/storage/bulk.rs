@@ -3,7 +3,9 @@
 //! Each entry is written once. Ingesting a file only moves it, and files that do not overlap need no compaction.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
@@ -14,7 +16,7 @@ use super::rocks::{self, Rocks, failed};
 use super::{create_private_directory, failed_at};
 use crate::Digest;
 use crate::disk::{DiskError, Result, Volume};
-use crate::state::bulk::Intake;
+use crate::state::bulk::{Intake, keys_of_scope};
 
 const FILE_BYTES_MAX: u64 = 256 << 20;
 
@@ -105,6 +107,44 @@ pub fn ingest<'a>(
         }
     }
     Ok(digests)
+}
+
+/// Makes a second state that shares the sorted files of a first, which must not be open. It leaves out the files that have only
+/// `unwanted` scopes, which the caller must then [drop](crate::State::drop_scope).
+pub fn link_state(first: &Path, second: &Path, unwanted: impl IntoIterator<Item = Scope>) -> Result<()> {
+    let link_files = || {
+        create_private_directory(second)?;
+        for entry in fs::read_dir(first)? {
+            let name = entry?.file_name();
+            let (from, to) = (first.join(&name), second.join(&name));
+            // RocksDB changes the other files in place. And not every file system has links.
+            if from.extension().is_none_or(|it| it != "sst") || fs::hard_link(&from, &to).is_err() {
+                copy_durably(&from, &to)?;
+            }
+        }
+        Ok(())
+    };
+    link_files().map_err(failed_at(second))?;
+    let rocks = Rocks::open(second, Format::LATEST)?;
+    unwanted.into_iter().map(keys_of_scope).try_for_each(|keys| rocks.delete_files(&keys.start, &keys.end))
+}
+
+/// Gives a state that is not open its own copy of each file that it shares. One bad sector must not harm two servers.
+pub fn unshare(state: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(state)?.collect::<io::Result<Vec<_>>>()? {
+        let metadata = entry.metadata()?;
+        if metadata.is_file() && metadata.nlink() > 1 {
+            let draft = state.join("arriving");
+            copy_durably(&entry.path(), &draft)?;
+            fs::rename(draft, entry.path())?;
+        }
+    }
+    File::open(state)?.sync_all()
+}
+
+fn copy_durably(from: &Path, to: &Path) -> io::Result<()> {
+    fs::copy(from, to)?;
+    File::open(to)?.sync_all()
 }
 
 #[cfg(test)]

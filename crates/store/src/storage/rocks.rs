@@ -169,6 +169,11 @@ impl Rocks {
         self.database.ingest_external_file_opts(&options, files).map_err(failed)
     }
 
+    /// Deletes the files that have only keys in `from..=to`. Older values of those keys may show again, until the range is cleared.
+    pub fn delete_files(&self, from: &[u8], to: &[u8]) -> Result<()> {
+        self.database.delete_file_in_range(from, to).map_err(failed)
+    }
+
     /// Makes all that was written durable.
     pub fn flush(&self) -> Result<()> {
         let names = [DEFAULT_COLUMN_FAMILY_NAME, COPIES_FAMILY];

@@ -105,8 +105,7 @@ fn backup(input: &[u8]) {
     let mut restored = topology(1);
     restored.incarnation = backup.label().topology.incarnation.next(Default::default());
     if restored.incarnation > backup.label().topology.incarnation {
-        let open = |_| Ok((Box::new(Memory::<Rows>::default()) as _, || Ok(())));
-        backup.restore_onto(&restored, open).ok();
+        backup.refound(&restored, &|_, _, _| {}).ok();
     }
 }
 

@@ -3,11 +3,13 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::slice;
 use std::time::Duration;
 
 use seamline_core::{Scope, ServerId, Topology};
 use seamline_server::{
-    Backup, Census, Course, Event, FOUNDING_VERSION, Finding, Inquiry, Label, Piece, Server, SessionId,
+    Backup, BackupError, Census, Course, Event, FOUNDING_VERSION, Finding, Inquiry, Label, Piece, Server,
+    SessionId, keep_own_scopes,
 };
 use seamline_store::disk::Store;
 
@@ -114,26 +116,22 @@ impl World {
         let incarnation = label.topology.incarnation.next(RESTORED_AT);
         let topology = Topology { incarnation, version: FOUNDING_VERSION, ..self.plan.topology.clone() };
         let open = |map: &Rc<RefCell<Map>>| Box::new(OpenMap(map.clone())) as Box<dyn Store>;
-        let equip = |server| {
-            let volumes = Volumes::default();
-            let state = volumes.state.clone();
-            self.host(server).refound(topology.clone(), volumes);
-            Ok((open(&state), move || {
-                state.borrow_mut().sync();
-                Ok(())
-            }))
-        };
-        Backup::assemble(
-            &[label],
-            |_| Ok(pieces.iter().cloned().map(Ok)),
-            super::FINGERPRINT_KEY,
-            open(&Rc::default()),
-        )
-        .and_then(|mut backup| {
+        let scratch = Rc::default();
+        let mut restore = || {
+            let pieces = |_| Ok(pieces.iter().cloned().map(Ok));
+            let mut backup =
+                Backup::assemble(slice::from_ref(&label), pieces, super::FINGERPRINT_KEY, open(&scratch))?;
             backup.goes_back = goes_back;
-            backup.restore_onto(&topology, equip)
-        })
-        .map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
+            backup.refound(&topology, &|_, _, _| {})?;
+            for &server in topology.servers.keys() {
+                let volumes = Volumes { state: Rc::new((*scratch).clone()), ..Volumes::default() };
+                keep_own_scopes(server, &topology, open(&volumes.state))?;
+                volumes.state.borrow_mut().sync();
+                self.host(server).refound(topology.clone(), volumes);
+            }
+            Ok::<_, BackupError>(())
+        };
+        restore().map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
         self.coverage.note("backup: restored");
         self.finalize();
         self.has_gone_back |= goes_back;

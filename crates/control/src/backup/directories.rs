@@ -1,0 +1,120 @@
+//! A restore on a real disk: from backups' files to a scratch state, and from that to the servers' data directories.
+
+use std::cell::Cell;
+use std::fs::{self, DirBuilder, File};
+use std::io::Seek;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use seamline_core::{FingerprintKey, Format, ServerId, Topology};
+use seamline_store::disk::{self, Store};
+use seamline_store::storage::{self, Database, STATE_FOLDER, Syncer};
+use seamline_store::{Frontier, Readiness};
+
+use super::assemble::Assembly;
+use super::restore::open_state;
+use super::runs::Runs;
+use super::stream::Reader;
+use super::{Backup, BackupError, Label, Stage, keep_own_scopes};
+
+/// A backup that is loaded into a scratch directory.
+pub struct Scratch {
+    pub backup: Backup,
+    folder: PathBuf,
+    sync: Syncer,
+}
+
+impl Scratch {
+    /// Loads one or more backups. The directory must be empty, and is the caller's to delete.
+    pub fn load(
+        paths: &[PathBuf],
+        key: FingerprintKey,
+        directory: &Path,
+        show: &dyn Fn(Stage, u64, u64),
+    ) -> Result<Self, BackupError> {
+        let (mut labels, mut all_bytes) = (Vec::new(), 0);
+        for path in paths {
+            let (file, _, label) = open(path).map_err(in_file(path))?;
+            // A partial backup is read again for its log.
+            all_bytes += file.metadata()?.len() * (1 + u64::from(label.extent.partial.is_some()));
+            labels.push(label);
+        }
+        let read_bytes = &Cell::new(0);
+        let pieces = |place: usize| {
+            let path = &paths[place];
+            let (mut file, reader, _) = open(path).map_err(in_file(path))?;
+            let start = read_bytes.get();
+            Ok(reader.pieces().map(move |piece| {
+                read_bytes.set(start + file.stream_position()?);
+                show(Stage::Reading, read_bytes.get(), all_bytes);
+                piece.map_err(in_file(path))
+            }))
+        };
+        let mut assembly = Assembly::new(&labels, pieces)?;
+
+        let (folder, runs_folder) = (directory.join(STATE_FOLDER), directory.join("runs"));
+        DirBuilder::new().recursive(true).mode(0o700).create(&runs_folder)?;
+        let runs = thread::scope(|threads| {
+            let mut runs = Runs::new(threads, &runs_folder);
+            assembly.read_rows(|scope, page| runs.add(scope, page))?;
+            runs.finish().map_err(BackupError::from)
+        })?;
+        let mut digests = storage::ingest(&folder, &runs)?;
+        fs::remove_dir_all(runs_folder)?;
+
+        let (store, sync) = open_store(&folder)?;
+        let mut state = open_state(store)?;
+        for scope in assembly.scopes() {
+            let digest = digests.remove(&scope).unwrap_or_default();
+            state.adopt_scope(scope, digest, Readiness::Replaying(Frontier::default()))?;
+        }
+        Ok(Self { backup: assembly.merge_groups(state, key)?, folder, sync })
+    }
+
+    /// [Refounds](Backup::refound) the cluster, and gives each server's data directory its share of the scratch state's files.
+    /// Returns how many items there are.
+    pub fn restore<P: AsRef<Path>>(
+        self,
+        topology: &Topology,
+        directory_of: impl Fn(ServerId) -> P,
+        show: &dyn Fn(Stage, u64, u64),
+    ) -> Result<u64, BackupError> {
+        let Self { backup, folder, sync } = self;
+        let items = backup.refound(topology, show)?;
+        sync()?;
+        // That closes the database.
+        drop(sync);
+        let folder_of = |server| directory_of(server).as_ref().join(STATE_FOLDER);
+        for &server in topology.servers.keys() {
+            let others = topology.scopes.keys().copied().filter(|&scope| !topology.is_host(server, scope));
+            storage::link_state(&folder, &folder_of(server), others)?;
+            let (store, sync) = open_store(&folder_of(server))?;
+            keep_own_scopes(server, topology, store)?;
+            sync()?;
+        }
+        fs::remove_dir_all(folder)?;
+        for (&server, done) in topology.servers.keys().zip(0..) {
+            show(Stage::Copying, done, topology.servers.len() as u64);
+            storage::unshare(&folder_of(server))?;
+        }
+        Ok(items)
+    }
+}
+
+/// The file that it returns shares its position with the reader.
+pub(super) fn open(path: &Path) -> Result<(File, Reader<File>, Label), BackupError> {
+    let file = File::open(path)?;
+    let (reader, label) = Reader::open(file.try_clone()?)?;
+    Ok((file, reader, label))
+}
+
+fn in_file(path: &Path) -> impl Fn(BackupError) -> BackupError {
+    move |error| BackupError::InFile(path.to_owned(), error.into())
+}
+
+fn open_store(folder: &Path) -> disk::Result<(Box<dyn Store>, Syncer)> {
+    let database = Database::open_at(folder, Format::LATEST)?;
+    let sync = database.syncer();
+    Ok((Box::new(database), sync))
+}
