@@ -3,7 +3,7 @@
 /// Keys to set or delete. Of two changes to one key, the later counts.
 ///
 /// They lie in one buffer, since a step has thousands and an allocation is usually a cache miss.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Changes {
     bytes: Vec<u8>,
     /// The length of each key, and of the value that follows it.

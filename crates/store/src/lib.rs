@@ -11,7 +11,6 @@
 
 mod changes;
 pub mod disk;
-mod entries;
 mod frontier;
 mod records;
 mod state;

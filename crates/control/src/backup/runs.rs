@@ -11,6 +11,8 @@ use seamline_store::Entries;
 use seamline_store::disk::Result;
 use seamline_store::storage::{RunWriter, SortedRun};
 
+use super::contents::bytes_of;
+
 /// Each writes about 200 MB a second, and one thread decompresses for them all.
 const WRITERS_MAX: usize = 4;
 /// A server keeps all its files open, so they should not be small.
@@ -34,7 +36,7 @@ impl<'scope, 'a> Runs<'scope, 'a> {
 
     pub fn add(&mut self, scope: Scope, page: Entries) -> Result<()> {
         let (pages, bytes) = self.waiting.entry(scope).or_default();
-        *bytes += page.bytes();
+        *bytes += bytes_of(&page);
         pages.push(page);
         let sizes = || self.waiting.iter().map(|(&scope, &(_, bytes))| (bytes, scope));
         let is_crowded = sizes().map(|(bytes, _)| bytes).sum::<usize>() >= WAITING_BYTES_MAX;

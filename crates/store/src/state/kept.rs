@@ -8,13 +8,11 @@ use bytes::Bytes;
 use seamline_core::{Group, Position, Scope, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::bulk::Intake;
 use super::digest::Digest;
 use super::graveyard::Graveyard;
 use super::layout::{self, Changes};
-use super::{State, StoredRow};
+use super::{Stamp, State, StoredRow};
 use crate::disk::{DiskError, Result, Snapshot, Volume};
-pub use crate::entries::Entries;
 use crate::frontier::Frontier;
 use crate::state::ScopeStatus;
 
@@ -40,6 +38,9 @@ pub enum Readiness {
     /// until a whole spare replaces it.
     SetAside(Frontier),
 }
+
+/// Marks and rows as they are stored, less the stamps, which mean nothing on another disk.
+pub type Entries = Vec<(Bytes, Bytes)>;
 
 /// One scope as of one cut, to be copied out.
 pub struct ScopeSnapshot {
@@ -97,11 +98,10 @@ impl ScopeSnapshot {
     pub fn page(&self, after: &[u8], bytes_max: usize) -> Result<(Entries, Option<Bytes>)> {
         let (first, end) = layout::marks_and_rows(self.scope);
         let from = [after, &[0]].concat().max(first);
-        let (mut entries, mut bytes, mut through, mut outcome) = (Entries::default(), 0, None, Ok(()));
+        let (mut entries, mut bytes, mut through, mut outcome) = (Entries::new(), 0, None, Ok(()));
         self.store.scan(&from, &end, &mut |key, value| {
             match portable(&*self.store, self.scope, key, value) {
-                Ok(Some(value)) => entries.push(key, value),
-                Ok(None) => {}
+                Ok(value) => entries.extend(value.map(|value| (key.to_vec().into(), value.to_vec().into()))),
                 Err(error) => outcome = Err(error),
             }
             bytes += key.len() + value.len();
@@ -125,8 +125,8 @@ impl Recount {
     pub fn step(&mut self, bytes_max: usize) -> Result<bool> {
         let (scope, (entries, through)) =
             (self.snapshot.scope, self.snapshot.page(&self.through, bytes_max)?);
-        for (key, value) in entries.iter() {
-            self.digest.add(scope, key, value);
+        for (key, value) in entries {
+            self.digest.add(scope, &key, &value);
         }
         match through {
             Some(through) => self.through = through,
@@ -272,13 +272,16 @@ impl State {
     /// Stores a page of a copy, and moves on to `readiness`.
     pub fn copy_in(&mut self, scope: Scope, entries: Entries, readiness: Readiness) -> Result<()> {
         let kept = self.kept_mut(scope);
-        let mut changes = Changes::with_capacity(entries.count() + 1);
-        let mut intake = Intake::new(scope);
-        intake.digest = kept.digest;
-        for (key, value) in entries.iter().filter(|(key, _)| layout::is_mark_or_row(scope, key)) {
-            changes.set(key, Some(intake.take(key, value)?));
+        let mut changes = Changes::with_capacity(entries.len() + 1);
+        for (key, value) in entries.into_iter().filter(|(key, _)| layout::is_mark_or_row(scope, key)) {
+            kept.digest.add(scope, &key, &value);
+            let stored = if layout::is_row(scope, &key) {
+                [&codec::encode(&Stamp::default())[..], &value].concat()
+            } else {
+                value.into()
+            };
+            changes.push((key.into(), Some(stored)));
         }
-        kept.digest = intake.digest;
         kept.readiness = readiness;
         changes.push(self.kept_change(scope));
         self.store.write(changes)

@@ -46,12 +46,12 @@ impl State {
     pub fn add_to_copy(&mut self, scope: Scope, entries: Entries, readiness: Readiness) -> Result<()> {
         let Some(spare) = self.spares.get_mut(&scope) else { return self.copy_in(scope, entries, readiness) };
         spare.readiness = readiness;
-        let mut changes = Changes::with_capacity(entries.count());
-        for (key, value) in entries.iter().filter(|(key, _)| layout::is_mark_or_row(scope, key)) {
-            spare.digest.add(scope, key, value);
-            changes.set(&layout::spare(scope, key), Some(value));
-        }
-        self.store.write(changes)
+        let entries = entries.into_iter().filter(|(key, _)| layout::is_mark_or_row(scope, key));
+        let change = |(key, value): (Bytes, Bytes)| {
+            spare.digest.add(scope, &key, &value);
+            (layout::spare(scope, &key), Some(value.into()))
+        };
+        self.store.write(entries.map(change).collect())
     }
 
     pub fn drop_copy(&mut self, scope: Scope) -> Result<()> {
@@ -91,13 +91,13 @@ impl State {
             self.store.clear(&layout::everything_in(scope).0, &start)?;
         }
         let (from, end) = ([&start[..], &through, &[0]].concat(), layout::spare(scope, &[0xff]));
-        let (mut entries, mut bytes) = (Entries::default(), 0);
+        let (mut entries, mut bytes) = (Entries::new(), 0);
         self.store.scan(&from, &end, &mut |key, value| {
-            entries.push(&key[start.len()..], value);
+            entries.push((Bytes::copy_from_slice(&key[start.len()..]), Bytes::copy_from_slice(value)));
             bytes += key.len() + value.len();
             if bytes < bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        if let Some(through) = entries.iter().last().map(|(key, _)| Bytes::copy_from_slice(key)) {
+        if let Some(through) = entries.last().map(|(key, _)| key.clone()) {
             self.copy_in(scope, entries, Readiness::Installing { through, frontier })?;
         } else {
             self.copy_in(scope, entries, Readiness::Replaying(frontier))?;
