@@ -1,5 +1,6 @@
 //! Backing up a cluster while it runs, losing it, and selling on from the backup without selling anything twice.
 
+mod large;
 mod partial;
 
 use std::fs;

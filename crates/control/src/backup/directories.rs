@@ -7,7 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 
-use seamline_core::{FingerprintKey, Format, ServerId, Topology};
+use seamline_core::{FingerprintKey, ServerId, Topology};
 use seamline_store::disk::{self, Store};
 use seamline_store::storage::{self, Database, STATE_FOLDER, Syncer};
 use seamline_store::{Frontier, Readiness};
@@ -114,7 +114,7 @@ fn in_file(path: &Path) -> impl Fn(BackupError) -> BackupError {
 }
 
 fn open_store(folder: &Path) -> disk::Result<(Box<dyn Store>, Syncer)> {
-    let database = Database::open_at(folder, Format::LATEST)?;
+    let database = Database::open_briefly(folder)?;
     let sync = database.syncer();
     Ok((Box::new(database), sync))
 }

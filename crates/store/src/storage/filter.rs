@@ -65,7 +65,8 @@ pub(super) struct Filters {
     /// It has every key that RocksDB has. None until the first census has ended.
     pub whole: Option<Arc<Filter>>,
     census: Option<Census>,
-    keys_min: usize,
+    /// None if no filter is wanted.
+    keys_min: Option<usize>,
 }
 
 /// A filter that has RocksDB's keys before `next`, and every key that was filed since it was made.
@@ -77,7 +78,12 @@ struct Census {
 impl Filters {
     /// No filter will have room for fewer than `keys_min`.
     pub fn new(keys_min: usize) -> Self {
-        Self { whole: None, census: None, keys_min }
+        Self { whole: None, census: None, keys_min: Some(keys_min) }
+    }
+
+    /// Leaves every read to RocksDB.
+    pub fn none() -> Self {
+        Self { whole: None, census: None, keys_min: None }
     }
 
     /// Whether RocksDB may have a key.
@@ -94,10 +100,11 @@ impl Filters {
 
     /// Reads about `page_bytes` further towards a new filter, if one is needed.
     pub fn renew(&mut self, rocks: &Rocks, mut page_bytes: usize) -> Result<()> {
+        let Some(keys_min) = self.keys_min else { return Ok(()) };
         if self.whole.as_ref().is_some_and(|filter| !filter.is_full()) {
             return Ok(());
         }
-        let room = self.keys_min.max(GROWTH * rocks.estimated_keys()?);
+        let room = keys_min.max(GROWTH * rocks.estimated_keys()?);
         let begin = || Census { filter: Filter::with_room_for(room), next: Vec::new() };
         let (census, mut next) = (self.census.get_or_insert_with(begin), None);
         rocks.scan_once(&census.next, &mut |key, value| {

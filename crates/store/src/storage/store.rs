@@ -81,8 +81,17 @@ impl Database {
 
     /// The same for a data directory that has reached `format`, whose layout it takes on.
     pub fn open_at(path: &Path, format: Format) -> Result<Self> {
+        Self::open_with(path, format, Filters::new(FILTER_KEYS_MIN))
+    }
+
+    /// The same at the latest format, for work that is too short to repay the time and memory of a filter of all keys.
+    pub fn open_briefly(path: &Path) -> Result<Self> {
+        Self::open_with(path, Format::LATEST, Filters::none())
+    }
+
+    fn open_with(path: &Path, format: Format, mut filters: Filters) -> Result<Self> {
         create_private_directory(path).map_err(failed_at(path))?;
-        let (rocks, mut filters) = (Rocks::open(path, format)?, Filters::new(FILTER_KEYS_MIN));
+        let rocks = Rocks::open(path, format)?;
         filters.renew(&rocks, CENSUS_BYTES_AT_START)?;
         let memory = Memory { filter: filters.whole.clone(), ..Memory::default() };
         let recent = Mutex::new(Recent::with_room_for(RECENT_BYTES));
