@@ -88,6 +88,10 @@ pub(crate) struct Heads {
 
 /// If this row of any book adds or ends a line: its sale, and where that sale's own row is.
 pub(crate) fn heads_of(entry: &Entry) -> Option<(SaleName, Heads)> {
+    // Most rows are a sale's own, and need no parsing.
+    if entry.key.ends_with('/') {
+        return None;
+    }
     let ((sale, slot), value) = key::parse(entry.scope, &entry.key).zip(entry.row.value())?;
     let basket_day = match slot {
         Slot::Ended { .. } => EndRow::read(value).basket_day,
