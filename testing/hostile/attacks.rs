@@ -292,7 +292,7 @@ impl Attack {
                 };
                 match (answer, &last) {
                     (ToDevice::Goodbye(_), _) => return None,
-                    (ToDevice::Cut(_) | ToDevice::Stage(_), _) => {
+                    (ToDevice::Cut(_) | ToDevice::Stage(_) | ToDevice::AbridgedStage(_), _) => {
                         stored += 1;
                         session.sender.send(&ToServer::Applied(stored)).await.ok()?;
                     }

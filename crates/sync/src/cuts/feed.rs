@@ -20,6 +20,8 @@ use crate::sessions::seals::seals_for;
 /// One step can change far more than a page, in each of several shapes. Past this much, a cut's rows are staged first,
 /// a shape at a time, so that every message fits a frame.
 const CUT_BYTES_MAX: usize = 4 << 20;
+/// A page with fewer rows is short, or is mostly values.
+const ABRIDGED_ROWS_MIN: usize = 128;
 
 pub(super) struct Feed {
     session: SessionId,
@@ -205,8 +207,15 @@ impl Feed {
         if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, can_wait(follower)))
             && let Some(stage) = follower.scan(watches, current.state, latest, budget)?
         {
-            let bytes = codec::encoded_len(&stage.rows);
-            self.send_stage(stage, current, outbox);
+            self.announce_stage(&stage, current, outbox);
+            // A link that has seals is of format 34.
+            let message = if self.sealed_for.is_some() && stage.rows.len() >= ABRIDGED_ROWS_MIN {
+                ToDevice::AbridgedStage(stage.into())
+            } else {
+                ToDevice::Stage(stage)
+            };
+            let bytes = codec::encoded_len(&message);
+            outbox.tell_device(self.session, message);
             return Ok(bytes);
         }
         Ok(0)
@@ -225,10 +234,15 @@ impl Feed {
     }
 
     fn send_stage(&mut self, stage: Stage, current: &Current, outbox: &mut Outbox) {
+        self.announce_stage(&stage, current, outbox);
+        outbox.tell_device(self.session, ToDevice::Stage(stage));
+    }
+
+    /// Does all that must come before a stage is sent.
+    fn announce_stage(&mut self, stage: &Stage, current: &Current, outbox: &mut Outbox) {
         self.window.on_sent(current.now);
         outbox.counts.rows_sent += stage.rows.len() as u64;
         self.send_seals(stage.rows.iter(), stage.progress.latest, current, outbox);
-        outbox.tell_device(self.session, ToDevice::Stage(stage));
     }
 
     fn send_cut(
