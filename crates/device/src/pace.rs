@@ -45,12 +45,10 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    /// So many changed `rows` wait for the sync.
-    pub fn ask(&mut self, now: Moment, urgency: Urgency, rows: usize) {
+    pub fn ask(&mut self, now: Moment, urgency: Urgency) {
         let at = match urgency {
             Urgency::Watched(interval) => {
-                let rest = self.rest(rows);
-                (self.ended_at + rest).max(now + interval.min(rest * REST_RATIO))
+                (self.ended_at + self.rest()).max(now + interval.min(self.rest() * REST_RATIO))
             }
             Urgency::Unwatched => now + UNWATCHED_TIME,
             Urgency::Echo => now + ECHO_TIME,
@@ -81,15 +79,10 @@ impl Pace {
     }
 
     /// One slow sync is chance, and so is one that takes up to twice the best.
-    fn rest(&self, rows: usize) -> Duration {
+    fn rest(&self) -> Duration {
         let mut recent = self.recent;
         recent.sort_unstable();
         let queued = recent[1].saturating_sub(self.best.unwrap_or_default() * 2);
-        static KNOBS: std::sync::LazyLock<Vec<u32>> = std::sync::LazyLock::new(|| {
-            let text = std::env::var("SEAMLINE_PACE").unwrap_or("0,0".into());
-            text.split(',').map(|number| number.parse().expect("a number")).collect()
-        });
-        let for_few_rows = queued * KNOBS[0] / u32::try_from(rows.max(1)).unwrap_or(u32::MAX);
-        (queued * REST_RATIO).min(REST_MAX).max(for_few_rows.min(Duration::from_millis(KNOBS[1].into())))
+        (queued * REST_RATIO).min(REST_MAX)
     }
 }

@@ -133,7 +133,7 @@ impl<S: Storage> Replica<S> {
             return self.show_all();
         }
         if self.view.is_missed() {
-            self.syncs.pace.ask(now, Urgency::Watched(Duration::ZERO), usize::MAX);
+            self.syncs.pace.ask(now, Urgency::Watched(Duration::ZERO));
         }
         if self.io.outputs().iter().any(|output| matches!(output, Output::Signal(Signal::Decided(_)))) {
             self.syncs.pace.yield_to_sale(now);
@@ -167,7 +167,7 @@ impl<S: Storage> Replica<S> {
     /// Plans the sync of a cut that has just been written.
     pub(super) fn plan_sync(&mut self, now: Moment, urgency: Urgency, ends_catch_up: bool) {
         self.syncs.of_last_cut = self.io.next_sync();
-        self.syncs.pace.ask(now, urgency, self.view.unsynced_rows());
+        self.syncs.pace.ask(now, urgency);
         if ends_catch_up {
             self.syncs.of_catch_up = Some(self.io.next_sync());
             self.io.want_sync();
