@@ -24,7 +24,8 @@ impl From<Stage> for AbridgedStage {
         let mut previous = String::new();
         let abridge = |(mut key, row): (String, Row)| {
             let same = key.bytes().zip(previous.bytes()).take_while(|(own, other)| own == other);
-            let shared = key.floor_char_boundary(same.take(u8::MAX.into()).count());
+            let shared =
+                (0..=same.take(u8::MAX.into()).count()).rfind(|end| key.is_char_boundary(*end)).unwrap_or(0);
             previous.clone_from(&key);
             key.drain(..shared);
             (shared as u8, key, row)
