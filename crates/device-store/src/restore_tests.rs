@@ -257,3 +257,22 @@ fn a_database_that_is_put_back_under_an_open_device_takes_none_of_its_later_reco
         assert!(seat == Some(b"sold".into()) || run.is_none(), "{restore}, then {later_writes} writes");
     }
 }
+
+#[test]
+fn a_sale_that_may_be_uploaded_outlasts_a_kill_and_the_loss_of_the_witness() {
+    let folder = tempfile::tempdir().unwrap();
+    let [own, copy] = ["own", "copy"].map(|name| folder.path().join(name));
+    let (mut store, disk, _) = Disk::open(&own, &folder.path().join("witness")).unwrap();
+    store.write(&WriteBatch { changes: vec![(b"sale".to_vec(), Some(vec![1]))] }).unwrap();
+    let copy_files = || {
+        fs::create_dir(&copy).unwrap();
+        for file in fs::read_dir(&own).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+        }
+    };
+    let witness = Witness { run: seamline_core::RunId(1), groups: 1 };
+    disk.sync_telling(disk.written(), Some(witness), copy_files).unwrap();
+
+    let (store, ..) = Disk::open(&copy, &folder.path().join("new-witness")).unwrap();
+    assert_eq!(store.get(b"sale"), Ok(Some(vec![1])));
+}
