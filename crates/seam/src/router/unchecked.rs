@@ -5,7 +5,7 @@
 //! If the cache has said "sold" all the while, that was true at some instant of the customer's call. One check serves all the
 //! claims that wait, whatever their items, so the seam's work grows with time and not with the crowd.
 //!
-//! Once a slow check has kept a crowd waiting, its item has a *rush*. Customers then hear "none now", which needs no check.
+//! Once a slow check has kept a crowd waiting, its item has a [rush](super::rush). Customers then hear "none now", which needs no check.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +17,6 @@ use crate::message::RequestNumber;
 
 /// The least time between one router's checks.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// So many claims that wait for one item at once are a crowd.
-const CROWD_MIN: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Unchecked {
@@ -34,13 +32,9 @@ impl Unchecked {
         self.items.contains_key(item)
     }
 
-    /// The items for which a crowd is waiting, if a check that has taken so long is slow.
-    pub fn crowds_held_up(&self, check_time: Duration) -> impl Iterator<Item = &String> {
-        let is_slow = check_time > 2 * CHECK_INTERVAL;
-        self.items
-            .iter()
-            .filter(move |(_, claims)| is_slow && claims.len() >= CROWD_MIN)
-            .map(|(item, _)| item)
+    /// The items for which claims are waiting, if a check that has taken so long is slow.
+    pub fn items_held_up(&self, check_time: Duration) -> impl Iterator<Item = &String> {
+        self.items.keys().filter(move |_| check_time > 2 * CHECK_INTERVAL)
     }
 
     pub fn of_item(&self, item: &str) -> Vec<RequestNumber> {

@@ -247,7 +247,12 @@ fn no_claims_of_one_device_get_another_refused_or_keep_it_waiting_at_its_router(
         for number in 0..50 {
             let (now, claim) = (fleet.now(), claim_of(7 + 3000 * number, want.clone()));
             fleet.routers[1].forward(now, fleet.customers.len(), claimant(1007), claim.clone());
-            fleet.customers.push(Customer { asked_ms: fleet.ms, claim, answer: None });
+            fleet.customers.push(Customer {
+                session: SessionId(number as u64),
+                asked_ms: fleet.ms,
+                claim,
+                answer: None,
+            });
         }
         while fleet.customers.len() % ROUTERS != 1 {
             fleet.claim(Want::Count(101));

@@ -5,6 +5,7 @@ mod damage;
 mod final_answers;
 mod leading;
 mod lost_items;
+mod rushes;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -61,6 +62,7 @@ struct Fleet {
 }
 
 struct Customer {
+    session: SessionId,
     asked_ms: u64,
     claim: Claim,
     /// How long it waited, and for what.
@@ -157,7 +159,12 @@ impl Fleet {
         let demand = Demand { units_per_hour: 1, want: 1 };
         let top_up = TopUp { id: claim.id, scope: scope(), item: ITEM.into(), demand, stock: 0 };
         self.routers[number % ROUTERS].top_up(now, number, claimant(number), top_up);
-        self.customers.push(Customer { asked_ms: self.ms, claim, answer: None });
+        self.customers.push(Customer {
+            session: SessionId(number as u64),
+            asked_ms: self.ms,
+            claim,
+            answer: None,
+        });
     }
 
     fn settle_pending(&mut self, want: Want) {
@@ -169,15 +176,19 @@ impl Fleet {
     }
 
     fn submit_from(&mut self, claimant: Claimant, claim: Claim) {
+        self.submit_on(SessionId(self.customers.len() as u64), claimant, claim);
+    }
+
+    fn submit_on(&mut self, session: SessionId, claimant: Claimant, claim: Claim) {
         let (number, now) = (self.customers.len(), self.now());
-        let router = &mut self.routers[number % ROUTERS];
-        let mut customer = Customer { asked_ms: self.ms, claim: claim.clone(), answer: None };
+        let router = &mut self.routers[session.0 as usize % ROUTERS];
+        let mut customer = Customer { session, asked_ms: self.ms, claim: claim.clone(), answer: None };
         match router.judge(now, claimant.device, &claim) {
             Some(Verdict::Refuse(refusal)) if refusal.is_sold() => {
                 router.refuse_once_checked(now, number, (claimant, claim), refusal);
             }
             Some(Verdict::Refuse(refusal)) => {
-                router.note_shortage(now, &claim, SessionId(number as u64));
+                router.note_shortage(now, &claim, session);
                 customer.answer = Some((0, refused(refusal)));
             }
             _ => router.forward(now, number, claimant, claim),
@@ -235,7 +246,7 @@ impl Fleet {
             for (number, answer) in router.take_replies() {
                 let customer = &mut self.customers[number];
                 if let Some(Answer::Refused(_)) = answer {
-                    router.note_shortage(now, &customer.claim, SessionId(number as u64));
+                    router.note_shortage(now, &customer.claim, customer.session);
                 }
                 assert!(customer.answer.replace((ms - customer.asked_ms, answer)).is_none());
             }
