@@ -43,6 +43,10 @@ impl Unchecked {
 
     pub fn add(&mut self, item: &str, number: RequestNumber, refusal: Refusal) {
         self.items.entry(item.to_owned()).or_default().insert(number, refusal);
+        self.ask_for_check();
+    }
+
+    pub fn ask_for_check(&mut self) {
         self.needs_check = true;
     }
 

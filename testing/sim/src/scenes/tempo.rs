@@ -117,3 +117,22 @@ fn a_customer_hears_at_once_that_a_seam_is_out_of_reach() -> Verdict {
     heal(&mut world)?;
     median_wait_for_grant(&mut world, FAR).map(drop)
 }
+
+#[test]
+fn a_seam_of_which_one_voter_is_heard_is_out_of_reach_unless_that_one_leads() -> Verdict {
+    let mut granted = 0;
+    for (heard, unheard) in [(4, [5, 6]), (5, [4, 6]), (6, [4, 5])] {
+        let mut world = stage(two_regions(), 0)?;
+        median_wait_for_grant(&mut world, FAR)?;
+        world.links.divide(&ids(&[1, 2, 3]), &ids(&unheard), false, FOR_GOOD);
+        world.run_for(ms(3000))?;
+        let answers = queue_for(&mut world, FAR, 5)?;
+        let is_prompt = |&(answer, wait): &(Result<(), Refusal>, _)| answer.is_ok() || wait <= ms(100);
+        assert!(!answers.is_empty() && answers.iter().all(is_prompt), "{heard}: {answers:?}");
+        granted += usize::from(answers.iter().all(|(answer, _)| answer.is_ok()));
+        heal(&mut world)?;
+        median_wait_for_grant(&mut world, FAR)?;
+    }
+    assert_eq!(granted, 1);
+    Ok(())
+}
