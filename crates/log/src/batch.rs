@@ -22,7 +22,7 @@ pub struct Batch {
     pub contents: Contents,
 }
 
-/// A batch's groups, compressed once by the server that sealed it.
+/// A batch's groups, compressed once by the server that sealed it: by themselves, or in a [chain](super::chain).
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Contents {
     /// The scopes that they touch. A server that hosts none of them keeps the batch without opening it.
@@ -98,10 +98,13 @@ impl Batch {
 }
 
 /// Such as `1:7 [till:3] after 2:4`. It unpacks the groups to name them, so it is too slow for the hot path.
+/// A chained batch cannot be unpacked alone, and has `?` for its first few.
 impl fmt::Display for Batch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let groups = Packer::default().unpack(&self.contents, |_| true).unwrap_or_default();
-        let dots: Vec<_> = groups.iter().map(|group| group.dot.to_string()).collect();
+        let dots: Vec<_> = match Packer::default().unpack(&self.contents, None, |_| true) {
+            Ok(groups) => groups.iter().map(|group| group.dot.to_string()).collect(),
+            Err(_) => vec!["?".into(); self.contents.groups.min(3) as usize],
+        };
         write!(f, "{} [{}]", self.position, dots.join(" "))?;
         if !self.after.is_empty() {
             f.write_str(" after")?;
@@ -125,6 +128,12 @@ impl Default for Packer {
 
 impl Packer {
     pub fn pack(&mut self, groups: &[Group]) -> Contents {
+        let alone =
+            |plain: &[u8]| self.compressor.compress(plain).expect("compressing into memory cannot fail");
+        Self::pack_with(groups, alone)
+    }
+
+    pub fn pack_with(groups: &[Group], compress: impl FnOnce(&[u8]) -> Vec<u8>) -> Contents {
         if groups.is_empty() {
             return Contents::default();
         }
@@ -147,18 +156,19 @@ impl Packer {
             shares,
             groups: groups.len() as u32,
             bytes: plain.len() as u32,
-            body: self.compressor.compress(&plain).expect("compressing into memory cannot fail").into(),
+            body: compress(&plain).into(),
         }
     }
 
-    /// The groups that touch a wanted scope, in order, and perhaps some others.
+    /// The groups that touch a wanted scope, in order, and perhaps some others. A chained body must come decompressed.
     pub fn unpack(
         &mut self,
         contents: &Contents,
+        plain: Option<Vec<u8>>,
         is_wanted: impl Fn(Scope) -> bool,
     ) -> Result<Vec<Group>, Malformed> {
         let capacity = (contents.bytes as usize).min(FRAME_BYTES_MAX);
-        let plain = self.decompressor.decompress(&contents.body, capacity);
+        let plain = plain.map_or_else(|| self.decompressor.decompress(&contents.body, capacity), Ok);
         let plain = plain.map_err(|error| Malformed(error.to_string()))?;
         let (wanted, mut rest, mut groups) = (mask_of(&contents.shares, is_wanted), &plain[..], Vec::new());
         for _ in 0..contents.groups {

@@ -2,6 +2,7 @@
 //!
 //! A batch is appended only after all its causes. One that is early waits in memory, and what it lacks is pulled.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
 use super::cause_credit::weight;
+use super::chain::{continued_by, with_lead_in};
 use super::gossip::Gossip;
 use super::peers::PullId;
 use super::{Batch, Lanes, NEAR_ACK_PATIENCE};
@@ -47,6 +49,8 @@ pub enum LaneMessage {
     Ask(LaneId),
     /// The answer, from the server that writes `lane`, with the edition of its cluster map.
     Tell { asker: LaneId, lane: LaneId, held: Frontier, edition: Edition },
+    /// A pull from a log that cannot continue the chains of the `headless` lanes. Since format 34.
+    PullWithHeads { pull: PullId, held: Frontier, lacking: Frontier, headless: BTreeSet<LaneId> },
 }
 
 impl fmt::Display for LaneMessage {
@@ -57,6 +61,7 @@ impl fmt::Display for LaneMessage {
             Self::WantAck(_) => f.write_str("want-ack"),
             Self::Gossip(_) => f.write_str("gossip"),
             Self::Pull { .. } => f.write_str("pull"),
+            Self::PullWithHeads { .. } => f.write_str("pull with heads"),
             Self::Supply { batches, .. } => match &batches[..] {
                 [] => f.write_str("supply nothing"),
                 [only] => write!(f, "supply {only}"),
@@ -107,17 +112,20 @@ impl Lanes {
                 if is_neighbour {
                     self.own.on_neighbour_heard(NEAR_ACK_PATIENCE, context.now);
                 }
-                self.peers.on_gossip(from, gossip, self.log.held(), context);
+                self.peers.on_gossip(from, gossip, &self.log, context);
             }
             LaneMessage::Pull { pull, held, lacking } => {
-                self.supply((from, pull), &held, &lacking, context)?
+                self.supply((from, pull), (&held, BTreeSet::new()), &lacking, context)?
+            }
+            LaneMessage::PullWithHeads { pull, held, lacking, headless } => {
+                self.supply((from, pull), (&held, headless), &lacking, context)?
             }
             LaneMessage::Supply { pull, batches, more } => {
                 for batch in batches {
                     // If a link is down one way, even the latest batches come like this.
                     self.receive(from, batch, !more, context)?;
                 }
-                self.peers.on_supplied(from, pull, more, self.log.held(), context);
+                self.peers.on_supplied(from, pull, more, &self.log, context);
             }
             LaneMessage::Pruned(pull, floor) => {
                 let is_safe = floor.covers(&self.forgotten());
@@ -164,7 +172,7 @@ impl Lanes {
         }
         self.skip_to(base)?;
         self.append_early(context)?;
-        self.peers.on_supplied(from, pull, true, self.log.held(), context);
+        self.peers.on_supplied(from, pull, true, &self.log, context);
         Ok(())
     }
 
@@ -178,8 +186,7 @@ impl Lanes {
         if is_live && !self.log.held().includes(batch.position) {
             self.own.credit.note_live(weight(&batch, context.state));
         }
-        if batch.follows(self.log.held()) {
-            self.append(&batch, context)?;
+        if self.append_if_admitted(&batch, context)? {
             self.append_early(context)?;
         } else if !self.log.held().includes(batch.position) {
             self.early.keep(batch, from, context.now);
@@ -187,18 +194,22 @@ impl Lanes {
         Ok(())
     }
 
-    pub(super) fn append(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<()> {
+    /// Returns whether the log took the batch.
+    pub(super) fn append_if_admitted(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<bool> {
+        if !self.log.admits(batch) {
+            return Ok(false);
+        }
         self.log.append(batch)?;
         self.tail.on_appended(batch);
         self.own.add_cause(batch, context.state);
         self.spread.on_appended(batch, context.now);
         self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
-        Ok(())
+        Ok(true)
     }
 
     pub(super) fn append_early(&mut self, context: &Context) -> Result<()> {
         while let Some(batch) = self.early.take_ready(self.log.held(), context.now) {
-            self.append(&batch, context)?;
+            self.append_if_admitted(&batch, context)?;
         }
         Ok(())
     }
@@ -207,7 +218,7 @@ impl Lanes {
     fn supply(
         &mut self,
         (to, pull): (ServerId, PullId),
-        have: &Frontier,
+        (have, mut headless): (&Frontier, BTreeSet<LaneId>),
         lacking: &Frontier,
         context: &mut Context,
     ) -> Result<()> {
@@ -236,7 +247,14 @@ impl Lanes {
             && !unsupplied.is_empty()
             && let Some(position) = missing.next()
         {
-            let batch = self.log.read(position)?;
+            let mut batch = self.log.read(position)?;
+            let needs_head = batch.contents.groups > 0 && headless.remove(&position.lane);
+            if needs_head
+                && continued_by(&batch).is_some()
+                && !fail_point!("link-is-supplied-without-its-head")
+            {
+                batch = with_lead_in(&self.log.lead_in(position, 0)?, &batch);
+            }
             bytes += codec::encoded_len(&batch);
             batches.push(batch);
             unsupplied.retain(|&last| last != position);

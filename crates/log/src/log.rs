@@ -4,9 +4,12 @@
 //! survives a crash is causally whole, a synced batch has its causes synced too, and log order is a correct
 //! order in which to apply batches or to hand them to a peer. Damage in the middle does not break the rule: what
 //! depends on a lost batch is [stranded](super::stranded) until that has been fetched.
+//!
+//! A link of a [chain](super::chain) is appended only after all of that chain, so every batch in the log can be read.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use seamline_core::{LaneId, Position, codec, fail_point, invariant};
@@ -15,6 +18,7 @@ use seamline_store::{Frontier, Place, Records, Spot};
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
+use super::chain::{Piece, continued_by};
 use super::stranded::Stranded;
 
 #[derive(Serialize, Deserialize)]
@@ -32,6 +36,8 @@ pub(crate) struct LaneLog {
     records: Records,
     index: Index,
     stranded: Stranded,
+    /// The lanes of which a link has come, while the log has had no chain that it could continue.
+    headless: BTreeSet<LaneId>,
     /// A gap that no earlier start had found.
     new_gap: Option<Spot>,
     /// What is held and synced, and what will be once the sync under way ends.
@@ -46,6 +52,8 @@ struct Index {
     held: Frontier,
     /// For each lane, the places of its latest batches, up to the last one held.
     places: BTreeMap<LaneId, VecDeque<Place>>,
+    /// The numbers that each of its chains spans, oldest first.
+    chains: BTreeMap<LaneId, VecDeque<RangeInclusive<u64>>>,
     /// The files at which the log could begin, each with what came before it.
     files: VecDeque<(u64, Frontier)>,
 }
@@ -56,14 +64,20 @@ impl LaneLog {
         let (mut index, mut stranded, mut noted) = (Index::default(), Stranded::default(), Vec::new());
         let mut has_loss = false;
         let records = Records::open(Volume::Lanes, files, |record| {
-            let entry = codec::decode(record.body).map_err(Volume::Lanes.damaged())?;
+            let entry = match codec::decode(record.body).map_err(Volume::Lanes.damaged())? {
+                // Its head has been pruned, and so it counts as pruned itself.
+                Entry::Batch(batch) if batch.follows(&index.held) && !index.has_lead_in(&batch) => {
+                    Entry::Skip(Frontier::from_iter([batch.position]))
+                }
+                entry => entry,
+            };
             has_loss |= record.is_after_loss && !fail_point!("base-hides-lost-batches");
             match &entry {
                 // It would pass over what was lost, which a peer may well have.
                 Entry::Base(base) if has_loss && !index.held.covers(base) => return Ok(()),
                 Entry::Base(base) => index.rebase(base, record.place),
                 Entry::Skip(base) => index.skip_to(base),
-                Entry::Batch(batch) if batch.follows(&index.held) => index.add(batch.position, record.place),
+                Entry::Batch(batch) if batch.follows(&index.held) => index.add(batch, record.place),
                 Entry::Batch(batch) => {
                     stranded.add(batch.position, record.place);
                     return Ok(());
@@ -74,8 +88,8 @@ impl LaneLog {
             Ok(())
         })?;
         let new_gap = records.gaps().find(|gap| !noted.contains(gap));
-        let (durable, syncing) = Default::default();
-        let mut log = Self { records, index, stranded, new_gap, durable, syncing, segment_bytes };
+        let (headless, durable, syncing) = Default::default();
+        let mut log = Self { records, index, stranded, headless, new_gap, durable, syncing, segment_bytes };
         log.append_base()?;
         if new_gap.is_some() {
             log.records.append(&codec::encode(&Entry::Noted(log.records.gaps().collect())))?;
@@ -91,7 +105,44 @@ impl LaneLog {
         !self.stranded.is_empty()
     }
 
-    /// A stranded batch that can now be appended.
+    /// Whether a batch can be appended now. If its lane lacks a head, later pulls ask for one.
+    pub fn admits(&mut self, batch: &Batch) -> bool {
+        if continued_by(batch).is_some() && !self.index.chains.contains_key(&batch.position.lane) {
+            self.headless.insert(batch.position.lane);
+        }
+        batch.follows(self.held()) && self.index.has_lead_in(batch)
+    }
+
+    /// The lanes whose next link must come as a head.
+    pub fn headless(&self) -> &BTreeSet<LaneId> {
+        &self.headless
+    }
+
+    /// The batches between a link in the log and the head of its chain, with that head, but for those up to `known`.
+    pub fn lead_in(&self, link: Position, known: u64) -> Result<Vec<Arc<Batch>>> {
+        let head = *self.index.chain_at(link).expect("a link in the log has its chain there").start();
+        (head.max(known + 1)..link.number).map(|number| self.read(Position { number, ..link })).collect()
+    }
+
+    /// As much of `bound` as the log held just before the head of any chain that goes on beyond `bound`.
+    pub fn short_of_heads(&self, bound: &Frontier) -> Frontier {
+        let head_of = |last: Position| {
+            let chain = self.index.chain_at(last).filter(|chain| *chain.end() > last.number)?;
+            self.index.place(Position { number: *chain.start(), ..last })
+        };
+        let Some(first_head) = bound.positions().filter_map(head_of).min() else {
+            return bound.meet(self.held());
+        };
+        let before = |Position { lane, number }| {
+            let places = self.index.places.get(&lane);
+            let later =
+                places.map_or(0, |places| places.len() - places.partition_point(|&it| it < first_head));
+            Position { lane, number: number - later as u64 }
+        };
+        bound.meet(&self.held().positions().map(before).collect())
+    }
+
+    /// A stranded batch whose causes have all come.
     pub fn next_stranded(&mut self) -> Result<Option<Arc<Batch>>> {
         self.stranded.next_ready(&self.index.held, |position, place| read(&self.records, position, place))
     }
@@ -124,13 +175,17 @@ impl LaneLog {
 
     pub fn append(&mut self, batch: &Arc<Batch>) -> Result<()> {
         assert!(batch.follows(self.held()), "a batch is appended only after its causes");
+        assert!(self.index.has_lead_in(batch), "a link is appended only after its chain");
+        if Piece::of(batch).is_some() {
+            self.headless.remove(&batch.position.lane);
+        }
         if self.records.current_file().1 >= self.segment_bytes {
             self.records.start_file()?;
             self.append_base()?;
         }
         let buffer = Vec::with_capacity(batch.contents.body.len() + 512);
         let place = self.records.append(&codec::encode_onto(buffer, &Entry::Batch(batch.clone())))?;
-        self.index.add(batch.position, place);
+        self.index.add(batch, place);
         Ok(())
     }
 
@@ -169,17 +224,15 @@ impl LaneLog {
         };
         // A durable batch beyond the next file's base shows that no crash can take that file away.
         let is_next_durable = !before.covers(&self.durable);
-        if !is_next_durable || !bound.covers(before) || self.records.bytes_from(*next) < bytes_min {
+        let is_spent = bound.covers(before)
+            && (self.short_of_heads(bound).covers(before) || fail_point!("head-is-pruned-before-its-links"));
+        if !is_next_durable || !is_spent || self.records.bytes_from(*next) < bytes_min {
             return Ok(());
         }
-        self.records.remove_before(*next)?;
-        self.index.places.retain(|_, places| {
-            places.drain(..places.partition_point(|place| place.file < *next));
-            !places.is_empty()
-        });
-        self.stranded.forget_before(*next);
         let next = *next;
-        self.index.files.retain(|(file, _)| *file >= next);
+        self.records.remove_before(next)?;
+        self.index.forget_before(next);
+        self.stranded.forget_before(next);
         Ok(())
     }
 
@@ -220,9 +273,43 @@ fn read(records: &Records, position: Position, place: Place) -> Result<Arc<Batch
 }
 
 impl Index {
-    fn add(&mut self, position: Position, place: Place) {
-        self.held.advance(position);
-        self.places.entry(position.lane).or_default().push_back(place);
+    fn add(&mut self, batch: &Batch, place: Place) {
+        let Position { lane, number } = batch.position;
+        self.held.advance(batch.position);
+        self.places.entry(lane).or_default().push_back(place);
+        if let Some(piece) = Piece::of(batch) {
+            let chains = self.chains.entry(lane).or_default();
+            let continued = piece.gap.and_then(|_| chains.pop_back());
+            chains.push_back(continued.map_or(number, |chain| *chain.start())..=number);
+        }
+    }
+
+    /// Whether a batch is no link, or continues the last chain of its lane.
+    fn has_lead_in(&self, batch: &Batch) -> bool {
+        let last = || Some(*self.chains.get(&batch.position.lane)?.back()?.end());
+        continued_by(batch).is_none_or(|previous| Some(previous) == last())
+    }
+
+    fn chain_at(&self, Position { lane, number }: Position) -> Option<&RangeInclusive<u64>> {
+        let chains = self.chains.get(&lane)?;
+        chains.get(chains.partition_point(|chain| *chain.end() < number)).filter(|it| it.contains(&number))
+    }
+
+    /// Forgets the batches in the files before this one, and the rest of any chain that begins there.
+    fn forget_before(&mut self, file: u64) {
+        self.files.retain(|(other, _)| *other >= file);
+        self.places.retain(|lane, places| {
+            let base = self.held.number(*lane) - places.len() as u64;
+            let mut last_gone = base + places.partition_point(|place| place.file < file) as u64;
+            if let Some(chains) = self.chains.get_mut(lane) {
+                let mut headless =
+                    chains.drain(..chains.partition_point(|chain| *chain.start() <= last_gone));
+                last_gone = headless.next_back().map_or(last_gone, |chain| last_gone.max(*chain.end()));
+            }
+            places.drain(..(last_gone - base) as usize);
+            !places.is_empty()
+        });
+        self.chains.retain(|_, chains| !chains.is_empty());
     }
 
     fn rebase(&mut self, base: &Frontier, place: Place) {
@@ -236,6 +323,7 @@ impl Index {
         for position in base.positions() {
             if !self.held.includes(position) {
                 self.places.remove(&position.lane);
+                self.chains.remove(&position.lane);
                 self.held.advance(position);
             }
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use seamline_cluster::{Checkpoint, ClusterMap, Counters, Floor, Pressure};
-use seamline_core::{Group, Position, Scope, ServerId};
+use seamline_core::{Format, Group, Position, Scope, ServerId};
 use seamline_store::{Digest, Frontier, State};
 
 use crate::peers::Peers;
@@ -64,11 +64,20 @@ pub struct Safe {
     pub(crate) batch: Arc<Batch>,
     pub(crate) causes: Vec<Position>,
     /// Those of the causes that were not skipped, unopened: only the store knows which scopes it will host by then.
-    pub(crate) batches: Vec<Arc<Batch>>,
+    pub(crate) batches: Vec<Named>,
     pub(crate) groups: Vec<Group>,
     pub(crate) bytes: usize,
     /// The last parcel that is in it or in an earlier batch.
     pub(crate) parcel: ParcelNumber,
+}
+
+/// A batch of another lane, on its way to the store.
+pub(crate) struct Named {
+    pub batch: Arc<Batch>,
+    /// Its body, decompressed, if that takes its chain.
+    pub plain: Option<Vec<u8>>,
+    /// Whether this server keeps a [second copy](crate::refill) of it.
+    pub is_copied: bool,
 }
 
 /// A page of a scope's history. The last ends at the last [`Safe`] batch that was sent before it.
@@ -84,6 +93,7 @@ pub struct StoreSummary {
     position: Option<Position>,
     frontier: Frontier,
     digests: BTreeMap<Scope, Digest>,
+    pub(crate) format: Format,
     pub cluster_map: Arc<ClusterMap>,
     pub floor: Floor,
     pub checkpoint: Checkpoint,
@@ -99,6 +109,8 @@ pub struct LogSummary {
     pub(crate) condition: Condition,
     pub(crate) peers: Peers,
     pub(crate) held: Frontier,
+    /// What of the floor no batch beyond it needs in order to be read.
+    pub(crate) spent: Frontier,
     pub(crate) caught_up_with: BTreeSet<ServerId>,
     pub(crate) health: Health,
     pub(crate) log_bytes: u64,
@@ -132,6 +144,7 @@ impl StoreSummary {
             position: state.position(),
             frontier: state.frontier().clone(),
             digests: hosted.map(|(scope, kept)| (scope, kept.digest.shared())).collect(),
+            format: state.format(),
             cluster_map,
             floor: floor.clone(),
             checkpoint: checkpoint.clone(),

@@ -200,6 +200,10 @@ impl OwnLane {
         self.last_grant.is_some_and(|last| !self.named.includes(last))
     }
 
+    pub fn next_position(&self) -> Position {
+        Position { lane: self.id, number: self.sealed_number + 1 }
+    }
+
     /// Adds a batch to the lane, and returns it.
     ///
     /// It names causes in log order, which keeps its past whole.
@@ -224,9 +228,9 @@ impl OwnLane {
             after.extend(self.named.beyond(floor));
         }
         self.named.extend(after.positions());
-        self.sealed_number += 1;
+        let position = self.next_position();
+        self.sealed_number = position.number;
         self.sealed_at = now;
-        let position = Position { lane: self.id, number: self.sealed_number };
         self.credit.on_sealed(position, causes_bytes, self.unnamed.is_empty());
         let bytes = contents.bytes as usize + causes_bytes;
         let batch = Arc::new(Batch { position, after: after.positions().collect(), contents });

@@ -3,41 +3,70 @@
 //! The state has a [copy](Copies) of every such batch above the floor, so the log takes those back, and its peers get them
 //! from it as usual. So whatever any state has merged reaches every server, however many logs have lost it.
 //!
+//! A [chained](super::chain) batch is in six logs or more, and only the servers that host a site with its own copy it. They
+//! write it to their seams' logs within a tick or two. So each site gives its own lanes back, and waits for the others'.
+//!
 //! The rest are below the floor, and nobody needs them. A peer may still supply them. If none does, the log skips them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use seamline_core::{Moment, codec, fail_point};
+use seamline_core::{LaneId, Moment, codec, fail_point};
 use seamline_store::disk::Result;
 use seamline_store::{Copies, Frontier};
 
+use super::chain::{Piece, continued_by, with_lead_in};
 use super::{Batch, Lanes};
 use crate::Context;
 
 /// For how many timeouts the log must have come no nearer to the state. A peer may be about to hold a batch that was stranded.
 const LOSS_TIMEOUTS: u32 = 3;
+/// The same for a batch of which only other servers have copies. They may have that wait before them.
+pub(super) const COPY_TIMEOUTS: u32 = 3 * LOSS_TIMEOUTS;
 
 pub(super) struct Refill {
     copies: Copies,
     /// What is left of the step that was read last.
     step: VecDeque<Arc<Batch>>,
+    has_read_all: bool,
+    /// The last chain of each lane among the copies so far. The log may skip to the floor, which lies within one.
+    chains: BTreeMap<LaneId, Vec<Arc<Batch>>>,
     /// How much of the state the log has, and since when.
     reached: (Frontier, Moment),
-    /// Whether it still waits for peers to supply what the state has no copy of.
-    is_patient: bool,
+    /// As far as this, it no longer waits for peers to supply what the state has no copy of.
+    despaired: Frontier,
 }
 
 impl Refill {
     pub fn new(copies: Copies, now: Moment) -> Self {
-        Self { copies, step: VecDeque::new(), reached: (Frontier::default(), now), is_patient: true }
+        let (step, has_read_all, chains, despaired) = Default::default();
+        Self { copies, step, has_read_all, chains, reached: (Frontier::default(), now), despaired }
     }
 
     fn next_batch(&mut self) -> Result<Option<Arc<Batch>>> {
         if self.step.is_empty() {
             self.step = self.copies.next_step()?.unwrap_or_default().into();
         }
+        self.has_read_all = self.step.is_empty();
         Ok(self.step.pop_front())
+    }
+
+    pub fn has_read_all(&self) -> bool {
+        self.has_read_all
+    }
+
+    /// Notes a copy that the log holds, or has skipped.
+    fn pass(&mut self, batch: Arc<Batch>) {
+        if Piece::of(&batch).is_some_and(|piece| piece.gap.is_none()) {
+            self.chains.insert(batch.position.lane, vec![batch]);
+        } else if self.lead_in(&batch).is_some() {
+            self.chains.entry(batch.position.lane).or_default().push(batch);
+        }
+    }
+
+    fn lead_in(&self, link: &Batch) -> Option<&Vec<Arc<Batch>>> {
+        let chain = self.chains.get(&link.position.lane)?;
+        (chain.last()?.position.number == continued_by(link)?).then_some(chain)
     }
 }
 
@@ -49,38 +78,63 @@ impl Lanes {
         if refill.reached.0 != reached {
             refill.reached = (reached, context.now);
         }
-        refill.is_patient &= context.now - refill.reached.1 < LOSS_TIMEOUTS * self.peers.timeout()
-            || fail_point!("lost-batch-never-skipped");
+        let has_waited = |timeouts| {
+            context.now - refill.reached.1 >= timeouts * self.peers.timeout()
+                && !fail_point!("lost-batch-never-skipped")
+        };
+        if has_waited(if context.is_chained() { COPY_TIMEOUTS } else { LOSS_TIMEOUTS }) {
+            refill.despaired.extend(context.state.frontier().positions());
+        } else if has_waited(LOSS_TIMEOUTS) {
+            refill.despaired.extend(self.floor.meet(context.state.frontier()).positions());
+        }
+    }
+
+    /// Appends a batch from elsewhere on this disk, as a head if need be. Returns whether the log now holds it.
+    pub(super) fn take_back(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<bool> {
+        if !self.append_if_admitted(batch, context)?
+            && batch.follows(self.log.held())
+            && let Some(lead_in) = self.refill.as_ref().and_then(|refill| refill.lead_in(batch))
+            && !fail_point!("copied-link-is-given-no-head")
+        {
+            self.append_if_admitted(&with_lead_in(lead_in, batch), context)?;
+        }
+        Ok(self.log.held().includes(batch.position))
     }
 
     /// Goes through a page of the state's copies. Returns whether there is more to do at once.
     pub(super) fn take_back_copies(&mut self, context: &mut Context) -> Result<bool> {
-        let applied = context.state.frontier();
-        let Some(mut refill) = self.refill.take().filter(|_| !self.log.held().covers(applied)) else {
+        let is_full = self.log.held().covers(context.state.frontier()) && !self.tail.has_recovered();
+        self.refill.take_if(|_| is_full);
+        let Some(despaired) = self.refill.as_ref().map(|refill| refill.despaired.clone()) else {
             return Ok(false);
         };
         let mut bytes = 0;
         while bytes < self.tuning.page_bytes {
-            let Some(batch) = refill.next_batch()? else {
-                if !refill.is_patient {
-                    self.give_up(&self.log.last_missing(applied), context)?;
-                }
-                break;
+            let Some(batch) = self.refilling().next_batch()? else {
+                let lost = self.log.last_missing(&despaired);
+                self.give_up(&lost, context)?;
+                return Ok(bytes > 0 || lost != Frontier::default());
             };
             // The log holds every earlier copy, so the state has none of the causes that it lacks.
-            if !refill.is_patient && !self.log.held().includes(batch.position) {
-                self.give_up(&Frontier::from_iter(batch.causes()).meet(applied), context)?;
+            if !self.log.held().includes(batch.position) {
+                self.give_up(&Frontier::from_iter(batch.causes()).meet(&despaired), context)?;
             }
-            if batch.follows(self.log.held()) {
-                self.append(&batch, context)?;
-            } else if !self.log.held().includes(batch.position) {
-                refill.step.push_front(batch);
-                break;
+            if !self.take_back(&batch, context)? {
+                if !despaired.includes(batch.position) {
+                    self.refilling().step.push_front(batch);
+                    break;
+                }
+                // It is a link, and the copies begin after its head.
+                self.give_up(&Frontier::from_iter([batch.position]), context)?;
             }
             bytes += codec::encoded_len(&batch);
+            self.refilling().pass(batch);
         }
-        self.refill = Some(refill);
         Ok(bytes > 0)
+    }
+
+    fn refilling(&mut self) -> &mut Refill {
+        self.refill.as_mut().expect("a refill ends only between pages")
     }
 
     fn give_up(&mut self, lost: &Frontier, context: &mut Context) -> Result<()> {

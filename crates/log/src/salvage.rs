@@ -57,7 +57,7 @@ impl Lanes {
             && let Some(batch) = self.log.next_stranded()?
         {
             bytes += codec::encoded_len(&batch);
-            self.append(&batch, context)?;
+            self.append_if_admitted(&batch, context)?;
         }
         Ok(bytes > 0)
     }

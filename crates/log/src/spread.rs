@@ -40,6 +40,8 @@ pub(super) struct Spread {
     /// The dependable one among those that was not asked for the last batch.
     second: Option<ServerId>,
     circle: BTreeSet<ServerId>,
+    /// This server, and those that host a site with it.
+    fellows: BTreeSet<ServerId>,
     /// What the patient peers have not been sent, and when it must go.
     bundle: Vec<Arc<Batch>>,
     due_at: Option<Moment>,
@@ -72,6 +74,7 @@ impl Spread {
         self.near = self.prompt.iter().copied().filter(is_near).collect();
         self.near.sort_by_key(|peer| (!circle.contains(peer), *peer < me));
         self.circle = circle;
+        self.fellows = widen(&BTreeSet::from([me]), topology);
     }
 
     /// Sends out a new batch, and asks `first` to acknowledge it if that is near and dependable, or else the next that is.
@@ -146,6 +149,10 @@ impl Spread {
         !has_neighbours || (self.circle.contains(&peer) && self.near.contains(&peer))
     }
 
+    pub fn is_fellow(&self, server: ServerId) -> bool {
+        self.fellows.contains(&server)
+    }
+
     /// How long to wait for the causes of a batch from a peer. An outsider's may be in its neighbours' bundles.
     pub fn grace_for(&self, sender: ServerId) -> Duration {
         if self.circle.contains(&sender) { CAUSE_GRACE } else { CAUSE_GRACE + self.bundle_delay() }
@@ -176,16 +183,19 @@ impl Spread {
 fn circle_of(me: ServerId, topology: &Topology) -> BTreeSet<ServerId> {
     let mut circle = BTreeSet::from([me]);
     loop {
-        let size = circle.len();
-        for (_, hosts) in topology.scopes.iter().filter(|(scope, _)| **scope != topology.root) {
-            if hosts.iter().any(|host| circle.contains(host)) {
-                circle.extend(hosts);
-            }
-        }
-        if circle.len() == size {
+        let wider = widen(&circle, topology);
+        if wider == circle {
             return circle;
         }
+        circle = wider;
     }
+}
+
+/// Some servers, and all that host a site with any of them.
+fn widen(servers: &BTreeSet<ServerId>, topology: &Topology) -> BTreeSet<ServerId> {
+    let sites = topology.scopes.iter().filter(|(scope, _)| **scope != topology.root);
+    let shared = sites.map(|(_, hosts)| hosts).filter(|hosts| hosts.iter().any(|it| servers.contains(it)));
+    shared.flatten().chain(servers).copied().collect()
 }
 
 #[cfg(test)]

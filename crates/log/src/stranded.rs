@@ -40,7 +40,7 @@ impl Stranded {
         Some(Position { number, ..last })
     }
 
-    /// A batch that can now be appended. Forgets those that are held by now.
+    /// A batch whose causes have all come. Forgets that one, and those that are held by now.
     pub fn next_ready(
         &mut self,
         held: &Frontier,
@@ -59,6 +59,7 @@ impl Stranded {
                 let batch = read(next, place)?;
                 lane.missing = batch.missing_cause(held);
                 if lane.missing.is_none() {
+                    lane.places.remove(&next.number);
                     return Ok(Some(batch));
                 }
             }

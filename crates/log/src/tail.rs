@@ -10,9 +10,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use seamline_core::Moment;
 use seamline_store::Frontier;
 use seamline_store::disk::Result;
 
+use super::refill::{COPY_TIMEOUTS, Refill};
 use super::{Batch, Condition, Lanes};
 use crate::Context;
 
@@ -24,6 +26,8 @@ const BODY_BYTES_MAX: usize = 32 << 10;
 pub(super) struct Tail {
     /// What the start found elsewhere on the disk, and the log has yet to hold.
     recovered: Vec<Arc<Batch>>,
+    /// When the log last took any of that back.
+    taken_back_at: Option<Moment>,
     /// The end of the log, and the size of its groups.
     latest: VecDeque<Arc<Batch>>,
     body_bytes: usize,
@@ -36,6 +40,10 @@ impl Tail {
     /// Takes what the start has found, once the log has been read as far as `held`.
     pub fn on_opened(&mut self, stored: Vec<Arc<Batch>>, held: &Frontier) {
         self.recovered = stored.into_iter().filter(|batch| !held.includes(batch.position)).collect();
+    }
+
+    pub fn has_recovered(&self) -> bool {
+        !self.recovered.is_empty()
     }
 
     pub fn on_appended(&mut self, batch: &Arc<Batch>) {
@@ -62,16 +70,20 @@ impl Lanes {
         while self.tail.recovered.len() < waiting {
             waiting = self.tail.recovered.len();
             for batch in std::mem::take(&mut self.tail.recovered) {
-                if batch.follows(self.log.held()) {
-                    self.append(&batch, context)?;
-                } else if !self.log.held().includes(batch.position) {
+                if self.take_back(&batch, context)? {
+                    self.tail.taken_back_at = None;
+                } else {
                     self.tail.recovered.push(batch);
                 }
             }
         }
-        // No member has the causes of the rest.
+        // No member has the causes of the rest, unless other sites are still taking theirs back.
+        let waited = context.now - *self.tail.taken_back_at.get_or_insert(context.now);
+        let is_hopeless = (!context.is_chained() || waited >= COPY_TIMEOUTS * self.peers.timeout())
+            && self.refill.as_ref().is_none_or(Refill::has_read_all);
         let has_asked_all = || context.peers().into_iter().all(|peer| self.has_caught_up_with(peer));
-        if !self.tail.recovered.is_empty() && self.condition == Condition::Serving && has_asked_all() {
+        if self.tail.has_recovered() && is_hopeless && self.condition == Condition::Serving && has_asked_all()
+        {
             self.tail.recovered.clear();
         }
         Ok(())
@@ -83,7 +95,9 @@ impl Lanes {
         self.recover_tail(context)?;
         let is_passed_over =
             |position| base.includes(position) && !context.state.frontier().includes(position);
-        Ok(self.refill.is_some() && self.tail.recovered.iter().any(|batch| is_passed_over(batch.position)))
+        let is_refilling = !self.log.held().covers(context.state.frontier())
+            || self.refill.as_ref().is_some_and(|refill| !refill.has_read_all());
+        Ok(is_refilling && self.tail.recovered.iter().any(|batch| is_passed_over(batch.position)))
     }
 
     /// The tail, once, when the log has stood still since the last tick and ends in batches that no step will bring.

@@ -26,8 +26,10 @@ impl Lanes {
             let batch = self.log.read(position)?;
             bytes += codec::encoded_len(&batch);
             if batch.contents.touches(&is_chosen) {
-                bytes += batch.contents.bytes as usize;
-                let unpacked = self.packer.unpack(&batch.contents, &is_chosen);
+                let before = self.readers.bytes;
+                let plain = self.readers.read(&batch, &self.log)?;
+                bytes += (batch.contents.bytes as usize).max(self.readers.bytes - before);
+                let unpacked = self.packer.unpack(&batch.contents, plain, &is_chosen);
                 groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
             }
             from.advance(position);

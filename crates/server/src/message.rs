@@ -3,7 +3,7 @@
 use std::fmt;
 
 use seamline_control::{CopyMessage, PlacementMessage};
-use seamline_log::LaneMessage;
+use seamline_log::{LaneMessage, Tap};
 use seamline_seam::SeamMessage;
 use seamline_sync::{CanvassMessage, ReadMessage};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,15 @@ pub(crate) enum Topic {
 const PROMPT_SUPPLY_BYTES_MAX: usize = 64 << 10;
 
 impl PeerMessage {
+    /// Displays messages, and names the groups of chained batches too. It must be given every message, as it is sent.
+    pub fn describer() -> impl FnMut(&Self) -> String {
+        let mut tap = Tap::default();
+        move |message| match &message.0 {
+            Topic::Lanes(message) => tap.unchain(message.clone()).to_string(),
+            _ => message.to_string(),
+        }
+    }
+
     /// Whether nobody waits for it, so that it is worth neither a write of its own nor waking its reader.
     pub fn can_wait(&self) -> bool {
         matches!(&self.0, Topic::Seam(message) if message.can_wait())

@@ -5,11 +5,14 @@
 //! a position is sent as a step from one entry of the table to another plus a change of number. That is
 //! usually one byte. It needs an ordered connection, and a fresh encoder and decoder for each.
 //!
-//! This layout is part of every format.
+//! That layout is part of every format. A cluster whose lanes are [chained](seamline_log::is_chained) has a *dense* one too.
+//! A batch that follows the last one sent may give the change of every lane in the table, in unary, which is two bits a
+//! lane, and names its scopes by a second table. Other messages are compressed as one stream.
 
 use seamline_core::codec::{self, Malformed};
-use seamline_core::{LaneId, Position};
-use seamline_log::{Batch, Contents, LaneMessage};
+use seamline_core::limits::FRAME_BYTES_MAX;
+use seamline_core::{Bytes, LaneId, Position, Scope};
+use seamline_log::{Batch, Contents, LaneMessage, Share, StreamCompressor, StreamDecompressor};
 use serde::{Deserialize, Serialize};
 
 use crate::PeerMessage;
@@ -23,6 +26,16 @@ const CHANGE_FOLLOWS: u64 = 15;
 const TAG_PLAIN: u8 = 0;
 const TAG_BATCH: u8 = 1;
 const TAG_BATCH_WANTING_ACK: u8 = 2;
+const TAG_NEXT_BATCH: u8 = 3;
+const TAG_NEXT_BATCH_WANTING_ACK: u8 = 4;
+const TAG_COMPRESSED: u8 = 5;
+
+/// Further scopes are named in full.
+const TABLE_SCOPES_MAX: usize = 256;
+/// A shorter message would gain nothing.
+const COMPRESSED_BYTES_MIN: usize = 64;
+const COMPRESSION_LEVEL: i32 = 1;
+const WINDOW_BITS: u32 = 16;
 
 /// What an encoder has sent.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -47,9 +60,13 @@ impl std::ops::AddAssign for Traffic {
 }
 
 /// Encodes the messages of one connection.
-#[derive(Default)]
 pub struct PeerEncoder {
+    /// Whether it may use the dense layout.
+    pub is_dense: bool,
     table: Vec<Position>,
+    last_batch: Option<Position>,
+    scopes: Vec<Scope>,
+    stream: StreamCompressor,
     traffic: Traffic,
 }
 
@@ -57,14 +74,34 @@ pub struct PeerEncoder {
 #[derive(Default)]
 pub struct PeerDecoder {
     table: Vec<Position>,
+    last_batch: Option<Position>,
+    scopes: Vec<Scope>,
+    stream: StreamDecompressor,
+}
+
+impl Default for PeerEncoder {
+    fn default() -> Self {
+        Self::new(true)
+    }
 }
 
 impl PeerEncoder {
+    /// For a new connection.
+    pub fn new(is_dense: bool) -> Self {
+        let stream = StreamCompressor::new(COMPRESSION_LEVEL, WINDOW_BITS);
+        let (table, last_batch, scopes, traffic) = Default::default();
+        Self { is_dense, table, last_batch, scopes, stream, traffic }
+    }
+
     /// One message as one frame. Once encoded it must be sent, or the connection ended.
     pub fn encode(&mut self, message: &PeerMessage) -> Vec<u8> {
         let frame = match &message.0 {
             Topic::Lanes(LaneMessage::Batch { batch, wants_ack }) => self.encode_batch(batch, *wants_ack),
-            other => codec::encode_onto(vec![TAG_PLAIN], other),
+            other => {
+                let plain = codec::encode_onto(vec![TAG_PLAIN], other);
+                let gains = self.is_dense && plain.len() >= COMPRESSED_BYTES_MIN && !message.is_bulk();
+                if gains { self.stream.compress_onto(vec![TAG_COMPRESSED], &plain[1..]) } else { plain }
+            }
         };
         if matches!(message.0, Topic::Lanes(LaneMessage::Gossip(_) | LaneMessage::Ack(_))) {
             self.traffic.gossip_bytes += frame.len() as u64;
@@ -82,14 +119,58 @@ impl PeerEncoder {
         if self.table.len() > TABLE_LANES_MAX {
             self.table.clear();
         }
+        let changes = self.changes_in_unary(batch);
+        self.last_batch = Some(batch.position);
         let mut frame = Vec::with_capacity(batch.contents.body.len() + 128);
         frame.push(if wants_ack { TAG_BATCH_WANTING_ACK } else { TAG_BATCH });
         frame = self.encode_positions(frame, &[batch.position]);
         frame = codec::encode_onto(frame, &batch.after.len());
         frame = self.encode_positions(frame, &batch.after);
+        let changes = changes.filter(|changes| changes.len() + 1 < frame.len());
+        if let Some(changes) = &changes {
+            frame.clear();
+            frame.push(if wants_ack { TAG_NEXT_BATCH_WANTING_ACK } else { TAG_NEXT_BATCH });
+            frame.extend(changes);
+        }
         self.traffic.header_bytes += frame.len() as u64 - 1;
         self.traffic.groups += u64::from(batch.contents.groups);
-        codec::encode_onto(frame, &batch.contents)
+        if changes.is_some() {
+            self.encode_contents(frame, &batch.contents)
+        } else {
+            codec::encode_onto(frame, &batch.contents)
+        }
+    }
+
+    /// An index just past the end of the table introduces a scope. The body is the rest of the frame.
+    fn encode_contents(&mut self, mut frame: Vec<u8>, contents: &Contents) -> Vec<u8> {
+        frame = codec::encode_onto(frame, &(contents.groups, contents.bytes, contents.shares.len()));
+        for Share { scope, bytes } in &contents.shares {
+            let index = self.scopes.iter().position(|known| known == scope);
+            frame = codec::encode_onto(frame, &(bytes, index.unwrap_or(self.scopes.len())));
+            if index.is_none() {
+                frame = codec::encode_onto(frame, scope);
+                introduce(&mut self.scopes, *scope);
+            }
+        }
+        frame.extend_from_slice(&contents.body);
+        frame
+    }
+
+    /// For each lane in the table, a one for each batch by which it has advanced, and then a zero. None if that cannot say it.
+    fn changes_in_unary(&self, batch: &Batch) -> Option<Vec<u8>> {
+        if !self.is_dense || next_after(self.last_batch?) != batch.position {
+            return None;
+        }
+        self.table.iter().find(|&&known| Some(known) == self.last_batch)?;
+        let mut changes = vec![0; self.table.len()];
+        for cause in &batch.after {
+            let index = self.table.iter().position(|known| known.lane == cause.lane)?;
+            let change = u8::try_from(cause.number.checked_sub(self.table[index].number)?).ok()?;
+            changes[index] = (change > 0 && cause.lane != batch.position.lane).then_some(change)?;
+        }
+        let unary = |change: u8| std::iter::repeat_n(1, change.into()).chain([0]);
+        let bits: Vec<u8> = changes.into_iter().flat_map(unary).collect();
+        Some(bits.chunks(8).map(|bits| bits.iter().rfold(0, |byte, bit| byte << 1 | bit)).collect())
     }
 
     /// In table order, so that the steps are small. A step to just past the end introduces a lane.
@@ -130,6 +211,14 @@ impl PeerDecoder {
                 let batch = self.decode_batch(rest)?.into();
                 Ok(LaneMessage::Batch { batch, wants_ack: *tag == TAG_BATCH_WANTING_ACK }.into())
             }
+            [tag @ (TAG_NEXT_BATCH | TAG_NEXT_BATCH_WANTING_ACK), rest @ ..] => {
+                let batch = self.decode_next_batch(rest)?.into();
+                Ok(LaneMessage::Batch { batch, wants_ack: *tag == TAG_NEXT_BATCH_WANTING_ACK }.into())
+            }
+            [TAG_COMPRESSED, rest @ ..] => {
+                codec::decode(&self.stream.decompress(rest, 8 * rest.len(), FRAME_BYTES_MAX)?)
+                    .map(PeerMessage)
+            }
             _ => Err(Malformed("unknown kind of peer message".into())),
         }
     }
@@ -139,11 +228,45 @@ impl PeerDecoder {
             self.table.clear();
         }
         let position = self.decode_position(&mut bytes, &mut 0)?;
+        self.last_batch = Some(position);
         let count: usize = take(&mut bytes)?;
         let mut index = 0;
         let after =
             (0..count).map(|_| self.decode_position(&mut bytes, &mut index)).collect::<Result<_, _>>()?;
         Ok(Batch { position, after, contents: codec::decode::<Contents>(bytes)? })
+    }
+
+    fn decode_next_batch(&mut self, bytes: &[u8]) -> Result<Batch, Malformed> {
+        let position = next_after(self.last_batch.ok_or_else(|| Malformed("no batch came before".into()))?);
+        self.last_batch = Some(position);
+        let mut bits = bytes.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1));
+        let (mut after, mut bits_read) = (Vec::with_capacity(self.table.len()), 0);
+        for known in &mut self.table {
+            let change = bits.by_ref().take_while(|&bit| bit == 1).count();
+            bits_read += change + 1;
+            if known.lane == position.lane {
+                *known = position;
+            } else if change > 0 {
+                known.number = known.number.wrapping_add(change as u64);
+                after.push(*known);
+            }
+        }
+        let contents = bytes.get(bits_read.div_ceil(8)..).unwrap_or_default();
+        Ok(Batch { position, after, contents: self.decode_contents(contents)? })
+    }
+
+    fn decode_contents(&mut self, mut rest: &[u8]) -> Result<Contents, Malformed> {
+        let (groups, bytes, count): (_, _, usize) = take(&mut rest)?;
+        let mut shares = Vec::new();
+        for _ in 0..count {
+            let (bytes, index): (_, usize) = take(&mut rest)?;
+            let scope = match self.scopes.get(index) {
+                Some(&known) => known,
+                None => introduce(&mut self.scopes, take(&mut rest)?),
+            };
+            shares.push(Share { scope, bytes });
+        }
+        Ok(Contents { shares, groups, bytes, body: Bytes::copy_from_slice(rest) })
     }
 
     fn decode_position(&mut self, bytes: &mut &[u8], index: &mut usize) -> Result<Position, Malformed> {
@@ -160,6 +283,17 @@ impl PeerDecoder {
         known.number = known.number.wrapping_add(change);
         Ok(*known)
     }
+}
+
+fn introduce(table: &mut Vec<Scope>, scope: Scope) -> Scope {
+    if table.len() < TABLE_SCOPES_MAX {
+        table.push(scope);
+    }
+    scope
+}
+
+fn next_after(position: Position) -> Position {
+    Position { number: position.number.wrapping_add(1), ..position }
 }
 
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
@@ -204,7 +338,22 @@ mod tests {
         }
 
         #[test]
-        fn no_bytes_make_the_decoder_panic(frames in prop::collection::vec((0..3u8, any::<Vec<u8>>()), 0..8)) {
+        fn positions_survive_as_a_lane_goes_on(
+            steps in prop::collection::vec((0..9u64, prop::collection::vec((1..12u16, 0..4u64), 0..20)), 0..40),
+        ) {
+            let (mut encoder, mut decoder, mut numbers) = (PeerEncoder::default(), PeerDecoder::default(), [1; 12]);
+            for (own, others) in steps {
+                numbers[0] += 1 + own / 8;
+                others.iter().for_each(|&(lane, change)| numbers[usize::from(lane)] += change);
+                let after: Frontier = others.iter().map(|&(lane, _)| position(lane, numbers[usize::from(lane)])).collect();
+                let decoded = decoder.decode(&encoder.encode(&message(position(0, numbers[0]), &after))).unwrap();
+                let Topic::Lanes(LaneMessage::Batch { batch, wants_ack: true }) = decoded.0 else { panic!() };
+                prop_assert_eq!((batch.position, batch.after.iter().copied().collect()), (position(0, numbers[0]), after));
+            }
+        }
+
+        #[test]
+        fn no_bytes_make_the_decoder_panic(frames in prop::collection::vec((0..6u8, any::<Vec<u8>>()), 0..8)) {
             let mut decoder = PeerDecoder::default();
             for (tag, rest) in frames {
                 decoder.decode(&[&[tag], &rest[..]].concat()).ok();
@@ -213,15 +362,33 @@ mod tests {
     }
 
     #[test]
-    fn a_header_costs_a_byte_for_each_live_lane() {
-        let mut encoder = PeerEncoder::default();
-        for number in 1_000_000..1_000_002 {
-            encoder.take_traffic();
-            encoder.encode(&message(
-                position(0, number),
-                &(1..30).map(|lane| position(lane, number * 2)).collect(),
-            ));
+    fn contents_survive_however_many_scopes_there_are() {
+        let (mut encoder, mut decoder) = (PeerEncoder::default(), PeerDecoder::default());
+        for number in 1..1000 {
+            let share = |bytes: u32| Share { scope: format!("site{bytes}").parse().unwrap(), bytes };
+            let shares = vec![share(number % 400), share(number % 3)];
+            let contents = Contents { shares, groups: 2, bytes: number, body: number.to_string().into() };
+            let after = vec![position(1, number.into())];
+            let batch = Batch { position: position(0, number.into()), after, contents }.into();
+            let sent = PeerMessage::from(LaneMessage::Batch { batch, wants_ack: false });
+            let frame = encoder.encode(&sent);
+            assert_eq!(frame[0] == TAG_NEXT_BATCH, number > 1);
+            assert_eq!(codec::encode(&decoder.decode(&frame).unwrap().0), codec::encode(&sent.0));
         }
-        assert_eq!(encoder.take_traffic().header_bytes, 31);
+    }
+
+    #[test]
+    fn a_header_costs_a_byte_for_each_live_lane_or_two_bits_if_dense() {
+        for (is_dense, bytes) in [(false, 31), (true, 11)] {
+            let mut encoder = PeerEncoder::new(is_dense);
+            for number in 1_000_000..1_000_002 {
+                encoder.take_traffic();
+                encoder.encode(&message(
+                    position(0, number),
+                    &(1..30).map(|lane| position(lane, number * 2)).collect(),
+                ));
+            }
+            assert_eq!(encoder.take_traffic().header_bytes, bytes);
+        }
     }
 }

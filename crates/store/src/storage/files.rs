@@ -5,6 +5,7 @@
 //! and a sync empties both the buffer and the list first, so it covers every append that returned before it
 //! was asked for. A new file's name is synced in the same way, and old files are deleted by a [thread of their own](super::remover).
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -25,11 +26,13 @@ pub struct Folder {
     path: PathBuf,
     tail: SharedTail,
     remover: Remover,
+    /// The older file that was read last. A catch-up reads thousands of records from each.
+    last_read: RefCell<Option<(u64, Arc<File>)>>,
 }
 
 #[derive(Default)]
 struct Tail {
-    /// The file last appended to. Most reads are of it too, and the rest can afford to open theirs.
+    /// The file last appended to. Most reads are of it too.
     current: Option<(u64, BufWriter<Arc<File>>)>,
     unsynced: Unsynced,
 }
@@ -89,7 +92,8 @@ impl Folder {
     /// Opens a folder, and makes sure that whatever can be read from it is on the disk.
     pub fn open(path: PathBuf) -> Result<Self> {
         create_private_directory(&path).map_err(failed_at(&path))?;
-        let folder = Self { path, tail: SharedTail::default(), remover: Remover::default() };
+        let (tail, remover, last_read) = Default::default();
+        let folder = Self { path, tail, remover, last_read };
         for number in folder.list()? {
             let path = folder.path_of(number);
             File::open(&path).and_then(|file| settle(&file)).map_err(failed_at(&path))?;
@@ -124,9 +128,17 @@ impl Folder {
         writer.write_all(bytes)
     }
 
+    fn open_older(&self, number: u64) -> io::Result<Arc<File>> {
+        let kept = self.last_read.take().filter(|(last, _)| *last == number);
+        let file =
+            kept.map_or_else(|| File::open(self.path_of(number)).map(Arc::new), |(_, file)| Ok(file))?;
+        self.last_read.replace(Some((number, file.clone())));
+        Ok(file)
+    }
+
     fn try_read(&self, number: u64, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let current = self.tail.lock().current_if(number)?;
-        let file = current.map_or_else(|| File::open(self.path_of(number)).map(Arc::new), Ok)?;
+        let file = current.map_or_else(|| self.open_older(number), Ok)?;
         let available = file.metadata()?.len().saturating_sub(offset);
         let mut bytes = vec![0; length.min(usize::try_from(available).unwrap_or(usize::MAX))];
         file.read_exact_at(&mut bytes, offset)?;
@@ -169,12 +181,14 @@ impl Files for Folder {
     }
 
     fn remove(&mut self, file: u64) -> Result<()> {
+        self.last_read.take();
         self.tail.lock().current.take_if(|(current, _)| *current == file);
         let path = self.path_of(file);
         remove(&self.path, &path).map_err(failed_at(&path))
     }
 
     fn discard(&mut self, files: Vec<u64>) -> Result<()> {
+        self.last_read.take();
         let paths = files.into_iter().map(|file| self.path_of(file)).collect();
         self.remover.start(self.path.clone(), paths).map_err(failed_at(&self.path))
     }

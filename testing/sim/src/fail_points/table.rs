@@ -2,9 +2,10 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, books, bounds, bulk, busy_forgeries, catching_up, devices, disks, goodput, hints, last_copies,
-    last_units, latecomers, leads, legacies, lost_cuts, orders, outboxes, patience, plenty, pruning, rates,
-    rebuilding, restocks, schisms, shifts, slow_sites, slowness, standstills, thin_links, voters,
+    backups, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks, goodput, hints,
+    last_copies, last_units, latecomers, leads, legacies, lost_cuts, orders, outboxes, patience, plenty,
+    pruning, rates, rebuilding, restocks, schisms, shifts, slow_sites, slowness, standstills, thin_links,
+    voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -45,6 +46,16 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("tail-only-in-logs", disks::a_device_gets_in_although_its_cut_was_on_a_lost_disk_and_in_rotten_logs, &[Progress, Durability]),
     // A state is written with the batches of its steps.
     Guard::scene("state-keeps-no-batches", disks::a_batch_that_is_left_in_one_state_reaches_the_hosts_of_other_scopes, &[Progress]),
+    // A log that begins within a chain is sent the next link as a head.
+    Guard::scene("link-is-supplied-without-its-head", chains::an_emptied_server_joins_in_the_middle_of_the_chains, &[Progress]),
+    // A log keeps the head of a chain that goes on beyond the floor.
+    Guard::scene("head-is-pruned-before-its-links", chains::an_emptied_server_joins_in_the_middle_of_the_chains, &[Progress, Soundness]),
+    // So do the states' copies.
+    Guard::scene("copies-go-without-their-links", chains::each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted, &[Progress, Durability]),
+    // A log that has skipped to the floor takes the next link back with the copies of its chain.
+    Guard::scene("copied-link-is-given-no-head", chains::each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted, &[Progress, Durability]),
+    // A site's seam logs soon have the batches of which no other site keeps a copy.
+    Guard::scene("idle-seams-put-copies-off", chains::a_batch_that_is_left_in_a_far_state_comes_back_from_its_own_sites_seam_logs, &[Progress, Durability]),
     // A server gives its scopes up only for a peer that had them at the cut that it names.
     Guard::scene("gossip-vouches-for-scopes", disks::two_hosts_do_not_give_a_scope_up_for_a_third_that_has_just_done_so, &[Durability]),
     // Timeouts stretch when every server is slow.

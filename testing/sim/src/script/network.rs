@@ -71,6 +71,7 @@ pub(super) struct Network {
     /// By time, and then in the order of sending.
     under_way: BTreeMap<(Moment, u64), (Node, Arrival)>,
     sent: u64,
+    describe: Box<dyn FnMut(&PeerMessage) -> String>,
     delayed: Vec<(Node, Arrival)>,
     /// The indexes of the rules that have caught something.
     used_rules: BTreeSet<usize>,
@@ -86,6 +87,7 @@ impl Network {
             open_ends: BTreeSet::new(),
             under_way: BTreeMap::new(),
             sent: 0,
+            describe: Box::new(PeerMessage::describer()),
             delayed: Vec::new(),
             used_rules: BTreeSet::new(),
         }
@@ -106,7 +108,7 @@ impl Network {
         message: PeerMessage,
         transcript: &mut Transcript,
     ) {
-        let mut said = transcript.phrase(Node::Server(from), Node::Server(to), &message.to_string());
+        let mut said = transcript.phrase(Node::Server(from), Node::Server(to), &(self.describe)(&message));
         said.fate = self.fate(from, to, &said);
         let arrival = Arrival::FromPeer(from, message);
         let delay = if self.topology.are_near(from, to) { NEAR_DELAY } else { FAR_DELAY };

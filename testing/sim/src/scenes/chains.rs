@@ -1,0 +1,138 @@
+//! Nine servers, whose lanes compress each batch against those before it. No batch may become unreadable for that, and
+//! none may be lost although only its own site keeps a second copy.
+
+use std::time::Duration;
+
+use seamline_core::{ServerId, ServerInfo};
+
+use super::disks::rot_log;
+use super::{all_but, ids, ms, stage};
+use crate::oracle::Bucket;
+use crate::plan::{Plan, scope};
+use crate::steps::{audit, heal};
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+const SITES: [&str; 3] = ["north", "south", "west"];
+
+/// Each site has a region of its own, and one device.
+fn three_sites() -> Plan {
+    let mut plan = Plan { homes: SITES.map(scope).into(), ..Plan::calm(SITES.len()) };
+    let west = ids(&[7, 8, 9]);
+    let info = |id| ServerInfo { address: format!("server-{id}"), region: "region-2".into() };
+    plan.topology.servers.extend(west.iter().map(|&id| (id, info(id))));
+    plan.topology.scopes.insert(scope("west"), west);
+    plan.tuning.checkpoint_interval = ms(2000);
+    plan
+}
+
+fn trade_everywhere(world: &mut World, time: Duration) -> Verdict {
+    let until = world.now + time;
+    while world.now < until {
+        for (device, site) in SITES.into_iter().enumerate() {
+            let [bucket, _] = Bucket::all_in(scope(site));
+            world.with_app(device, |app| app.leave_mark(bucket))?;
+        }
+        world.run_for(ms(30))?;
+    }
+    Ok(())
+}
+
+/// No server may stay behind, and no device may have lost its cut.
+fn require_nothing_lost(world: &mut World) -> Verdict {
+    heal(world)?;
+    audit(world, false)?;
+    for (server, host) in &world.hosts {
+        Rule::Progress.require(host.is_whole(world.now), || format!("server {server} stays behind"))?;
+        let is_all_kept = host.status(world.now).is_some_and(|status| status.bereft.is_empty());
+        Rule::Durability.require(is_all_kept, || format!("server {server} has given a cut up"))?;
+    }
+    Ok(())
+}
+
+/// The floor lies within a chain of each busy lane, and each site's batches come after the others'. A server may have lost
+/// its whole disk too, and then has nothing to offer but the floor.
+#[cfg_attr(test, test)]
+pub(crate) fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted() -> Verdict {
+    for seed in 0..4 {
+        let mut world = stage(three_sites(), seed)?;
+        trade_everywhere(&mut world, ms(9000 + 450 * seed))?;
+        world.run_for(ms(400))?;
+        for server in world.servers() {
+            world.cut_server_power(server, Duration::ZERO);
+            rot_log(&mut world, server);
+        }
+        if seed % 2 == 1 {
+            world.replace_disk(ServerId(9), Default::default(), Duration::ZERO);
+        }
+        require_nothing_lost(&mut world)?;
+    }
+    Ok(())
+}
+
+/// South's state has merged an edit from north's lane, and has no copy of it. North's seams have decided nothing since.
+#[cfg_attr(test, test)]
+pub(crate) fn a_batch_that_is_left_in_a_far_state_comes_back_from_its_own_sites_seam_logs() -> Verdict {
+    let (mut world, ahead) = (stage(three_sites(), 0)?, ServerId(5));
+    world.run_for(3 * world.plan.tuning.checkpoint_interval)?;
+    let others = all_but(&world, ahead);
+    let mut states = Vec::from_iter(others.into_iter().map(|it| (it, world.snapshot(it).state)));
+    let [bucket, _] = Bucket::all_in(scope("south"));
+    world.with_app(0, |app| app.leave_mark(bucket))?;
+    world.run_for(ms(250))?;
+    states.push((ahead, world.hosts[&ahead].volumes.copy().state));
+    for (server, state) in states {
+        rot_log(&mut world, server);
+        world.hosts.get_mut(&server).expect("the server exists").volumes.state = state;
+    }
+    require_nothing_lost(&mut world)
+}
+
+/// The logs keep nothing that they need not, so the server begins at the floor, in the middle of its peers' chains.
+#[cfg_attr(test, test)]
+pub(crate) fn an_emptied_server_joins_in_the_middle_of_the_chains() -> Verdict {
+    for seed in 0..3 {
+        let (mut plan, emptied) = (three_sites(), ServerId(6));
+        plan.tuning.segment_bytes = 16 << 10;
+        plan.tuning.log_bytes_min = 1;
+        let mut world = stage(plan, seed)?;
+        trade_everywhere(&mut world, ms(9000))?;
+        world.replace_disk(emptied, Default::default(), Duration::ZERO);
+        trade_everywhere(&mut world, ms(10_000))?;
+        Rule::Progress.require(world.hosts[&emptied].is_whole(world.now), || "it stays behind".into())?;
+        require_nothing_lost(&mut world)?;
+    }
+    Ok(())
+}
+
+/// West is away, so nothing is pruned. North writes one value of 2 kB a hundred times, and then a hundred different ones.
+#[test]
+fn a_far_server_writes_a_batch_once_and_what_repeats_not_at_all() -> Verdict {
+    let mut world = stage(three_sites(), 0)?;
+    ids(&[7, 8, 9]).into_iter().for_each(|server| world.stop_server(server, crate::steps::FOR_GOOD));
+    let sizes = |world: &World, server| {
+        let volumes = &world.hosts[&ServerId(server)].volumes;
+        let [lanes, seams] =
+            [&volumes.lanes, &volumes.seams].map(|log| log.borrow().contents().map(<[u8]>::len).sum());
+        let state = volumes.state.borrow();
+        let copies = state.records().iter().filter(|(key, _)| key.starts_with(b"copies/"));
+        [lanes, seams, copies.map(|(_, batches)| batches.len()).sum::<usize>()]
+    };
+    let noise = |world: &mut World| Vec::from_iter((0..2000).map(|_| world.dice.number() as u8));
+    let repeated = noise(&mut world);
+    for (is_repeated, at_home, far_away) in
+        [(true, [false; 3], [false; 3]), (false, [true; 3], [true, false, false])]
+    {
+        for _ in 0..100 {
+            let value = if is_repeated { repeated.clone() } else { noise(&mut world) };
+            super::put_value(&mut world, 0, "noise", value)?;
+            world.run_for(ms(20))?;
+        }
+        world.run_for(ms(1500))?;
+        for (server, expected) in [(1, at_home), (2, at_home), (3, at_home), (5, far_away)] {
+            let sizes = sizes(&world, server);
+            assert_eq!(sizes.map(|bytes| bytes > 200_000), expected, "server {server} has {sizes:?}");
+        }
+    }
+    Ok(())
+}
