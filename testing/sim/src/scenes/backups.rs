@@ -1,5 +1,8 @@
 //! A backup has all that had a receipt when it began, or it fails.
 
+#[cfg(test)]
+mod partial;
+
 use seamline_core::ServerId;
 
 use super::{edit, ids, ms, one_site, stage};

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::slice;
 use std::time::Duration;
 
 use seamline_core::{Scope, ServerId, Topology};
@@ -112,15 +111,20 @@ impl World {
     }
 
     /// The same, where the operator may choose not to go back in time.
-    pub fn restore_cluster_to(&mut self, (label, pieces): (Label, Vec<Piece>), goes_back: bool) -> Verdict {
-        let incarnation = label.topology.incarnation.next(RESTORED_AT);
+    pub fn restore_cluster_to(&mut self, backup: (Label, Vec<Piece>), goes_back: bool) -> Verdict {
+        self.restore_cluster_from(vec![backup], goes_back)
+    }
+
+    /// The same, from backups that complete each other.
+    pub fn restore_cluster_from(&mut self, backups: Vec<(Label, Vec<Piece>)>, goes_back: bool) -> Verdict {
+        let (labels, pieces): (Vec<_>, Vec<_>) = backups.into_iter().unzip();
+        let incarnation = labels[0].topology.incarnation.next(RESTORED_AT);
         let topology = Topology { incarnation, version: FOUNDING_VERSION, ..self.plan.topology.clone() };
         let open = |map: &Rc<RefCell<Map>>| Box::new(OpenMap(map.clone())) as Box<dyn Store>;
         let scratch = Rc::default();
         let mut restore = || {
-            let pieces = |_| Ok(pieces.iter().cloned().map(Ok));
-            let mut backup =
-                Backup::assemble(slice::from_ref(&label), pieces, super::FINGERPRINT_KEY, open(&scratch))?;
+            let pieces = |place: usize| Ok(pieces[place].iter().cloned().map(Ok));
+            let mut backup = Backup::assemble(&labels, pieces, super::FINGERPRINT_KEY, open(&scratch))?;
             backup.goes_back = goes_back;
             backup.refound(&topology, &|_, _, _| {})?;
             for &server in topology.servers.keys() {
