@@ -250,3 +250,13 @@ async fn a_partial_backup_replaces_only_its_own_kind_and_has_devices_drop_nothin
     deliver_one(&till).await;
     assert_eq!(fresh_count(&cluster, "reader").await, 13);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_begins_with_the_partition_ends_as_a_partial_one() {
+    let cluster = Cluster::start_tuned(6, "peer_timeout_ms = 3000").await;
+    let till = cluster.device("till", south()).await;
+    cluster.set_linked(&NORTHERN, &SOUTHERN, false);
+    receipt(&bump(&till, south(), "sold").await).await;
+    let said = back_up_side(&cluster, "north.bin", 1).await;
+    assert!(said.contains("It lacks these scopes: south."), "{said}");
+}
