@@ -8,6 +8,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::thread;
 
 use rocksdb::{Cache, Options, SstFileWriter};
 use seamline_core::{Format, Scope};
@@ -19,6 +20,8 @@ use crate::disk::{DiskError, Result, Volume};
 use crate::state::bulk::{Intake, keys_of_scope};
 
 const FILE_BYTES_MAX: u64 = 256 << 20;
+/// Each waits for a sync after every file. Together they are about three times as fast as one.
+const COPIERS: usize = 6;
 
 /// The state's own, so that the files have its filters and its compression.
 static OPTIONS: LazyLock<Options> = LazyLock::new(|| rocks::options(&Cache::new_lru_cache(0)));
@@ -131,15 +134,25 @@ pub fn link_state(first: &Path, second: &Path, unwanted: impl IntoIterator<Item 
 
 /// Gives a state that is not open its own copy of each file that it shares. One bad sector must not harm two servers.
 pub fn unshare(state: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(state)?.collect::<io::Result<Vec<_>>>()? {
-        let metadata = entry.metadata()?;
-        if metadata.is_file() && metadata.nlink() > 1 {
-            let draft = state.join("arriving");
-            copy_durably(&entry.path(), &draft)?;
-            fs::rename(draft, entry.path())?;
-        }
-    }
+    let entries = fs::read_dir(state)?.collect::<io::Result<Vec<_>>>()?;
+    thread::scope(|threads| {
+        let share_of = |first| entries.iter().skip(first).step_by(COPIERS);
+        let start =
+            |first| threads.spawn(move || share_of(first).try_for_each(|it| unshare_file(&it.path())));
+        let copiers = Vec::from_iter((0..COPIERS).map(start));
+        copiers.into_iter().try_for_each(|copier| copier.join().expect("copying does not panic"))
+    })?;
     File::open(state)?.sync_all()
+}
+
+fn unshare_file(path: &Path) -> io::Result<()> {
+    let metadata = fs::metadata(path)?;
+    if !metadata.is_file() || metadata.nlink() == 1 {
+        return Ok(());
+    }
+    let draft = path.with_extension("arriving");
+    copy_durably(path, &draft)?;
+    fs::rename(draft, path)
 }
 
 fn copy_durably(from: &Path, to: &Path) -> io::Result<()> {
