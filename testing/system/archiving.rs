@@ -171,3 +171,38 @@ async fn two_archives_of_one_day_at_once_count_no_payment_twice() {
     assert_eq!(office.ask(takings()).await, before);
     assert!(keys(&mut office, "north").await.iter().all(|key| key.contains("/~")));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archived_code_admits_nobody_and_late_transfers_and_scans_accuse_nobody() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut away = Staff::join_as(&cluster, "away", north(), "supervisor").await;
+    let mut gate = Staff::join_as(&cluster, "gate", north(), "gate").await;
+    away.ask(json!({ "op": "watch_orders", "day": "fri" })).await;
+    gate.ask(json!({ "op": "watch_gate", "day": "fri" })).await;
+    gate.ask(json!({ "op": "set_offline", "offline": true })).await;
+    let request =
+        json!({ "op": "sell", "sale": sale("s"), "lines": [line("1A", 5), line("1B", 5)], "codes": true });
+    let sold = office.until(request, json!({ "outcome": "confirmed" })).await;
+    let scan = |place: usize| json!({ "op": "scan", "code": sold["codes"][place]["code"], "day": "fri" });
+    office.ask(json!({ "op": "refund", "sale": sale("s"), "places": [2] })).await;
+    assert_has(&gate.ask(scan(0)).await, json!({ "verdict": "admitted", "on_trust": true }));
+    catch_up(&mut office).await;
+    catch_up(&mut away).await;
+    away.go_offline(&cluster).await;
+    for name in ["Ada", "Bob"] {
+        away.ask(json!({ "op": "transfer", "sale": sale("s"), "to": { "name": name } })).await;
+    }
+    let meddler = cluster.bare_device("till", cluster.token_as("till", north(), "till").await).await;
+    let key = format!("order/fri/~/archiving/note/x{}", meddler.identity().device.tag());
+    meddler.transact(|it| it.put_greatest(north(), &key, vec![0])).await.unwrap();
+    meddler.sync_with_every_host().await.unwrap();
+
+    archive(&cluster, "fri.archive").await;
+    away.go_online(&cluster, &[1, 2, 3]).await;
+    gate.ask(json!({ "op": "set_offline", "offline": false })).await;
+    catch_up(&mut gate).await;
+    let refunded = gate.ask(scan(1)).await.to_string();
+    assert!(refunded.contains("wrong_day"), "{refunded}");
+    assert_no_alarm(&cluster).await;
+}

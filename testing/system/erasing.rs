@@ -244,3 +244,56 @@ async fn an_erasure_of_every_byte_takes_only_the_customer() {
     expected["customer"] = json!({});
     eventually("the erasure", async || desk.ask(order("ada")).await["order"] == expected).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_command_keeps_a_devices_erasure_for_a_restore() {
+    let mut cluster = Cluster::start(3).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    till.ask(sell_to("ada", ADA)).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    till.ask(json!({ "op": "erase", "sale": sale("ada") })).await;
+    till.ask(json!({ "op": "sync", "every_host": true })).await;
+    till.stop().await;
+    eventually("the list", async || {
+        !cluster.order("show").await.is_empty() && cluster.path("erasures").exists()
+    })
+    .await;
+
+    restore_and_clear_up(&mut cluster, "").await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    assert_eq!(office.ask(order("ada")).await["order"]["customer"], json!({}));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archived_customer_is_erased_from_the_archive_and_from_the_till() {
+    let cluster = Cluster::start_tuned(3, SHORT_LOGS).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    till.ask(sell_to("ada", ADA)).await;
+    till.ask(sell_to("bob", BOB)).await;
+    till.ask(json!({ "op": "sync", "every_host": true })).await;
+    let run =
+        async |command: &str, arguments: &str| output_of(&mut cluster.command(command, arguments)).await;
+    assert_eq!(
+        run("erase", &format!("--cluster . {} --dry-run --matching name={BOB}", sale("ada"))).await,
+        ""
+    );
+    run("archive", "fri.archive --cluster . --site north --day fri --past fri,sat").await;
+    until_in_files(&cluster, ADA, &["till"]).await;
+
+    run("erase", &format!("--cluster . --archive fri.archive --matching name={ADA}")).await;
+    until_in_no_file(&cluster, ADA).await;
+    let orders = run("export", "north --archive fri.archive --orders -").await;
+    assert!(orders.lines().count() == 2 && orders.contains(BOB) && !orders.contains(ADA), "{orders}");
+    assert_no_alarm(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_only_logged_the_sale_loses_the_name_too() {
+    let cluster = Cluster::start_tuned(4, SHORT_LOGS).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    till.ask(sell_to("ada", ADA)).await;
+    until_in_files(&cluster, ADA, &["data-4/state"]).await;
+    till.ask(json!({ "op": "erase", "sale": sale("ada") })).await;
+    until_in_no_file(&cluster, ADA).await;
+}

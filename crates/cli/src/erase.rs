@@ -3,17 +3,20 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
-use seamline_core::codec;
 use seamline_core::erasure::{Erasure, RECORD_PREFIX};
-use seamline_device::{Device, Entry, Proxy, Read, Role, Shape};
-use seamline_stock_report::RowSource;
-use seamline_tickets::{Books, Customer, Erased, Error, SaleName, Till, sale_naming};
+use seamline_core::{ServerId, codec};
+use seamline_device::{Device, Proxy, Read, Role, Shape};
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
+use seamline_server::{DeviceAnswer, DeviceCall, Finding, Inquiry};
+use seamline_tickets::archive::day_of_sales;
+use seamline_tickets::{Books, Customer, Erased, Error, SaleName, Sample, Till, sale_naming};
 use tempfile::NamedTempFile;
 
+use crate::archive::file::{Reader, Writer};
 use crate::cluster::Operator;
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY, read_list};
 use crate::errand::{self, Meter, Rows};
@@ -31,6 +34,9 @@ pub struct Arguments {
     /// have them all. Unless sales are named, every site's orders are searched
     #[arg(long, value_name = "FIELD=VALUE", value_parser = field, group = "whom")]
     matching: Vec<(String, String)>,
+    /// Look in this archive, and not in the cluster's orders. The file is rewritten, and tills that keep its sales erase them too
+    #[arg(long, value_name = "FILE")]
+    archive: Option<PathBuf>,
     /// List the sales, and erase nothing
     #[arg(long)]
     dry_run: bool,
@@ -50,39 +56,109 @@ fn field(text: &str) -> Result<(String, String), &'static str> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { sales, matching: fields, dry_run, cluster, proxy }: Arguments) -> Result<()> {
+pub async fn run(
+    Arguments { sales, matching: fields, archive, dry_run, cluster, proxy }: Arguments,
+) -> Result<()> {
     let matching = Customer::from_iter(fields.iter().cloned());
     ensure!(matching.len() == fields.len(), "--matching names a field twice: erase one person at a time");
     let directory = ClusterDirectory(&cluster);
     let token = errand::token(&directory, "eraser", directory.topology()?.root, Role::Operator)?;
     let work = async |device: &Device| {
-        let sales = if sales.is_empty() { search(device, &matching).await? } else { sales };
-        if dry_run {
-            sales.iter().for_each(|sale| println!("{sale}"));
-            return Ok(());
-        }
-        let outcome = erase(device, &sales, &matching).await;
-        errand::sync(device).await?;
-        let records = Rows::new(device, Shape::new(device.root(), RECORD_PREFIX)).all().await?;
-        add_to_list(&directory, erasures_in(&records))?;
-        outcome
+        let outcome = match &archive {
+            Some(path) => erase_from_archive(device, path, (&sales, &matching), dry_run).await,
+            None if dry_run => search(device, &sales, &matching)
+                .await
+                .map(|found| found.iter().for_each(|it| println!("{it}"))),
+            None if sales.is_empty() => {
+                erase(device, &search(device, &[], &matching).await?, &matching).await
+            }
+            None => erase(device, &sales, &matching).await,
+        };
+        keep_records(device, &directory).await.and(outcome)
     };
-    errand::run(token, proxy, "stopped: run this again to finish", work).await
+    errand::run(token, proxy.clone(), "stopped: run this again to finish", work).await?;
+    if archive.is_none() && sales.is_empty() {
+        check_quarantine(&mut Operator::open(&directory, proxy, false).await?).await?;
+    }
+    Ok(())
 }
 
-async fn search(device: &Device, matching: &Customer) -> Result<Vec<SaleName>> {
-    let (mut sales, mut meter) = (BTreeSet::new(), Meter::new("rows of orders searched", None));
-    for &site in device.topology()?.scopes.keys() {
-        let mut rows = Rows::new(device, Books { site, day: None }.orders());
+async fn keep_records(device: &Device, directory: &ClusterDirectory<'_>) -> Result<()> {
+    errand::sync(device).await?;
+    let records = Rows::new(device, Shape::new(device.root(), RECORD_PREFIX)).all().await?;
+    add_to_list(directory, records.iter().filter_map(|record| Erasure::of_record(&record.row)).collect())
+}
+
+/// Those of some sales that name such a person. With no sales, it searches all.
+async fn search(device: &Device, sales: &[SaleName], matching: &Customer) -> Result<Vec<SaleName>> {
+    let mut shapes = Vec::from_iter(sales.iter().map(|sale| Sample::sale(sale).orders()));
+    if sales.is_empty() {
+        shapes.extend(device.topology()?.scopes.keys().map(|&site| Books { site, day: None }.orders()));
+    }
+    let (mut found, mut meter) = (BTreeSet::new(), Meter::new("rows of orders searched", None));
+    for shape in shapes {
+        let mut rows = Rows::new(device, shape);
         while let Some(page) = rows.next_page().await? {
-            sales.extend(page.iter().filter_map(|entry| sale_naming(entry, matching)));
+            found.extend(page.iter().filter_map(|entry| sale_naming(entry, matching)));
+            for (site, day) in page.iter().filter_map(|entry| day_of_sales(entry.scope, &entry.key)) {
+                eprintln!(
+                    "The archives of {site}/{day} were NOT searched: run this again with --archive FILE for each."
+                );
+            }
             meter.add(page.len() as u64);
         }
     }
-    if sales.is_empty() {
-        eprintln!("No order on the servers names such a person.");
+    if found.is_empty() {
+        eprintln!("No order that was searched names such a person.");
     }
-    Ok(sales.into_iter().collect())
+    Ok(found.into_iter().collect())
+}
+
+async fn check_quarantine(operator: &mut Operator<'_>) -> Result<()> {
+    let (answers, _) = operator.ask_every_home(DeviceCall::Quarantine).await?;
+    ensure!(
+        answers.iter().all(|answer| *answer == DeviceAnswer::Quarantine(Vec::new())),
+        "the groups in quarantine were not searched. Accept or discard them, and run this again"
+    );
+    Ok(())
+}
+
+/// The cluster is told too, since tills may still keep those sales, and a restore may bring them back. The file is replaced
+/// only after that, so that a repeat still finds the person.
+async fn erase_from_archive(
+    device: &Device,
+    path: &Path,
+    (sales, matching): (&[SaleName], &Customer),
+    is_dry_run: bool,
+) -> Result<()> {
+    let (till, label, mut count) = (Till::new(device.clone()), Reader::open(path)?.label, 0);
+    // The draft is locked, so what is read from here on has any other run's erasures.
+    let mut writer = Writer::create(&path.canonicalize()?, &label)?;
+    let mut reader = Reader::open(path)?;
+    let is_meant =
+        |sale: &SaleName| sales.is_empty() || sales.contains(sale) || sales.contains(&sale.unstamped());
+    while let Some(mut lot) = reader.next_lot()? {
+        for sale in
+            BTreeSet::from_iter(lot.iter().filter_map(|entry| sale_naming(entry, matching)).filter(is_meant))
+        {
+            count += 1;
+            if is_dry_run {
+                println!("{sale}")
+            } else {
+                tell(&till.erase_rows(&sale, &mut lot, matching).await?)
+            }
+        }
+        writer.add_lot(&lot)?;
+    }
+    if count == 0 {
+        eprintln!("No order in {} names such a person.", path.display());
+    }
+    errand::sync(device).await?;
+    if count > 0 && !is_dry_run { writer.replace() } else { Ok(()) }
+}
+
+fn tell(Erased { sale, people, notes, .. }: &Erased) {
+    println!("{sale}: erased {people} person(s) and {notes} note(s)");
 }
 
 async fn erase(device: &Device, sales: &[SaleName], matching: &Customer) -> Result<()> {
@@ -90,9 +166,7 @@ async fn erase(device: &Device, sales: &[SaleName], matching: &Customer) -> Resu
     for sale in sales {
         let erasing = async { till.erase(&till.open(sale).await?, matching).await };
         match erasing.await {
-            Ok(Erased { sale, people, notes, .. }) => {
-                println!("{sale}: erased {people} person(s) and {notes} note(s)")
-            }
+            Ok(erased) => tell(&erased),
             Err(Error::Device(error)) => return Err(error).context(format!("cannot erase {sale}")),
             Err(error) => {
                 eprintln!("{error}");
@@ -105,14 +179,23 @@ async fn erase(device: &Device, sales: &[SaleName], matching: &Customer) -> Resu
 }
 
 /// Adds to the directory's list all that the cluster has recorded, whichever device ordered it.
-pub async fn update_list(operator: &Operator<'_>) -> Result<()> {
-    let scope = operator.overview().placement.topology.root;
-    let read = Read { scope, keys: Vec::new(), prefixes: vec![RECORD_PREFIX.into()], after: None };
-    add_to_list(operator.directory(), erasures_in(&operator.console().read_all(read).await?))
-}
-
-fn erasures_in(records: &[Entry]) -> Vec<Erasure> {
-    records.iter().filter_map(|record| Erasure::of_record(&record.row)).collect()
+pub async fn update_list(operator: &Operator<'_>, server: ServerId) -> Result<()> {
+    let (topology, mut erasures) = (&operator.overview().placement.topology, Vec::new());
+    let address = &topology.servers.get(&server).context("no member answers")?.address;
+    let mut read =
+        Read { scope: topology.root, keys: Vec::new(), prefixes: vec![RECORD_PREFIX.into()], after: None };
+    loop {
+        let call = OperatorCall::Inquiry(Inquiry::Read(read.clone()));
+        let OperatorAnswer::Inquiry(Finding::Page(page)) = operator.ask_once(server, address, &call).await?
+        else {
+            bail!("server {server} does not serve the root");
+        };
+        erasures.extend(page.rows.iter().filter_map(|record| Erasure::of_record(&record.1)));
+        read.after = page.stopped_at;
+        if read.after.is_none() {
+            return add_to_list(operator.directory(), erasures);
+        }
+    }
 }
 
 /// The erasures that a restore must repeat.
@@ -126,15 +209,14 @@ pub fn listed(directory: &ClusterDirectory<'_>) -> Result<Vec<Erasure>> {
 }
 
 pub fn add_to_list(directory: &ClusterDirectory<'_>, erasures: Vec<Erasure>) -> Result<()> {
-    if erasures.is_empty() {
+    let line = |erasure: &Erasure| hex::encode(codec::encode(erasure)) + "\n";
+    let mut lines = BTreeSet::from_iter(listed(directory)?.iter().map(line));
+    if erasures.iter().filter(|erasure| lines.insert(line(erasure))).count() == 0 {
         return Ok(());
     }
-    let folder = File::open(directory.0)?;
-    let all = listed(directory)?.into_iter().chain(erasures);
-    let lines = BTreeSet::from_iter(all.map(|erasure| hex::encode(codec::encode(&erasure)) + "\n"));
     let mut draft = NamedTempFile::new_in(directory.0)?;
     draft.write_all(String::from_iter(lines).as_bytes())?;
     draft.as_file().sync_all()?;
     draft.persist(directory.0.join(LIST_NAME))?;
-    Ok(folder.sync_all()?)
+    Ok(File::open(directory.0)?.sync_all()?)
 }

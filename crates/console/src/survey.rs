@@ -19,6 +19,7 @@ use seamline_core::{DeviceId, Scope, Shape, Units, codec};
 use seamline_device::{Entry, Need, PendingRow, PendingState};
 use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve};
 use seamline_stock_report::RowSource;
+use seamline_tickets::archive::marker_for;
 use seamline_tickets::{Account, Ending, Endings, Landmark, SaleName, Sample, Scan, Ticket, Verdict};
 use serde::Serialize;
 use tokio::sync::Notify;
@@ -291,8 +292,15 @@ impl Surveyor<'_> {
     ) -> Result<BTreeMap<DeviceId, Examples<SaleName>>, Error> {
         let mut found = BTreeMap::<_, Examples<_>>::new();
         for prefixes in prefixes.chunks(STEP_TICKETS) {
-            let read = Read { scope: self.scope, keys: Vec::new(), prefixes: prefixes.to_vec(), after: None };
-            let entries = self.console.read_all(read).await?;
+            let keys = prefixes.iter().filter_map(|prefix| marker_for(prefix)).collect();
+            let read = Read { scope: self.scope, keys, prefixes: prefixes.to_vec(), after: None };
+            let mut entries = self.console.read_all(read).await?;
+            // A scan that comes after its sale was archived has no sale to be compared with.
+            let found_keys = BTreeSet::from_iter(entries.iter().map(|entry| entry.key.clone()));
+            let archived = prefixes.iter().filter(|it| {
+                !found_keys.contains(*it) && marker_for(it).is_some_and(|it| found_keys.contains(&it))
+            });
+            archived.for_each(|prefix| entries.retain(|entry| !entry.key.starts_with(prefix)));
             // One sale may be on several days' lists, and each must be read by itself.
             let ticket_of = |entry: &Entry| prefixes.iter().position(|prefix| entry.key.starts_with(prefix));
             for rows in entries.chunk_by(|one, next| ticket_of(one) == ticket_of(next)) {

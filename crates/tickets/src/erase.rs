@@ -1,12 +1,12 @@
 //! Erasing a person from an order. The sale stays whole: its lines, payments, stock and codes do not change.
 
 use seamline_core::erasure::{BLANK, GROUP_ERASURES_MAX};
-use seamline_core::{Dot, spelling};
+use seamline_core::{Dot, Op, spelling};
 use seamline_device::{Entry, Transaction};
 
 use crate::books::{Details, Landmark, Slot, parse};
 use crate::till::check_customer;
-use crate::{Customer, Error, OpenOrder, Order, SaleName, State, Till};
+use crate::{Books, Customer, Error, OpenOrder, Order, SaleName, State, Till};
 
 /// What an erasure has taken out of an order.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -36,12 +36,27 @@ impl Till {
     /// It needs no network, and a role with `"SCOPE:$erase/order/"` under `sell`. It cannot be undone. A pending sale must
     /// first settle or be abandoned, since its till would write the buyer again.
     pub async fn erase(&self, order: &OpenOrder, matching: &Customer) -> Result<Erased, Error> {
+        let mut entries = self.device.read_latest(|view| order.entries(view)).await?;
+        self.erase_rows(order.sale(), &mut entries, matching).await
+    }
+
+    /// The same for a sale whose rows are among some that were copied, as to an archive. It blanks those too.
+    pub async fn erase_rows(
+        &self,
+        sale: &SaleName,
+        rows: &mut [Entry],
+        matching: &Customer,
+    ) -> Result<Erased, Error> {
         check_customer(matching)?;
-        let entries = self.device.read_latest(|view| order.entries(view)).await?;
+        let is_its = |entry: &&Entry| {
+            entry.key.starts_with(Landmark::Pending.book_prefix())
+                && Books::sale_of(entry).is_some_and(|owner| owner == *sale || owner == sale.unstamped())
+        };
+        let entries = Vec::from_iter(rows.iter().filter(is_its).cloned());
         let is_pending = Order::read_all(&entries).flatten().any(|order| order.state == State::Pending);
         let targets = targets(entries, matching);
         if is_pending && !targets.is_empty() {
-            return Err(Error::NamePending(order.sale().clone()));
+            return Err(Error::NamePending(sale.clone()));
         }
         let mut group = None;
         for part in targets.chunks(GROUP_ERASURES_MAX) {
@@ -51,8 +66,12 @@ impl Till {
             };
             group = self.device.transact(erase).await?.dot();
         }
+        for Target { entry, version, details, .. } in &targets {
+            let copies = rows.iter_mut().filter(|copy| copy.key == entry.key);
+            copies.for_each(|copy| copy.row.merge(*version, &Op::Erase(*version, details.bytes.clone())));
+        }
         Ok(Erased {
-            sale: order.sale().clone(),
+            sale: sale.clone(),
             people: targets.iter().filter(|it| !it.details.person.is_empty()).count() as u64,
             notes: targets.iter().filter(|it| matches!(it.slot, Slot::Note(_))).count() as u64,
             group,
@@ -62,7 +81,8 @@ impl Till {
 
 /// The sale that a row of the order book is of, if the row names somebody who has all the fields in `matching`.
 pub fn sale_naming(entry: &Entry, matching: &Customer) -> Option<SaleName> {
-    let (sale, slot) = parse(entry.scope, &entry.key)?;
+    let is_of_order = entry.key.starts_with(Landmark::Pending.book_prefix());
+    let (sale, slot) = parse(entry.scope, &entry.key).filter(|_| is_of_order)?;
     let mut details =
         entry.row.versions.iter().filter_map(|version| Details::of((&entry.key, &slot), &version.value));
     details.any(|details| matches(&details.person, matching)).then_some(sale)

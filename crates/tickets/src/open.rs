@@ -6,7 +6,7 @@
 use seamline_core::{Shape, Units};
 use seamline_device::{DetachedRows, Device, Entry, View};
 
-use crate::archive::marker_of_day;
+use crate::archive::{is_marked, marker_of_day};
 use crate::books::Book;
 use crate::{Books, Error, Line, Name, Order, Purchase, SaleName, State};
 
@@ -74,7 +74,7 @@ async fn is_day_archived(device: &Device, sale: &SaleName, may_ask: bool) -> Res
     if may_ask {
         return Ok(device.fetch(scope, &[&key], &[]).await.is_ok_and(|fetched| !fetched.entries.is_empty()));
     }
-    device.read(|view| Ok(view.holds(scope, &key) && view.entry(scope, &key)?.is_some()))
+    device.read(|view| Ok(is_marked(view, &Book::Orders.shape(sale))?))
 }
 
 /// Holds back an error that came of [`Device::peek`], until a power cut could no longer undo the groups that it tells of.

@@ -117,9 +117,8 @@ async fn a_customer_of_format_33_is_erased_once_the_cluster_is_finalized() {
     assert_fails(&mut festival.command("erase", "--matching name=ZOË"), "finalize").await;
     output_of(&mut festival.command("cluster", "finalize")).await;
     let mut expected = festival.json("export", "north --orders -").await;
-    assert!(
-        output_of(&mut festival.command("erase", "--matching name=ZOË")).await.contains("erased 1 person")
-    );
+    // It erases what it finds, and then says where it could not look.
+    assert_fails(&mut festival.command("erase", "--matching name=ZOË"), "quarantine were not searched").await;
     let hers = expected.iter_mut().find(|order| order["customer"]["name"] == "Zoë").unwrap();
     (hers["customer"], hers["notes"]) = (json!({}), json!({}));
     eventually("the erasure", async || festival.json("export", "north --orders -").await == expected).await;

@@ -1,7 +1,7 @@
 //! An archive's file: a title, and then one zstd frame with a checksum, which holds a [`Label`] and the lots.
 //!
 //! Each of those has its length in front, and an empty lot ends the file. A file gets its name only once it is whole and
-//! durable, and never takes the place of another.
+//! durable, and never takes the place of another archive.
 
 use std::fs::File;
 use std::io::{BufReader, Read, Write};
@@ -15,7 +15,7 @@ use seamline_tickets::Roster;
 use seamline_tickets::archive::Archive;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, PersistError};
 
 /// Its number is that of the file's layout.
 const TITLE: &[u8; 19] = b"Seamline archive 1\n";
@@ -67,11 +67,20 @@ impl Writer {
         self.write(&Vec::from_iter(lot.iter().map(|Entry { scope, key, row }| (scope, key, row))))
     }
 
-    pub fn finish(mut self) -> Result<()> {
+    pub fn finish(self) -> Result<()> {
+        self.finish_by(|draft, path| draft.persist_noclobber(path))
+    }
+
+    /// For the same archive with somebody erased.
+    pub fn replace(self) -> Result<()> {
+        self.finish_by(|draft, path| draft.persist(path))
+    }
+
+    fn finish_by(mut self, name: fn(NamedTempFile, &Path) -> Result<File, PersistError>) -> Result<()> {
         self.add_lot(&[])?;
         let draft = self.encoder.finish()?;
         draft.as_file().sync_all()?;
-        draft.persist_noclobber(&self.path)?;
+        name(draft, &self.path)?;
         make_durable(&self.path)
     }
 

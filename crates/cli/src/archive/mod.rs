@@ -11,14 +11,16 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
+use seamline_console::DeviceFilter;
 use seamline_core::Format;
-use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
+use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Shape, Transaction};
 use seamline_tickets::archive::{Archive, Remover, Stage, Standing};
 use seamline_tickets::{Books, Money, Name, Roster};
 use time::Date;
 use tokio::time::timeout;
 
 use self::file::{Label, Reader, Writer};
+use crate::cluster::Operator;
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 use crate::errand::{self, Meter, PATIENCE, Rows};
 use crate::terminal::printable;
@@ -41,6 +43,9 @@ pub struct Arguments {
     /// in every time zone
     #[arg(long, value_name = "DAYS", value_delimiter = ',')]
     past: Vec<Name>,
+    /// Go ahead although the site has a gateway of release 0.1.0, whose stream shows every archived sale as gone
+    #[arg(long)]
+    accept_old_gateways: bool,
     /// Only check that the file is intact, and say what it holds. That needs no cluster
     #[arg(long, conflicts_with_all = ["site", "day", "past"])]
     check: bool,
@@ -61,7 +66,9 @@ struct Contents {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { file, site, day, past, cluster, proxy, .. }: Arguments) -> Result<()> {
+pub async fn run(
+    Arguments { file, site, day, past, accept_old_gateways, cluster, proxy, .. }: Arguments,
+) -> Result<()> {
     let Some((site, day)) = site.zip(day) else {
         return check(&file).map(|contents| println!("{} is intact. It has {contents}.", file.display()));
     };
@@ -72,6 +79,9 @@ pub async fn run(Arguments { file, site, day, past, cluster, proxy, .. }: Argume
     let token = errand::token(&directory, "archiver", site, Role::Operator)?;
     let work = async |device: &Device| {
         ensure!(device.format()? >= Format::V34, Error::NotFinalized);
+        if !accept_old_gateways {
+            check_gateways(device, &Operator::open(&directory, proxy.clone(), true).await?).await?;
+        }
         if !file.try_exists()? && !write(device, &file, (cluster.clone(), day.clone()), is_past).await? {
             println!("{site} has no sale of {day} to archive, so no file was written.");
             return Ok(());
@@ -88,7 +98,7 @@ pub async fn run(Arguments { file, site, day, past, cluster, proxy, .. }: Argume
         println!("Archived {contents}. {} now has the only copy: keep it safe.", file.display());
         Ok(())
     };
-    errand::run(token, proxy, "stopped: run this again to finish", work).await
+    errand::run(token, proxy.clone(), "stopped: run this again to finish", work).await
 }
 
 fn has_ended(day: &Name, now: SystemTime) -> bool {
@@ -98,6 +108,25 @@ fn has_ended(day: &Name, now: SystemTime) -> bool {
         Date::from_calendar_date(year, month.parse::<u8>().ok()?.try_into().ok()?, day.parse().ok()?).ok()
     };
     date().is_some_and(|date| SystemTime::from(date.midnight().assume_utc()) + DATE_LIFE <= now)
+}
+
+async fn check_gateways(device: &Device, operator: &Operator<'_>) -> Result<()> {
+    let (console, mut filter) =
+        (operator.console(), DeviceFilter { home: Some(device.home()), ..DeviceFilter::default() });
+    while let page @ [_, ..] = &console.devices(&filter).await?.devices[..] {
+        for old in page.iter().filter(|it| it.format == Some(Format::V33) && !it.revoked) {
+            let mut answers = Rows::new(device, Shape::new(old.home, format!("gateway/{}/", old.name)));
+            ensure!(
+                old.role.to_string() != "gateway"
+                    && answers.next_page().await?.is_none_or(|rows| rows.is_empty()),
+                "the gateway {} runs release 0.1.0, whose stream would show every archived sale as gone. Upgrade it, or add \
+                 --accept-old-gateways",
+                printable(&old.name)
+            );
+        }
+        filter.skip += page.len();
+    }
+    Ok(())
 }
 
 /// Returns whether there was anything to write.

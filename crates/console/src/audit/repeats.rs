@@ -79,7 +79,10 @@ impl Auditor<'_> {
     pub(super) async fn find_repeats(&self, folios: &[Folio], is_first_round: bool) -> Result<(), Error> {
         for part in Folio::in_parts(folios) {
             let (_turn, fleet) = (self.turn_for(part).await, self.console.fleet().await?);
-            let lines = part.iter().flat_map(|folio| Sold::read_all(&folio.entries));
+            let lines = part
+                .iter()
+                .flat_map(|folio| Sold::read_all(&folio.entries))
+                .filter(|sold| !sold.is_stray_heir);
             let lines = Vec::from_iter(lines.map(|sold| (Seller::of(&sold, &fleet), sold)));
             if is_first_round {
                 self.count_lines(&lines).await?;

@@ -145,7 +145,9 @@ impl Auditor<'_> {
             folios.iter().map(|folio| if is_archived(folio) { BTreeSet::new() } else { folio.lost_sale() }),
         );
         let places = self.places_of_old_seats(&cases, &rows);
-        for case in &cases {
+        // The walk of the gate lists checks that such a transfer admits only on days that are past.
+        for case in cases.iter().filter(|case| !(case.sold.is_stray_heir && is_archived(&folios[case.folio])))
+        {
             lock(&self.console.surveys.traces).note_unlisted(self.catalog_places(&case.sold));
             let flaw = self.flaw(sources, case, &rows, &places);
             charges[case.folio].extend(flaw.map(|it| (case.sold.seller().to_owned(), it)));

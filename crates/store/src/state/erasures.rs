@@ -6,14 +6,15 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use seamline_core::erasure::{blanked, erasable};
-use seamline_core::{Dot, Edit, Op, Row, Scope, Units, codec};
+use seamline_core::erasure::{TALLY_KEY, blanked, erasable};
+use seamline_core::{Dot, Edit, Op, Position, Row, Scope, Units, codec};
 
 use super::State;
 use super::layout::{self, Changes, Drawer};
 use super::merge::Marks;
 use super::spill::Shelf;
 use crate::disk::Result;
+use crate::frontier::Frontier;
 
 /// The notes that the merge under way has met, by their keys in the store: the bytes that each named, and those that it will.
 pub(super) type EarlyErasures = BTreeMap<(Scope, Vec<u8>), (Units, Units)>;
@@ -83,6 +84,26 @@ impl State {
         Ok(())
     }
 
+    /// Asks for the files to be rewritten once more, when the floor has passed an erasure. Any server's may have the erased
+    /// value in a stored tail of the log, or in a scope that it has dropped. Returns whether anything was ever erased.
+    pub fn reclaim_below(&mut self, floor: &Frontier, root: Scope) -> Result<bool> {
+        let tally = self.row(root, TALLY_KEY)?.count;
+        let old: (i64, Option<Position>) =
+            layout::load(&*self.store, layout::RECLAIM_AT_FLOOR)?.unwrap_or_default();
+        let (mut new, mut changes) = (old, Changes::default());
+        if let Some(cut) = new.1.take_if(|cut| floor.includes(*cut)) {
+            changes.push((layout::RECLAIM.into(), Some(codec::encode(&cut))));
+        }
+        if new.1.is_none() && new.0 != tally {
+            new = (tally, self.position);
+        }
+        if new != old {
+            changes.push((layout::RECLAIM_AT_FLOOR.into(), Some(codec::encode(&new))));
+            self.store.write(changes)?;
+        }
+        Ok(tally != 0)
+    }
+
     /// Turns an erasure into a write of what is left of its version, under the same name. Any other edit stays as it is.
     pub(super) fn as_write(&self, place: &(Scope, String), row: &Row, edit: (Dot, Op)) -> Result<(Dot, Op)> {
         let (_, Op::Erase(version, bytes)) = &edit else { return Ok(edit) };
@@ -106,7 +127,6 @@ mod tests {
     use seamline_core::{DeviceId, Group, RunId, Salt, WriterId};
 
     use super::*;
-    use crate::frontier::Frontier;
     use crate::state::{Digest, Readiness, Remarks};
     use crate::storage::Database;
 

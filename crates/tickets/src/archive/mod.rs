@@ -23,7 +23,7 @@ pub use lot::{Lot, Stays, Whole};
 use seamline_core::byline::Byline;
 use seamline_core::rights::Spend;
 use seamline_core::{Scope, Shape};
-use seamline_device::{Entry, Error, Transaction};
+use seamline_device::{Entry, Error, Transaction, View};
 use serde::{Deserialize, Serialize};
 pub use stage::{Stage, Standing};
 
@@ -186,6 +186,12 @@ pub fn day_of_sales(scope: Scope, key: &str) -> Option<(Scope, Name)> {
         ["gate", _, site, day, ""] => site.parse().ok().zip(day.parse().ok()),
         _ => None,
     }
+}
+
+/// Whether a view holds the marker for some rows, and has that.
+pub(crate) fn is_marked(view: &View<'_>, Shape { scope, prefix }: &Shape) -> Result<bool, Error> {
+    let marker = marker_for(prefix).filter(|marker| view.holds(*scope, marker));
+    marker.map_or(Ok(false), |marker| Ok(view.entry(*scope, &marker)?.is_some()))
 }
 
 /// Whether a row of some book stands for archived sales.

@@ -50,7 +50,8 @@ impl Standing {
         let (kind, lots, path): StageRow = row::decode(entry.value()?).ok()?;
         let stages =
             [Stage::Announced, Stage::Removed(u64::from_be_bytes(lots)), Stage::Withdrawn, Stage::Finished];
-        let id = entry.key.rsplit('/').next()?.parse().ok()?;
+        // A till may create a note under this prefix. That key has a further slash, and so is no name.
+        let id = entry.key.splitn(5, '/').nth(4)?.parse().ok()?;
         Some(Self { id, stage: *stages.get(usize::from(kind))?, path, key: entry.key.clone() })
     }
 }

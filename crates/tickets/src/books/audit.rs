@@ -4,6 +4,7 @@
 //! and that to the rights. Both are read as gates and tills read them, so a forger cannot show the audit anything else.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 
 use seamline_core::{Scope, Shape};
 use seamline_device::Entry;
@@ -16,6 +17,9 @@ use super::{Admission, Book, GateList, Line, OrderRow, Purchase, Slot, Ticket, p
 use crate::name::TAG_BYTES;
 use crate::{Name, SaleName};
 
+/// A ticket is not transferred more often than this while its till has yet to hear that the sale is gone.
+const STRAY_DEPTH_MAX: usize = 64;
+
 /// A line in the order book, ended or not.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Sold {
@@ -25,6 +29,8 @@ pub struct Sold {
     pub gate: Option<GateList>,
     /// The line.
     pub line: Line<Purchase>,
+    /// Whether a transfer added it to a sale whose own row is missing. Its units are then those of a line that is not there.
+    pub is_stray_heir: bool,
     /// The stamps of the refunds and upgrades that ended any of it.
     endings: BTreeSet<Name>,
 }
@@ -70,9 +76,14 @@ impl Sold {
         };
         let basket = basket.into_iter().map(|Nested(purchase)| (purchase.count(), purchase));
         let mut stamps = page.ending_stamps();
+        let parents = gate.is_none().then(|| page.transfers()).flatten().unwrap_or_default().parents;
+        let origin =
+            |id: &Name| successors(parents.get(id), |id| parents.get(id)).take(STRAY_DEPTH_MAX).last();
         let sold = |line: Line<Purchase>| {
             let endings = stamps.remove(&line.id).unwrap_or_default();
-            Self { sale: page.sale.clone(), gate: gate.clone(), line, endings }
+            let is_stray_heir =
+                origin(&line.id).is_some_and(|origin| !page.has(&Slot::Added(origin.clone())));
+            Self { sale: page.sale.clone(), gate: gate.clone(), line, is_stray_heir, endings }
         };
         page.lines(basket).into_iter().map(sold).collect()
     }
