@@ -119,7 +119,8 @@ def command_line(festival, day):
         "status item north ware-0", "status", "release-frozen", "status alarms",
         "export north --day DAY --orders /dev/null", "export north --day DAY --ledger /dev/null",
     ]:  # fmt: skip
-        measure(f"cli: {words}", lambda words=words: festival.command(*words.replace("DAY", day).replace("spare", os.urandom(4).hex()).split()), repeats=0)
+        filled = words.replace("DAY", day).replace("spare", os.urandom(4).hex()).split()
+        measure(f"cli: {words}", lambda filled=filled: festival.command(*filled), repeats=0)
 
 
 def sdks(festival, day, old_sale):

@@ -5,7 +5,8 @@ import statistics
 import sys
 import time
 
-from seamline import Device, Need, Offer, Till
+from seamline import Device, Need
+from seamline.tickets import Offer, Till
 
 directory, token, day, old_sale = sys.argv[1:]
 with Device(directory, token=token) as device:

@@ -32,10 +32,17 @@ impl Byline {
         Self { mark: rank, name, home: String::new() }
     }
 
+    /// Whether a version begins with a byline that can be believed.
+    pub fn is_in(version: &Version) -> bool {
+        version.value.starts_with(&mark(version.dot.unsalted()))
+    }
+
     /// The byline of a version, if it has one that a server has checked or that this device has written.
     pub fn of(version: &Version) -> Option<Self> {
-        let has_mark = version.value.starts_with(&mark(version.dot.unsalted()));
-        has_mark.then(|| codec::decode_front(&version.value).ok()).flatten().map(|(byline, _)| byline)
+        Self::is_in(version)
+            .then(|| codec::decode_front(&version.value).ok())
+            .flatten()
+            .map(|(byline, _)| byline)
     }
 }
 

@@ -15,6 +15,7 @@ use seamline_core::rights::{CLOSED_PREFIX, Grant, Loan, OPEN_PREFIX, RIGHT_PREFI
 use seamline_core::{Entry, Format, Position, Row, Scope, Shape};
 use seamline_server::{Changed, Changes, Finding, Inquiry};
 use seamline_tickets::{Books, Listed, Order, SaleName, Sold, rows_around_line};
+use tokio::task::{JoinHandle, yield_now};
 
 use super::accounts::{Accounts, Endings};
 use super::sources::cuts_of;
@@ -85,6 +86,9 @@ struct NewSales {
     /// The lines of those that have only their own row, and no flaw in that.
     sound: HashMap<SaleName, Vec<Sold>>,
 }
+
+/// A step of a walk that its host is already working on.
+type Step = (Changes, JoinHandle<Result<Finding, Error>>);
 
 /// A changed row, and whether it has changed after the round's cut.
 type Change = (Entry, bool);
@@ -341,16 +345,22 @@ impl<'a> Round<'a> {
         Sources::of(self.auditor.console, hosts.collect())
     }
 
-    fn walk(&self, shape: Shape) -> Option<Changes> {
+    fn walk(&self, shape: Shape) -> Option<Step> {
         let &(since, until) = self.windows.get(&shape.scope)?;
-        Some(Changes { shape, after: None, since, until })
+        Some(self.ask(Changes { shape, after: None, since, until }))
+    }
+
+    fn ask(&self, changes: Changes) -> Step {
+        let (console, host, inquiry) =
+            (self.auditor.console.clone(), changes.until.lane.server, Inquiry::Changes(changes.clone()));
+        (changes, tokio::spawn(async move { console.lines.inquire(host, inquiry).await }))
     }
 
     /// The next rows of a walk, which is taken once it has ended.
-    async fn step(&self, walk: &mut Option<Changes>) -> Result<Option<Vec<Change>>, Error> {
-        let Some(changes) = walk.take() else { return Ok(None) };
-        let (scope, host) = (changes.shape.scope, changes.until.lane.server);
-        let finding = self.auditor.console.lines.inquire(host, Inquiry::Changes(changes.clone())).await?;
+    async fn step(&self, walk: &mut Option<Step>) -> Result<Option<Vec<Change>>, Error> {
+        let Some((changes, answer)) = walk.take() else { return Ok(None) };
+        let scope = changes.shape.scope;
+        let finding = answer.await.map_err(|_| Error::Unserved(scope))??;
         let Finding::Changes(Changed { rows, stopped_at, has_lost_removals }) = finding else {
             return Err(Error::Unserved(scope));
         };
@@ -358,7 +368,9 @@ impl<'a> Round<'a> {
             return Err(Error::Changing(scope));
         }
         self.doubt(has_lost_removals.then_some(Doubt::Removal));
-        *walk = stopped_at.map(|after| Changes { after: Some(after), ..changes });
+        *walk = stopped_at.map(|after| self.ask(Changes { after: Some(after), ..changes }));
+        // So that the question leaves before these rows are examined.
+        yield_now().await;
         self.auditor.give_way().await;
         let rows = rows.into_iter().map(|(keyed, is_late)| (Arc::unwrap_or_clone(keyed), is_late));
         Ok(Some(rows.map(|((key, row), is_late)| (Entry { scope, key, row }, is_late)).collect()))

@@ -75,6 +75,10 @@ impl<'a> Sources<'a> {
         Ok(Self { console, chosen: Some(chosen) })
     }
 
+    pub fn are_any(&self) -> bool {
+        self.chosen.is_none()
+    }
+
     /// Whether a scope of the cluster is left out, so that it reads as empty.
     pub fn lacks(&self, scope: Scope) -> bool {
         self.chosen.as_ref().is_some_and(|chosen| !chosen.contains_key(&scope))

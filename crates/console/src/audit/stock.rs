@@ -212,12 +212,12 @@ impl Auditor<'_> {
     fn flaw(&self, sources: &Sources<'_>, case: &Case, rows: &Evidence, places: &Places) -> Option<Flaw> {
         let Case { sold, seller, valid, .. } = case;
         let rights = valid.iter().map(|spend| self.right_place(case, &spend.grant, rows));
-        let scopes = self.seam_places(case).into_iter().chain(rights).map(|(scope, _)| scope);
+        let scopes = || self.seam_places(case).into_iter().chain(rights).map(|(scope, _)| scope);
         if !sold.line.detail.spends.iter().all(|spend| seller.may_hold(&spend.grant)) {
             Some(Flaw::OthersRight)
         } else if !sold.is_well_formed() {
             Some(Flaw::NotSpent)
-        } else if !self.can_read(sources, scopes) {
+        } else if !sources.are_any() && !self.can_read(sources, scopes()) {
             None
         } else if self.catalog_places(sold).iter().any(|item| rows.get(item).and_then(Row::value).is_some()) {
             Some(if sold.line.detail.unlimited.is_some() { Flaw::Limited } else { Flaw::Namesake })

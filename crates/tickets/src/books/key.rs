@@ -265,9 +265,14 @@ pub(super) fn is_outside_payment(key: &str) -> bool {
 
 /// Whose row this is, and which, in whatever book. None if ticketing did not write it.
 pub(crate) fn parse(scope: Scope, key: &str) -> Option<(SaleName, Slot)> {
-    let mut parts = Vec::with_capacity(10);
-    parts.extend(key.split('/'));
-    let (site, rest) = match &parts[..] {
+    let (mut parts, mut count, mut start) = ([""; 9], 0, 0);
+    let slashes = key.bytes().enumerate().filter(|&(_, byte)| byte == b'/').map(|(index, _)| index);
+    for end in slashes.chain([key.len()]) {
+        *parts.get_mut(count)? = &key[start..end];
+        count += 1;
+        start = end + 1;
+    }
+    let (site, rest) = match &parts[..count] {
         ["order" | "stock" | "ledger", rest @ ..] => (scope, rest),
         ["gate", _day, site, rest @ ..] => (site.parse().ok()?, rest),
         _ => return None,

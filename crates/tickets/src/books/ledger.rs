@@ -77,7 +77,7 @@ pub struct Paid {
 /// What a plain sale leaves empty comes last, where it takes no room.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PaymentRow {
-    /// Never read from here, but with [`till_name`].
+    /// Believed only if [its mark is true](Byline::is_in).
     pub byline: Byline,
     pub amount: Money,
     pub clock_ms: u64,
@@ -99,7 +99,11 @@ impl PaymentRow {
 
 /// What to call the device with a tag, which wrote this version of a payment and says that it is a till of `site`.
 fn till_name(version: &Version, site: Scope, tag: &str) -> String {
-    match Byline::of(version) {
+    name_by(Byline::of(version), site, tag)
+}
+
+fn name_by(byline: Option<Byline>, site: Scope, tag: &str) -> String {
+    match byline {
         Some(Byline { name, home, .. }) if home == site.as_str() => name,
         byline => format!("{}{STAMP_SIGN}{tag}", byline.unwrap_or_default().name),
     }
@@ -115,13 +119,14 @@ pub(crate) fn payment_of_day(entry: &Entry) -> Option<Result<(PaymentRow, String
     if payment.as_ref().is_ok_and(PaymentRow::is_outside) {
         return None;
     }
-    let named = |payment: PaymentRow| {
+    let named = |mut payment: PaymentRow| {
         // An operator wrote it, with the name that the archived payments had.
         let is_total = is_summary("ledger", &entry.key);
         let till = if is_total {
             payment.byline.name.clone()
         } else {
-            till_name(version, entry.scope, writer_of(&entry.key))
+            let byline = Byline::is_in(version).then(|| std::mem::take(&mut payment.byline));
+            name_by(byline, entry.scope, writer_of(&entry.key))
         };
         (payment, till)
     };
