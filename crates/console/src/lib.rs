@@ -16,7 +16,8 @@
 //! | `alarms` | alarms and pending sales | the servers' counters, the `survey` and the `audit` |
 //! | `acknowledged` | those that an operator has seen | rows in the root |
 //!
-//! Only `trade`, the `survey` and the `audit` must read many rows. They do so slowly, in the background.
+//! Only `trade`, the `survey` and the `audit` must read many rows. They do so in the background, and the
+//! audit then follows only what changes.
 //! The `patrol` is the one console that looks by itself, for the metrics.
 //! `web` serves all this as JSON, with the pages in `assets/` that draw it.
 

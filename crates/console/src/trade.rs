@@ -25,7 +25,7 @@ use crate::walker::Walker;
 use crate::{Console, Coverage, Error};
 
 /// Between any two steps, of whichever passes.
-const STEP_PAUSE: Duration = Duration::from_millis(40);
+const STEP_PAUSE: Duration = Duration::from_millis(10);
 /// A payment that is dated further ahead than this has no place on a chart.
 const CLOCK_AHEAD_MAX_MS: u64 = 60_000;
 /// Devices choose the names of days and tenders. Those beyond so many in one site are added up under no name.

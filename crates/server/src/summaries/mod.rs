@@ -4,6 +4,7 @@
 //! All that is kept here is in memory, is made when it is first asked for, and can be dropped at any time. The store sends
 //! its `notes` ahead of any cut that has those changes, and `stretches` says why that makes every answer a true one.
 
+mod helpers;
 mod notes;
 mod stretches;
 #[cfg(test)]
@@ -28,7 +29,7 @@ use crate::{Changed, Changes};
 const PAGE_ROWS_MAX: usize = 1 << 17;
 /// How many stretches one page goes through, which takes about as long.
 const PAGE_STRETCHES_MAX: usize = 1 << 16;
-/// It holds the customers of some three million orders. Other parts are far smaller.
+/// It holds the customers of some two million orders. Other parts are far smaller.
 const KEPT_BYTES_MAX: usize = 256 << 20;
 /// Each change is compared with every prefix.
 const PREFIXES_MAX: usize = 128;

@@ -11,6 +11,8 @@ use seamline_core::{Bytes, Shape};
 use seamline_store::disk::Result;
 use seamline_store::{ScopeSnapshot, Stamp, StoredRow};
 
+use super::helpers::map_alongside;
+
 /// A stretch is cut in two when it has twice so many rows, or their bytes. One change has that much read again.
 const STRETCH_ROWS: usize = 256;
 const ROW_BYTES: usize = 512;
@@ -88,40 +90,46 @@ impl Stretches {
 
     /// Reads the stretch with this start, or its beginning if it has grown long, and cuts that up afresh. Returns each new
     /// stretch's part and [end](Self::end_of). There is at least one.
-    pub fn read<T>(
+    pub fn read<T: Send>(
         &mut self,
         start: &str,
         reader: &mut Reader<'_>,
         mut take: impl FnMut(&StoredRow) -> Result<Option<T>>,
-        condense: impl Fn(&[T]) -> Vec<u8>,
+        condense: impl Fn(&[T]) -> Vec<u8> + Sync,
     ) -> Result<Vec<(Bytes, Option<String>)>> {
         let (quiet_since, mut end) = (self.by_start[start].quiet_since, self.end_of(start));
-        let (mut parts, mut taken, mut rows, rows_before) = (Vec::new(), Vec::new(), 0, reader.rows);
+        let (mut taken, mut rows, rows_before) = (Vec::new(), 0, reader.rows);
         // Where to cut if as many rows follow again. Cutting at once would leave a sliver each time that a stretch grew.
-        let mut middle: Option<(usize, String)> = None;
-        reader.cut.scan(&self.shape.prefix, Some(start), |row| {
-            if end.as_deref().is_some_and(|end| row.key > end) {
-                return Ok(ControlFlow::Break(()));
-            }
-            taken.extend(take(&row)?);
-            rows += weight(&row);
-            reader.rows += weight(&row);
-            if rows >= STRETCH_ROWS {
-                rows = 0;
-                if let Some((count, key)) = middle.take() {
-                    parts.push((compact(condense(&taken[..count])), Some(key)));
-                    taken.drain(..count);
-                }
-                middle = Some((taken.len(), row.key.to_owned()));
-                if reader.rows - rows_before >= SCAN_ROWS {
-                    end = Some(row.key.to_owned());
+        let mut middle: Option<(Vec<T>, String)> = None;
+        let scan = |pass_on: &mut dyn FnMut(_)| {
+            reader.cut.scan(&self.shape.prefix, Some(start), |row| {
+                if end.as_deref().is_some_and(|end| row.key > end) {
                     return Ok(ControlFlow::Break(()));
                 }
-            }
-            Ok(ControlFlow::Continue(()))
-        })?;
-        end.iter().for_each(|end| self.start_after(end));
-        parts.push((compact(condense(&taken)), end));
+                taken.extend(take(&row)?);
+                rows += weight(&row);
+                reader.rows += weight(&row);
+                if rows >= STRETCH_ROWS {
+                    rows = 0;
+                    if let Some((first_half, key)) =
+                        middle.replace((std::mem::take(&mut taken), row.key.to_owned()))
+                    {
+                        pass_on((first_half, Some(key)));
+                    }
+                    if reader.rows - rows_before >= SCAN_ROWS {
+                        end = Some(row.key.to_owned());
+                        return Ok(ControlFlow::Break(()));
+                    }
+                }
+                Ok(ControlFlow::Continue(()))
+            })?;
+            let rest = middle.into_iter().flat_map(|(first_half, _)| first_half).chain(taken);
+            pass_on((rest.collect(), end.clone()));
+            Ok(end)
+        };
+        let (end, parts): (Result<_>, _) =
+            map_alongside(scan, |(rows, end): (Vec<T>, _)| (compact(condense(&rows)), end));
+        end?.iter().for_each(|end| self.start_after(end));
         let is_lasting = reader.may_keep && quiet_since <= reader.stamp;
         let starts = [start].into_iter().chain(parts.iter().filter_map(|(_, end)| end.as_deref()));
         for (start, (part, _)) in starts.zip(&parts) {
