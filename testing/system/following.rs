@@ -119,6 +119,19 @@ async fn a_copy_of_an_old_sale() {
 }
 
 #[tokio::test]
+async fn a_copy_of_a_sale_that_has_been_archived() {
+    check(Doubt::Repeat, "another of its orders", async |it| {
+        output_of(
+            &mut it.cluster.command("archive", "fri.archive --cluster . --site north --day fri --past fri"),
+        )
+        .await;
+        until_alarms(&it.cluster, 0, "").await;
+        forge(&it.till, "again", it.old.clone()).await
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_copy_of_a_sale_from_a_right_that_is_still_open() {
     check(Doubt::Repeat, "another of its orders", async |it| {
         forge(&it.till, "again", sell_from_open_right(&it.till).await).await

@@ -8,14 +8,18 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 
 use rangemap::RangeSet;
-use seamline_core::Units;
 use seamline_core::rights::Spend;
+use seamline_core::{Entry, Scope, Units};
+use seamline_server::{Search, Sieve};
 use seamline_tickets::Sold;
+use seamline_tickets::archive::{SUMMARY, archived_spends};
 
 use super::stock::{Seller, used_twice};
+use super::unordered::{ORDERS, all_rows};
 use super::{Auditor, Flaw, Folio, Sources};
 use crate::Error;
 use crate::lines::lock;
+use crate::walker::Walker;
 
 /// Each takes about a hundred bytes.
 const GRANTS_MAX: usize = 1 << 20;
@@ -76,6 +80,29 @@ impl Repeats {
 }
 
 impl Auditor<'_> {
+    /// Notes what archived orders had sold. That comes before any line, so that a copy gets the blame.
+    pub(super) async fn note_archived(&self, scope: Scope, is_first_round: bool) -> Result<(), Error> {
+        let sieve = Sieve::KeyContains(SUMMARY.to_owned());
+        let mut walker = Walker::new(Search { sieve, ..all_rows(scope, ORDERS.to_owned()) });
+        while !walker.is_done() {
+            for keyed in walker.step(self.console).await? {
+                lock(&self.archived_at).insert(scope, walker.cuts.clone());
+                for spend in archived_spends(&Entry { scope, key: keyed.0.clone(), row: keyed.1.clone() }) {
+                    if is_first_round {
+                        lock(&self.census).count_named(&spend);
+                    }
+                    if is_first_round || lock(&self.census).is_in_doubt(&spend.grant) {
+                        lock(&self.repeats).note(&spend);
+                    }
+                }
+            }
+            if !walker.is_done() {
+                self.pause().await;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) async fn find_repeats(&self, folios: &[Folio], is_first_round: bool) -> Result<(), Error> {
         for part in Folio::in_parts(folios) {
             let (_turn, fleet) = (self.turn_for(part).await, self.console.fleet().await?);
@@ -95,6 +122,11 @@ impl Auditor<'_> {
     async fn find_repeats_in(&self, lines: &[(Seller, Sold)], is_first_round: bool) -> Result<(), Error> {
         let mut repeats = Vec::new();
         for line @ (seller, sold) in lines {
+            // A transfer that came after its sale was archived has that sale's units, and nothing to show its right to them.
+            let may_be_late_heir = sold.gate.is_none() && sold.line.detail.replaces.is_some();
+            if may_be_late_heir && lock(&self.archived_at).contains_key(&sold.sale.site) {
+                continue;
+            }
             // A line that names another's right must not get that device blamed.
             let own = sold.line.detail.spends.iter().filter(|spend| seller.may_hold(&spend.grant));
             for spend in own.filter(|spend| is_first_round || self.may_be_repeated(line, &spend.grant)) {

@@ -104,7 +104,7 @@ impl Auditor<'_> {
     }
 
     async fn count_unbooked_again(&self, scope: Scope) -> Result<(), Error> {
-        let mut walk = Walk::new(scope, Book::Orders);
+        let mut walk = Walk::new(scope, Book::Orders, self);
         while let Some(folios) = walk.next(self).await? {
             self.count_unbooked(&folios).await?;
         }

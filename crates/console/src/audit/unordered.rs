@@ -32,7 +32,7 @@ use crate::lines::lock;
 use crate::walker::{Cuts, Walker};
 use crate::{Console, Error};
 
-const ORDERS: &str = "order/";
+pub(super) const ORDERS: &str = "order/";
 /// All that a ticket seller may write: the four books, and a gateway's answers.
 const TICKETING: [&str; 5] = [ORDERS, "stock/", "ledger/", "gate/", "gateway/"];
 /// How many runs of spent units are remembered at once, in all scopes and at least in each. More take further rounds.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -11,17 +12,10 @@ use seamline_store::{Frontier, Readiness, State, Step};
 
 use super::*;
 
-thread_local! {
-    static ROWS_CONDENSED: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
-}
-
 /// Its answer is the rows themselves. The detail says how many parts to take.
 const ROWS: Summary = Summary {
     name: "rows",
-    condense: |entries| {
-        ROWS_CONDENSED.set(ROWS_CONDENSED.get() + entries.len());
-        entries.iter().flat_map(|entry| codec::encode(&(&entry.key, &entry.row))).collect()
-    },
+    condense: |entries| entries.iter().flat_map(|entry| codec::encode(&(&entry.key, &entry.row))).collect(),
     answer: |detail, parts| parts.take(detail[0].into()).flatten().collect(),
 };
 const KEYS: u32 = 30_000;
@@ -30,6 +24,7 @@ struct Host {
     state: State,
     note_taker: NoteTaker,
     summarizer: Summarizer,
+    summary: Summary,
     at: Position,
     _directory: tempfile::TempDir,
 }
@@ -47,7 +42,7 @@ impl Host {
         let (mut note_taker, summarizer): (NoteTaker, _) = Default::default();
         note_taker.is_on = true;
         let at = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number: 0 };
-        let mut host = Self { state, note_taker, summarizer, at, _directory: directory };
+        let mut host = Self { state, note_taker, summarizer, summary: ROWS, at, _directory: directory };
         host.change((0..KEYS).step_by(2).map(|key| (key, true)).collect());
         host
     }
@@ -82,7 +77,7 @@ impl Host {
     fn summarize(&mut self, cut: &(ScopeSnapshot, Stamp), mut after: Option<String>, parts: u8) -> Vec<u8> {
         let (source, mut all) = (self.source(cut), Vec::new());
         loop {
-            let page = self.summarizer.summarize((&ROWS, shape()), after, &[parts], source).unwrap();
+            let page = self.summarizer.summarize((&self.summary, shape()), after, &[parts], source).unwrap();
             all.extend(page.answer().unwrap());
             after = page.stopped_at;
             if after.is_none() {
@@ -137,12 +132,17 @@ fn answers_are_those_of_a_fresh_reading_whichever_cut_is_asked_about_and_whereve
 
 #[test]
 fn a_question_costs_what_has_changed_since_the_last() {
+    static ROWS_CONDENSED: AtomicUsize = AtomicUsize::new(0);
     let mut host = Host::new();
+    host.summary.condense = |entries| {
+        ROWS_CONDENSED.fetch_add(entries.len(), Ordering::Relaxed);
+        Vec::new()
+    };
     host.summarize(&host.cut(), None, u8::MAX);
-    assert_eq!(ROWS_CONDENSED.take(), KEYS as usize / 2);
+    assert_eq!(ROWS_CONDENSED.swap(0, Ordering::Relaxed), KEYS as usize / 2);
     host.change([(1001, true)].into());
     host.summarize(&host.cut(), None, u8::MAX);
-    assert!((1..=513).contains(&ROWS_CONDENSED.take()));
+    assert!((1..=513).contains(&ROWS_CONDENSED.swap(0, Ordering::Relaxed)));
 }
 
 #[test]

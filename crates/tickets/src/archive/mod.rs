@@ -33,7 +33,7 @@ use crate::{Drawer, Money, Name, SaleName, Sample};
 /// What a marker's key ends with. No stall has that name, and no shipped role may write such a key.
 const MARKER: &str = "~archived";
 /// What the keys of totals and of spends go on with after the day. In the ledger, every release takes those for payments.
-const SUMMARY: &str = "~/archived/";
+pub const SUMMARY: &str = "~/archived/";
 
 /// One archive of one site's day. A day has several if it is archived again, for the sales that had to stay.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
