@@ -35,6 +35,9 @@ The follower first looked up each sale's right, loan, payment and order, as the 
 The test of honest trade found a false doubt: a lender's host showed a closed loan two rounds before the home's host showed its last spend. While anything is unmatched, a round now waits for its hosts to be in step.
 It does not otherwise, since getting in step makes idle servers write.
 
+Archiving took a day's lines out of the search for repeats, so a till could copy its own archived sale unnoticed. The units that archived orders had sold are now noted first.
+A line that looks like a late transfer of an archived sale is still excused, since nothing is left to check it against.
+
 ## What only a whole pass finds
 
 These wait for the next, and whole passes take a twentieth of the time:
