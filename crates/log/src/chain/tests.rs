@@ -1,9 +1,12 @@
 use std::path::Path;
 
-use seamline_core::ServerId;
-use seamline_store::storage::Folder;
+use seamline_cluster::{ClusterMap, Floor, Tuning};
+use seamline_core::{Dot, Group, Moment, ServerId, ServerInfo, WriterId};
+use seamline_store::State;
+use seamline_store::storage::{Database, Folder};
 
 use super::*;
+use crate::{Context, Lanes, StoreSummary};
 
 const LANE: LaneId = LaneId { server: ServerId(1), nonce: 1 };
 const SEGMENT_BYTES: u64 = 2048;
@@ -111,5 +114,49 @@ fn one_bad_bit_costs_one_batch_and_not_the_rest_of_its_chain() -> Result<()> {
         }
         assert_reads(&log, 1..=BATCHES)?;
     }
+    Ok(())
+}
+
+/// A server that has set the root aside knows no floor.
+#[test]
+fn a_lane_whose_chain_was_pruned_begins_another_although_the_floor_is_forgotten() -> Result<()> {
+    let (directory, me, now) = (tempfile::tempdir().unwrap(), ServerId(2), Moment::default());
+    let mut state = State::open(Box::new(Database::open(&directory.path().join("state"))?), 1)?;
+    state.set_format(Format::V34);
+    let (incarnation, version, roles, revoked, distrust, sealed_scopes, stock_scopes) = Default::default();
+    let info = ServerInfo { address: "server".into(), region: String::new() };
+    let (root, servers) = ("root".parse().unwrap(), (1..=6).map(|id| (ServerId(id), info.clone())).collect());
+    let scopes = [(root, vec![me])].into();
+    let topology = Topology {
+        incarnation,
+        version,
+        roles,
+        revoked,
+        distrust,
+        sealed_scopes,
+        stock_scopes,
+        root,
+        servers,
+        scopes,
+    };
+    let (topology, cluster_map) = (&topology, &Arc::new(ClusterMap::seed(topology.clone())));
+    let summary = StoreSummary::new(&state, cluster_map.clone(), &Floor::default(), &Default::default());
+    let files = Box::new(Folder::open(directory.path().join("lanes"))?);
+    let tuning = Tuning { segment_bytes: SEGMENT_BYTES, ..Tuning::default() };
+    let own = LaneId { server: me, nonce: 2 };
+    let mut lanes = Lanes::open(own, files, &summary, (state.copies(), Vec::new()), tuning, now)?;
+    let (actions, output) = (&mut Vec::new(), &mut Default::default());
+    let context = &mut Context { now, me, cluster_map, topology, state: &summary, actions, output };
+    let dot = Dot { writer: WriterId([1; 10]), sequence: 1 };
+    let groups = vec![Group { dot, home: topology.root, edits: Vec::new() }];
+
+    let first = lanes.seal(groups.clone(), &Floor::default(), context)?;
+    lane().iter().try_for_each(|batch| lanes.log.append(batch))?;
+    lanes.log.start_sync();
+    lanes.log.on_synced();
+    lanes.log.prune(&lanes.log.held().clone(), 0)?;
+    assert!(lanes.log.base().includes(first));
+    let second = lanes.seal(groups, &Floor::default(), context)?;
+    assert!(lanes.readers.read(&*lanes.log.read(second)?, &lanes.log)?.is_some());
     Ok(())
 }
