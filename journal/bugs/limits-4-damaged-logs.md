@@ -35,3 +35,5 @@ The servers were starved and their disks were in memory, so that is only a rough
 For the copies: all of `lost_batches.rs`, such as `a_site_gets_a_lost_batch_that_edited_it`, `a_busy_site_gets_lost_batches_of_two_lanes_of_another` and `a_site_gets_forty_lost_batches_although_all_servers_restart_meanwhile`,
 and the scenes of `state-keeps-no-batches` and `copies-go-before-the-floor`. The first two were expected failures. The scenes that required hosts to stop short of a lost edit now require that they have it.
 Two scenes about servers that no peer can help now erase the states' copies too, or there would be help.
+
+**Since format 34,** in a cluster of six or more, only a batch's [own site](../decisions/bytes-follow-the-sale.md#the-second-copy) keeps its copy.

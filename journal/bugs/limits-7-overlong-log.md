@@ -25,3 +25,5 @@ The copies are not capped. They are what lets a state stand in for the logs, and
 **Cost.** The status has one more field.
 
 **Test.** The scene `a_log_that_cannot_be_pruned_for_a_site_with_no_uplink_raises_an_alarm`. `logs_keep_to_their_limit_although_a_site_has_no_uplink` is expected to fail.
+
+**Since format 34,** in a cluster of six or more, the log is [half the size](../decisions/bytes-follow-the-sale.md), and a state copies only its own site's part of it. It is still not bounded.
