@@ -109,7 +109,13 @@ impl<S: Storage> Replica<S> {
         let outbox = &self.outbox;
         Status {
             server: self.uplink.server(),
-            waiting_for: waiting_for(self.io.is_stopped(), self.is_caught_up(), outbox, &self.uplink),
+            waiting_for: waiting_for(
+                self.io.is_stopped(),
+                self.is_caught_up(),
+                self.shown_bar(),
+                outbox,
+                &self.uplink,
+            ),
             outbox_groups: outbox.committed().0 - outbox.covered().0,
             outbox_bytes: outbox.bytes(),
             outbox_age: outbox.age(now, self.io.storage()),

@@ -84,12 +84,14 @@ impl fmt::Display for WaitingFor {
 pub(super) fn waiting_for(
     is_stopped: bool,
     is_caught_up: bool,
+    shown_bar: Option<Bar>,
     outbox: &Outbox,
     uplink: &Uplink,
 ) -> Option<WaitingFor> {
     let reasons = [
         (is_stopped, WaitingFor::Reopening),
         (!outbox.has_begun(), WaitingFor::Disk),
+        (uplink.bar().is_some() && shown_bar.is_none(), WaitingFor::Disk),
         (uplink.bar().is_some(), WaitingFor::Reinstatement),
         (!uplink.is_connected(), WaitingFor::Connection),
         (!uplink.is_welcome(), WaitingFor::Welcome),

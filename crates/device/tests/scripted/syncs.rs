@@ -265,6 +265,7 @@ fn the_status_and_the_topology_show_a_revocation_only_once_a_crash_cannot_take_i
     };
     assert_eq!(bench.replica.bar(), Some(Bar::Revoked));
     assert_eq!(shown(&bench), (None, 0));
+    assert_eq!(bench.replica.status(bench.now).waiting_for, Some(WaitingFor::Disk));
     bench.end_sync();
     assert_eq!(shown(&bench), (Some(Bar::Revoked), 1));
     bench.cut_power();
