@@ -20,7 +20,7 @@ The answer and the till's own view still wait for both syncs, and a receipt that
 | at the till, p50 | 22.8; 23.0 | 22.8; 23.0 |
 | all tills' cores | 1.13; 1.20 | 1.24; 1.16 |
 
-**What it costs.** If the power fails during the second sync, *and* the witness is lost before the next open, the servers may have a sale that the till lacks and never answered.
+**What it costs.** If a power cut or a disk error loses the second sync, *and* the witness is lost before the next open, the servers may have a sale that the till lacks and never answered.
 That till says `restored`, and is like one that was restored from a backup taken just before the sale: a retry sells again, from other units, and its own takings lack the first sale.
 
 **What was guessed wrong.**
