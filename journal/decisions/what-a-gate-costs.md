@@ -56,3 +56,5 @@ That was a JSON-lines gate beside three idle servers, with files in memory. `sea
 | 4 s | 9,100 | 256 | 769 and 2,057 |
 
 The first row says nothing of the rest. Even with next to no syncs for tills' cuts, each sync queued for 130 ms: 4,000 sales and 1,000 other edits a second want 9,000 syncs by themselves. A longer rest would only make a handheld with an uneven disk of its own show rows late.
+
+A third of `faults.toml` (1,000 devices at a third of the rate, no past sales, seed 40571) came to rest on a real disk with no violation, at 49 and 150 ms. Its gates counted 1,486 bytes a row, since a cut of three rows still costs a page.
