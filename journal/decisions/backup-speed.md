@@ -34,6 +34,7 @@ The one buffer gained 5%, and needed an encoding by hand that the check of relea
 | rebuild | 221 s | 300 s | 67 ms | 1.5 GB |
 
 The restore misses, at 129 MB a second. At 1.5 GB a quarter of it is reading, half is freezing, and a quarter is copying. Freezing still merges and drafts by turns.
+Since that run six threads do the copying. With `cp` and `sync` of 1.2 GB, six took 0.8 to 1.0 s where one took 2.2 to 4.0. The restore has not been measured again at full size.
 
 ## What went wrong
 

@@ -111,7 +111,7 @@ fn backup(input: &[u8]) {
 
 fn file_of(contents: &[u8]) -> std::io::Result<Vec<u8>> {
     let mut stream =
-        zstd::Encoder::new(format!("seamline backup, format {}\n", Format::OLDEST).into_bytes(), 1)?;
+        zstd::Encoder::new(format!("seamline backup, format {}\n", Format::LATEST).into_bytes(), 1)?;
     stream.include_checksum(true)?;
     stream.write_all(contents)?;
     stream.finish()
@@ -119,7 +119,11 @@ fn file_of(contents: &[u8]) -> std::io::Result<Vec<u8>> {
 
 fn file_seeds() -> Vec<Vec<u8>> {
     let framed = |part: &[u8]| [&(part.len() as u64).to_le_bytes(), part].concat();
-    let contents: Vec<u8> = split(&take_backup().0).flat_map(framed).collect();
+    let (backup, _) = take_backup();
+    let mut parts = Vec::from_iter(split(&backup));
+    let extent = encode(&decode::<seamline_server::Label>(parts[0]).expect("it was just encoded").extent);
+    parts.insert(1, &extent);
+    let contents: Vec<u8> = parts.into_iter().flat_map(framed).collect();
     let file = file_of(&contents).expect("it is written to memory");
     assert!(
         Backup::read(|| Ok(&file[..]), Default::default(), Box::new(Memory::<Rows>::default())).is_ok(),
