@@ -5,15 +5,12 @@
 //! index. It writes to no disk, and one check serves every answer that was drafted before it began.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
+use seamline_cluster::TICK_INTERVAL;
 use seamline_core::{Moment, ServerId};
 
 use super::message::Answer;
 use super::queue::Sender;
-
-/// A check that has had no reply for so long may have been lost.
-const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct LeadChecks {
@@ -47,10 +44,10 @@ impl LeadChecks {
         self.waiting.push_back(Waiting { check: self.begun + 1, sequence, deadline, sender, answer });
     }
 
-    /// Begins a check if one is due, and returns its number.
+    /// Begins a check if one is due, and returns its number. One that has had no reply for a tick may have been lost.
     pub fn begin(&mut self, now: Moment) -> Option<u64> {
         let needed = self.waiting.back()?.check;
-        let is_due = needed > self.begun || (needed > self.passed && now - self.begun_at >= REPEAT_INTERVAL);
+        let is_due = needed > self.begun || (needed > self.passed && now - self.begun_at >= TICK_INTERVAL);
         is_due.then(|| {
             self.begun += 1;
             self.begun_at = now;
