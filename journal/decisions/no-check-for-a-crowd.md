@@ -19,3 +19,19 @@ That run had winners at 1,364 ms, losers at 430, and a rise of 797 for others, o
 **Cost.** A far crowd is not told that the item is sold out while it keeps asking.
 
 At first any one customer renewed a rush for 100 ms, so a single client that polled never heard `sold_out`. It now takes a hundred customers a second.
+
+## A crowd is counted in customers
+
+A rate of refusals was the wrong measure, in three ways.
+
+- Two retry loops make a hundred refusals a second, and so never heard `sold_out`.
+- So can the tills of one server, for a best-seller on their shelves. They keep an item on the shelf until they hear `sold_out`. At full size 1,798,000 customers were turned away from a shelf, where 0.1.0 had 688,000 on another seed. That this rule was the cause is inferred.
+- A thinner crowd waited for every check. In a drawn world with 550 requests a second, losers' p99 was 123 ms.
+
+A crowd is now sixteen different customers within a second, and has gone after a silence as long as those sixteen took. A top-up ends a rush, since only tills with the item on a shelf send one.
+
+*Making every second try wait for the check* would end any retry loop at once. It was not built: in a rush each till asks several times a second for different customers, so a third of all losers would wait. One customer in 256 waits instead.
+
+Tests: `seam/src/tests/rushes.rs`. Two loops hear `sold_out` within 1.5 s, and a hundred within 10 s. Of 40 customers a second, under 1% wait.
+
+**Cost.** In a rush for an item that tills also stock up on, each top-up makes far customers wait for a check or two.
