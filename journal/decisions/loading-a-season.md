@@ -25,7 +25,7 @@ nothing of each other. The few sales that a keeper must lend are made first, ali
 | the lab's memory | 3.8 GB | 4.1 GB |
 | time on four threads | 390 s, of which the first 12 million took 120, before the machine's load passed 150 | 238 s |
 
-On four idle cores a sale takes 36 µs. The merge has 33% of that, ticketing and the customer 33%, the seam 20%, and compressing and writing 6%. No function of ours has over 5% of its own, so it was left there.
+On four idle cores a sale takes 36 µs. The merge has 33% of that, ticketing and the customer 33%, the seam 17%, and compressing and writing 6%. No function of ours has over 5% of its own, so it was left there.
 Moving rows out after every 32 grants, and not after each stall's day, was meant to keep them in the processor's cache. It made no difference that could be told from the noise, but it bounds the memory.
 
 With the catalog loaded too, its 2 million items take 2 s of the set-up, to be recorded.
