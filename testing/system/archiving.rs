@@ -70,6 +70,7 @@ async fn a_day_moves_to_its_file_and_late_news_of_it_is_kept() {
     till.ask(json!({ "op": "refund", "sale": sale("refunded") })).await;
     let upgrade = json!({ "op": "upgrade", "sale": sale("upgraded"), "to": line("2C", 80) });
     till.until(upgrade, json!({ "outcome": "confirmed" })).await;
+    till.ask(json!({ "op": "note", "sale": sale("plain"), "text": "for Ada" })).await;
     till.hold("2D").await;
     catch_up(&mut till).await;
     catch_up(&mut office).await;
@@ -78,6 +79,7 @@ async fn a_day_moves_to_its_file_and_late_news_of_it_is_kept() {
     catch_up(&mut office).await;
     till.go_offline(&cluster).await;
     till.sell("late", &[line("2D", 30)]).await;
+    assert_eq!(till.ask(json!({ "op": "erase", "sale": sale("plain") })).await["notes"], 1);
     till.ask(json!({ "op": "refund", "sale": sale("refunded-late") })).await;
     let (before, mut orders) = (office.ask(takings()).await, export(&cluster, "--cluster . --orders").await);
     let token = shop.follow("sales", None).await.next().await.unwrap()["token"].take();

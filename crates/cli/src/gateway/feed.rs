@@ -36,6 +36,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS runs (run INTEGER PRIMARY KEY, last_number INTEGER NOT NULL);";
 const PUT_ROW: &str = "
     INSERT INTO rows VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET row = ?2, number = ?3 WHERE row != ?2";
+const EMPTY_ROW: &str = "UPDATE rows SET row = ?2, number = ?3 WHERE key = ?1 AND row != ?2";
 const RENUMBER_ROWS_OF_TAG: &str = "
     UPDATE rows SET number = ?3 WHERE key >= ?1 AND key < ?1 || x'ff' AND instr(key, ?2)";
 
@@ -118,7 +119,9 @@ impl Feed {
             if row.is_empty() && marker_for(key).is_some_and(|marker| risen_markers.contains(&marker)) {
                 return transaction.prepare_cached("DELETE FROM rows WHERE key = ?1")?.execute([key]);
             }
-            transaction.prepare_cached(PUT_ROW)?.execute(params![key, &codec::encode(row)[..], next.number])
+            // Word may come again that an archived row is gone, as when a late erasure touches it.
+            let statement = if row.is_empty() { EMPTY_ROW } else { PUT_ROW };
+            transaction.prepare_cached(statement)?.execute(params![key, &codec::encode(row)[..], next.number])
         };
         for Entry { key, row, .. } in entries {
             absent.remove(key);
