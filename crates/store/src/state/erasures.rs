@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use seamline_core::erasure::{TALLY_KEY, blanked, erasable};
+use seamline_core::erasure::{blanked, erasable};
 use seamline_core::{Dot, Edit, Op, Position, Row, Scope, Units, codec};
 
 use super::State;
@@ -85,9 +85,8 @@ impl State {
     }
 
     /// Asks for the files to be rewritten once more, when the floor has passed an erasure. Any server's may have the erased
-    /// value in a stored tail of the log, or in a scope that it has dropped. Returns whether anything was ever erased.
-    pub fn reclaim_below(&mut self, floor: &Frontier, root: Scope) -> Result<bool> {
-        let tally = self.row(root, TALLY_KEY)?.count;
+    /// value in a stored tail of the log, or in a scope that it has dropped. Returns whether that time is now.
+    pub fn reclaim_below(&mut self, floor: &Frontier, tally: i64) -> Result<bool> {
         let old: (i64, Option<Position>) =
             layout::load(&*self.store, layout::RECLAIM_AT_FLOOR)?.unwrap_or_default();
         let (mut new, mut changes) = (old, Changes::default());
@@ -101,7 +100,7 @@ impl State {
             changes.push((layout::RECLAIM_AT_FLOOR.into(), Some(codec::encode(&new))));
             self.store.write(changes)?;
         }
-        Ok(tally != 0)
+        Ok(old.1.is_some_and(|cut| floor.includes(cut)))
     }
 
     /// Turns an erasure into a write of what is left of its version, under the same name. Any other edit stays as it is.
