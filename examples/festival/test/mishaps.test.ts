@@ -1,10 +1,14 @@
 /** What goes wrong at a real till: double taps, reloads, lost answers, refunds of used tickets, hangs and revocation. */
 
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import type { Locator } from "playwright-core";
+import { Device, Gate, Till } from "seamline";
+import { DAY } from "../src/programme.js";
 import {
-  button, choose, command, hasTaken, loseAnswer, open, openOnly, pay, photograph, printedTicket, sees, show, startApp, startCluster, tab, takings, until, whileHung,
+  button, choose, command, directory, hasTaken, loseAnswer, open, openOnly, pay, photograph, printedTicket, sees, show, startApp, startCluster, tab, takings, until, whileHung,
 } from "./festival.js";
 
 let servers: number[];
@@ -29,6 +33,19 @@ async function doubleTap(target: Locator, next: string): Promise<void> {
     tap();
     tap();
   }, next);
+}
+
+/** A till's screen shows no scan. So the office lists an item once it has seen one, and no server has that listing without its cause. */
+async function hearsOfTheEntry(id: string, seat: string): Promise<void> {
+  const token = await command("token", "--home", "north", "--name", "manager", "--role", "operator");
+  await using office = await Device.open(join(directory, "manager"), { token });
+  const list = await Gate.open(office, DAY);
+  const isInside = async () => (await list.tickets()).some((it) => "scans" in it && it.scans.length > 0 && it.lines.some((line) => line.seats.includes(seat)));
+  await until("the entry at the office", async () => (await isInside()) || setTimeout(20, false));
+  await until("a listing", () => new Till(office).setItem("north", "tea", { title: "Mint tea", price: 300, unlimited: true }).then(() => true, () => false));
+  const [page, till] = await openOnly(id);
+  await button(till, "Mint tea").waitFor();
+  await page.close();
 }
 
 test("the second tap of a double tap presses nothing", async () => {
@@ -109,13 +126,15 @@ test("a double tap or a double read at a gate is one entry, and refunding a used
   await doubleTap(scan, "Welcome");
   await sees(gate, /Online · all sent[^]*Welcome\s*Main Stage 13A/);
 
-  await until("the warning", async () => {
+  await hearsOfTheEntry("west-till", "13A");
+  await until("an answer", async () => {
     await button(till, "Refund").click();
     await sees(till, "Refund £45.00 cash?");
-    if (await till.getByText("A ticket has already been used to get in.").count()) return true;
+    if (!(await till.getByText("This till cannot find out just now").count())) return true;
     await button(till, "Keep the sale").click();
     return false;
   });
+  await sees(till, "A ticket has already been used to get in.");
   await photograph(page, "festival-phone-refund");
   await button(till, "Yes, refund").click();
   const flag = gate.getByRole("alert").filter({ hasText: "Void Main Stage 13A got in, and is no longer valid" });

@@ -60,10 +60,20 @@ test("seat 14C is sold and admitted with no network, and the books then agree", 
   await photograph(page, "festival-synced");
 });
 
-test("on a phone, another till's block is grey, and a refunded seat comes back", async () => {
+test("on a phone, a seat that cannot be had greys out, and a refunded one comes back", async () => {
   const [eastPage, east] = await openOnly("east-till");
+  const [, west] = await openOnly("west-till");
   const [gatePage, gate] = await openOnly("gate-a");
   await button(east, "15A").and(eastPage.locator(".out:disabled")).waitFor();
+
+  // 12E is in neither till's block, so only a refusal can turn it grey.
+  await button(west, "12E").click();
+  assert.match(await pay(west, "Card"), /Charge/);
+  await switchWifi(west, false);
+  await button(east, "12E").and(eastPage.locator(".free")).click();
+  assert.match(await pay(east, "Cash"), /No sale. Seat 12E is with another till/);
+  await button(east.filter({ hasText: "Online" }), "12E").and(eastPage.locator(".out:disabled")).waitFor();
+  await switchWifi(west, true);
 
   await button(east, "11K").click();
   assert.match(await pay(east, "Cash"), /Confirmed/);
