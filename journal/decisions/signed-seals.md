@@ -14,7 +14,7 @@
 **The choice.** The server that sends rights signs them with its device issuer's key, which a shut-out already ends, across restores too. The device works out each right's path, and keeps it with the signature and the authority's word for that key.
 So any server of any incarnation can check a seal, and nothing secret is shared. The feed signs, and a blocking thread checks, so the store's thread only hashes.
 
-A seal of a server that is shut out counts as none. A device asks for fresh seals of its open rights as soon as it hears of the shut-out.
+A seal of a server that is shut out counts as none. A device asks for fresh seals of its open rights as soon as it hears of the shut-out, and since [seals-3](../bugs/seals-3-restore-after-a-shut-out.md) of its used-up ones too.
 
 **Cost.** Signing took 1.3% of saturated servers' CPU, at 0.18 claims a sale. An upload is as it was. A cut with new rights is preceded by about 75 bytes, however many they are, where one right took 22 and each further one 16. A connection's first has 135 more. A device keeps about 200 bytes more for each right, and 24 for each level of its tree.
 

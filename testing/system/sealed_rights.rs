@@ -1,6 +1,7 @@
 //! A sale on a right that the servers lack is booked if a seal proves it. Without one, it takes no more than a claim could.
 
 mod forged_seals;
+mod renewed_seals;
 
 use seamline_core::protocol::{Goodbye, Hello, ShapeId, ToDevice, ToServer, Upload, Watched};
 use seamline_core::rights::{Claim, ClaimId, Grant, Return, Right, SealedRight, SeatPrint, Want};
