@@ -58,6 +58,17 @@ async fn ledger(office: &mut Staff) -> Value {
 }
 
 #[tokio::test]
+async fn a_sale_takes_no_more_transfers_than_an_old_gate_can_be_told_of() {
+    let Festival { cluster, mut desk, .. } = festival().await;
+    desk.go_offline(&cluster).await;
+    for _ in 0..500 {
+        desk.ask(about("transfer", json!({ "places": [2], "to": {} }))).await;
+    }
+    assert_eq!(desk.error(transfer(2, "Grace")).await, "bad_request");
+    assert_has(&desk.ask(about("refund", json!({}))).await, json!({ "total": 107 }));
+}
+
+#[tokio::test]
 async fn a_transfer_voids_the_old_code_and_never_puts_the_seat_on_sale() {
     let Festival { cluster, mut office, mut desk, codes } = festival().await;
     desk.go_offline(&cluster).await;

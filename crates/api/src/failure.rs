@@ -100,6 +100,7 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::Price
         | E::TicketsOfSeveralLines
         | E::NotATicket
+        | E::TooManyTransfers
         | E::Search
         | E::NoPrice(_)
         | E::NotAsListed { .. }

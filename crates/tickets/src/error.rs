@@ -8,6 +8,7 @@ use crate::code::CODES_MAX;
 use crate::sale::{DAYS_MAX, ITEM_BYTES_MAX, LINES_MAX};
 use crate::search::{FOUND_MAX, SEARCH_BYTES_MAX};
 use crate::takings::DRAWER_BYTES_MAX;
+use crate::transfer::TRANSFERS_MAX;
 use crate::{Broken, Money, Name, SaleName};
 
 /// Why a call failed. It wrote nothing, unless the device's own error says otherwise.
@@ -108,6 +109,8 @@ pub enum Error {
     TicketsOfSeveralLines,
     #[error("only a valid line that admits can be transferred")]
     NotATicket,
+    #[error("a sale can have {TRANSFERS_MAX} transfers: refund the ticket, and sell it again")]
+    TooManyTransfers,
     #[error("{0} is not the last sale that this till made: refund it instead")]
     NotLastSale(SaleName),
     #[error("sale {0} has already been voided, or some of it refunded, upgraded or transferred")]

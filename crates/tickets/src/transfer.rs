@@ -8,6 +8,9 @@ use crate::open::valid_places;
 use crate::till::{check_customer, check_line_unused};
 use crate::{Customer, Drawer, Error, Line, Name, OpenOrder, Order, Purchase, Receipt, Till};
 
+/// A server settles one sale's transfers for gates of format 33, and bounds that work. See `books::crossings`.
+pub(crate) const TRANSFERS_MAX: usize = 500;
+
 /// Which tickets go to whom.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Transfer {
@@ -44,6 +47,9 @@ impl Till {
         let commit = self.device.transact(|transaction| {
             let order = order.read(transaction)?;
             check_line_unused(&order, transfer.new_line.as_ref())?;
+            if order.transfers.len() >= TRANSFERS_MAX {
+                return Err(Error::TooManyTransfers);
+            }
             let (line, places) = transfer.chosen(&order)?;
             let [line_stamp, stamp] = [(); 2].map(|()| stamp(author.device, transaction));
             let id = transfer.new_line.as_ref().map(|id| id.stamped(&line_stamp)).unwrap_or(line_stamp);
