@@ -143,6 +143,22 @@ async fn the_gateways_reservations_outlive_its_restart_and_each_seat_goes_to_one
 }
 
 #[tokio::test]
+async fn a_till_that_has_forgotten_the_day_never_says_that_its_sale_has_ended() {
+    let (_cluster, _office, mut till) = shop().await;
+    reserve(&mut till, "1", "1A").await;
+    till.ask(about("confirm", "1")).await;
+    till.until(json!({ "op": "sync", "every_host": true }), json!({})).await;
+    till.ask(json!({ "op": "forget_day", "day": "fri" })).await;
+    assert_eq!(till.whole_error(about("confirm", "1")).await["state"], "confirmed");
+
+    till.ask(json!({ "op": "set_offline", "offline": true })).await;
+    till.until(json!({ "op": "status" }), json!({ "server": null })).await;
+    for op in ["confirm", "cancel"] {
+        assert_eq!(till.error(about(op, "1")).await, "unavailable");
+    }
+}
+
+#[tokio::test]
 async fn a_restored_till_never_says_that_a_sale_which_stands_has_ended() {
     let (mut cluster, _office, mut till) = shop().await;
     let (data, copy) = (cluster.path("till"), cluster.path("copy"));

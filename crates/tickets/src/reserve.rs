@@ -18,7 +18,9 @@ use crate::books::{Book, Intent};
 use crate::till::{check_customer, memo_name, write_sale};
 use crate::turns::Turn;
 use crate::void::Counterfoil;
-use crate::{Customer, Error, Line, Money, Offer, Order, Purchase, Receipt, Sale, SaleName, State, Till};
+use crate::{
+    Customer, Error, Line, Money, Name, Offer, Order, Purchase, Receipt, Sale, SaleName, State, Till,
+};
 
 /// Before the name of a sale's memo, this makes that of its receipt's.
 pub(crate) const RECEIPT_MEMO_PREFIX: &str = "till/receipt/";
@@ -188,11 +190,14 @@ impl Till {
     }
 
     fn may_have_forgotten(&self, sale: &SaleName) -> Result<bool, Error> {
+        if self.device.peek(|view| view.has_memo(&forgotten_day_memo(&sale.day)))? {
+            return Ok(true);
+        }
         Ok(!sale.id.was_stamped_by(self.device.writer()) && self.device.may_have_forgotten_groups()?)
     }
 
-    /// Fails if this till has sold under a name. The app may have had it forget the day, so it asks a server too if it has one.
-    /// If the till `is_in_doubt`, it must have an answer.
+    /// Fails if this till has sold under a name. A snapshot of its whole disk may have gone unnoticed, so it asks a server
+    /// too if it has one. If the till `is_in_doubt`, it must have an answer.
     async fn check_not_sold(&self, sale: &SaleName, is_in_doubt: bool) -> Result<(), Error> {
         match self.check_unused(sale).await {
             Ok(()) | Err(Error::NameTaken(_)) => {}
@@ -251,6 +256,11 @@ fn intent_for(
 ) -> Result<Option<Intent>, DeviceError> {
     let Kept { intent: Nested(intent), .. } = row::decode(&reserved.intent)?;
     Ok((!sale.id.is_stamped() || intent.sale == *sale).then_some(intent))
+}
+
+/// The name of the memo which says that the app has had this till forget a day's sales.
+pub(crate) fn forgotten_day_memo(day: &Name) -> String {
+    format!("till/forgotten/{day}")
 }
 
 fn receipt_memo(sale: &SaleName) -> String {

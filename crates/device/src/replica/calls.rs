@@ -16,7 +16,7 @@ use seamline_core::{
 use super::status::waiting_for;
 use super::{Replica, Status};
 use crate::outbox::Checked;
-use crate::storage::{Storage, StorageError, WriteBatch};
+use crate::storage::{Storage, StorageError, Table, WriteBatch};
 use crate::uplink::MESSAGE_BYTES_MAX;
 use crate::wallet::{self, EditLists};
 use crate::{
@@ -317,6 +317,13 @@ impl<S: Storage> Replica<S> {
             self.outbox.saved(),
         )?;
         Ok(draft.value)
+    }
+
+    /// Leaves a memo that belongs to no group. It is saved no later than any write that follows it.
+    pub fn leave_memo(&mut self, name: &str) -> Result<(), Error> {
+        let mut batch = WriteBatch::default();
+        batch.put(Table::Memos.key_at(0, name), &());
+        self.io.write(&batch)
     }
 
     /// Drops some of the memos whose names have a prefix, and says whether there were any. They show until the [`Self::save_point`].
