@@ -5,11 +5,11 @@
 1. With syncs of 10 ms on all 18,000 devices, where is the tail of tap to gate now, and what does a rush of 50,000 requests a second do to it? This needs `season.toml`'s fleet, but none of its history.
 2. Do the times hold when the servers have the season's 200 GB, and what do 30 servers on real disks write for a sale?
 
-Each of 30 servers had a virtual machine of 4 cores (AMD EPYC) and a real disk, with `--server-cores 0-2`. The devices ran on 24 machines of 8 cores. The builds had link-time optimisation.
+Each of 30 servers had a virtual machine of 4 cores (AMD EPYC) and a real disk, with `--server-cores 0-2`. The devices ran on 24 machines of 8 cores.
 
 ## Without history
 
-One run of `87cbd66b`, on `season.toml` with no past sales, seed 24675. It cost 82 core-hours. **It kept every promise, and missed eight limits.**
+One run of `87cbd66b` with link-time optimisation, on `season.toml` with no past sales, seed 24675. It cost 82 core-hours. **It kept every promise, and missed eight limits.**
 From outside, the median machine was 68% busy in the rush, and the busiest 87%. The hypervisor took 1 to 35% of each machine's time, and up to 62% for five seconds, so the times are an upper bound.
 
 | | 0.1.0, with free syncs on devices | this run | limit |
@@ -29,3 +29,30 @@ The seeds differ. This one's world is scarcer: 1.8 million customers found an it
 - Sealing decisions at once made a third more batches, and so more bytes between servers. Six servers had not shown that.
 - The lead changed 22 times, with one server killed. A server that is starved for a moment hands its seams over and takes them back, and each move costs about a second at the p99.
 - The final reads still took 284 s. Sharing a site's books among its three offices brought those to 55 s, but the root's stock report took 107 s, twice, on idle servers.
+
+## With 200 GB
+
+One run of `season.toml` as it is, with its own seed, 6. The build was `f9263223` and two small changes to the seams, without link-time optimisation. It cost 92 core-hours. **It kept every promise and the rate, and missed seven limits.**
+From outside, the median machine was 74% busy in the rush, and the busiest 97%. The hypervisor took 9% of the median server's time, 25% of server 10's and 48% of server 11's.
+
+| | without history | with 200 GB | limit |
+| --- | ---: | ---: | ---: |
+| edits a second | 56,393 | 60,293 | 60,000 |
+| tap to gate, p50; p99, ms | 142; 928 | 206; **19,036** | 250 |
+| the worst 5 s of a server's death, ms | 1,675 | **2,004** | 1,000 |
+| due fill; false refusals, % | 98.7; 7.7 | 97.1; **11.3** | 95; 1 |
+| the rush: winners; losers; bystanders' rise, ms | 660; 246; 387 | **840; 466; 113** | 500; 100; 25 |
+| for each sale: servers' writes; links, kB | 64.9; 18.7 | **27.8; 8.8** | 25; 8 |
+| for each sale: servers' CPU, µs | 2,465 | 2,871 | |
+| set-up; final reads, s | 54; 284 | 476; 170 | |
+
+- **The p99 is one site's.** Site 23 came back from 90 s offline to servers 10, 11 and 12. Its backlog had not drained when trade stopped, 81 s later, and one device's receipts were up to 18 s apart. The other site that came back had sound servers, and drained.
+- **No site would have passed.** At the best, 2.5% of sales took over 250 ms. The wait for rights was the longest leg of about half of those, and the till of most others. The devices' machines lost up to 59% of their CPU for seconds at a time.
+- Site 3's lead went back to the starved server 11 again and again, in 22 terms.
+- False refusals were 4.8% in ordinary trade, and idle ones 2.6%. We have not explained them.
+- Loading took 167 to 417 s on a server, and 267 s on the median one. Each then had 22 GB of live data in 8.7 GB of files. The largest used 1.6 GB of memory.
+- The root's stock report still took 59 s, twice.
+
+## Power cuts
+
+**The question.** A sale is now uploaded before its last sync ends, and a wide cluster's batches can be read only with those before them. Does a real loss of unsynced writes, on separate machines and under load, still lose nothing? Six servers and one machine of devices can answer that.
