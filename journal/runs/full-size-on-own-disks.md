@@ -56,3 +56,6 @@ From outside, the median machine was 74% busy in the rush, and the busiest 97%. 
 ## Power cuts
 
 **The question.** A sale is now uploaded before its last sync ends, and a wide cluster's batches can be read only with those before them. Does a real loss of unsynced writes, on separate machines and under load, still lose nothing? Six servers and one machine of devices can answer that.
+
+**Nothing was lost.** The same build ran for 220 s, with the audit's `store` and `power` devices, on six machines of one core and one of four. From outside, the median machine was 50% busy.
+The power was cut 3 times for one server, 14 times for all three hosts of a site, 9 times for all devices, and once for everything. The devices saved 59,449 groups, with 43,000 sales among them, and the judges found no rule broken.
