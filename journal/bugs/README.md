@@ -14,6 +14,7 @@
 - [answers-4: a sale that upgrades had put on many days could not be refunded (partly fixed)](answers-4-refund-on-many-days.md)
 - [answers-5: the lab counted a flash sale's entries at a seam that did not sell it](answers-5-rush-at-a-stock-scope.md)
 - [answers-6: a long basket above its role's rate of claims still stayed pending for good](answers-6-basket-in-several-turns.md)
+- [archiving-1: an archived sale passed for one that had yet to arrive](archiving-1-absent-sales.md)
 - [audit-1: the audit could fail by chance](audit-1-first-read.md)
 - [audit-2: two more tests could fail by chance](audit-2-killed-in-a-sync.md)
 - [audit-3: the audit took a copy to have a group that was not yet saved](audit-3-unsaved-in-a-copy.md)
@@ -72,6 +73,8 @@
 - [disk-2: a salvaged till could wait for ever for its first cut](disk-2-cut-waits-for-a-covered-group.md)
 - [disk-3: a spare key that came from a backup stayed readable by other users](disk-3-spare-key-open-to-others.md)
 - [disk-4: a till on a full disk gave up its rights, and sold them after a restart (partly fixed)](disk-4-given-up-only-in-memory.md)
+- [erasing-1: a revoked till's uploads keep a customer's name](erasing-1-quarantine.md)
+- [erasing-2: the stored tail of the log kept erased names](erasing-2-stored-tail.md)
 - [escrow-1: made-up late sales could scatter an item's frozen units without bound](escrow-1-scattered-frozen-units.md)
 - [escrow-2: a till that delivered a sale on a lost grant was said to be tampered with](escrow-2-honest-till-accused.md)
 - [escrow-3: a stolen till could still put frozen units on sale, or make units vanish](escrow-3-lost-grant-that-is-then-made.md)
@@ -201,6 +204,7 @@
 - [promises-8: a seam went on deciding in an epoch that a force then overruled](promises-8-force-beside-a-takeover.md)
 - [promises-9: a till showed a sale before it was saved](promises-9-shown-before-saved.md)
 - [quoted-1: `"k"` and `k` were two idempotency keys](quoted-1-two-spellings-of-a-key.md)
+- [reach-1: customers waited out `wait_ms` for a seam that had no leader in reach](reach-1-one-voter-heard.md)
 - [recheck-1: four more lies of a stolen server key kept a till's sales from the members for good](recheck-1-a-stolen-server-key-strands-a-till.md)
 - [recheck-2: refunds overtook their sales, and old devices lost groups in silence](recheck-2-offering-again.md)
 - [recovery-1: one death during a move left a seam with no leader](recovery-1-death-in-a-handover.md)
@@ -237,6 +241,7 @@
 - [screens-3: the console's search box lost keystrokes](screens-3-a-search-box-lost-keystrokes.md)
 - [seals-1: a claim that had just been granted was refused when its till sent it again](seals-1-granted-claim-is-refused.md)
 - [seals-2: after a restore, a true right could be spent on any seat](seals-2-late-sale-names-any-seat.md)
+- [seals-3: after a server was replaced, restoring an earlier backup quarantined honest tills](seals-3-restore-after-a-shut-out.md)
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
 - [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
 - [second-1: under steady writes, a forged row stayed at hosts and gates until a lull](second-1-forgery-under-load.md)

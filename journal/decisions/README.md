@@ -7,10 +7,13 @@
 - [A tampered till, and the rights that it can lie about](a-tampered-till.md)
 - [Acknowledging alarms](acknowledging-alarms.md)
 - [Addresses are hints](addresses-are-hints.md)
+- [Archiving a day, and erasing a customer](archiving-and-erasing.md)
 - [A returning backlog, and the gates behind it](backlog-at-the-gates.md)
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
+- [Backing up, restoring and rebuilding 20 GB](backup-speed.md)
 - [Bodies to hosts only](bodies-to-hosts.md)
 - [Bulk work only by credit](bulk-by-credit.md)
+- [Bytes follow the sale](bytes-follow-the-sale.md)
 - [The catalog](catalog.md)
 - [Reading catalogs as spreadsheets save them](catalogs-from-spreadsheets.md)
 - [Catching a device up](catching-up-a-device.md)
@@ -45,6 +48,7 @@
 - [A thousand devices fail over at once](failing-over-together.md)
 - [Slowness costs time, and no sales](flat-goodput.md)
 - [Forgetting, and coming back from below the floor](floor-and-rebuild.md)
+- [An audit of what has changed](following-the-books.md)
 - [Forcing a site whose old voters are still at work](forcing-a-site.md)
 - [Transactions from Python and Kotlin](foreign-closures.md)
 - [One name for two groups](forged-dots.md)
@@ -64,6 +68,7 @@
 - [One lead host for a site, and one rule for health](lead-host.md)
 - [An exported ledger is cut as the takings are](ledger-by-payment.md)
 - [Levels: one rule shares stock among tills and sites](levels.md)
+- [Loading a season in bulk](loading-a-season.md)
 - [Secondary indexes](local-indexes.md)
 - [What a `member` may do to the books](members-and-the-books.md)
 - [New keys for servers, devices and the root](new-keys.md)
@@ -77,6 +82,7 @@
 - [Own disks in the lab](own-disks.md)
 - [A detached read that has the device's own edits](own-edits-in-detached-reads.md)
 - [Packages, and one RocksDB for a clone](packages.md)
+- [A backup of one side of a partition](partial-backups.md)
 - [The server's parts, and their threads](parts-and-threads.md)
 - [Settling a backlog of pending sales](pending-backlogs.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
@@ -107,6 +113,7 @@
 - [When every machine is slow](slow-everywhere.md)
 - [Stock scopes](stock-scopes.md)
 - [Telling the store from the machine](store-or-machine.md)
+- [Reports that do not pay for history](summaries.md)
 - [A device syncs only for a reason](syncing-for-a-reason.md)
 - [Three answers, given at once](three-answers.md)
 - [An audit of the tickets against the rights](ticket-audit.md)
@@ -121,8 +128,10 @@
 - [A seam row that makes no sense](unsound-rows.md)
 - [An upgrade asks, and does not guess](upgrades-ask.md)
 - [Upgrades: a cluster has a format, and its handshakes spread it](upgrades.md)
+- [A sale is uploaded between its two syncs](upload-after-the-witness.md)
 - [Vouching for a disk](vouching.md)
 - [Waking only for what a customer waits for](waking.md)
+- [What a gate costs](what-a-gate-costs.md)
 - [What a vouch can check](what-a-vouch-can-check.md)
 - [What servers refuse, and why no honest device meets it](what-servers-refuse.md)
 - [Noticing a backup that is put back in place](witness-marker.md)

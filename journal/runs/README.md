@@ -4,7 +4,9 @@
 
 - [A check of every promise at 7332fcb6, after the redesigns](a-check-after-the-redesigns.md)
 - [A check of every promise at 7ae7b907, on a crowded machine](a-check-before-the-redesigns.md)
+- [A check of every promise at 22ab91a1, and of the season's features](a-check-of-the-season.md)
 - [A rush on one machine](a-rush-on-one-machine.md)
+- [A season's operations](a-seasons-operations.md)
 - [Gates and the box office, tried as a festival would use them](attacking-hints-and-the-box-office.md)
 - [Attacking the rings, and syncing only for a reason](attacking-the-rings.md)
 - [The audit's runs](audit-runs.md)
@@ -16,6 +18,7 @@
 - [What the fixes cost](cost-of-the-fixes.md)
 - [What the upgrades, the seals and the safe defaults cost](cost-of-the-safe-defaults.md)
 - [Dark gates, before handhelds can hear each other](dark-gates-baseline.md)
+- [Every command, at a usual size and at ten times that](every-command.md)
 - [Where the promises had exceptions, at `9136af7` and at 0.1.0](exceptions-at-0.1.0.md)
 - [The first check after 0.1.0](first-check-after-0.1.0.md)
 - [Full size, to a verdict](full-size-again.md)
@@ -30,4 +33,5 @@
 - [The sell-out at full size, twice](sellout-at-full-size.md)
 - [What a sale costs a server](server-cost.md)
 - [The peak after the speed work](the-peak-after-the-speed-work.md)
+- [The wait for rights, and the refusals](the-wait-for-rights.md)
 - [A verdict at full size](verdict-at-full-size.md)
