@@ -30,7 +30,8 @@ def judge(record):
     [site], tills = ([call.ok["total"] for call in of_op["takings"] if ("site" in call.request) == is_site] for is_site in (True, False))
     verdict.expect("the site's takings are its tills' cash", books["files"] and site == sum(tills), site, tills)
     sold = stock.ok["items"][0]["sold"]
-    verdict.expect("stock counts archived sales", len(refunded) <= len(orders) - sold <= len(may_be_refunded), sold, len(orders), len(refunded))
+    verdict.expect("stock counts archived sales", len(refunded) <= len(orders) - sold <= len(may_be_refunded),
+                   sold, len(orders), len(refunded))
     for event in notes["streamed"]:
         verdict.expect("the stream shows no sale as deleted or lost", set(event["states"].values()) <= {"confirmed"}, event)
     verdict.expect("no alarm", set(alarms["kinds"]) <= HONEST_ALARMS and not alarms["counted"], alarms)

@@ -49,7 +49,8 @@ class Run:
 
     def sell(self, till, draw):
         # No letter is in a name twice, so LZ4 stores the name as it is.
-        name, line = "".join(draw.sample(string.ascii_letters, 28)), {"item": "pass", "count": 1, "price": draw.randint(1, 99), "admits": True}
+        name = "".join(draw.sample(string.ascii_letters, 28))
+        line = {"item": "pass", "count": 1, "price": draw.randint(1, 99), "admits": True}
         gate = {"gate_site": draw.choice([SITE, SITE, "east"]), "gate_day": draw.choice([DAY] * 4 + ["sat"])}
         sale = f"{SITE}/{DAY}/main/{next(self.numbers)}"
         receipt = till.call("sell", sale=sale, lines=[line], customer={"name": name}, wait_ms=1000, **gate) or {}
@@ -133,7 +134,8 @@ class Run:
         for file in self.files:
             orders = subprocess.check_output([self.given.binary, "export", SITE, "--archive", file, "--orders", "-"])
             books.append(list(map(json.loads, orders.splitlines())))
-        self.cluster.note("operator", "orders", orders=[order for book in books for order in book if "broken" not in order], files=len(self.files))
+        orders = [order for book in books for order in book if "broken" not in order]
+        self.cluster.note("operator", "orders", orders=orders, files=len(self.files))
         assert self.tills[0].call("stock", item="pass") and self.tills[0].call("takings", day=DAY, site=SITE)
         assert all(till.call("takings", day=DAY) for till in self.tills)
         alarms = json.loads(self.cluster.command("status", "alarms", "--json", check=False).stdout)["alarms"]
