@@ -29,6 +29,8 @@ pub(super) struct Queue {
     upload_lines: usize,
     last_ticket: Ticket,
     turns: u64,
+    /// The turns that only uploads could take. They have a round of their own.
+    upload_turns: u64,
 }
 
 type Ticket = u64;
@@ -54,9 +56,22 @@ impl Queue {
 
     /// Takes the next line out of the queue. [`Self::change`] or [`Self::bench`] must follow.
     pub fn next_turn(&mut self) -> Option<(LineId, DeviceId)> {
-        let is_round = self.turns % ROUND_TURNS == ROUND_TURNS - 1 || fail_point!("backlogs-share-evenly");
-        let id = *if is_round { self.by_ticket.values().next() } else { self.by_size.values().next() }?;
-        self.turns += 1;
+        self.next_among(self.turns, |_| true).inspect(|_| self.turns += 1)
+    }
+
+    /// As [`Self::next_turn`], but passes over restocking.
+    pub fn next_upload_turn(&mut self) -> Option<(LineId, DeviceId)> {
+        self.next_among(self.upload_turns, |id| id.traffic == Traffic::Uploads)
+            .inspect(|_| self.upload_turns += 1)
+    }
+
+    fn next_among(&mut self, turn: u64, may_go: impl Fn(&LineId) -> bool) -> Option<(LineId, DeviceId)> {
+        let is_round = turn % ROUND_TURNS == ROUND_TURNS - 1 || fail_point!("backlogs-share-evenly");
+        let id = if is_round {
+            self.by_ticket.values().copied().find(may_go)
+        } else {
+            self.by_size.values().copied().find(may_go)
+        }?;
         self.leave(id);
         Some((id, self.lines[&id].device))
     }

@@ -127,6 +127,50 @@ fn the_shortest_backlog_is_finished_first_and_the_longest_still_gets_turns() {
     assert!(std::iter::from_fn(&mut serve).take(12).eq([2, 2, 2, 2, 2, 2, 2, 1, 2, 2, 3, 3]));
 }
 
+/// A neighbour keeps the credit at its floor, and 300 tills ask for more top-ups than that lets in. Tills 0 and 1 have
+/// backlogs of so many turns, and a turn takes 60 ms to merge. Returns whose each turn of uploads was in 30 s and when, and
+/// how many top-ups had gone in by then.
+fn drain_amid_top_ups(backlogs: [usize; 2]) -> Vec<(u64, Duration, u64)> {
+    let (mut credit, scope) = (Credit::new(&Tuning::default()), "north".parse().unwrap());
+    let top_up = TopUp { id: ClaimId(1), scope, item: "beer".into(), demand: Demand::default(), stock: 0 };
+    assert!((2..302).all(|number| !is_live(&mut credit, number, ToServer::TopUps(vec![top_up.clone()]))));
+    for (number, turns) in (0..).zip(backlogs) {
+        assert!(!is_live(&mut credit, number, sales(turns * TURN_GROUPS_MAX)));
+    }
+    let step = Duration::from_millis(20);
+    let (mut merging, mut turns, mut top_ups) = (VecDeque::from([vec![], vec![], vec![]]), Vec::new(), 0);
+    for now in (0..1500).map(|steps| START + step * steps) {
+        credit.tick(Pressure::default(), Pressure::of(2 * step, step), now);
+        merging.pop_front().unwrap().into_iter().for_each(|work| credit.repay(work));
+        merging.push_back(Vec::new());
+        for Admitted { session, message, work, .. } in take_all(&mut credit, now) {
+            if matches!(message, ToServer::Upload(_)) {
+                merging[2].push(work);
+                turns.push((session.0, now - START, top_ups));
+            } else {
+                top_ups += 1;
+                credit.offer(till(session.0), message, now).unwrap();
+            }
+        }
+        credit.end_turn(now);
+    }
+    turns
+}
+
+#[test]
+fn endless_top_ups_do_not_stop_a_backlog_and_nor_does_it_stop_them() {
+    let turns = drain_amid_top_ups([100, 20]);
+    assert_eq!(turns.len(), 120, "{turns:?}");
+    let (_, took, top_ups) = turns[119];
+    assert!(took <= 120 * Duration::from_millis(60) && top_ups >= 3 * 120, "{took:?}, {top_ups} top-ups");
+}
+
+#[test]
+fn amid_top_ups_the_shortest_backlog_still_goes_first_and_the_longest_still_gets_turns() {
+    let tills: Vec<_> = drain_amid_top_ups([100, 20]).iter().map(|turn| turn.0).take(10).collect();
+    assert_eq!(tills, [1, 1, 1, 1, 1, 1, 1, 0, 1, 1]);
+}
+
 #[test]
 fn a_few_groups_with_a_backlog_behind_them_are_not_live() {
     let mut credit = Credit::new(&Tuning::default());
