@@ -1,0 +1,40 @@
+# starved-1: top-ups stopped a returning site's longest backlogs for as long as it traded
+
+## Evidence
+A full-size run of `workloads/season.toml`, on 30 servers, had a p99 of 19 s from tap to gate. Some sales that were tapped from second 250 on had no receipt until 301.5, just after all traffic stopped. Nothing was lost.
+
+They were site23's. That site had been cut off from second 130 to 220, and 250 is only where the lab's allowance for a backlog ends. Its busiest devices had receipts 9 to 18 s apart, and about 1,700 came after trade had stopped.
+Its leader, server 12, was fairly well. The hypervisor stole 24% and 52% of the CPU of its other two hosts. The other site that was cut off drained.
+
+## Cause
+Uploads and restocking draw on one credit, shortest first. A neighbour's pressure lowers that credit, whatever the pressure is from. At its floor it is 0.5 ms, or four top-ups.
+A top-up is shorter than any backlog, and a site that trades never stops asking for them. Once they fill the credit, a backlog has only the one turn in eight that goes round, and that round includes every till's line of restocking. A turn is 16 groups.
+
+That this is what happened on server 12 is inferred, since we did not see its queue. But two smaller cases show the same:
+- The credit alone, at its floor, with 300 tills that keep asking (`credit/tests.rs`). Two backlogs had 42 turns in 30 s.
+- The lab, with one site of 350 devices and 900 actions a second, 50,000 items with `stock = [100, 3000]`, cut off from second 5 to 45 of 100. From second 30 both followers share one core with 14 busy loops. The worst wait fell by a second each second, until traffic stopped.
+
+## Fix
+Uploads may always have half of the credit under way, whatever restocking has. Those turns go shortest first too, with a round of their own. So bulk can reach about one and a half credits, and the pressure still moves the credit.
+In the first case, all 120 turns now take at most 7.2 s, while at least three top-ups go in for each. The lab's figures are one run each, on eight cores of a busy machine:
+
+| | seed 61, before | after | seed 7342, before | after |
+| --- | ---: | ---: | ---: | ---: |
+| p99 from tap to gate | 8.8 s | 1.2 s | 8.1 s | 0.32 s |
+| the same, for taps 30 s after the return | 26.3 s | 7.1 s | 25.3 s | 1.3 s |
+| p99 from tap to answer | 0.40 s | 0.64 s | 0.56 s | 0.43 s |
+| sales confirmed | 42,432 | 42,087 | 39,754 | 39,588 |
+
+The full-size run has not been repeated with the fix.
+
+## Wrong guesses
+- That the site was one whose leader was starved, and then that it was one whose lead moved three times just before second 250. The second was a coincidence.
+- That slow hosts are enough. With ample stock, and so few top-ups and pending sales, the same site drained in about 30 s with or without the fix.
+- Two other fixes were written and never measured. One gave every second turn to the oldest upload, which would share evenly and keep every till behind until the end. The other is the third point below.
+
+## What is left
+- **The floor is low.** A starved neighbour holds the credit down even when the backlog is not why it is slow, and a returning site then needs over half a minute. A till's new sales wait behind its backlog and count as bulk, although as live work they would go in at once. The floor should rise by the rate at which the waiting tills sell.
+- **Long lines of restocking can still starve.** In the lab, with or without the fix, over a thousand receipts came after trade had stopped. We take them to be pending sales that were settled only then, since their claims are a longer line than a top-up. They need a part of the credit as uploads now have.
+- **A turn takes one message.** A till that falls behind one sale at a time has one group in each, and so gets one sale a turn. Joining a line's consecutive uploads would mend that. This is from reading only.
+- **A leader that lacks CPU is never degraded for it,** although a neighbour has room. Health goes by the log's wait and discounts late turns, on the ground that load follows the lead. Stolen time does not. Gossip already carries pressure. So a leader whose store has been far behind for some seconds could hand one seam to a host with much less, and then wait a probation before the next.
+- **A lead goes back to a starved server.** Site3's went back to server 11 again and again, for 22 terms in 300 s, and each move cost about a second of p99. The first host in the succession gets the lead whenever it is healthy, and without the lead it is. The probation doubles only when the server finds itself in trouble, and is forgotten after a calm. A lead that is lost to an election should count as a relapse, and only calm spent as leader should clear the count.
