@@ -53,6 +53,10 @@ From outside, the median machine was 74% busy in the rush, and the busiest 97%. 
 - Loading took 167 to 417 s on a server, and 267 s on the median one. Each then had 22 GB of live data in 8.7 GB of files. The largest used 1.6 GB of memory.
 - The root's stock report still took 59 s, twice.
 
+## Again, with a share for backlogs
+
+**The question.** [starved-1](../bugs/starved-1-top-ups-stopped-a-backlog.md) was reproduced and fixed with 350 devices, and only inferred for the run above. Is the stall gone at full size, and what is the p99 then? The timings are kept this time, to explain the false refusals.
+
 ## Power cuts
 
 **The question.** A sale is now uploaded before its last sync ends, and a wide cluster's batches can be read only with those before them. Does a real loss of unsynced writes, on separate machines and under load, still lose nothing? Six servers and one machine of devices can answer that.
