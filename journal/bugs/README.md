@@ -294,6 +294,7 @@
 - [starts-1: a second shut-out made gates believe a stolen key again](starts-1-second-shut-out.md)
 - [starts-2: a leader's unused census grew with every grant](starts-2-unused-census.md)
 - [starts-3: a false alarm of a double spend while a site was out of reach](starts-3-order-out-of-reach.md)
+- [starved-1: top-ups stopped a returning site's longest backlogs for as long as it traded](starved-1-top-ups-stopped-a-backlog.md)
 - [stock-1: a pending sale never ended, with its seats free](stock-1-pending-in-its-own-way.md)
 - [stock-2: sales were refused as `holds_too_many` while a seam was down](stock-2-too-many-claims.md)
 - [stock-3: refunded units were free in the report, and "none now" for ever](stock-3-scattered-refunds.md)
