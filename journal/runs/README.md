@@ -33,5 +33,6 @@
 - [The sell-out at full size, twice](sellout-at-full-size.md)
 - [What a sale costs a server](server-cost.md)
 - [The peak after the speed work](the-peak-after-the-speed-work.md)
+- [The peak, and a region that is away, with chains](the-peak-and-a-region-with-chains.md)
 - [The wait for rights, and the refusals](the-wait-for-rights.md)
 - [A verdict at full size](verdict-at-full-size.md)
