@@ -25,7 +25,7 @@ In the first case, all 120 turns now take at most 7.2 s, while at least three to
 | p99 from tap to answer | 0.40 s | 0.64 s | 0.56 s | 0.43 s |
 | sales confirmed | 42,432 | 42,087 | 39,754 | 39,588 |
 
-The full-size run has not been repeated with the fix.
+[A second run at full size](../runs/full-size-on-own-disks.md#again-with-a-share-for-backlogs) had no such stall, but those servers were not starved in it.
 
 ## Wrong guesses
 - That the site was one whose leader was starved, and then that it was one whose lead moved three times just before second 250. The second was a coincidence.

@@ -20,3 +20,5 @@ No server had more than 1.5 GB resident. A run between those two commits took 1.
 At `644fcd98`, with only 4.6 GB, neither a backup nor a rebuild had ended after 70 s, and the p99 during that slower rebuild was 73 ms.
 
 The clients have no disks and no distance, so a real fleet's p99 would be higher. The limit on it is 250 ms.
+
+One more run, at `d1cb1635`, had an idle machine of 32 cores. One item's stock took 33 ms, a site's 4.4 s in 223 MB, the takings **1.39 s**, a first sync 7.0 s, a restart 2.5 s and a rebuild 213 s. The p99 was 104 ms in the restart, and at most 62 ms otherwise.

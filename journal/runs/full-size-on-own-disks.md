@@ -55,7 +55,24 @@ From outside, the median machine was 74% busy in the rush, and the busiest 97%. 
 
 ## Again, with a share for backlogs
 
-**The question.** [starved-1](../bugs/starved-1-top-ups-stopped-a-backlog.md) was reproduced and fixed with 350 devices, and only inferred for the run above. Is the stall gone at full size, and what is the p99 then? The timings are kept this time, to explain the false refusals.
+**The question.** [starved-1](../bugs/starved-1-top-ups-stopped-a-backlog.md) was reproduced and fixed with 350 devices, and only inferred for the run above. Is the stall gone at full size, and what is the p99 then?
+
+One run of `635fd0bc`, like the last, for 86 core-hours. **The stall was gone, every promise was kept, and the same seven limits were missed.** Sites 23 and 35, which came back, were now among the five best. But their servers were not starved this time, so that does not prove the fix.
+Some machines had older processors. From outside, the median one was 82% busy in the rush, and the busiest 95%. The hypervisor took 3% of the median server's time and 17% of the worst's. It took 37% of one machine of devices, and the worst proxy was 487 ms late at p99.
+
+| | this run | limit |
+| --- | ---: | ---: |
+| edits a second | 60,815 | 60,000 |
+| tap to gate, p50; p99, ms | 135; **3,156** | 250 |
+| the worst 5 s of a server's death, ms | **8,012** | 1,000 |
+| due fill; false refusals; idle refusals, % | 96.6; **3.1**; 0.16 | 95; 1 |
+| the rush: winners; losers; bystanders' rise, ms | **561; 220; 369** | 500; 100; 25 |
+| for each sale: servers' writes; links, kB | 21.0; **8.7** | 25; 8 |
+| for each sale: servers' CPU, µs | 2,744 | |
+
+- Each machine has a twenty-fourth of every site's devices, so one starved machine is enough to set every site's p99. We suspect that it did, and the report cannot show it: it should give slow sales by host. The next run needs more room for the devices.
+- A refunded unit was passed over for 83 s at p99, against 1 s in the other runs. That is about as long as two sites were cut off. We have not explained it.
+- The timings were too large to bring back, so the false refusals are still unexplained.
 
 ## Power cuts
 
