@@ -3,6 +3,7 @@
 `scripts/journal-index` writes this list.
 
 - [A check of every promise at 7332fcb6, after the redesigns](a-check-after-the-redesigns.md)
+- [A check of every promise at 635fd0bc, after the season](a-check-after-the-season.md)
 - [A check of every promise at 7ae7b907, on a crowded machine](a-check-before-the-redesigns.md)
 - [A check of every promise at 22ab91a1, and of the season's features](a-check-of-the-season.md)
 - [A rush on one machine](a-rush-on-one-machine.md)
