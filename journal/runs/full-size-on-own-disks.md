@@ -80,3 +80,7 @@ Some machines had older processors. From outside, the median one was 82% busy in
 
 **Nothing was lost.** The same build ran for 220 s, with the audit's `store` and `power` devices, on six machines of one core and one of four. From outside, the median machine was 50% busy.
 The power was cut 3 times for one server, 14 times for all three hosts of a site, 9 times for all devices, and once for everything. The devices saved 59,449 groups, with 43,000 sales among them, and the judges found no rule broken.
+
+## With room for the devices
+
+**The question.** Each run above had machines that were over 80% busy, and one that lost a third of its CPU or more. How much of the tail is the store's own, once the machines have room, and what do its slow sales wait for? One machine cannot carry ten regions' traffic with room to spare.

@@ -122,6 +122,11 @@ enum Command {
         #[command(flatten)]
         output: Output,
     },
+    /// Print every action of a record as a row of CSV, with its answer and its waits
+    Table {
+        /// The record's folder, as `run` or `merge` left it
+        record: PathBuf,
+    },
 }
 
 #[derive(Args)]
@@ -235,6 +240,7 @@ fn execute(command: Command) -> Result<bool> {
             gather(&records, &output.record())?;
             output.judge()
         }
+        Command::Table { record } => report::tabulate(&record, std::io::stdout().lock()).map(|()| true),
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::HashMap;
 use rayon::prelude::*;
 
 use super::due::Request;
@@ -33,6 +33,8 @@ pub(super) struct Arrival {
     pub is_in_window: bool,
     pub has_claimed: Option<bool>,
     pub longest_leg: Leg,
+    /// The lab host of the device at which that leg ended.
+    pub host: u16,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -146,6 +148,7 @@ impl Arrivals {
                     is_in_window: touches(&windows, &waiting(action)),
                     has_claimed: None,
                     longest_leg: Leg::Rights,
+                    host: run.world.fleet[till].host as u16,
                 };
                 let site = run.world.fleet[till].site.0;
                 by_site[site].extend(gates[site].iter().filter(|&&gate| !is_excused(gate)).map(|_| never));
@@ -196,10 +199,15 @@ fn sort_by_tap(arrivals: &mut [Arrival]) {
     arrivals.sort_unstable_by(|one, other| one.tapped_s.total_cmp(&other.tapped_s));
 }
 
-fn timed_gates(run: &Run, site: usize) -> Vec<DeviceIndex> {
+pub(super) fn timed_gates(run: &Run, site: usize) -> Vec<DeviceIndex> {
     run.world
         .fleet
         .devices_where(|gate| gate.site == SiteIndex(site) && gate.job == Job::Gate { is_timed: true })
+}
+
+/// When each sale and scan first showed at a gate.
+pub(super) fn first_sightings(run: &Run, gate: DeviceIndex) -> HashMap<ActionId, f32> {
+    run.device(gate).sightings.iter().rev().copied().collect()
 }
 
 /// Adds one gate's arrivals. Returns when it had shown the whole backlog, if its site had one.
@@ -210,9 +218,7 @@ fn at_gate(
     actions: &[(ActionId, &Action)],
     arrivals: &mut Vec<Arrival>,
 ) -> Option<f64> {
-    let sightings = &run.device(gate).sightings;
-    let mut first_seen = HashMap::with_capacity(sightings.len());
-    first_seen.extend(sightings.iter().rev().copied());
+    let first_seen = first_sightings(run, gate);
     let windows = run.excused_windows();
     let mut backlog_s = None;
     for &(id, action) in actions.iter().filter(|(id, _)| id.device != gate) {
@@ -230,13 +236,16 @@ fn at_gate(
         let touches = |spans: &[Range<f64>]| touches(spans, &on_its_way);
         if !touches(&excuses[id.device.0 as usize]) && !touches(&excuses[gate.0 as usize]) {
             let (tapped_s, wait_s) = (action.scheduled_s as f32, (seen_s - action.scheduled_s) as f32);
+            let longest_leg = Leg::longest(action, seen_s);
+            let waiter = if longest_leg == Leg::Gate { gate } else { id.device };
             arrivals.push(Arrival {
                 tapped_s,
                 wait_s,
                 what,
                 is_in_window: touches(&windows),
                 has_claimed: action.has_claimed,
-                longest_leg: Leg::longest(action, seen_s),
+                longest_leg,
+                host: run.world.fleet[waiter].host as u16,
             });
         }
     }

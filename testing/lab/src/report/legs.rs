@@ -68,11 +68,13 @@ pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     let slow_ms = slow_ms(run);
     let mut overall = Tally::default();
     let mut by_site = vec![Tally::default(); arrivals.by_site.len()];
+    let mut by_host = vec![Tally::default(); run.hosts.len()];
     let mut by_period = vec![Tally::default(); (run.duration_s() / PERIOD_S) as usize + 1];
     for (site, tally) in arrivals.by_site.iter().zip(&mut by_site) {
         for sale in calm_sales(site) {
             let period = (f64::from(sale.tapped_s) / PERIOD_S) as usize;
-            for tally in [&mut overall, &mut *tally].into_iter().chain(by_period.get_mut(period)) {
+            let host = &mut by_host[usize::from(sale.host)];
+            for tally in [&mut overall, &mut *tally, host].into_iter().chain(by_period.get_mut(period)) {
                 tally.count(sale, slow_ms);
             }
         }
@@ -84,6 +86,9 @@ pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     let sites = run.world.fleet.sites.iter().zip(&by_site);
     let sites = sites.filter_map(|(site, tally)| tally.describe(&site.name));
     report.note("slow_sales_by_site", sites.collect::<Vec<_>>());
+    let hosts =
+        by_host.iter().enumerate().filter_map(|(host, tally)| tally.describe(&format!("host {host}")));
+    report.note("slow_sales_by_host", hosts.collect::<Vec<_>>());
     let periods = by_period.iter().enumerate();
     let periods =
         periods.filter_map(|(period, tally)| tally.describe(&format!("from {} s", period as f64 * PERIOD_S)));

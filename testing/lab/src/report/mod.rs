@@ -19,6 +19,7 @@ mod run;
 mod sold_out;
 mod stock;
 mod strain;
+mod table;
 mod tills;
 mod timeline;
 
@@ -62,6 +63,11 @@ pub fn judge(record: &Path, output: &Path, show_early: impl FnOnce(&Report)) -> 
     write(output, serde_json::to_string_pretty(&report)? + "\n")?;
     write(&output.with_extension("html"), page::render(&run, &arrivals, &report, &verdict.to_string())?)?;
     Ok((report, verdict))
+}
+
+/// Writes every action of the record in a folder as a row of CSV.
+pub fn tabulate(record: &Path, output: impl std::io::Write) -> Result<()> {
+    table::write(&Run::read(record)?, output)
 }
 
 /// The value that so large a share of the values are at or below.

@@ -237,3 +237,19 @@ fn sales_are_classed_by_whether_they_waited_for_a_grant_and_slow_ones_by_their_l
     assert_eq!(figures["slow_sales_by_site"], json!([format!("site1: {legs}")]));
     assert_eq!(figures["slow_sales_by_time"], json!([format!("from 5 s: {legs}")]));
 }
+
+#[test]
+fn the_table_has_each_action_with_its_waits_and_leaves_out_those_that_never_ended() {
+    let mut run = empty_run();
+    let till = run.till(1, 0);
+    run.sell(till, 4.0, 0.3);
+    run.ask(till, Kind::Sale, 5.0, Line::AnySeat(0), None);
+    let mut text = Vec::new();
+    table::write(&run, &mut text).unwrap();
+    let text = String::from_utf8(text).unwrap();
+    let sold = format!("1,0,{},Sale,4000,0,Confirmed,10,10,10,300,300,,Assortment,,0", till.0);
+    let refused = format!("1,0,{},Sale,5000,0,Refused(NoneNow),10,,,,,,Assortment,,s0", till.0);
+    assert_eq!(text.lines().skip(1).collect::<Vec<_>>(), [sold, refused]);
+    let by_host = run.report().figures()["slow_sales_by_host"].to_string();
+    assert!(by_host.contains("host 0: 100.00% of sales"), "{by_host}");
+}
