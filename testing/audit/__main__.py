@@ -12,8 +12,9 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import soak
+from . import many, soak
 from .box_office import run as box_office
+from .chaos import run as chaos
 from .crowd import run as crowd
 from .dark import run as dark
 from .power import devices as power_devices, run as power
@@ -23,8 +24,8 @@ from .tickets import run as tickets
 from .upgrade import devices as upgrade_devices, migration, run as upgrade
 from .verdict import Verdict, catches_all
 
-SCENARIOS = {"upgrade": upgrade, "tickets": tickets, "store": store, "crowd": crowd, "power": power, "soak": soak, "migration": migration,
-             "box_office": box_office, "dark": dark, "put_away": put_away}
+SCENARIOS = {"upgrade": upgrade, "chaos": chaos, "tickets": tickets, "store": store, "crowd": crowd, "power": power, "soak": soak,
+             "migration": migration, "box_office": box_office, "dark": dark, "put_away": put_away}
 DRIVERS = {"store": store_devices, "power": power_devices, "upgrade": upgrade_devices}
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[2] / "target")).resolve()
 
@@ -81,6 +82,7 @@ def short(given):
     folder = Path(tempfile.mkdtemp(prefix="seamline-audit-"))
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 2)) as pool:
         has_passed = all(list(pool.map(passes, SCENARIOS)))
+    has_passed &= forge(argparse.Namespace(folders=[chaos.SAMPLE]))
     if has_passed and not given.keep:
         shutil.rmtree(folder)
     elif has_passed:
@@ -107,6 +109,9 @@ def parse():
     add_binary_and_seed(command)
     add_sdks(command, [])
     command.add_argument("--keep", action="store_true", help="keep the records even if all pass")
+    command = add(commands, "many", many.__doc__, act=many.run)
+    command.add_argument("--binary", type=Path, default=TARGET / "release/seamline")
+    many.add_options(command)
     for name, scenario in SCENARIOS.items():
         command = add(commands, name, scenario.__doc__, act=run, scenario=scenario, target=TARGET)
         command.add_argument("folder", type=Path, help="a new one, for the disks and the record")

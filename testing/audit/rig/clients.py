@@ -127,6 +127,7 @@ class Handheld(Client):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.runs = itertools.count()
+        self.wrapper = []  # Words to put before its command, such as `env` and some variables.
 
     def launch(self, token, proxy):
         built, arguments = self.given.target, [self.files.data, self.files.witness, token, proxy]
@@ -138,7 +139,7 @@ class Handheld(Client):
             "kotlin": [*java, f"-Djna.tmpdir={self.given.folder}", "-cp", f"{built}/audit/kotlin/classes:{built}/audit/kotlin/dependency/*", "SdkDeviceKt", *arguments],
         }[self.kind]
         run = f"{self.name}-{next(self.runs)}"
-        self.lines = JsonLines(command, self.log, lambda direction, line: self.hear(run, direction, line))
+        self.lines = JsonLines(self.wrapper + command, self.log, lambda direction, line: self.hear(run, direction, line))
         self.process, self.opening = self.lines.process, spawn(self.open, self.lines)
 
     def end(self):

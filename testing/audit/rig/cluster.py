@@ -69,8 +69,12 @@ class Cluster:
         server = Server(self.given.binary, self.folder, number, data, f"{self.host}:{self.port(number) + 1}", self.given.folder / f"server{number}.log")
         if self.is_proxied:
             server.command += ["--proxy", self.network.url(f"server{number}")]
+        self.prepare(server)
         server.start(*flags)
         self.servers[number] = server
+
+    def prepare(self, server):
+        """A subclass may change a server's command before its first start."""
 
     def count_alarms(self):
         return sum(server.status()["counters"][alarm] for server in self.servers.values() for alarm in ALARMS)

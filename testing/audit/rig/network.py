@@ -12,10 +12,12 @@ class Network:
     """A SOCKS proxy to the ports of one loopback address. Each caller gives its own name as the user.
 
     While `on_spent` is set, each device's link ends after a random number of bytes, and `on_spent(caller)` hears of it.
+    Each of `hindrances` is called with `(caller, port, is_reply)` before bytes pass. It may take its time, or return false to end the link in mid-message.
     """
 
     def __init__(self, host, port):
         self.host, self.port, self.cuts, self.links, self.on_spent = host, port, [], {}, None
+        self.hindrances = []
         spawn(self._accept, socket.create_server((host, port), backlog=512))
 
     def url(self, name):
@@ -75,6 +77,9 @@ class Network:
                     chunk, ration = chunk[:ration], ration - len(chunk)
                 while self._is_cut(link) and ends in self.links:
                     time.sleep(0.05)
+                if not all(lets_pass(*link, source is ends[1]) for lets_pass in list(self.hindrances)):
+                    sink.sendall(chunk[:len(chunk) // 2])
+                    break
                 sink.sendall(chunk)
         self._close(ends)
 

@@ -5,6 +5,8 @@ import itertools
 
 # How far the clocks of two recording hosts may differ.
 SKEW_S = 0.1
+# A scenario that shares the cluster starts its items' names with this, and judges those items itself.
+GUEST_PREFIX = "guest-"
 
 
 def units_of(ranges):
@@ -113,7 +115,8 @@ class Limits:
         for run in self.audit.finals:
             self.expect("pending_ends_once", [ok["pending"] for _, ok in run.answers("status")] == [0], run.name)
             for report in (report for _, ok in run.answers("stock") for report in ok["items"]):
-                self.check_report(report, live, known)
+                if not report["item"].startswith(GUEST_PREFIX):
+                    self.check_report(report, live, known)
         for scope, item, unit in self.owners:
             self.expect("within_stock", unit < self.stock.get((scope, item), 0), scope, item, unit)
         return freed_by
