@@ -18,10 +18,10 @@ use seamline_log::LogLink;
 use seamline_store::disk::Result;
 use seamline_store::{DOUBTED_KEY, Digest, State, Step};
 
-/// The pause after lifting a scope's doubt doubles each time, so that a device cannot keep the others reloading.
+use super::pause::Pause;
+
+/// The [pause](Pause) after a scope's doubt is first lifted.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
-/// Rare enough to cost nothing, and still within a working day.
-const PAUSE_MAX: Duration = Duration::from_secs(3600);
 /// Several seconds of a busy lane, which is more than a peer's report is behind.
 const BATCHES_MAX: usize = 4096;
 
@@ -29,8 +29,9 @@ const BATCHES_MAX: usize = 4096;
 pub(super) struct Doubts {
     /// The scopes in which this host has met a forged group, and has yet to say so.
     pub unwritten: BTreeSet<Scope>,
-    /// For each scope, the latest pause and its end.
-    pauses: BTreeMap<Scope, (Duration, Moment)>,
+    /// When any host last raised or renewed a doubt of a scope here.
+    pub forged_at: Option<Moment>,
+    pauses: BTreeMap<Scope, Pause>,
     pasts: BTreeMap<Scope, Past>,
 }
 
@@ -90,6 +91,8 @@ impl Doubts {
                 self.pasts.remove(&scope);
             } else if self.pasts.get(&scope).is_none_or(|past| past.doubt != replaces) {
                 self.pasts.insert(scope, Past { doubt: replaces.clone(), lanes: BTreeMap::new() });
+                self.pauses.entry(scope).or_default().note_forgery(current.now);
+                self.forged_at = Some(current.now);
             }
             let (hosts, own) = (current.topology.hosts(scope), current.state.digest(scope));
             let others = hosts.iter().filter(|&&host| host != current.me);
@@ -111,11 +114,10 @@ impl Doubts {
 
     /// Whether a scope's pause is over. If so, the next begins.
     fn take_turn(&mut self, scope: Scope, now: Moment) -> bool {
-        let (pause, ends_at) = self.pauses.entry(scope).or_default();
-        let is_over = *ends_at <= now;
+        let pause = self.pauses.entry(scope).or_default();
+        let is_over = pause.is_over(now);
         if is_over {
-            *pause = (2 * *pause).clamp(PAUSE_MIN, PAUSE_MAX);
-            *ends_at = now + *pause;
+            pause.begin(PAUSE_MIN, now);
         }
         is_over
     }

@@ -16,17 +16,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_cluster::{Checkpoint, Current};
-use seamline_core::{Bytes, Edit, Moment, Op, Scope, ServerId, fail_point};
+use seamline_core::{Bytes, Edit, Op, Scope, ServerId, fail_point};
 use seamline_log::LogLink;
 use seamline_store::disk::Result;
 use seamline_store::{Applied, Digest, MENDED_KEY, State};
 
 use super::doubt::Doubts;
+use super::pause::Pause;
 
-/// The pause after one mending doubles with each, so that a device cannot keep a server copying.
+/// The [pause](Pause) after the first mending.
 const PAUSE_MIN: Duration = Duration::from_secs(2);
-/// Rare enough to cost nothing, and still within a working day.
-const PAUSE_MAX: Duration = Duration::from_secs(3600);
 /// How many hosts must take part, if a scope has so many. Fewer could not outvote each other.
 const HOSTS_MIN: usize = 3;
 
@@ -36,8 +35,7 @@ type Reports<'a> = (&'a Doubts, &'a BTreeMap<ServerId, Checkpoint>);
 #[derive(Default)]
 pub(super) struct Mender {
     mending: Option<Mending>,
-    pause: Duration,
-    resume_at: Moment,
+    pause: Pause,
 }
 
 #[derive(Clone, Copy)]
@@ -59,7 +57,8 @@ impl Mender {
     pub fn tick(&mut self, log: &LogLink, reports: Reports<'_>, current: &Current) -> Result<Option<Edit>> {
         let (state, now) = (current.state, current.now);
         let Some(Mending { scope, step, .. }) = &mut self.mending else {
-            if self.resume_at <= now {
+            reports.0.forged_at.inspect(|&forged_at| self.pause.note_forgery(forged_at));
+            if self.pause.is_over(now) {
                 self.begin(log, reports, current);
             }
             return Ok(None);
@@ -77,8 +76,7 @@ impl Mender {
         let outvoted = |scope| Some((scope, winner_over(current.me, &poll(scope, log, reports, current)?)?));
         let Some((scope, source)) = current.state.scopes().find_map(outvoted) else { return };
         tracing::error!(%scope, %source, "alarm: this host's rows are outvoted; copying the scope afresh");
-        self.pause = (2 * self.pause).clamp(PAUSE_MIN, PAUSE_MAX);
-        self.resume_at = current.now + self.pause;
+        self.pause.begin(PAUSE_MIN, current.now);
         self.mending = Some(Mending { scope, source, step: Step::Copying });
     }
 
