@@ -44,8 +44,10 @@ const PASSED_OVER_ROUNDS_MAX: usize = 2;
 const HEALTHY_TIME: Duration = Duration::from_secs(5);
 /// How often every host must have failed before the device asks another server for the way.
 const FAILURES_BEFORE_ASKING: u32 = 2;
-/// How long after one has answered it asks again. Asking ends the attempts on hosts, so this outlasts the longest.
-const ASK_INTERVAL: Duration = Duration::from_secs(20);
+/// The pause after an answer is this many times as long as the answer took, so that asking leaves a thin link to the hosts.
+const ASK_PAUSE_FACTOR: u32 = 20;
+/// By then the longest attempt on a host has had the link to itself.
+const ASK_PAUSE_MAX: Duration = Duration::from_secs(20);
 const RETURN_DOUBLINGS_MAX: u32 = 8;
 
 /// Names one connection, or one attempt at it. Whatever comes from any but the current one is ignored.
@@ -60,6 +62,8 @@ pub(super) struct Dialer {
     guides: VecDeque<(ServerId, String)>,
     /// In the same order. A host may be among them, at another address.
     fallbacks: VecDeque<(ServerId, String)>,
+    /// When the attempt began that last got through.
+    called_at: Moment,
     ask_at: Moment,
     attempts: Vec<Attempt>,
     connections_made: u64,
@@ -121,6 +125,7 @@ impl Host {
 struct Attempt {
     connection: ConnectionId,
     server: ServerId,
+    began_at: Moment,
     deadline: Moment,
     has_reached: bool,
     /// When it began, or last got further.
@@ -138,6 +143,7 @@ impl Dialer {
             hosts: Vec::new(),
             guides: VecDeque::new(),
             fallbacks: VecDeque::new(),
+            called_at: now,
             ask_at: now,
             attempts: Vec::new(),
             connections_made: 0,
@@ -280,6 +286,7 @@ impl Dialer {
         self.attempts.push(Attempt {
             connection,
             server,
+            began_at: now,
             deadline: now + time,
             has_reached: false,
             moved_at: now,
@@ -308,9 +315,17 @@ impl Dialer {
     }
 
     /// Picks the winner and ends the other attempts. None if this attempt was already given up.
+    ///
+    /// A server that is only asked for the way ends none that has reached a host, unless it welcomes the device. Otherwise a
+    /// slow host would never get through. The rest may date from when there was no network, and had better begin again.
     pub fn connected(&mut self, connection: ConnectionId, outputs: &mut Vec<Output>) -> Option<ServerId> {
-        let server = self.take_attempt(connection)?;
-        outputs.extend(self.attempts.drain(..).map(|loser| Output::Close(loser.connection)));
+        let Attempt { server, began_at, .. } = self.take_attempt(connection)?;
+        self.called_at = began_at;
+        let is_host = |server| self.hosts.iter().any(|host| host.server == server);
+        let losers = self
+            .attempts
+            .extract_if(.., |other| is_host(server) || !(other.has_reached && is_host(other.server)));
+        outputs.extend(losers.map(|loser| Output::Close(loser.connection)));
         if let Some(host) = self.hosts.iter_mut().find(|host| host.server == server && self.current.is_some())
         {
             host.moves = RETURN_DOUBLINGS_MAX.min(host.moves + 1);
@@ -326,7 +341,7 @@ impl Dialer {
 
     /// Returns the server, unless the device has a session. A failure to move says nothing of whether it is offline.
     pub fn attempt_failed(&mut self, now: Moment, connection: ConnectionId) -> Option<ServerId> {
-        let server = self.take_attempt(connection)?;
+        let server = self.take_attempt(connection)?.server;
         self.back_off(now, server);
         if self.current.is_some() {
             return None;
@@ -366,7 +381,10 @@ impl Dialer {
                 host.moves = if was_healthy { 0 } else { host.moves };
                 host.return_at = now + HEDGE_DELAY * (1 << host.moves.saturating_sub(1));
             }
-            None => self.ask_at = now + ASK_INTERVAL,
+            None => {
+                self.ask_at =
+                    now + (ASK_PAUSE_FACTOR * (now - self.called_at)).clamp(ATTEMPT_TIME, ASK_PAUSE_MAX)
+            }
         }
     }
 
@@ -390,7 +408,8 @@ impl Dialer {
         }
     }
 
-    pub fn note_welcome(&mut self) {
+    pub fn note_welcome(&mut self, outputs: &mut Vec<Output>) {
+        outputs.extend(self.attempts.drain(..).map(|attempt| Output::Close(attempt.connection)));
         self.hosts.iter_mut().for_each(|host| host.insist_at = None);
     }
 
@@ -414,9 +433,9 @@ impl Dialer {
         self.hosts.iter_mut().find(|host| host.server == server)
     }
 
-    fn take_attempt(&mut self, connection: ConnectionId) -> Option<ServerId> {
+    fn take_attempt(&mut self, connection: ConnectionId) -> Option<Attempt> {
         let index = self.attempts.iter().position(|attempt| attempt.connection == connection)?;
-        Some(self.attempts.remove(index).server)
+        Some(self.attempts.remove(index))
     }
 
     fn is_guide(&self, server: ServerId) -> bool {
@@ -453,5 +472,53 @@ mod tests {
             }
             now = dialer.dial_at().unwrap().max(now);
         }
+    }
+
+    /// For two minutes no host ends its handshake, and another server does. Returns the longest pause between two calls to that
+    /// server, and the longest that an attempt on a host was left to run.
+    fn ask_the_way(answer_time: Duration) -> (Duration, Duration) {
+        let (mut now, guide) = (Moment::default(), ServerId(4));
+        let mut dialer = Dialer::new(now, 1);
+        dialer.hosts = (1..=3).map(|server| Host::new(ServerId(server), String::new())).collect();
+        dialer.guides.push_back((guide, String::new()));
+        let (mut asked_at, mut calls) = (None, std::collections::BTreeMap::new());
+        let (mut longest_pause, mut longest_attempt) = (Duration::ZERO, Duration::ZERO);
+        while now < Moment::default() + Duration::from_secs(120) {
+            let mut outputs = Vec::new();
+            dialer.dial(now, &mut outputs);
+            while let Some(output) = outputs.pop() {
+                match output {
+                    Output::Connect { connection, server, .. } if server == guide => {
+                        longest_pause = longest_pause.max(now - asked_at.unwrap_or(now));
+                        dialer.connected(connection, &mut outputs);
+                        dialer.arrived(guide);
+                        now = now + answer_time;
+                        dialer.left(now, guide, None);
+                        asked_at = Some(now);
+                    }
+                    Output::Connect { connection, .. } => {
+                        calls.insert(connection, now);
+                        dialer.note_progress(now, connection);
+                    }
+                    Output::Close(connection) => {
+                        longest_attempt = longest_attempt.max(now - calls.remove(&connection).unwrap_or(now));
+                    }
+                    _ => {}
+                }
+            }
+            now = dialer.dial_at().unwrap().max(now);
+        }
+        (longest_pause, longest_attempt)
+    }
+
+    #[test]
+    fn a_server_that_answers_quickly_is_asked_again_soon_and_cuts_no_attempt_on_a_host_short() {
+        let (pause, attempt) = ask_the_way(Duration::from_millis(20));
+        assert!(pause <= ATTEMPT_TIME && attempt >= LONG_ATTEMPT_TIME, "{pause:?} and {attempt:?}");
+    }
+
+    #[test]
+    fn on_a_thin_link_it_is_asked_seldom() {
+        assert_eq!(ask_the_way(Duration::from_secs(2)).0, ASK_PAUSE_MAX);
     }
 }
