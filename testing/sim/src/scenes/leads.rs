@@ -25,7 +25,7 @@ fn gathered(servers: u16, seed: u64) -> Verdict<World> {
     gather(&mut world).map(|()| world)
 }
 
-/// Any voter may win a new seam's first election. This waits until the lead and the devices are where they will stay.
+/// Waits until the lead and the devices are where they will stay.
 pub(super) fn gather(world: &mut World) -> Verdict {
     catch_moment(world, "the site is at its first host", |world| {
         show(world, FIRST).leader(scope("north")) == Some(FIRST) && host_of_all(world) == Some(FIRST)
@@ -37,6 +37,22 @@ fn require_elsewhere(world: &mut World) -> Verdict {
     let is_whole = leader.is_some_and(|leader| leader != FIRST) && host_of_all(world) == leader;
     Rule::Progress
         .require(is_whole, || format!("the site is not together at a new leader: that is {leader:?}"))
+}
+
+/// Any other winner would hand over two seconds later, and the move would end every till's shortages.
+#[test]
+fn a_new_sites_first_host_wins_its_first_election_although_it_is_the_last_to_serve() -> Verdict {
+    for seed in 0..40 {
+        let mut world = World::new(one_site(3, 1), crate::dice::Dice::new(seed));
+        machine(&mut world, FIRST).starvation = Some(Starvation { pause_max: ms(60), sync_max: ms(20) });
+        let leader = |world: &mut World| {
+            world.give_order(SECOND, &seamline_server::Order::Show)?.leader(scope("north"))
+        };
+        catch_moment(&mut world, "the site has a leader", |world| leader(world).is_some())?;
+        let leader = leader(&mut world);
+        Rule::Progress.require(leader == Some(FIRST), || format!("with seed {seed}, {leader:?} has won"))?;
+    }
+    Ok(())
 }
 
 #[cfg_attr(test, test)]

@@ -12,8 +12,8 @@ use super::app::{App, Sales};
 use super::condition::Condition;
 use super::handheld::Handheld;
 use super::host::Host;
-use super::network::{Arrival, Fate, Network, Node, Rule};
-use super::transcript::{Pattern, Transcript};
+use super::network::{Arrival, Network, Node, Rule};
+use super::transcript::Transcript;
 use crate::plan::{Plan, scope};
 
 /// How long `await` waits. It is no test of speed, so this is far longer than any timeout.
@@ -36,7 +36,7 @@ pub(super) struct Cluster {
 }
 
 impl Cluster {
-    /// Starts the servers, and lets only the first voter of each seam campaign, so that scripts know who leads.
+    /// Starts the servers, and waits until the first in each seam's succession leads it, so that scripts know who leads.
     pub fn found(sites: usize, has_short_logs: bool) -> Result<Self> {
         let topology = topology(sites)?;
         let tuning = if has_short_logs { short_logs() } else { Tuning::default() };
@@ -49,12 +49,8 @@ impl Cluster {
             hosts: topology.servers.keys().map(|&id| (id, Host::new(id, tuning.clone()))).collect(),
             handhelds: BTreeMap::new(),
         };
-        for (&scope, voters) in &topology.scopes {
+        for &scope in topology.scopes.keys() {
             cluster.transcript.name(WriterId::of_seam(scope), &format!("{scope}-seam"), 0);
-            for voter in &voters[1..] {
-                let campaign = Pattern::new(&format!("s{voter} -> * pre-campaign ({scope})"));
-                cluster.add_rule(Rule::Message(campaign, Fate::Lost))?;
-            }
         }
         for &server in topology.servers.keys() {
             cluster.start(&Node::Server(server))?;
@@ -63,9 +59,9 @@ impl Cluster {
             cluster.run_until(&Condition::parse(&format!("s{server} whole")))?;
         }
         for (scope, voters) in &topology.scopes {
-            cluster.run_until(&Condition::parse(&format!("s{} leads {scope}", voters[0])))?;
+            let first = topology.succession(*scope, voters)[0];
+            cluster.run_until(&Condition::parse(&format!("s{first} leads {scope}")))?;
         }
-        cluster.network.heal();
         cluster.run_for(SETTLING_TIME)?;
         Ok(cluster)
     }
