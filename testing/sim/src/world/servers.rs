@@ -15,7 +15,7 @@ use seamline_store::disk::{Disk, DiskError, Volume};
 
 use super::forger::is_forgers;
 use super::threads::Threads;
-use super::wires::{End, Packet, WireId};
+use super::wires::{End, Packet, WireId, unabridged};
 use super::{Happening, Node, World};
 use crate::dice::Dice;
 use crate::machine::{Folder, Machine, Map, OpenFolder, OpenMap};
@@ -285,8 +285,9 @@ impl World {
         match action {
             Action::Device(session, _) | Action::Close(session) if is_forgers(session) => {}
             Action::Device(session, message) => {
-                self.note_message(id, &message)?;
-                self.send_packet(wire_of(session), End::Device, Packet::Frame(codec::encode(&message)));
+                let frame = codec::encode(&message);
+                self.note_message(id, &unabridged(message)?)?;
+                self.send_packet(wire_of(session), End::Device, Packet::Frame(frame));
             }
             Action::Close(session) => self.send_packet(wire_of(session), End::Device, Packet::Close),
             Action::Peer(to, _) if !self.hosts[&id].has_link_to(to) => {}
