@@ -1,11 +1,11 @@
 //! A sale on a right that the servers lack is booked if a seal proves it. Without one, it takes no more than a claim could.
 
 mod forged_seals;
-mod renewed_seals;
+mod replaced_servers;
 
 use seamline_core::protocol::{Goodbye, Hello, ShapeId, ToDevice, ToServer, Upload, Watched};
 use seamline_core::rights::{Claim, ClaimId, Grant, Return, Right, SealedRight, SeatPrint, Want};
-use seamline_core::{Edit, HolderId, Incarnation, LifeId, Op, Shape, Units};
+use seamline_core::{Edit, HolderId, Incarnation, LifeId, Op, Scope, Shape, Units};
 use seamline_link::DeviceKey;
 use serde_json::json;
 
@@ -72,12 +72,22 @@ async fn upload_late_at(
 
 /// Claims some units as a library does, and returns their right with the seal that came before its cut.
 async fn claim(cluster: &Cluster, raw: &RawDevice, item: &str, want: Want) -> SealedRight {
-    let shape = Shape::new(north(), Right::prefix_of_device(raw.id));
+    claim_at(cluster, (1, north()), raw, item, want).await
+}
+
+async fn claim_at(
+    cluster: &Cluster,
+    (server, home): (u16, Scope),
+    raw: &RawDevice,
+    item: &str,
+    want: Want,
+) -> SealedRight {
+    let shape = Shape::new(home, Right::prefix_of_device(raw.id));
     let watched = Watched { id: ShapeId(1), shape, interval: Default::default(), held: false, staged: None };
     let greeting = Hello { shapes: vec![watched], ..hello(vec![RUN]) };
-    let (mut session, _) = raw.greeted_with(cluster, 1, &greeting).await;
+    let (mut session, _) = raw.greeted_with(cluster, server, &greeting).await;
     session.answer(|it| matches!(it, ToDevice::Cut(_))).await.unwrap();
-    let claims = ToServer::Claims(vec![Claim::new(ClaimId(1), north(), item, want)]);
+    let claims = ToServer::Claims(vec![Claim::new(ClaimId(1), home, item, want)]);
     let is_answer = |it: &ToDevice| matches!(it, ToDevice::Seals(_) | ToDevice::Refused(_));
     let seal = in_time("a seal", async {
         loop {

@@ -28,6 +28,7 @@ pub struct Issuer {
 }
 
 /// Stands for a device with its home, its role, the [terms](crate::rights::Enrolment::terms) that it enrolled under, and its key.
+/// Or for one of a server's sealing keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyPrint(pub [u8; 10]);
 
@@ -45,6 +46,7 @@ pub struct Distrust {
     /// Each shut-out: the server, and the incarnation up to which it ended that one's keys.
     pub servers: BTreeSet<Issuer>,
     /// The devices that got their badges from those servers by enrolling, and when each was last known to be certified.
+    /// Also the keys with which those servers [sealed rights](crate::rights::SealedRight) as members.
     #[serde(with = "as_pairs")]
     pub roll: BTreeMap<KeyPrint, RollDay>,
     /// The devices that had enrolled at any server, when one was shut out after a restore.
@@ -84,6 +86,11 @@ impl KeyPrint {
     /// `key_hash` is that of an [enrolment](crate::rights::Enrolment).
     pub fn new(holder: (DeviceId, Scope, Role, (EditionId, EditionId)), key_hash: &[u8; 32]) -> Self {
         Self(fingerprint(&[b"key", &codec::encode(&(holder, key_hash))]))
+    }
+
+    /// Of the key that signs the [seals](crate::rights::Seal) with this commission.
+    pub fn of_sealing_key(commission: &[u8]) -> Self {
+        Self(fingerprint(&[b"sealing key", commission]))
     }
 }
 

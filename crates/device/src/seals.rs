@@ -5,10 +5,7 @@
 //!
 //! A sweep goes round the table. It notes the device's last group beside each seal whose right is no longer held, and deletes
 //! the seal once that group has been dropped.
-//!
-//! A renewal goes through the table once in each run, and again at each shut-out. It finds the seals that no longer count.
 
-use seamline_core::limits::SEALS_ASKED_MAX;
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{Seal, SealedRight, ShownSeals};
 use seamline_core::{Bytes, DeviceId, Distrust, Edit, Op, codec};
@@ -20,8 +17,6 @@ use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 const LOOKS_PER_SEAL: usize = 4;
 /// How many it looks at in one step.
 const STEP_SEALS: usize = 32;
-/// How many a renewal looks at in one step.
-const RENEWAL_STEP_SEALS: usize = 256;
 /// A salvage numbers the groups again, from more than this above their old numbers.
 const RENUMBERED_DISTANCE: u64 = 1 << 31;
 /// With so many bytes of seals, the largest group still fits a frame.
@@ -42,53 +37,10 @@ pub(crate) struct Seals {
     /// The last that a server has sent. Each connection's first seal brings its own.
     commission: Bytes,
     looks_due: usize,
-    pub renewal: Renewal,
-    /// How many of this session's requests for seals have had no answer.
-    pub unanswered: usize,
-}
-
-/// How far a renewal has come.
-#[derive(Default)]
-pub(crate) struct Renewal {
-    /// The key of the last right that it has looked at.
-    after: String,
-    is_over: bool,
-}
-
-impl Renewal {
-    /// Takes a step, unless it is over. Returns the keys of the rights whose seals it has found void, which may be none.
-    pub fn step(
-        &mut self,
-        storage: &dyn Storage,
-        distrust: &Distrust,
-    ) -> Result<Option<Vec<String>>, StorageError> {
-        if self.is_over || distrust.servers.is_empty() {
-            return Ok(None);
-        }
-        let seals = stored_after(storage, &self.after, RENEWAL_STEP_SEALS)?;
-        let (is_last_page, mut void) = (seals.len() < RENEWAL_STEP_SEALS, Vec::new());
-        for Stored { right, .. } in seals {
-            self.after.clone_from(&right.key);
-            if !right.is_believed(distrust) {
-                void.push(right.key);
-            }
-            if void.len() == SEALS_ASKED_MAX {
-                return Ok(Some(void));
-            }
-        }
-        self.is_over = is_last_page;
-        Ok((!is_last_page || !void.is_empty()).then_some(void))
-    }
 }
 
 fn key_of(right_key: &str) -> Vec<u8> {
     [&Table::Seals.key(), right_key.as_bytes()].concat()
-}
-
-/// The first few seals after that of the right with this key.
-fn stored_after(storage: &dyn Storage, right_key: &str, count: usize) -> Result<Vec<Stored>, StorageError> {
-    let (from, end) = ([key_of(right_key), vec![0]].concat(), vec![Table::Seals as u8 + 1]);
-    storage.scan(&from..&end, count)?.iter().map(|(_, value)| Ok(codec::decode(value)?)).collect()
 }
 
 /// Whether a right has a seal that servers would believe.
@@ -169,22 +121,23 @@ impl Seals {
         self.looks_due -= STEP_SEALS;
         // The table's first record is the key of the last right that the sweep has looked at.
         let after: String = storage::load(storage, &Table::Seals.key())?.unwrap_or_default();
-        let seals = stored_after(storage, &after, STEP_SEALS)?;
-        let is_last_page = seals.len() < STEP_SEALS;
+        let (from, end) = ([key_of(&after), vec![0]].concat(), vec![Table::Seals as u8 + 1]);
+        let records = storage.scan(&from..&end, STEP_SEALS)?;
         let (mut batch, mut reached) = (WriteBatch::default(), String::new());
-        for Stored { right, last_group } in seals {
+        for (key, value) in &records {
+            let Stored { right, last_group } = codec::decode(value)?;
             let is_current =
                 |&last: &u64| last <= last_committed && first_kept.saturating_sub(last) < RENUMBERED_DISTANCE;
             reached.clone_from(&right.key);
             let due =
                 (!may_yet_be_used(&right)).then(|| last_group.filter(is_current).unwrap_or(last_committed));
             if due.is_some_and(|last| last < first_kept) {
-                batch.delete(key_of(&right.key));
+                batch.delete(key.clone());
             } else if due != last_group {
-                batch.put(key_of(&right.key), &Stored { right, last_group: due });
+                batch.put(key.clone(), &Stored { right, last_group: due });
             }
         }
-        batch.put(Table::Seals.key(), &if is_last_page { String::new() } else { reached });
+        batch.put(Table::Seals.key(), &if records.len() < STEP_SEALS { String::new() } else { reached });
         Ok(batch)
     }
 }

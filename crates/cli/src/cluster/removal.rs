@@ -57,8 +57,7 @@ pub async fn finish(
         println!(
             "Server {server} is shut out: no server takes it for a peer, and its key can no longer read rows or mint \
              devices.\nDESTROY server-{server}.pem all the same, here and on that machine: it can still pose as that \
-             server to a device that has not heard of the removal.\nTake a BACKUP now: restoring an earlier one may quarantine \
-             some tills that have sold through that server."
+             server to a device that has not heard of the removal."
         );
     } else {
         println!(

@@ -4,8 +4,11 @@
 //! that a thief has made up must not. So a server signs the rights that it sends. The device keeps that seal for as long as it
 //! keeps any use of the right, and shows it with the groups that it offers after such a loss.
 //!
-//! Each server signs with a key of its own, and its seals count for nothing once it is [shut out](crate::Distrust). One
-//! signature covers all the rights of a message, as the root of a Merkle tree, so that stocking up costs no more than a claim.
+//! One signature covers all the rights of a message, as the root of a Merkle tree, so that stocking up costs no more than a claim.
+//!
+//! A server signs with a *sealing key*, which it draws as it starts, and keeps only in memory. Whoever steals the server's key
+//! file can draw more. So once the server is [shut out](crate::Distrust), only the sealing keys that the cluster had heard of
+//! by then [prove anything](SealedRight::is_proof_in).
 //!
 //! A seal names the cut that delivered its right. Without that, a thief could claim and hand back units for days, and then
 //! call all those true grants lost.
@@ -15,11 +18,11 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{Right, SeatPrint};
+use super::{Grant, Right, SeatPrint};
 use crate::protocol::KeyedRow;
 use crate::{
-    Bytes, DeviceId, Distrust, Dot, Edit, Group, Identity, Issuer, Op, Position, Row, Scope, Units, WriterId,
-    codec,
+    Bytes, DeviceId, Distrust, Dot, Edit, Group, Identity, Issuer, KeyPrint, Op, Position, Row, Scope,
+    Topology, Units, WriterId, codec,
 };
 
 /// The key of the edits that carry seals, after a group's own. A server takes them off, and they are never merged.
@@ -35,9 +38,10 @@ pub type TreeHash = [u8; 24];
 pub struct Seal {
     /// The server's key.
     pub issuer: Issuer,
-    /// The authority's word for that key. A server sends it with a connection's first seal, and leaves it empty in the rest.
+    /// The authority's word for that key, and that key's word for the sealing key. A server sends it with a connection's first
+    /// seal, and leaves it empty in the rest.
     pub commission: Bytes,
-    /// What the key has signed.
+    /// What the sealing key has signed.
     pub root: SealedRoot,
 }
 
@@ -143,6 +147,19 @@ impl SealedRight {
     /// Whether it has a seal, of a server that is not shut out.
     pub fn is_believed(&self, distrust: &Distrust) -> bool {
         self.seal.as_ref().is_some_and(|seal| !distrust.covers(seal.issuer))
+    }
+
+    /// Whether a cluster takes the seal, if its signatures are true, as proof of the right.
+    ///
+    /// A sealing key on the roll counts only after a restore. Whoever had the running server may have that key, and could
+    /// otherwise name a lost cut at any time. Such a thief could as well have written a right, and had a member seal it.
+    pub fn is_proof_in(&self, Topology { distrust, incarnation, .. }: &Topology) -> bool {
+        let Some(Seal { issuer, commission, .. }) = &self.seal else { return false };
+        let is_from_before =
+            |grant: Grant| grant.incarnation == issuer.incarnation && grant.is_from_before(*incarnation);
+        self.is_believed(distrust)
+            || (distrust.roll.contains_key(&KeyPrint::of_sealing_key(commission))
+                && Grant::of_right_key(&self.key).is_some_and(is_from_before))
     }
 
     /// The prints of those of some units that are its seats, in order.

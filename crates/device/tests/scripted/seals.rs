@@ -65,14 +65,6 @@ fn lose_cut(bench: &mut Bench) {
     bench.connect();
 }
 
-/// Tells the device that the server of [`SEAL`] is shut out.
-fn shut_out(bench: &mut Bench) {
-    let mut topology = setup(7, 0, None, bench.now).topology;
-    topology.version += 1;
-    std::sync::Arc::make_mut(&mut topology.distrust).add(SEAL.issuer);
-    bench.receive(ToDevice::Topology(topology));
-}
-
 fn stored_seals(bench: &Bench) -> usize {
     bench.backup().keys().filter(|key| key.starts_with(b"S$right/")).count()
 }
@@ -123,7 +115,10 @@ fn a_device_asks_for_the_seals_of_rights_that_came_without() {
 fn a_device_that_hears_of_a_shut_out_has_that_servers_seals_made_again() {
     let mut bench = Bench::online();
     let key = grant(&mut bench, 1, 2).grant.right_key();
-    shut_out(&mut bench);
+    let mut topology = setup(7, 0, None, bench.now).topology;
+    topology.version += 1;
+    std::sync::Arc::make_mut(&mut topology.distrust).add(SEAL.issuer);
+    bench.receive(ToDevice::Topology(topology));
     assert!(bench.sent.contains(&ToServer::AskForSeals(vec![key])));
 }
 
@@ -142,30 +137,6 @@ fn every_sale_that_a_device_keeps_has_its_seal_however_many_rights_have_come_sin
     lose_cut(&mut bench);
     let (_, shown) = take_uploads(&mut bench);
     assert_eq!(shown.iter().map(Vec::len).collect::<Vec<_>>(), [1; 300]);
-}
-
-/// Answers each request for seals as a server that has none of the rights. Returns the keys that were asked for.
-fn refuse_seals(bench: &mut Bench) -> Vec<String> {
-    let mut asked = Vec::new();
-    while let Some(ToServer::AskForSeals(keys)) =
-        { bench.sent.extract_if(.., |it| matches!(it, ToServer::AskForSeals(_))).next() }
-    {
-        asked.extend(keys);
-        bench.receive(ToDevice::SealedRights(Vec::new()));
-    }
-    asked
-}
-
-#[test]
-fn after_a_shut_out_a_device_asks_once_for_each_used_up_right_however_many_the_server_lacks() {
-    let mut bench = Bench::online();
-    (1..=300).for_each(|number| sell_out(&mut bench, number));
-    shut_out(&mut bench);
-    let asked = refuse_seals(&mut bench);
-    lose_cut(&mut bench);
-    let mut sold = take_uploads(&mut bench).1.concat();
-    sold.sort();
-    assert_eq!((asked.len(), asked), (300, sold));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use seamline_cluster::{Current, Ruling};
 use seamline_core::protocol::{Bar, Goodbye};
 use seamline_core::rights::Enrolment;
 use seamline_core::{
-    Edit, EditionId, Forbidden, Format, Identity, Incarnation, Issuance, Moment, Negotiated, Op,
+    Edit, EditionId, Forbidden, Format, Identity, Incarnation, Issuance, KeyPrint, Moment, Negotiated, Op,
     SealedEdition, key,
 };
 use seamline_store::disk;
@@ -32,6 +32,8 @@ pub struct Presented {
     pub provenance: Option<Provenance>,
     /// The format of the link that it came on.
     pub link: Negotiated,
+    /// The key with which the server signs seals on that link. None where nothing is signed, as in a simulator.
+    pub sealing_key: Option<KeyPrint>,
 }
 
 /// Whether the rulings let a token be traded for a certificate. A revoked device that has enrolled may ask again with
@@ -146,6 +148,11 @@ impl Entitlement {
     /// Whether the device's rights come with seals on this link.
     pub fn has_seals(&self) -> bool {
         self.presented.link.agreed >= Format::V34
+    }
+
+    /// The key that signs those seals.
+    pub fn sealing_key(&self) -> Option<KeyPrint> {
+        self.presented.sealing_key
     }
 
     /// The incarnation of the cluster in which the device enrolled.

@@ -7,6 +7,7 @@ use seamline_core::{Bytes, DeviceId, Edit, Identity, Issuer, Position};
 use seamline_store::disk::Result;
 
 use super::Sessions;
+use crate::access::sealing_keys;
 
 /// The message that must go just before a cut or a stage with these rows, if any of them needs a seal.
 pub(crate) fn seals_for<'a>(
@@ -31,10 +32,24 @@ pub(super) fn take_seals(edits: &mut Vec<Edit>, seals: &mut ShownSeals<SealedRig
     }
     shown.into_iter().for_each(|right| seals.add(right.key.clone(), right));
     // A server may have been shut out since its seal was shown.
-    seals.retain(|right| right.is_believed(&current.topology.distrust));
+    seals.retain(|right| right.is_proof_in(current.topology));
 }
 
 impl Sessions {
+    /// Has the root record the key that will seal a session's rights, unless this server has done that.
+    pub(super) fn note_sealing_key(&mut self, id: SessionId, current: &Current) {
+        let entitlement = &self.sessions[&id].entitlement;
+        if let Some(key) = entitlement.sealing_key()
+            && self.noted_sealing_key.replace(key) != Some(key)
+        {
+            self.uploads.clerk.accepted.push_back(sealing_keys::note(
+                key,
+                entitlement.today(current),
+                current,
+            ));
+        }
+    }
+
     /// Answers a device that got these rights without seals.
     pub(super) fn seal_again(&mut self, id: SessionId, keys: &[String], current: &Current) -> Result<()> {
         let (Identity { device, home, .. }, state) = (&self.sessions[&id].identity, current.state);
