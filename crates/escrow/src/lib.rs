@@ -37,6 +37,7 @@ mod rows;
 mod scan_debts;
 mod scatter;
 mod seating;
+mod sell_through;
 mod sharing;
 #[cfg(test)]
 mod sharing_tests;
@@ -59,5 +60,6 @@ pub use decrees::{Decree, Guard};
 pub use lost_seats::awaited_item;
 pub use rows::{MemoryCut, Rows};
 pub use seating::{Seating, Seatings};
+pub use sell_through::Unsold;
 pub use sharing::Shared;
 pub use soundness::Booked;

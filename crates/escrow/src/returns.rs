@@ -246,12 +246,10 @@ impl Draft<'_> {
         }
         item.recalling &= Outlook::of(item).is_owed();
         self.balances.note_loan(name, units_before, loan.out.len());
-
-        let left = if is_open { loan.out.len() } else { 0 };
-        self.book.tallies.note_left(name, &loan.grant, loan.device, left);
-        if !freed.is_empty() {
-            self.book.tallies.refill(name);
+        if was_open {
+            self.followed.note_return(name, &loan, &places, is_open);
         }
+        self.tally_return(name, &loan, &freed, is_open);
 
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);
         let is_settled = loan.out.is_empty() || (fail_point!("right-retired-early") && !is_open);
@@ -266,6 +264,14 @@ impl Draft<'_> {
             self.audit_if_out_twice(name, &places);
         }
         (!freed.is_empty() && !self.may_lack_right(&loan)).then_some((loan.home, freed))
+    }
+
+    fn tally_return(&mut self, name: &str, loan: &Loan, freed: &Units, is_open: bool) {
+        let left = if is_open { loan.out.len() } else { 0 };
+        self.book.tallies.note_left(name, &loan.grant, loan.device, left);
+        if !freed.is_empty() {
+            self.book.tallies.refill(name);
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use seamline_core::rights::Refusal;
 use crate::message::RequestNumber;
 
 /// The least time between one router's checks.
-const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Unchecked {

@@ -5,6 +5,7 @@ mod damage;
 mod final_answers;
 mod leading;
 mod lost_items;
+mod resales;
 mod rushes;
 mod waiting;
 
@@ -186,6 +187,9 @@ impl Fleet {
         match router.judge(now, claimant.device, &claim) {
             Some(Verdict::Refuse(refusal)) if refusal.is_sold() => {
                 router.refuse_once_checked(now, number, (claimant, claim), refusal);
+            }
+            Some(Verdict::Refuse(Refusal::NoneNow)) if router.is_amid_resales(now, &claim) => {
+                router.refuse_once_sold_through(now, number, claimant, claim);
             }
             Some(Verdict::Refuse(refusal)) => {
                 router.note_shortage(now, &claim, session);

@@ -1,0 +1,133 @@
+//! A best-seller whose refunds are sold again so steadily that some loan is always open.
+
+use super::*;
+
+const STOCK: u64 = 400;
+/// From a grant's answer until the leader has the sale.
+const SALE_MS: u64 = 100;
+
+/// Customer 0 has bought all the stock, and refunds a unit every 20 ms. Two customers come every 5 ms.
+struct Trade {
+    fleet: Fleet,
+    refunds: u64,
+    /// The customers whose tills have done what they will with their grants.
+    done: BTreeSet<usize>,
+}
+
+impl Trade {
+    fn new() -> Self {
+        let mut fleet = Fleet::with(Supply::Count(STOCK));
+        fleet.ask(Want::Count(STOCK));
+        fleet.close(0, false);
+        Self { fleet, refunds: 0, done: [0].into() }
+    }
+
+    fn granted(&self) -> Vec<usize> {
+        let is_due = |customer: &Customer| match customer.answer {
+            Some((waited_ms, Some(Answer::Granted))) => {
+                customer.asked_ms + waited_ms + SALE_MS <= self.fleet.ms
+            }
+            _ => false,
+        };
+        let customers = self.fleet.customers.iter().enumerate();
+        customers.filter(|(number, it)| is_due(it) && !self.done.contains(number)).map(|it| it.0).collect()
+    }
+
+    /// Returns how many of the customers who were answered meanwhile heard "sold out", and how many "none now".
+    fn run(&mut self, ms: u64) -> [usize; 2] {
+        let began_ms = self.fleet.ms;
+        let mut top_ups = BTreeSet::new();
+        for step in 0..ms / 5 {
+            for customer in self.granted() {
+                self.fleet.close(customer as u64, false);
+                self.done.insert(customer);
+            }
+            if step % 4 == 0 {
+                let unit = self.refunds;
+                self.fleet.post_return(0, |_| (unit..unit + 1).into(), false);
+                self.refunds += 1;
+            }
+            // The tills at every router stock up on the item, so their customers are no rush.
+            if step % 3 == 0 {
+                top_ups.insert(self.fleet.customers.len());
+                self.fleet.top_up();
+            }
+            (0..2).for_each(|_| self.fleet.claim(Want::Count(1)));
+            self.fleet.run(5);
+        }
+        [Refusal::SoldOut, Refusal::NoneNow].map(|refusal| {
+            let has_heard = |it: &Customer| {
+                it.answer
+                    .as_ref()
+                    .is_some_and(|(ms, answer)| it.asked_ms + ms > began_ms && *answer == refused(refusal))
+            };
+            let customers = self.fleet.customers.iter().enumerate();
+            customers.filter(|(number, it)| !top_ups.contains(number) && has_heard(it)).count()
+        })
+    }
+
+    /// The next customer to be granted a unit, whose till does not sell it.
+    fn hold_one_back(&mut self) -> usize {
+        while self.granted().is_empty() {
+            self.fleet.run(1);
+        }
+        let customer = self.granted()[0];
+        self.done.insert(customer);
+        customer
+    }
+}
+
+#[test]
+fn customers_hear_sold_out_although_some_refund_is_always_being_sold_again() {
+    let mut trade = Trade::new();
+    trade.run(2000);
+    let [sold_out, none_now] = trade.run(2000);
+    // Those who are forwarded for a refund, and lose it to another router, hear "none now".
+    assert!(sold_out > 500 && none_now < 200, "{sold_out} against {none_now}");
+    trade.fleet.run(2000);
+    assert!(trade.fleet.granted() + 5 > trade.refunds, "the refunds are still sold");
+}
+
+#[test]
+fn amid_resales_a_unit_on_a_silent_till_is_none_now_at_once() {
+    let mut trade = Trade::new();
+    trade.run(2000);
+    trade.hold_one_back();
+    // Those who asked before that unit was refunded still hear "sold out".
+    trade.run(200);
+    assert_eq!(trade.run(2000)[0], 0);
+    let first = trade.fleet.customers.len();
+    assert_eq!(trade.run(2000)[0], 0);
+    trade.fleet.run(2000);
+    assert!(trade.fleet.answers().iter().all(|(waited_ms, _)| *waited_ms < 1500));
+    let at_once = trade.fleet.answers()[first..].iter().filter(|(waited_ms, _)| *waited_ms == 0).count();
+    assert!(at_once > 200, "{at_once}");
+}
+
+#[test]
+fn an_item_has_not_sold_through_until_a_unit_that_was_handed_back_is_sold() {
+    let mut fleet = Fleet::with(Supply::Count(2));
+    (0..2).for_each(|_| drop(fleet.ask(Want::Count(1))));
+    let ask_leader = |fleet: &mut Fleet, number, request| {
+        fleet.leader.take_request(fleet.now(), (ServerId(0), RequestNumber(number)), request);
+        fleet.run(150);
+    };
+    let sell_to = |fleet: &mut Fleet, customer: usize| {
+        ask_leader(
+            fleet,
+            customer as u64,
+            Request::Claim(claimant(customer), claim_of(customer, Want::Count(1))),
+        );
+        fleet.close(customer as u64, false);
+        fleet.run(150);
+        fleet.lost_answers.contains(&Answer::Checked)
+    };
+    fleet.is_leader_cut_off = true;
+    ask_leader(&mut fleet, 10, Request::SellThrough(ITEM.into()));
+    // The first unit is sold, refunded and sold again. That makes two sales, but none of the second unit.
+    fleet.close(0, false);
+    fleet.close(1, true);
+    fleet.run(10);
+    fleet.post_return(0, |units| units, false);
+    assert_eq!([sell_to(&mut fleet, 11), sell_to(&mut fleet, 12)], [false, true]);
+}
