@@ -55,11 +55,6 @@ impl Resales {
         }
     }
 
-    /// The claim that has waited for the shortest time.
-    pub fn newest(&self, item: &str) -> Option<RequestNumber> {
-        self.items.get(item)?.claims.last().copied()
-    }
-
     pub fn due_at(&self) -> Option<Moment> {
         self.items.values().filter(|resale| resale.has_question).map(|resale| resale.question_at).min()
     }

@@ -99,7 +99,7 @@ fn amid_resales_a_unit_on_a_silent_till_is_none_now_at_once() {
     let first = trade.fleet.customers.len();
     assert_eq!(trade.run(2000)[0], 0);
     trade.fleet.run(2000);
-    assert!(trade.fleet.answers().iter().all(|(waited_ms, _)| *waited_ms < 1500));
+    assert!(trade.fleet.answers().iter().all(|(waited_ms, _)| *waited_ms < 1200));
     let at_once = trade.fleet.answers()[first..].iter().filter(|(waited_ms, _)| *waited_ms == 0).count();
     assert!(at_once > 200, "{at_once}");
 }
