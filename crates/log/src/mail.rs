@@ -102,6 +102,8 @@ pub struct StoreSummary {
     pub awaited: Frontier,
     /// Whether peers must be told which cut the digests are of.
     pub is_doubting: bool,
+    /// Whether this server leads any seam.
+    pub leads: bool,
 }
 
 /// The log as of one of its ticks.
@@ -151,6 +153,7 @@ impl StoreSummary {
             pressure: Pressure::default(),
             awaited: Frontier::default(),
             is_doubting: false,
+            leads: false,
         }
     }
 
