@@ -16,6 +16,9 @@ use super::line::TURN_TIME;
 
 /// The lowest credit, however late live work is for other reasons: one turn of one backlog. So nobody can stop those.
 const PRICE_MIN: Duration = Duration::from_micros(500);
+/// While many lines wait, it is this much for each: about six sales a second, or two top-ups. Their tills go on selling, and
+/// with less than that the queue would grow for as long as the pressure lasted.
+const PRICE_PER_LINE_MIN: Duration = Duration::from_micros(5);
 /// The highest. After a stall, all that is under way may be merged at once.
 const PRICE_MAX: Duration = Duration::from_millis(48);
 /// How far one tick raises it with no pressure, and lowers it with twice too much. A neighbour's answer takes three.
@@ -47,7 +50,8 @@ impl Limit {
         self.price
     }
 
-    pub fn tick(&mut self, pressure: Pressure) {
+    pub fn tick(&mut self, pressure: Pressure, waiting_lines: usize) {
+        let floor = (PRICE_PER_LINE_MIN * waiting_lines as u32).clamp(PRICE_MIN, LIVE_PRICE_MIN);
         let ceiling = match (self.has_held_back, self.has_repaid) {
             (true, true) => PRICE_MAX,
             // Nothing has moved, so nothing has been learned.
@@ -58,7 +62,7 @@ impl Limit {
             low @ ..100 => 100 + RISE_PERCENT * (100 - low) / 100,
             high => 100 - FALL_PERCENT * (high.min(200) - 100) / 100,
         };
-        *self = Self { price: (self.price * percent / 100).clamp(PRICE_MIN, ceiling), ..Self::default() };
+        *self = Self { price: (self.price * percent / 100).min(ceiling).max(floor), ..Self::default() };
     }
 }
 

@@ -146,7 +146,16 @@ impl Line {
         }
         self.bytes += bytes;
         self.price += cost.price(&message);
-        self.messages.push_back(Waiting { message, bytes, arrived_at: now });
+        match (self.messages.back_mut(), message) {
+            (
+                Some(Waiting { message: ToServer::Upload(last), bytes: last_bytes, .. }),
+                ToServer::Upload(next),
+            ) if fit_one_turn(last, &next) => {
+                last.groups.extend(next.groups);
+                *last_bytes += bytes;
+            }
+            (_, message) => self.messages.push_back(Waiting { message, bytes, arrived_at: now }),
+        }
         Ok(())
     }
 
@@ -216,6 +225,13 @@ impl Line {
         let is_for_it = |top_up: &TopUp| top_up.scope == claim.scope && top_up.item == claim.item;
         places.take(SEARCHED_MAX).find(|(_, top_up)| is_for_it(top_up)).map(|(place, _)| place)
     }
+}
+
+/// Whether two uploads can be joined. A turn takes one message, and a till that falls behind sends one for each sale.
+fn fit_one_turn(last: &Upload, next: &Upload) -> bool {
+    last.run == next.run
+        && last.first.checked_add(last.groups.len() as u64) == Some(next.first)
+        && last.groups.len() + next.groups.len() <= TURN_GROUPS_MAX
 }
 
 /// False if there are none. An empty message is judged like any other, and a barred device is sent away for it.

@@ -107,12 +107,12 @@ fn tick(credit: &mut Credit, pressure_percent: u64, is_stalled: bool) -> Duratio
 #[test]
 fn the_credit_rises_only_while_bulk_moves_and_falls_for_a_neighbour_but_not_to_nothing() {
     let mut credit = with_backlogs();
-    let at_rest = credit.limit.price();
+    let at_first = tick(&mut credit, 0, false);
     let raised = tick(&mut credit, 0, false);
-    assert!(raised > at_rest);
+    assert!(raised > at_first);
     assert_eq!(tick(&mut credit, 100, false), raised);
     let lowest = (0..20).map(|_| tick(&mut credit, 1000, false)).last().unwrap();
-    assert!(!lowest.is_zero() && lowest < at_rest);
+    assert!(!lowest.is_zero() && lowest < at_first);
     assert_eq!(tick(&mut credit, 0, true), lowest);
 }
 
@@ -169,6 +169,41 @@ fn endless_top_ups_do_not_stop_a_backlog_and_nor_does_it_stop_them() {
 fn amid_top_ups_the_shortest_backlog_still_goes_first_and_the_longest_still_gets_turns() {
     let tills: Vec<_> = drain_amid_top_ups([100, 20]).iter().map(|turn| turn.0).take(10).collect();
     assert_eq!(tills, [1, 1, 1, 1, 1, 1, 1, 0, 1, 1]);
+}
+
+#[test]
+fn under_endless_pressure_pending_sales_go_in_although_other_tills_ask_for_a_top_up_each_second() {
+    let (mut credit, scope) = (Credit::new(&Tuning::default()), "north".parse().unwrap());
+    assert!((0..300).all(|number| !is_live(&mut credit, number, pending(0..2))));
+    let (step, mut claims) = (Duration::from_millis(20), 0);
+    for steps in 0..Claim::TIME_MAX.div_duration_f64(step) as u64 {
+        let now = START + step * steps as u32;
+        for id in 10 * steps..10 * (steps + 1) {
+            let top_up =
+                TopUp { id: ClaimId(id), scope, item: "beer".into(), demand: Demand::default(), stock: 0 };
+            credit.offer(till(300 + id % 500), ToServer::TopUps(vec![top_up]), now).unwrap();
+        }
+        claims += claims_in(take_all(&mut credit, now)).concat().len();
+        credit.end_turn(now);
+        credit.tick(Pressure::default(), Pressure::of(2 * step, step), now);
+    }
+    assert_eq!(claims, 300 * 6);
+}
+
+#[test]
+fn sales_that_were_sent_one_at_a_time_share_turns_unless_there_is_a_gap() {
+    let mut credit = Credit::new(&Tuning::default());
+    assert!(is_live(&mut credit, 1, ToServer::Backlog(100)));
+    let ToServer::Upload(sale) = sales(1) else { unreachable!() };
+    for first in (1..=20).chain([22]) {
+        assert!(!is_live(&mut credit, 1, ToServer::Upload(Upload { first, ..sale.clone() })));
+    }
+    let serve = || credit.take_bulk(START).inspect(|it| credit.repay(it.work));
+    let turns = std::iter::from_fn(serve).map(|it| match it.message {
+        ToServer::Upload(upload) => (upload.first, upload.groups.len()),
+        _ => unreachable!(),
+    });
+    assert_eq!(Vec::from_iter(turns), [(1, 16), (17, 4), (22, 1)]);
 }
 
 #[test]
