@@ -127,13 +127,8 @@ test("a double tap or a double read at a gate is one entry, and refunding a used
   await sees(gate, /Online · all sent[^]*Welcome\s*Main Stage 13A/);
 
   await hearsOfTheEntry("west-till", "13A");
-  await until("an answer", async () => {
-    await button(till, "Refund").click();
-    await sees(till, "Refund £45.00 cash?");
-    if (!(await till.getByText("This till cannot find out just now").count())) return true;
-    await button(till, "Keep the sale").click();
-    return false;
-  });
+  await button(till, "Refund").click();
+  await sees(till, "Refund £45.00 cash?");
   await sees(till, "A ticket has already been used to get in.");
   await photograph(page, "festival-phone-refund");
   await button(till, "Yes, refund").click();

@@ -1,11 +1,16 @@
 /** The site loses its uplink and keeps its Wi-Fi. */
 
+import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { Locator } from "playwright-core";
-import { button, directory, open, photograph, sees, show, startApp, startCluster, until } from "./festival.js";
+import { button, directory, open, photograph, sees, show, startApp, startCluster } from "./festival.js";
+
+/** The lab's limit for a hint. It is counted in looks, so that a stall of the whole machine counts as only one. */
+const HINT_WITHIN_MS = 1000;
+const LOOK_INTERVAL_MS = 20;
 
 before(async () => {
   await startCluster();
@@ -15,7 +20,10 @@ before(async () => {
 /** No screen shows that a hint has come. But a gate writes each hint to its file, once scans go by that hint. */
 async function hearsOfAScan(gate: string): Promise<void> {
   const hints = join(directory, "cluster", "festival", gate, "nearby");
-  await until(`a scan's hint at ${gate}`, async () => (await readFile(hints)).includes("scan/") || setTimeout(20, false));
+  for (let looks = 1; !(await readFile(hints)).includes("scan/"); looks++) {
+    assert(looks * LOOK_INTERVAL_MS <= HINT_WITHIN_MS, `no scan's hint reached ${gate} in time`);
+    await setTimeout(LOOK_INTERVAL_MS);
+  }
 }
 
 /** Sells a seat that the till holds, and returns a picture of its ticket. */
