@@ -1,15 +1,18 @@
 //! The operator's calls and their answers, and the backups that are made of such answers.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 
+use anyhow::{bail, ensure};
 use seamline_core::Format;
 use seamline_core::codec::{decode, encode};
 use seamline_core::protocol::Read;
-use seamline_core::{ServerId, ServerInfo};
+use seamline_core::{Position, Scope, ServerId, ServerInfo, Topology};
 use seamline_server::{
-    Backup, Course, DeviceCall, DiskReport, Inquiry, OperatorAnswer, OperatorCall, Order, Search, SessionId,
-    Sieve,
+    Backup, Course, DeviceCall, DiskReport, Inquiry, Label, OperatorAnswer, OperatorCall, Order, Piece,
+    Search, SessionId, Sieve, keep_own_scopes,
 };
+use seamline_store::Digest;
 use seamline_store::disk::Result;
 
 use super::Target;
@@ -18,7 +21,7 @@ use crate::input::{decode_all, join, split, tagged};
 use crate::memory::{Memory, Rows, Volumes};
 
 pub const OPERATOR: Target = Target { name: "operator", seeds: operator_seeds, run: operator };
-pub const BACKUP: Target = Target { name: "backup", seeds: || vec![take_backup().0], run: backup };
+pub const BACKUP: Target = Target { name: "backup", seeds: backup_seeds, run: |input| _ = restore(input) };
 pub const BACKUP_FILE: Target = Target { name: "backup_file", seeds: file_seeds, run: backup_file };
 
 /// A file's input is a tag, and then either the whole file or what is compressed and given a right checksum here.
@@ -64,7 +67,7 @@ fn operator_seeds() -> Vec<Vec<u8>> {
     ];
     let mut cluster = after_visit().0;
     let with_answer = |call| [encode(&call), encode(&answer(&mut cluster, call).expect("the disk is sound"))];
-    calls.into_iter().flat_map(with_answer).chain([take_backup().1]).collect()
+    calls.into_iter().flat_map(with_answer).chain([take_backup().conversation]).collect()
 }
 
 fn operator(input: &[u8]) {
@@ -79,10 +82,17 @@ fn operator(input: &[u8]) {
     }
 }
 
-/// A backup's label and pieces, and the conversation that took it.
-fn take_backup() -> (Vec<u8>, Vec<u8>) {
+/// A backup, with the scope that each page came from, and the conversation that took it.
+struct Taken {
+    label: Label,
+    pages: Vec<(Scope, Piece)>,
+    ending: Vec<Piece>,
+    conversation: Vec<u8>,
+}
+
+fn take_backup() -> Taken {
     let (mut cluster, mut course) = (after_visit().0, Course::new(topology(1)));
-    let (mut pieces, mut conversation) = (Vec::new(), Vec::new());
+    let (mut pages, mut conversation) = (Vec::new(), Vec::new());
     while let Some((line, request)) = course.requests().pop() {
         conversation
             .push(encode(&OperatorCall::Backup(decode(&encode(&request)).expect("it was just encoded"))));
@@ -90,23 +100,71 @@ fn take_backup() -> (Vec<u8>, Vec<u8>) {
         let answer = cluster.servers[0].back_up(session, request, cluster.now).expect("the disk is sound");
         conversation
             .push(encode(&OperatorAnswer::Backup(decode(&encode(&answer)).expect("it was just encoded"))));
-        pieces.extend(course.on_answer(line, answer).expect("nothing interrupts it"));
+        let pieces = course.on_answer(line, answer).expect("nothing interrupts it");
+        pages.extend(pieces.into_iter().map(|piece| (line, piece)));
     }
-    let label = encode(&course.label().expect("the root has answered"));
-    let pieces = pieces.into_iter().chain(course.finish()).map(|piece| encode(&piece));
-    (join([label].into_iter().chain(pieces)), join(conversation))
+    let label = course.label().expect("the root has answered");
+    Taken { label, pages, ending: course.finish().collect(), conversation: join(conversation) }
 }
 
-fn backup(input: &[u8]) {
-    let Some(Ok(label)) = split(input).next().map(decode) else { return };
-    let pieces = |_| Ok(split(input).skip(1).filter_map(|part| decode(part).ok()).map(Ok));
-    let scratch = Box::new(Memory::<Rows>::default());
-    let Ok(backup) = Backup::assemble(&[label], pieces, Default::default(), scratch) else { return };
-    let mut restored = topology(1);
-    restored.incarnation = backup.label().topology.incarnation.next(Default::default());
-    if restored.incarnation > backup.label().topology.incarnation {
-        backup.refound(&restored, &|_, _, _| {}).ok();
+impl Taken {
+    /// The label, the extent and the pieces, as a file has them.
+    fn whole(&self) -> Vec<Vec<u8>> {
+        let pieces = self.pages.iter().map(|(_, piece)| piece).chain(&self.ending);
+        [encode(&self.label), encode(&self.label.extent)].into_iter().chain(pieces.map(encode)).collect()
     }
+
+    /// A partial backup with only one scope's rows, whose cut is some batches later. Tuples stand in for the private fields.
+    fn side(&self, scope: Scope, batches_ahead: u64) -> Vec<Vec<u8>> {
+        let (mut cut, topology, cluster, mut digests): (Position, Topology, String, BTreeMap<Scope, Digest>) =
+            decode(&encode(&self.label)).expect("those are a label's fields");
+        let logged = Vec::from_iter(digests.keys().copied());
+        digests.retain(|&other, _| other == scope);
+        cut.number += batches_ahead;
+        let frontier = &self.label.extent.frontier;
+        let extent = (frontier, false, Some((vec![ServerId(2)], logged, frontier)));
+        let pages = self.pages.iter().filter(|(line, _)| *line == scope).map(|(_, piece)| piece);
+        let head = [encode(&(cut, topology, cluster, digests)), encode(&extent)];
+        // All but the last piece of the ending are the site's groups.
+        let ending = if scope == home() { &self.ending[..] } else { &self.ending[self.ending.len() - 1..] };
+        head.into_iter().chain(pages.chain(ending).map(encode)).collect()
+    }
+}
+
+fn backup_seeds() -> Vec<Vec<u8>> {
+    let taken = take_backup();
+    let sets = [
+        vec![taken.whole()],
+        vec![taken.whole(), taken.side(root(), 1)],
+        vec![taken.side(home(), 0), taken.side(root(), 1)],
+    ];
+    let seeds = Vec::from_iter(sets.map(|backups| join(backups.join(&Vec::new()))));
+    seeds.iter().for_each(|seed| restore(seed).expect("each seed is restored to the end"));
+    seeds
+}
+
+/// An empty part stands between two backups.
+fn restore(input: &[u8]) -> anyhow::Result<()> {
+    let parts = Vec::from_iter(split(input));
+    let mut labels = Vec::new();
+    let mut contents = Vec::new();
+    for backup in parts.split(|part| part.is_empty()) {
+        let [label, extent, pieces @ ..] = backup else { bail!("a backup has no label") };
+        let mut label: Label = decode(label)?;
+        label.extent = decode(extent)?;
+        labels.push(label);
+        contents.push(pieces);
+    }
+    let pieces = |place: usize| Ok(contents[place].iter().filter_map(|part| decode(part).ok()).map(Ok));
+    let scratch = Memory::<Rows>::default();
+    let backup = Backup::assemble(&labels, pieces, Default::default(), Box::new(scratch.clone()))?;
+    let mut restored = topology(2);
+    restored.scopes.insert(home(), vec![ServerId(1)]);
+    restored.incarnation = backup.label().topology.incarnation.next(Default::default());
+    ensure!(restored.incarnation > backup.label().topology.incarnation);
+    backup.refound(&restored, &|_, _, _| {})?;
+    let copy = || Box::new(Memory::new(scratch.contents()));
+    Ok(restored.servers.keys().try_for_each(|&server| keep_own_scopes(server, &restored, copy()))?)
 }
 
 fn file_of(contents: &[u8]) -> std::io::Result<Vec<u8>> {
@@ -119,11 +177,7 @@ fn file_of(contents: &[u8]) -> std::io::Result<Vec<u8>> {
 
 fn file_seeds() -> Vec<Vec<u8>> {
     let framed = |part: &[u8]| [&(part.len() as u64).to_le_bytes(), part].concat();
-    let (backup, _) = take_backup();
-    let mut parts = Vec::from_iter(split(&backup));
-    let extent = encode(&decode::<seamline_server::Label>(parts[0]).expect("it was just encoded").extent);
-    parts.insert(1, &extent);
-    let contents: Vec<u8> = parts.into_iter().flat_map(framed).collect();
+    let contents: Vec<u8> = take_backup().whole().iter().flat_map(|part| framed(part)).collect();
     let file = file_of(&contents).expect("it is written to memory");
     assert!(
         Backup::read(|| Ok(&file[..]), Default::default(), Box::new(Memory::<Rows>::default())).is_ok(),
