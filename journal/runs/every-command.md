@@ -124,8 +124,65 @@ The console took 0.4 of a core, and the p99 was 178 ms. Before it asked for the 
 | cli: export north --day DAY --orders | 2745 | 2522 |  | 32648 |
 | cli: export north --day DAY --ledger | 1429 | 1451 |  | 20133 |
 
+## Further calls, and the commands that change a cluster
+
+`run.py --upkeep` at `05bf0ab9`, once at each size, on 8 cores with the disks in memory and idle servers. The root had only as many items as the site. The till that was released had sold nothing.
+Still not timed here: `init`, `password`, `move`, `salvage`, the `cluster` commands that add, move or remove servers or repair a seam, a few other small ones, the gateway's stream of changes and its deletions, and Python's gate and live queries.
+
+| call | usual | ten times |
+| --- | ---: | ---: |
+| gateway: GET reservations | 1 / 1 | 1 / 0 |
+| gateway: GET shortages | 1 / 0 | 0 / 0 |
+| gateway: GET codes | 2 / 1 | 2 / 1 |
+| gateway: POST stock/additions | 15 / 15 | 18 / 15 |
+| gateway: POST stock/withdrawals | 15 / 15 | 16 / 14 |
+| gateway: POST items | 22 / 22 | 22 / 23 |
+| gateway: POST commits | 11 / 12 | 10 / 10 |
+| gateway: POST sales, then refunds | 21 / 21 | 22 / 21 |
+| gateway: POST sales, then voids | 23 / 21 | 19 / 21 |
+| gateway: POST sales, then erasures | 12 / 10 | 16 / 11 |
+| gateway: POST sales, then transfers | 20 / 22 | 20 / 21 |
+| gateway: POST reservations, then reservations/confirmations | 11 / 10 | 10 / 14 |
+| gateway: POST reservations, then reservations/cancellations | 3 / 2 | 2 / 2 |
+| python: sell and refund | 5 / 5 | 6 / 5 |
+| python: sell and upgrade | 7 / 8 | 9 / 9 |
+| python: sell and void | 5 / 4 | 6 / 6 |
+| python: sell and erase | 4 / 4 | 6 / 6 |
+| python: reserve and confirm | 4 / 4 | 6 / 6 |
+| python: reserve and cancel | 4 / 4 | 6 / 5 |
+| python: reprint | 1 / 1 | 2 / 1 |
+| python: admissions | 2 / 1 | 2 / 2 |
+| python: note | 1 / 0 | 1 / 0 |
+| python: catalog | 0 / 0 | 0 / 0 |
+| python: seat_map | 27 / 25 | 30 / 27 |
+| python: fetch | 5 / 4 | 5 / 4 |
+| python: hold | 4 / 0 | 4 / 0 |
+| python: holdings | 0 / 0 | 0 / 0 |
+| python: hand_back | 1 / 0 | 1 / 1 |
+| python: withdraw_stock | 3 / 4 | 3 / 4 |
+| python: status | 0 / 0 | 0 / 0 |
+| cli: cluster revoke DEVICE | 223 | 224 |
+| cli: cluster reinstate DEVICE | 224 | 220 |
+| cli: cluster discard DEVICE --accept-losing-edits | 224 | 222 |
+| cli: cluster release DEVICE --accept-selling-twice | 224 | 225 |
+| cli: cluster release DEVICE --accept-selling-twice --unordered | 51 | 53 |
+| cli: cluster replace-after 900 | 215 | 215 |
+| cli: cluster certificate-life 40000000 | 214 | 217 |
+| cli: cluster renew-server 1 | 12 | 14 |
+| cli: cluster add-scope south --hosts 1,2,3 | 214 | 219 |
+| cli: backup backup.bin | 638 (116 MB) | 4069 (112 MB) |
+| cli: restore backup.bin --into restored | 1621 (270 MB) | 9240 (410 MB) |
+| cli: erase SALE | 363 | 380 |
+| cli: erase --matching name=nobody --dry-run | 3409 | 31854 |
+| cli: archive day.bin --site north --day DAY --past DAY | 24505 | 245013 |
+| cli: archive day.bin --check | 319 | 3585 |
+
+In earlier runs of that build, the first takings took 82 and 616 ms, the page of trade 1.2 and 11 s, an export of orders 1.9 and 29 s, and one of the ledger 1.5 and 14 s. `status alarms` took 31 s at the usual size.
+
 ## What is still slow
 
+- **`archive`** removes 4,000 sales a second, so a day of a million takes four minutes.
+- **`erase --matching`** reads every order, at some 40,000 a second.
 - **`status alarms`** makes a whole pass, at about 7,000 to 10,000 sales a second. At the larger size, with some 2 million sales, it had not ended after 5 minutes.
 - **Watching or exporting a whole day** is bound by a device's 8 MB a second.
 - **The busiest item** has 700 to 1,000 holders here, since each run leaves its tills' rights behind. Its report reads their loans, rights and names, and so passes 100 ms at the larger size.

@@ -77,7 +77,8 @@ class Festival:
     def gateway(self):
         """Returns a function that calls one."""
         data, token = self.enrolment("gateway", "operator")
-        process = self.start(self.binary, "gateway", "--data", data, "--token", token, "--listen=127.0.0.1:0", "--days=today")
+        options = "--listen=127.0.0.1:0", "--days=today", "--write=notice/"
+        process = self.start(self.binary, "gateway", "--data", data, "--token", token, *options)
         address = re.search(r"127\.0\.0\.1:\d+", process.stdout.readline())[0]
         secret = (data / "bearer-tokens").read_text().split()[-1]
         return lambda path, body=None: http(f"http://{address}/v1/{path}", secret, body)

@@ -8,6 +8,7 @@ import statistics
 import subprocess
 import time
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from festival import Festival, http, peak_mb
@@ -93,11 +94,26 @@ def till(festival, day, old_sale):
 
 
 def gateway(festival, day, old_sale):
+    def sell_and_post(first: str, path: str, body: dict[str, object]) -> None:
+        call(path, {"sale": call(first, {"sale": new_sale(), "lines": [CAP]})["sale"], **body})
+
     call = festival.gateway()
     for path in "status", "stock?item=ware-0", f"takings?day={day}", "items", "seats?item=hall", "rows?prefix=order/", f"orders/{old_sale}":
         measure(f"gateway: GET {path.replace('?', '/').split('/')[0]}", lambda path=path: call(path))
     measure("gateway: POST sales", lambda: call("sales", {"sale": new_sale(), "lines": [CAP]}))
     measure("gateway: POST orders/search", lambda: call("orders/search", {"text": "nobody"}))
+    for path in "reservations", "shortages", f"orders/{old_sale}/codes":
+        measure(f"gateway: GET {path.split('/')[-1]}", lambda path=path: call(path))
+    for path, body in {
+        "stock/additions": {"items": [{"item": "cap", "count": 1}]}, "stock/withdrawals": {"item": "cap", "count": 1},
+        "items": {"item": "cap", "title": "Cap"}, "commits": {"edits": [{"set": "notice/doors", "value": "open"}]},
+    }.items():  # fmt: skip
+        measure(f"gateway: POST {path}", lambda path=path, body=body: call(path, body))
+    for first, path, body in [
+        ("sales", "refunds", {}), ("sales", "voids", {}), ("sales", "erasures", {}), ("sales", "transfers", {"to": {"name": "Ada"}}),
+        ("reservations", "reservations/confirmations", {}), ("reservations", "reservations/cancellations", {}),
+    ]:  # fmt: skip
+        measure(f"gateway: POST {first}, then {path}", partial(sell_and_post, first, path, body))
 
 
 def console(festival):
@@ -123,6 +139,26 @@ def command_line(festival, day):
         measure(f"cli: {words}", lambda filled=filled: festival.command(*filled), repeats=0)
 
 
+def upkeep(festival: Festival, day: str, old_sale: str) -> None:
+    """The commands that change a cluster or copy it. The last archives the long day."""
+    festival.command("cluster", "set-roles", HERE / "../../docs/roles.toml")
+    lost = festival.device("lost", "till")
+    lost("prepare", items=[{"item": "cap", "per_hour": 9}], hours=1)
+    lost("sync")
+    lost.process.terminate()
+    lost.process.wait()
+    blanks = {"DAY": day, "SALE": old_sale, "DEVICE": lost.name}
+    for words in [
+        "cluster revoke DEVICE", "cluster reinstate DEVICE", "cluster revoke DEVICE", "cluster discard DEVICE --accept-losing-edits",
+        "cluster release DEVICE --accept-selling-twice", "cluster release DEVICE --accept-selling-twice --unordered",
+        "cluster replace-after 900", "cluster certificate-life 40000000", "cluster renew-server 1",
+        "cluster add-scope south --hosts 1,2,3", "backup backup.bin", "restore backup.bin --into restored", "erase SALE",
+        "erase --matching name=nobody --dry-run", "archive day.bin --site north --day DAY --past DAY", "archive day.bin --check",
+    ]:  # fmt: skip
+        filled = [blanks.get(word, word) for word in words.split()]
+        measure(f"cli: {words}", lambda filled=filled: festival.command(*filled), repeats=0)
+
+
 def sdks(festival, day, old_sale):
     for program, script in (arguments.python, "sdk.py"), (arguments.node, "sdk.mjs"):
         if program:
@@ -138,6 +174,7 @@ parser.add_argument("--rate", type=int, default=2000, help="of the trade that go
 parser.add_argument("--trade-s", type=int, default=90, help="how long that lasts")
 parser.add_argument("--seamline", type=Path, default=HERE / "../../target/release/seamline")
 parser.add_argument("--only", action="append", metavar="TEXT")
+parser.add_argument("--upkeep", action="store_true", help="also time the commands that change the cluster, which uses the folder up")
 parser.add_argument("--python", help="an interpreter that has the SDK")
 parser.add_argument("--node", help="Node, once sdk/typescript is built")
 arguments = parser.parse_args()
@@ -160,4 +197,6 @@ with ExitStack() as stack:
     sdks(festival, day, old_sale)
     console(festival)
     command_line(festival, day)
+    if arguments.upkeep:
+        upkeep(festival, day, old_sale)
     print(trade.stdout.read())
