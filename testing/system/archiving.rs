@@ -1,7 +1,10 @@
 //! Archiving a day: what leaves, what stays, and what nobody notices.
 
 use std::fs;
+use std::time::Duration;
 
+use seamline_core::Shape;
+use seamline_core::protocol::{Hello, ShapeId, ToDevice, Watched};
 use seamline_tickets::{Money, Offer, Sale};
 use serde_json::{Value, json};
 
@@ -207,4 +210,56 @@ async fn an_archived_code_admits_nobody_and_late_transfers_and_scans_accuse_nobo
     let refunded = gate.ask(scan(1)).await.to_string();
     assert!(refunded.contains("wrong_day"), "{refunded}");
     assert_no_alarm(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_gate_of_format_33_comes_to_hold_an_archived_list() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let request = json!({ "op": "sell", "sale": sale("s"), "lines": [line("1A", 5)], "gate_site": "south" });
+    office.until(request, json!({ "outcome": "confirmed" })).await;
+    catch_up(&mut office).await;
+    let join =
+        async |cluster: &Cluster, role| RawDevice::join_as(cluster, south(), role).await.of_format_33();
+    let (gate, till) = (join(&cluster, "gate").await, join(&cluster, "till").await);
+    for server in 1..=3 {
+        gate.welcomed(&cluster, server).await;
+    }
+    let command = |cluster: &Cluster| cluster.command("archive", &format!("fri.archive {ARCHIVE}"));
+    assert_fails(&mut command(&cluster), &format!("{} south/raw runs 0.1.0", gate.id)).await;
+    for server in 1..=3 {
+        cluster.stop(server).await;
+        cluster.restart(server);
+    }
+    cluster.until_all_serve().await;
+    assert_fails(&mut command(&cluster), &format!("{} south/raw has not called", gate.id)).await;
+    assert!(!cluster.path("fri.archive").exists());
+
+    till.welcomed(&cluster, 1).await;
+    cluster.order(&format!("revoke {}", gate.id)).await;
+    cluster.order(&format!("discard {}", gate.id)).await;
+    eventually("the archive", async || command(&cluster).status().await.unwrap().success()).await;
+    for server in 1..=3 {
+        let reader = cluster.device_at(&format!("reader-{server}"), south(), server).await;
+        eventually("the marker", async || {
+            reader
+                .fetch(south(), &["gate/fri/north/fri/~archived"], &[])
+                .await
+                .is_ok_and(|it| !it.entries.is_empty())
+        })
+        .await;
+    }
+
+    let watch = |id, prefix: &str| {
+        let shape = Shape::new(south(), prefix);
+        Watched { id: ShapeId(id), shape, interval: Duration::ZERO, held: false, staged: None }
+    };
+    let greeting = Hello { shapes: vec![watch(1, "gate/fri/"), watch(2, "gate/sat/")], ..hello(vec![RUN]) };
+    let (mut session, _) = join(&cluster, "gate").await.greeted_with(&cluster, 1, &greeting).await;
+    let has_saturday = |message: &ToDevice| {
+        let ToDevice::Cut(cut) = message else { return false };
+        assert!(cut.shapes.iter().all(|(id, _)| *id == ShapeId(2)), "{cut:?}");
+        !cut.shapes.is_empty()
+    };
+    session.until(has_saturday).await.unwrap();
 }

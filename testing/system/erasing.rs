@@ -297,3 +297,72 @@ async fn a_server_that_only_logged_the_sale_loses_the_name_too() {
     till.ask(json!({ "op": "erase", "sale": sale("ada") })).await;
     until_in_no_file(&cluster, ADA).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_command_erases_archived_sales_live_ones_and_late_notes_also_from_a_gateway() {
+    let cluster = Cluster::start_tuned(3, SHORT_LOGS).await;
+    let (_gateway, _shop) = Gateway::start(&cluster).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    till.ask(sell_to("ada", ADA)).await;
+    till.ask(sell_to("bob", BOB)).await;
+    till.ask(json!({ "op": "sync", "every_host": true })).await;
+    until_in_files(&cluster, ADA, &["web/changes.db-wal"]).await;
+    till.go_offline(&cluster).await;
+    till.ask(json!({ "op": "note", "sale": sale("bob"), "text": format!("ring {BOB}") })).await;
+    till.ask(sell_to("live", BOB)).await;
+    let archive = "fri.archive --cluster . --site north --day fri --past fri,sat";
+    output_of(&mut cluster.command("archive", archive)).await;
+    till.go_online(&cluster, &[1, 2, 3]).await;
+    till.ask(json!({ "op": "sync", "every_host": true })).await;
+
+    for (whom, name) in [(sale("ada"), ADA), (format!("--matching name={BOB}"), BOB)] {
+        output_of(&mut cluster.command("erase", &format!("--cluster . --archive fri.archive {whom}"))).await;
+        until_in_no_file(&cluster, name).await;
+    }
+}
+
+/// Has a till sell to Ada and then to Bob in the dark, and upload both sales into quarantine.
+async fn quarantine_two_sales(cluster: &Cluster) {
+    let mut till = Staff::join(cluster, "till", north()).await;
+    till.go_offline(cluster).await;
+    till.ask(sell_to("ada", ADA)).await;
+    till.ask(sell_to("bob", BOB)).await;
+    cluster.order("revoke till").await;
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    eventually("both sales", async || cluster.order("quarantine").await.contains("2 groups")).await;
+    until_in_files(cluster, BOB, &["data-1/state", "data-2/state", "data-3/state"]).await;
+    till.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_devices_erasure_reaches_the_copy_of_an_accepted_sale() {
+    let cluster = Cluster::start_tuned(3, SHORT_LOGS).await;
+    quarantine_two_sales(&cluster).await;
+    fs::remove_dir_all(cluster.path("till")).unwrap();
+    cluster.order("accept till").await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    desk.until(json!({ "op": "erase", "sale": sale("ada") }), json!({ "people": 1 })).await;
+    until_in_no_file(&cluster, ADA).await;
+    assert_eq!(desk.ask(order("bob")).await["order"]["customer"]["name"], BOB);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn discarded_sales_are_erased_and_only_their_till_can_bring_them_back() {
+    let cluster = Cluster::start_tuned(3, SHORT_LOGS).await;
+    quarantine_two_sales(&cluster).await;
+    let drawer = tempfile::tempdir_in(cluster.path("..")).unwrap();
+    fs::rename(cluster.path("till"), drawer.path().join("till")).unwrap();
+    let erase = || cluster.command("erase", &format!("--cluster . --matching name={ADA}"));
+    assert_fails(&mut erase(), "were not searched").await;
+    assert!(cluster.order("quarantine till").await.contains(&sale("ada")));
+    cluster.order("discard till --accept-losing-edits").await;
+    output_of(&mut erase()).await;
+    until_in_no_file(&cluster, ADA).await;
+
+    cluster.order("reinstate till --accept-selling-twice").await;
+    assert_fails(&mut cluster.command("cluster", "--cluster . accept till"), "discarded").await;
+    fs::rename(drawer.path().join("till"), cluster.path("till")).unwrap();
+    let _till = Staff::reopen(&cluster, "till").await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    desk.until(order("bob"), json!({ "order": { "customer": { "name": BOB } } })).await;
+}

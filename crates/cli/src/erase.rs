@@ -8,18 +8,19 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
 use seamline_core::erasure::{Erasure, RECORD_PREFIX};
-use seamline_core::{ServerId, codec};
-use seamline_device::{Device, Proxy, Read, Role, Shape};
+use seamline_core::{Format, ServerId, codec};
+use seamline_device::{Device, Entry, Proxy, Read, Role, Shape};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{DeviceAnswer, DeviceCall, Finding, Inquiry};
-use seamline_tickets::archive::day_of_sales;
-use seamline_tickets::{Books, Customer, Erased, Error, SaleName, Sample, Till, sale_naming};
+use seamline_server::{Finding, Inquiry};
+use seamline_tickets::archive::{Stage, Standing};
+use seamline_tickets::{Books, Customer, Erased, Error, Name, SaleName, Sample, Till, sale_naming};
 use tempfile::NamedTempFile;
 
 use crate::archive::file::{Reader, Writer};
-use crate::cluster::Operator;
+use crate::cluster::{Operator, ensure_all_decided, shred_decided};
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY, read_list};
 use crate::errand::{self, Meter, Rows};
+use crate::terminal::printable;
 
 /// In the cluster's directory: one erasure a line. It has keys and offsets, and nothing that was erased.
 const LIST_NAME: &str = "erasures";
@@ -34,9 +35,10 @@ pub struct Arguments {
     /// have them all. Unless sales are named, every site's orders are searched
     #[arg(long, value_name = "FIELD=VALUE", value_parser = field, group = "whom")]
     matching: Vec<(String, String)>,
-    /// Look in this archive, and not in the cluster's orders. The file is rewritten, and tills that keep its sales erase them too
-    #[arg(long, value_name = "FILE")]
-    archive: Option<PathBuf>,
+    /// Look in this archive, as well as in the cluster's orders. Give it once for each. The file is rewritten, and tills that
+    /// keep its sales erase them too
+    #[arg(long = "archive", value_name = "FILE")]
+    archives: Vec<PathBuf>,
     /// List the sales, and erase nothing
     #[arg(long)]
     dry_run: bool,
@@ -57,30 +59,45 @@ fn field(text: &str) -> Result<(String, String), &'static str> {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(
-    Arguments { sales, matching: fields, archive, dry_run, cluster, proxy }: Arguments,
+    Arguments { sales, matching: fields, archives, dry_run, cluster, proxy }: Arguments,
 ) -> Result<()> {
     let matching = Customer::from_iter(fields.iter().cloned());
     ensure!(matching.len() == fields.len(), "--matching names a field twice: erase one person at a time");
     let directory = ClusterDirectory(&cluster);
     let token = errand::token(&directory, "eraser", directory.topology()?.root, Role::Operator)?;
     let work = async |device: &Device| {
-        let outcome = match &archive {
-            Some(path) => erase_from_archive(device, path, (&sales, &matching), dry_run).await,
-            None if dry_run => search(device, &sales, &matching)
-                .await
-                .map(|found| found.iter().for_each(|it| println!("{it}"))),
-            None if sales.is_empty() => {
-                erase(device, &search(device, &[], &matching).await?, &matching).await
-            }
-            None => erase(device, &sales, &matching).await,
-        };
+        ensure!(dry_run || device.format()? >= Format::V34, seamline_device::Error::NotFinalized);
+        let outcome = erase_everywhere(device, &archives, (&sales, &matching), dry_run).await;
         keep_records(device, &directory).await.and(outcome)
     };
     errand::run(token, proxy.clone(), "stopped: run this again to finish", work).await?;
-    if archive.is_none() && sales.is_empty() {
-        check_quarantine(&mut Operator::open(&directory, proxy, false).await?).await?;
+    let mut operator = Operator::open(&directory, proxy, false).await?;
+    if !dry_run {
+        shred_decided(&mut operator).await?;
     }
-    Ok(())
+    if sales.is_empty() { ensure_all_decided(&mut operator).await } else { Ok(()) }
+}
+
+async fn erase_everywhere(
+    device: &Device,
+    archives: &[PathBuf],
+    whom @ (sales, matching): (&[SaleName], &Customer),
+    is_dry_run: bool,
+) -> Result<()> {
+    let ids =
+        archives.iter().map(|path| Ok(Reader::open(path)?.label.archive.id)).collect::<Result<Vec<_>>>()?;
+    let mut archived = BTreeSet::new();
+    for path in archives {
+        archived.extend(erase_from_archive(device, path, whom, is_dry_run).await?);
+    }
+    if is_dry_run {
+        search(device, whom, &ids).await?.iter().for_each(|sale| println!("{sale}"));
+        Ok(())
+    } else if sales.is_empty() {
+        erase(device, &search(device, whom, &ids).await?, matching, &archived).await
+    } else {
+        erase(device, sales, matching, &archived).await
+    }
 }
 
 async fn keep_records(device: &Device, directory: &ClusterDirectory<'_>) -> Result<()> {
@@ -89,8 +106,12 @@ async fn keep_records(device: &Device, directory: &ClusterDirectory<'_>) -> Resu
     add_to_list(directory, records.iter().filter_map(|record| Erasure::of_record(&record.row)).collect())
 }
 
-/// Those of some sales that name such a person. With no sales, it searches all.
-async fn search(device: &Device, sales: &[SaleName], matching: &Customer) -> Result<Vec<SaleName>> {
+/// Those of some sales that name such a person. With no sales, it searches all, and names the archives that were not given.
+async fn search(
+    device: &Device,
+    (sales, matching): (&[SaleName], &Customer),
+    given_archives: &[Name],
+) -> Result<Vec<SaleName>> {
     let mut shapes = Vec::from_iter(sales.iter().map(|sale| Sample::sale(sale).orders()));
     if sales.is_empty() {
         shapes.extend(device.topology()?.scopes.keys().map(|&site| Books { site, day: None }.orders()));
@@ -100,44 +121,38 @@ async fn search(device: &Device, sales: &[SaleName], matching: &Customer) -> Res
         let mut rows = Rows::new(device, shape);
         while let Some(page) = rows.next_page().await? {
             found.extend(page.iter().filter_map(|entry| sale_naming(entry, matching)));
-            for (site, day) in page.iter().filter_map(|entry| day_of_sales(entry.scope, &entry.key)) {
-                eprintln!(
-                    "The archives of {site}/{day} were NOT searched: run this again with --archive FILE for each."
-                );
+            for Standing { id, stage, path, .. } in page.iter().filter_map(Standing::of) {
+                if stage != Stage::Withdrawn && !given_archives.contains(&id) {
+                    eprintln!("The archive {} was NOT searched: add it with --archive.", printable(&path));
+                }
             }
             meter.add(page.len() as u64);
         }
     }
     if found.is_empty() {
-        eprintln!("No order that was searched names such a person.");
+        eprintln!("No order on the servers names such a person.");
     }
     Ok(found.into_iter().collect())
 }
 
-async fn check_quarantine(operator: &mut Operator<'_>) -> Result<()> {
-    let (answers, _) = operator.ask_every_home(DeviceCall::Quarantine).await?;
-    ensure!(
-        answers.iter().all(|answer| *answer == DeviceAnswer::Quarantine(Vec::new())),
-        "the groups in quarantine were not searched. Accept or discard them, and run this again"
-    );
-    Ok(())
-}
-
 /// The cluster is told too, since tills may still keep those sales, and a restore may bring them back. The file is replaced
-/// only after that, so that a repeat still finds the person.
+/// only after that, so that a repeat still finds the person. Returns those of the named sales that the file has.
 async fn erase_from_archive(
     device: &Device,
     path: &Path,
     (sales, matching): (&[SaleName], &Customer),
     is_dry_run: bool,
-) -> Result<()> {
-    let (till, label, mut count) = (Till::new(device.clone()), Reader::open(path)?.label, 0);
+) -> Result<Vec<SaleName>> {
+    let (label, mut count) = (Reader::open(path)?.label, 0);
     // The draft is locked, so what is read from here on has any other run's erasures.
     let mut writer = Writer::create(&path.canonicalize()?, &label)?;
     let mut reader = Reader::open(path)?;
     let is_meant =
         |sale: &SaleName| sales.is_empty() || sales.contains(sale) || sales.contains(&sale.unstamped());
+    let mut named = Vec::new();
     while let Some(mut lot) = reader.next_lot()? {
+        let names = lot.iter().filter_map(Books::sale_of).flat_map(|sale| [sale.unstamped(), sale]);
+        named.extend(names.filter(|name| sales.contains(name)));
         for sale in
             BTreeSet::from_iter(lot.iter().filter_map(|entry| sale_naming(entry, matching)).filter(is_meant))
         {
@@ -145,7 +160,7 @@ async fn erase_from_archive(
             if is_dry_run {
                 println!("{sale}")
             } else {
-                tell(&till.erase_rows(&sale, &mut lot, matching).await?)
+                tell(&erase_archived(device, &sale, &mut lot, matching).await?)
             }
         }
         writer.add_lot(&lot)?;
@@ -154,19 +169,45 @@ async fn erase_from_archive(
         eprintln!("No order in {} names such a person.", path.display());
     }
     errand::sync(device).await?;
-    if count > 0 && !is_dry_run { writer.replace() } else { Ok(()) }
+    if count > 0 && !is_dry_run {
+        writer.replace()?;
+    }
+    Ok(named)
+}
+
+/// A note that came after the archive is on the servers, where nothing else says whom it is about.
+async fn erase_archived(
+    device: &Device,
+    sale: &SaleName,
+    lot: &mut Vec<Entry>,
+    matching: &Customer,
+) -> Result<Erased> {
+    let archived_rows = lot.len();
+    let mut late = Rows::new(device, Sample::sale(&sale.unstamped()).orders()).all().await?;
+    late.retain(|entry| !lot.contains(entry));
+    lot.append(&mut late);
+    let erased = Till::new(device.clone()).erase_rows(sale, lot, matching).await?;
+    lot.truncate(archived_rows);
+    Ok(erased)
 }
 
 fn tell(Erased { sale, people, notes, .. }: &Erased) {
     println!("{sale}: erased {people} person(s) and {notes} note(s)");
 }
 
-async fn erase(device: &Device, sales: &[SaleName], matching: &Customer) -> Result<()> {
+/// Erases on the servers, which need not have the sales that are `archived`.
+async fn erase(
+    device: &Device,
+    sales: &[SaleName],
+    matching: &Customer,
+    archived: &BTreeSet<SaleName>,
+) -> Result<()> {
     let (till, mut failures) = (Till::new(device.clone()), 0);
     for sale in sales {
         let erasing = async { till.erase(&till.open(sale).await?, matching).await };
         match erasing.await {
             Ok(erased) => tell(&erased),
+            Err(Error::Archived(_)) if archived.contains(sale) => {}
             Err(Error::Device(error)) => return Err(error).context(format!("cannot erase {sale}")),
             Err(error) => {
                 eprintln!("{error}");

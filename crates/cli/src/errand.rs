@@ -5,6 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use seamline_api::failure::{Code, Failure};
+use seamline_core::Identity;
 use seamline_device::{Device, Entry, Options, Proxy, Read, Role, Scope, Shape, Token};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -20,6 +21,15 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
 pub fn token(directory: &ClusterDirectory<'_>, name: &str, home: Scope, role: Role) -> Result<Token> {
     directory.token(name, home, role, SystemTime::now() + TOKEN_LIFETIME)
+}
+
+/// Whether a device is one that a command has enrolled, as far as its name and role tell.
+pub fn is_errand(Identity { name, role, .. }: &Identity) -> bool {
+    match name.as_str() {
+        "archiver" | "eraser" | "importer" => *role == Role::Operator,
+        "exporter" => *role == Role::Member,
+        _ => false,
+    }
 }
 
 /// Does some work on a device that has just synced, and whose files are deleted afterwards. A signal ends the work with the

@@ -20,7 +20,7 @@ pub const BLANK: u8 = 0x7f;
 pub const RECORD_PREFIX: &str = "$erased/";
 /// A counter in the root, which every erasure changes.
 pub const TALLY_KEY: &str = "$erasures";
-/// A counter of the rows that an operator has moved from a scope to an archive. A group that adds to it may remove rows
+/// A counter of the rows that have left a scope for an archive, or left its quarantine. A group that adds to it may remove rows
 /// that are written once.
 pub const PUT_AWAY_KEY: &str = "$put-away";
 /// The key of the edit that carries a [`Voucher`], after its group's own edits. That edit is never merged.

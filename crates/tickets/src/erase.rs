@@ -91,7 +91,8 @@ pub fn sale_naming(entry: &Entry, matching: &Customer) -> Option<SaleName> {
 /// Whether an earlier value of a row may have had details that are gone now. Whoever copies rows should then purge its files.
 pub fn may_be_erased(entry: &Entry) -> bool {
     entry.key.starts_with(Landmark::Pending.book_prefix())
-        && (entry.key.ends_with(Landmark::Pending.key_part())
+        && (entry.is_removed()
+            || entry.key.ends_with(Landmark::Pending.key_part())
             || entry.values().any(|value| memchr::memmem::find(value, &[BLANK; 2]).is_some()))
 }
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use seamline_device::{Device, Entry, Shape};
-use seamline_tickets::archive::{Archive, Lot, Stays, Whole};
-use seamline_tickets::{Books, Name, SaleName, Sample};
+use seamline_tickets::archive::{Archive, Lot, Stays, Whole, lists_in};
+use seamline_tickets::{Books, GateList, Name, SaleName, Sample};
 
 use super::file::Writer;
 use crate::errand::{Meter, Rows};
@@ -18,6 +18,8 @@ const READ_PREFIXES_MAX: usize = 128;
 pub struct Gathered {
     pub sales: u64,
     pub staying: BTreeMap<Stays, u64>,
+    /// The lists that the written sales are on.
+    pub lists: BTreeSet<GateList>,
 }
 
 struct Gatherer<'a, IsPast> {
@@ -92,8 +94,11 @@ impl<IsPast: Fn(&Name) -> bool> Gatherer<'_, IsPast> {
 
     /// Returns whether the rows are archived.
     fn add(&mut self, rows: Result<Vec<Entry>, Stays>) -> Result<bool> {
-        match rows.and_then(|rows| self.lot.add(rows)) {
-            Ok(full) => full.map_or(Ok(()), |lot| self.writer.add_lot(&lot)).map(|()| true),
+        match rows.and_then(|rows| Ok((lists_in(&rows), self.lot.add(rows)?))) {
+            Ok((lists, full)) => {
+                self.gathered.lists.extend(lists);
+                full.map_or(Ok(()), |lot| self.writer.add_lot(&lot)).map(|()| true)
+            }
             Err(reason) => {
                 *self.gathered.staying.entry(reason).or_default() += 1;
                 Ok(false)

@@ -5,17 +5,18 @@
 
 pub mod file;
 mod gather;
+mod old_devices;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use seamline_console::DeviceFilter;
 use seamline_core::Format;
-use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Shape, Transaction};
-use seamline_tickets::archive::{Archive, Remover, Stage, Standing};
-use seamline_tickets::{Books, Money, Name, Roster};
+use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
+use seamline_tickets::archive::{Archive, Remover, Stage, Standing, close, lists_in};
+use seamline_tickets::{Books, GateList, Money, Name, Roster};
 use time::Date;
 use tokio::time::timeout;
 
@@ -46,6 +47,10 @@ pub struct Arguments {
     /// Go ahead although the site has a gateway of release 0.1.0, whose stream shows every archived sale as gone
     #[arg(long)]
     accept_old_gateways: bool,
+    /// Go ahead although a gate may run release 0.1.0. If it still scans for a day of these sales, it admits their codes, used
+    /// and refunded ones too
+    #[arg(long)]
+    accept_old_gates: bool,
     /// Only check that the file is intact, and say what it holds. That needs no cluster
     #[arg(long, conflicts_with_all = ["site", "day", "past"])]
     check: bool,
@@ -63,11 +68,12 @@ struct Contents {
     sales: u64,
     rows: u64,
     takings: Money,
+    lists: BTreeSet<GateList>,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(
-    Arguments { file, site, day, past, accept_old_gateways, cluster, proxy, .. }: Arguments,
+    Arguments { file, site, day, past, accept_old_gateways, accept_old_gates, cluster, proxy, .. }: Arguments,
 ) -> Result<()> {
     let Some((site, day)) = site.zip(day) else {
         return check(&file).map(|contents| println!("{} is intact. It has {contents}.", file.display()));
@@ -77,12 +83,18 @@ pub async fn run(
     let directory = ClusterDirectory(&cluster);
     let cluster = directory.authority()?.cluster_name();
     let token = errand::token(&directory, "archiver", site, Role::Operator)?;
+    let operator = async || Operator::open(&directory, proxy.clone(), true).await;
+    let check_gates = async |lists: &BTreeSet<GateList>| {
+        if accept_old_gates { Ok(()) } else { old_devices::check_gates(lists, &operator().await?).await }
+    };
     let work = async |device: &Device| {
         ensure!(device.format()? >= Format::V34, Error::NotFinalized);
         if !accept_old_gateways {
-            check_gateways(device, &Operator::open(&directory, proxy.clone(), true).await?).await?;
+            old_devices::check_gateways(device, &operator().await?).await?;
         }
-        if !file.try_exists()? && !write(device, &file, (cluster.clone(), day.clone()), is_past).await? {
+        if !file.try_exists()?
+            && !write(device, &file, (cluster.clone(), day.clone()), is_past, &check_gates).await?
+        {
             println!("{site} has no sale of {day} to archive, so no file was written.");
             return Ok(());
         }
@@ -94,7 +106,7 @@ pub async fn run(
             "{} is the archive of another day, site or cluster: name a new file",
             file.display()
         );
-        remove(device, &file, &contents).await?;
+        remove(device, &file, &contents, &check_gates).await?;
         println!("Archived {contents}. {} now has the only copy: keep it safe.", file.display());
         Ok(())
     };
@@ -110,31 +122,13 @@ fn has_ended(day: &Name, now: SystemTime) -> bool {
     date().is_some_and(|date| SystemTime::from(date.midnight().assume_utc()) + DATE_LIFE <= now)
 }
 
-async fn check_gateways(device: &Device, operator: &Operator<'_>) -> Result<()> {
-    let (console, mut filter) =
-        (operator.console(), DeviceFilter { home: Some(device.home()), ..DeviceFilter::default() });
-    while let page @ [_, ..] = &console.devices(&filter).await?.devices[..] {
-        for old in page.iter().filter(|it| it.format == Some(Format::V33) && !it.revoked) {
-            let mut answers = Rows::new(device, Shape::new(old.home, format!("gateway/{}/", old.name)));
-            ensure!(
-                old.role.to_string() != "gateway"
-                    && answers.next_page().await?.is_none_or(|rows| rows.is_empty()),
-                "the gateway {} runs release 0.1.0, whose stream would show every archived sale as gone. Upgrade it, or add \
-                 --accept-old-gateways",
-                printable(&old.name)
-            );
-        }
-        filter.skip += page.len();
-    }
-    Ok(())
-}
-
 /// Returns whether there was anything to write.
 async fn write(
     device: &Device,
     path: &Path,
     (cluster, day): (String, Name),
     is_past: impl Fn(&Name) -> bool,
+    check_gates: impl AsyncFn(&BTreeSet<GateList>) -> Result<()>,
 ) -> Result<bool> {
     let (site, others) = (device.home(), standings(device, &day).await?);
     if let Some(Standing { path, key, .. }) = others.iter().find(|other| other.stage < Stage::Withdrawn) {
@@ -154,6 +148,8 @@ async fn write(
     let gathered = gather::gather(device, &label.archive, is_past, &mut writer).await?;
     gathered.staying.iter().for_each(|(reason, count)| println!("{count} sale(s) stay, since {reason}."));
     if gathered.sales > 0 {
+        // A refusal at this point leaves no file to grow stale.
+        check_gates(&gathered.lists).await?;
         writer.finish().with_context(cannot_write)?;
     }
     Ok(gathered.sales > 0)
@@ -162,12 +158,14 @@ async fn write(
 fn check(path: &Path) -> Result<Contents> {
     let mut reader = Reader::open(path)?;
     let (mut remover, mut sales, mut rows) = (Remover::new(reader.label.archive.clone()), 0, 0);
+    let mut lists = BTreeSet::new();
     while let Some(lot) = reader.next_lot()? {
         remover.add(&lot);
+        lists.extend(lists_in(&lot));
         sales += sales_in(&lot);
         rows += lot.len() as u64;
     }
-    Ok(Contents { label: reader.label, sales, rows, takings: remover.takings() })
+    Ok(Contents { label: reader.label, sales, rows, takings: remover.takings(), lists })
 }
 
 fn sales_in(lot: &[Entry]) -> u64 {
@@ -176,13 +174,22 @@ fn sales_in(lot: &[Entry]) -> u64 {
     sales.iter().filter(|sale| sale.id != sale.id.unstamped()).count() as u64
 }
 
-async fn remove(device: &Device, path: &Path, Contents { label, sales, .. }: &Contents) -> Result<()> {
+async fn remove(
+    device: &Device,
+    path: &Path,
+    Contents { label, sales, lists, .. }: &Contents,
+    check_gates: impl AsyncFn(&BTreeSet<GateList>) -> Result<()>,
+) -> Result<()> {
     let (archive, name) = (&label.archive, std::path::absolute(path)?.display().to_string());
     let reached = begin(device, label, &name).await?;
     if reached == Stage::Finished {
         println!("This archive was finished already. Sales that have come since need a new file.");
         return Ok(());
     }
+    for list in lists {
+        send(device, |it| close(it, list)).await?;
+    }
+    check_gates(lists).await?;
     let (mut reader, mut remover) = (Reader::open(path)?, Remover::new(archive.clone()));
     let mut meter = Meter::new("sales removed", Some(*sales));
     while let Some(lot) = reader.next_lot()? {

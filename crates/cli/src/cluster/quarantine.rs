@@ -6,11 +6,12 @@ use anyhow::{Context, Result, bail};
 use seamline_console::{Deed, PaymentLine, SoldLine, describe_edit};
 use seamline_core::rights::Grant;
 use seamline_core::{DeviceId, Dot, Group, Identity, Op, Scope};
-use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling};
+use seamline_server::{DeviceAnswer, DeviceCall, Progress, QuarantinedRun, Ruling};
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::devices::{roster, standing};
-use super::operator::{Homes, Operator};
+use super::operator::{Homes, Operator, POLL_INTERVAL};
 use crate::terminal::printable;
 
 /// One line for each device.
@@ -86,6 +87,39 @@ pub async fn ensure_no_sale_waits(
     Ok(())
 }
 
+/// Has the hosts remove the contents of all groups that are merged or discarded.
+pub async fn shred_decided(operator: &mut Operator<'_>) -> Result<()> {
+    let (_, homes) = roster(operator).await?;
+    for &home in &homes.served {
+        let mut after = None;
+        loop {
+            match operator.ask_home(home, DeviceCall::Shred(after.clone())).await? {
+                DeviceAnswer::Shred(Progress::Agreed, _) => break,
+                DeviceAnswer::Shred(_, next) if next != after => after = next,
+                _ => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Fails if any group may be waiting for an operator, since no search has looked into it.
+pub async fn ensure_all_decided(operator: &mut Operator<'_>) -> Result<()> {
+    let (_, homes) = &roster(operator).await?;
+    if let Some(home) = homes.unserved.first() {
+        bail!("the quarantine of {home} is out of reach: start one of its hosts, and run this again");
+    }
+    for QuarantinedRun { identity: Identity { device, name, .. }, .. } in runs(operator, homes).await? {
+        if operator.overview().placement.rulings.on(device) != Some(Ruling::Discarded) {
+            bail!(
+                "the groups that device {device} ({name:?}) has in quarantine were not searched. Accept or discard them, \
+                 and run this again"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// One device's groups, oldest first.
 pub async fn show(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes, is_json: bool) -> Result<()> {
     let runs = runs_of(operator, device, homes).await?;
@@ -104,7 +138,7 @@ pub async fn read_groups(
         while after.sequence < run.last && groups_max > 0 {
             let answer = operator.ask_home(run.identity.home, DeviceCall::Groups(after)).await?;
             let DeviceAnswer::Groups(groups) = answer else { bail!("a server did not show the groups") };
-            after = groups.last().context("that server does not have the groups yet: try again")?.dot;
+            after = groups.last().context("that server lacks the groups: try again, unless they were discarded and an erasure has removed them")?.dot;
             groups.iter().take(groups_max).for_each(&mut visit);
             groups_max = groups_max.saturating_sub(groups.len());
         }

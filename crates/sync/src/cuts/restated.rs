@@ -37,6 +37,13 @@ impl Restated {
         self.sets.clear();
     }
 
+    /// Whether a feed's link is at format 33, and its device would go wrong by what is left of a shape.
+    pub fn is_closed(&self, feed: &Feed, shape: &Shape, state: &State) -> Result<bool> {
+        let restater = self.restater.filter(|_| feed.sealed_for.is_none() && state.hosts(shape.scope));
+        let key = restater.and_then(|restater| (restater.closing_key)(&shape.prefix));
+        key.map_or(Ok(false), |key| Ok(!state.dots(shape.scope, &key, 1)?.is_empty()))
+    }
+
     /// Corrects what a feed has just said, if its link is at format 33.
     pub fn correct<Message>(
         &mut self,

@@ -9,8 +9,8 @@ use seamline_store::disk::Result;
 use super::{Phase, Sessions};
 
 impl Sessions {
-    /// Tells each open session the tally of erasures, once, and again whenever it changes.
-    pub(super) fn announce_erasures(&mut self, current: &Current) -> Result<()> {
+    /// Tells each open session the tally of erasures, once, and again whenever it changes. Also clears the quarantine.
+    pub(super) fn follow_erasures(&mut self, current: &Current) -> Result<()> {
         let tally = current.state.row(current.topology.root, TALLY_KEY)?.count;
         for (&id, session) in self.sessions.iter_mut().filter(|(_, session)| session.erasures != tally) {
             if matches!(session.phase, Phase::Open(_)) && session.link.agreed >= Format::V34 {
@@ -18,7 +18,7 @@ impl Sessions {
                 self.outbox.tell_device(id, ToDevice::Erasures(tally));
             }
         }
-        Ok(())
+        self.shredder.tick(tally, &mut self.uploads.clerk, current)
     }
 
     pub(super) fn vouch(

@@ -10,6 +10,9 @@ use super::Archive;
 use crate::books::row;
 use crate::{Name, Sample};
 
+/// What the keys of a day's archives go on with after the day.
+const STANDINGS: &str = "~/archiving/";
+
 /// How far an archive has come. Of two, the later wins.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
@@ -42,16 +45,16 @@ type StageRow = (u8, [u8; 8], String);
 impl Standing {
     /// The rows of all of a day's archives.
     pub fn shape(site: Scope, day: &Name) -> Shape {
-        Shape::new(site, Sample::day(site, day.clone()).orders().prefix + "~/archiving/")
+        Shape::new(site, Sample::day(site, day.clone()).orders().prefix + STANDINGS)
     }
 
-    /// Reads one of those rows.
+    /// Reads a row of the order book, if it is one of those.
     pub fn of(entry: &Entry) -> Option<Self> {
+        // A till may create a note under this prefix. That key has a further slash, and so is no name.
+        let id = entry.key.splitn(3, '/').nth(2)?.strip_prefix(STANDINGS)?.parse().ok()?;
         let (kind, lots, path): StageRow = row::decode(entry.value()?).ok()?;
         let stages =
             [Stage::Announced, Stage::Removed(u64::from_be_bytes(lots)), Stage::Withdrawn, Stage::Finished];
-        // A till may create a note under this prefix. That key has a further slash, and so is no name.
-        let id = entry.key.splitn(5, '/').nth(4)?.parse().ok()?;
         Some(Self { id, stage: *stages.get(usize::from(kind))?, path, key: entry.key.clone() })
     }
 }

@@ -31,7 +31,7 @@ use crate::name::STAMP_SIGN;
 use crate::{Name, Purchase, SaleName};
 
 /// Who may come in at one site on one day.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GateList {
     /// The site.
     pub site: Scope,
@@ -126,7 +126,7 @@ impl GateList {
     }
 
     /// The list that a row of the gate book is in.
-    pub(super) fn of_key(site: Scope, key: &str) -> Option<Self> {
+    pub(crate) fn of_key(site: Scope, key: &str) -> Option<Self> {
         Some(Self { site, day: key.split('/').nth(1)?.parse().ok()? })
     }
 

@@ -1,0 +1,18 @@
+# Gates of 0.1.0, and an archived day
+
+**The problem.** A gate of 0.1.0 admits on trust any code that its list lacks. After an archive, it admitted used and refunded codes of that day, online and synced.
+
+| option | why not |
+| --- | --- |
+| Send it a row that makes it refuse. | It reads only the rows of the scanned sale, so that takes a row for each archived sale, for ever. |
+| Keep the removals from it. | A gate that missed a refund would never hear of it. And a large archive overflows the tombstones, so the list is sent afresh, and empty. |
+| End its connection. | Gates watch several days. It would hear no refund for today either. |
+| Send it a role that may not read the list, so that it drops the list. | A role cannot leave out one prefix, and a gate may have a built-in role. |
+| **Let no such gate hold the list.** | Chosen. |
+
+That has two halves. `archive` first writes a row that closes each list, after which servers give that list to no link of format 33 that lacks it. Such a gate says `not_held` for that day, and its other days work.
+`archive` then refuses unless every enrolled device that may scan at those sites is known to be newer. In that order, no gate can enrol between the two.
+
+Servers remember a device's release only while they run. So a gate that has not called since they started counts as old, until it calls or is discarded. A row for each device would spare that refusal, at the price of a write at every first connection.
+
+**What is left.** A device of 0.1.0 that enrols after the archive, and watches a prefix wider than one day's list, is given the thinned list. `watch_gate` never does that, and refusing it would stop old back offices.
