@@ -8,6 +8,7 @@ impl Wallet {
     /// Stops stocking up on the items that have no forecast, and has their spare units [owed](Self::owed). Returns those items,
     /// since a top-up that is under way may yet bring more.
     pub fn give_up_unasked(&mut self) -> Vec<(seamline_core::Scope, String)> {
+        self.till.give_up_leftovers();
         let mut items = self.till.demand.forget_unplanned();
         for held in self.till.holdings.list() {
             let item = (held.scope, held.item);

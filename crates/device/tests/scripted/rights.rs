@@ -107,6 +107,65 @@ fn every_request_of_a_rush_goes_to_the_server_and_none_to_the_disk() {
     assert_eq!(bench.disk.0.borrow().writes, writes);
 }
 
+/// A till whose customer has given up on a slow seam, and that has since refused another. Returns the first one's claim.
+fn till_in_a_slow_rush() -> (Bench, Claim) {
+    let (mut bench, needs) = (Bench::online(), [Need::count(root(), "final", 1)]);
+    let basket = bench.reserve(&needs);
+    let slow = bench.claim();
+    bench.idle_ms(5000);
+    assert_eq!(bench.replica.decision(basket), Some(Err(Refused { need: 0, reason: Refusal::Unavailable })));
+    bench.replica.release(basket);
+    bench.claims();
+
+    let basket = bench.reserve(&needs);
+    let refused = bench.claim();
+    bench.receive(ToDevice::Refused(vec![(refused.id, Refusal::NoneNow)]));
+    bench.replica.release(basket);
+    (bench, slow)
+}
+
+#[test]
+fn in_a_rush_a_late_grant_is_sold_to_the_next_customer() {
+    let (mut bench, slow) = till_in_a_slow_rush();
+    bench.grant(&slow, 7..8);
+    bench.idle_ms(500);
+    assert_eq!((bench.receipt(), bench.replica.shortages()), (vec![], vec![]));
+    let next = bench.reserve(&[Need::count(root(), "final", 1)]);
+    assert_eq!(bench.confirm(next), Ok(vec![7]));
+    bench.idle_ms(1000);
+    assert_eq!(returns(&bench.receipt()), [(vec![], true)]);
+}
+
+#[test]
+fn a_late_grant_that_finds_no_next_customer_goes_back_after_a_second_or_when_the_till_stops() {
+    let endings: [fn(&mut Bench); 4] = [
+        |bench| bench.idle_ms(1000),
+        |bench| drop(bench.replica.hand_back_unasked(bench.now).unwrap()),
+        |bench| assert!(bench.replica.end_shift(bench.now).is_ok()),
+        |bench| {
+            bench.replica.sync_cuts();
+            bench.poll();
+            bench.restart();
+            bench.connect();
+        },
+    ];
+    for end in endings {
+        let (mut bench, slow) = till_in_a_slow_rush();
+        bench.grant(&slow, 7..8);
+        end(&mut bench);
+        bench.poll();
+        assert_eq!(returns(&bench.receipt()), [(vec![7], true)]);
+    }
+}
+
+#[test]
+fn a_grant_that_comes_after_its_shift_waits_for_no_customer() {
+    let (mut bench, slow) = till_in_a_slow_rush();
+    bench.replica.end_shift(bench.now).unwrap();
+    bench.grant(&slow, 7..8);
+    assert_eq!(returns(&bench.receipt()), [(vec![7], true)]);
+}
+
 #[test]
 fn a_recall_spares_only_what_a_basket_has_reserved() {
     let mut bench = Bench::online();

@@ -4,6 +4,7 @@
 mod claims;
 mod demand;
 mod holdings;
+mod leftovers;
 mod need;
 mod shortages;
 mod till;
