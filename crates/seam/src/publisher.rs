@@ -11,13 +11,14 @@
 //!
 //! Such units are also *contested* for a few turns, in which the leader grants them only to prompt tills' customers.
 //! A slow till would take seconds to sell one or hand it back. And the pending sales of a site that has come back would
-//! pass it from one doomed basket to the next. Nothing here bears on safety: only a decision grants.
+//! pass it from one doomed basket to the next. But once only slow tills are asking, there is nobody to keep it for.
+//! Nothing here bears on safety: only a decision grants.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Moment, ServerId};
+use seamline_core::{DeviceId, Moment, ServerId};
 use seamline_escrow::{Availability, Seating};
 
 use super::message::{RequestNumber, Update};
@@ -28,6 +29,8 @@ pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const SUBSCRIPTION_TIME: Duration = Duration::from_secs(10);
 /// Five turns for a waitlist to wake every till, and as many for a customer to come.
 const CONTESTED_TURNS: u32 = 10;
+/// So many slow tills in a row, with no prompt one between them, show that the whole crowd is slow.
+const SLOW_CROWD_MIN: usize = 3;
 /// Bounds the items that are watched, here and so in every router's cache.
 const ITEMS_MAX: usize = 1 << 17;
 
@@ -51,6 +54,8 @@ struct Topic {
     /// Whether it was last published with nothing free.
     was_empty: bool,
     contested_until: Moment,
+    /// The first few slow tills whose customers have asked since the last prompt till's.
+    slow_tills: BTreeSet<DeviceId>,
 }
 
 #[derive(Default)]
@@ -96,6 +101,17 @@ impl Publisher {
     /// Whether any units that are free have only just come to an item that customers were refused.
     pub fn is_contested(&self, now: Moment, item: &str) -> bool {
         self.items.get(item).is_some_and(|topic| topic.was_empty || now < topic.contested_until)
+    }
+
+    /// Notes a customer's claim, and says whether it must leave contested units to prompter tills' customers.
+    pub fn note_customer(&mut self, item: &str, till: DeviceId, is_slow: bool) -> bool {
+        let Some(Topic { slow_tills, .. }) = self.items.get_mut(item) else { return false };
+        if !is_slow {
+            slow_tills.clear();
+        } else if slow_tills.len() < SLOW_CROWD_MIN {
+            slow_tills.insert(till);
+        }
+        is_slow && slow_tills.len() < SLOW_CROWD_MIN
     }
 
     /// Starts or renews a subscription. `seats` is given if the router has said how much of the seat map it has.
