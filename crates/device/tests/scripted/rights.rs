@@ -128,18 +128,17 @@ fn till_in_a_slow_rush() -> (Bench, Claim) {
 fn in_a_rush_a_late_grant_is_sold_to_the_next_customer() {
     let (mut bench, slow) = till_in_a_slow_rush();
     bench.grant(&slow, 7..8);
-    bench.idle_ms(500);
+    bench.idle_ms(3000);
     assert_eq!((bench.receipt(), bench.replica.shortages()), (vec![], vec![]));
     let next = bench.reserve(&[Need::count(root(), "final", 1)]);
     assert_eq!(bench.confirm(next), Ok(vec![7]));
-    bench.idle_ms(1000);
     assert_eq!(returns(&bench.receipt()), [(vec![], true)]);
 }
 
 #[test]
-fn a_late_grant_that_finds_no_next_customer_goes_back_after_a_second_or_when_the_till_stops() {
+fn a_late_grant_that_finds_no_next_customer_goes_back_after_as_long_again_or_when_the_till_stops() {
     let endings: [fn(&mut Bench); 4] = [
-        |bench| bench.idle_ms(1000),
+        |bench| bench.idle_ms(5000),
         |bench| drop(bench.replica.hand_back_unasked(bench.now).unwrap()),
         |bench| assert!(bench.replica.end_shift(bench.now).is_ok()),
         |bench| {
