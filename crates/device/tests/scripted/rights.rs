@@ -158,6 +158,21 @@ fn a_late_grant_that_finds_no_next_customer_goes_back_after_as_long_again_or_whe
 }
 
 #[test]
+fn a_grant_whose_customer_an_earlier_one_has_served_is_sold_to_the_next() {
+    let ((mut bench, slow), needs) = (till_in_a_slow_rush(), [Need::count(root(), "final", 1)]);
+    let (served, _) = (bench.reserve(&needs), bench.reserve(&needs));
+    let [spare, refused] = bench.claims().try_into().unwrap();
+    bench.receive(ToDevice::Refused(vec![(refused.id, Refusal::NoneNow)]));
+    bench.grant(&slow, 7..8);
+    assert_eq!(bench.confirm(served), Ok(vec![7]));
+    bench.receipt();
+    bench.idle_ms(500);
+    bench.grant(&spare, 8..9);
+    let next = bench.reserve(&needs);
+    assert_eq!(bench.confirm(next), Ok(vec![8]));
+}
+
+#[test]
 fn a_grant_that_comes_after_its_shift_waits_for_no_customer() {
     let (mut bench, slow) = till_in_a_slow_rush();
     bench.replica.end_shift(bench.now).unwrap();
