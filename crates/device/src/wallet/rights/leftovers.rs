@@ -63,6 +63,9 @@ impl Leftovers {
 
     /// The keys of the rights whose time is up.
     pub fn take_due(&mut self, now: Moment) -> impl Iterator<Item = String> {
-        self.kept.extract_if(.., move |(at, _)| *at <= now).map(|(_, key)| key)
+        std::iter::from_fn(move || {
+            self.due_at().filter(|at| *at <= now)?;
+            self.kept.pop_first().map(|(_, key)| key)
+        })
     }
 }
