@@ -84,3 +84,25 @@ The power was cut 3 times for one server, 14 times for all three hosts of a site
 ## With room for the devices
 
 **The question.** Each run above had machines that were over 80% busy, and one that lost a third of its CPU or more. How much of the tail is the store's own, once the machines have room, and what do its slow sales wait for? One machine cannot carry ten regions' traffic with room to spare.
+
+One run of `05bf0ab9` with link-time optimisation, on `season.toml` as it is. Every machine had 8 cores: 30 for the servers, with `--server-cores 0-5`, and 38 for the devices. It cost 191 core-hours. **It kept every promise, and missed four limits.**
+From outside, the median machine was 53% busy in ordinary trade, and the busiest 71%. The hypervisor still took 8% of the median machine's time, and 29% of the worst's.
+
+| | this run | limit |
+| --- | ---: | ---: |
+| edits a second | 61,171 | 60,000 |
+| tap to gate, p50; p99; served p99, ms | 97; **347**; **350** | 250 |
+| the worst 5 s of a server's death, ms | 719 | 1,000 |
+| due fill; false refusals, % | 97.4; **1.7** | 95; 1 |
+| the rush: winners; losers; bystanders' rise, ms | 315; **137**; 6 | 500; 100; 25 |
+| for each sale: servers' writes; links, kB | **32.9; 8.8** | 25; 8 |
+| for each sale: servers' CPU, µs | 2,391 | |
+
+- **35 of the 40 sites met the limit.** The leaders of the other five lost 29 to 32% of their time to the hypervisor. The biggest site's slow seconds were those in which its leader was stolen from.
+- The wait for rights was the longest leg of 84% of the slow sales. A claim's answer took 62 to 109 ms at the median, by site, where two syncs and a round trip need 40.
+- The losers' miss is from three machines of devices, on which 8 to 28% took over 100 ms. On all but one of the others, at most 0.3% did.
+- So the code of the run before, which is the same, was not what took 3 s. Its first host's log shows up to 45% of its devices offline at a time.
+
+## A bad day
+
+**The question.** `sellout.toml` has 40 sites fighting for the same scarce items, six of which return into a rush. Does it keep every promise, what is its p99, and why are units idle while customers are refused? A cut-down copy has too few sites and regions to show that.
