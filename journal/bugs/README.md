@@ -75,6 +75,7 @@
 - [disk-4: a till on a full disk gave up its rights, and sold them after a restart (partly fixed)](disk-4-given-up-only-in-memory.md)
 - [erasing-1: a revoked till's uploads keep a customer's name](erasing-1-quarantine.md)
 - [erasing-2: the stored tail of the log kept erased names](erasing-2-stored-tail.md)
+- [erasing-3: erasing an archived customer left copies behind](erasing-3-after-an-archive.md)
 - [escrow-1: made-up late sales could scatter an item's frozen units without bound](escrow-1-scattered-frozen-units.md)
 - [escrow-2: a till that delivered a sale on a lost grant was said to be tampered with](escrow-2-honest-till-accused.md)
 - [escrow-3: a stolen till could still put frozen units on sale, or make units vanish](escrow-3-lost-grant-that-is-then-made.md)
@@ -236,12 +237,17 @@
 - [rests-5: a salvaged till's sold seat stayed on sale if its outbox went through quarantine](rests-5-salvaged-sale-in-quarantine.md)
 - [rings-1: a ring that was lost together with the note dropped saved edits in silence](rings-1-ring-lost-with-the-note.md)
 - [room-1: a late sale that came just after its item was created again never reached a stock scope](room-1-sale-just-after-a-creation.md)
+- [rush-1: a rush sold almost nothing once commits outlasted its customers](rush-1-every-grant-is-late.md)
+- [rush-2: refunded seats were kept from a crowd that was all slow](rush-2-refunds-kept-from-everybody.md)
 - [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
 - [screens-2: a hung console looked healthy](screens-2-a-hung-console-looked-healthy.md)
 - [screens-3: the console's search box lost keystrokes](screens-3-a-search-box-lost-keystrokes.md)
 - [seals-1: a claim that had just been granted was refused when its till sent it again](seals-1-granted-claim-is-refused.md)
 - [seals-2: after a restore, a true right could be spent on any seat](seals-2-late-sale-names-any-seat.md)
 - [seals-3: after a server was replaced, restoring an earlier backup quarantined honest tills](seals-3-restore-after-a-shut-out.md)
+- [seals-4: hosts could differ for an hour after the last forgery](seals-4-pause-outlasts-the-forger.md)
+- [seals-5: a new cluster moved a site's lead, and its tills, after two seconds](seals-5-first-election.md)
+- [seals-6: a device stayed offline for 20 s after its site came back to its only host](seals-6-twenty-seconds-between-asking.md)
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
 - [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
 - [second-1: under steady writes, a forged row stayed at hosts and gates until a lull](second-1-forgery-under-load.md)

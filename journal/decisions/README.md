@@ -73,6 +73,7 @@
 - [What a `member` may do to the books](members-and-the-books.md)
 - [New keys for servers, devices and the root](new-keys.md)
 - [A crowd does not wait to hear "sold out"](no-check-for-a-crowd.md)
+- [Gates of 0.1.0, and an archived day](old-gates-and-archives.md)
 - [One allowance for each device](one-allowance.md)
 - [One audit, and few ways to start a cluster](one-audit.md)
 - [One beat, and no waiting for far batches](one-beat.md)
@@ -96,6 +97,7 @@
 - [Retiring rights](retiring-rights.md)
 - [A device's journal as rings of self-checking sectors](rings.md)
 - [Rights that prove themselves](sealed-rights.md)
+- [Seals that outlive their server's shut-out](sealing-keys.md)
 - [A recall too large to commit, and two answers that came too soon](seam-limits.md)
 - [The seam has no state of its own](seam-without-state.md)
 - [Finding an order](search.md)

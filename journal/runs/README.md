@@ -5,6 +5,7 @@
 - [A check of every promise at 7332fcb6, after the redesigns](a-check-after-the-redesigns.md)
 - [A check of every promise at 635fd0bc, after the season](a-check-after-the-season.md)
 - [A check of every promise at 7ae7b907, on a crowded machine](a-check-before-the-redesigns.md)
+- [A check of the last fixes, from 05bf0ab9 to ea26dad6](a-check-of-the-last-fixes.md)
 - [A check of every promise at 22ab91a1, and of the season's features](a-check-of-the-season.md)
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [A season's operations](a-seasons-operations.md)
@@ -28,6 +29,7 @@
 - [Fuzzing before 0.1.0](fuzzing-before-0.1.0.md)
 - [Half-way through the redesigns, nothing was faster](half-way-figures.md)
 - [What the first full-size runs showed](lab-first-runs.md)
+- [Whole workloads on one real disk](one-real-disk.md)
 - [The bugs that were open at 0.1.0](open-at-0.1.0.md)
 - [An hour of random faults](random-faults.md)
 - [The second check after 0.1.0](second-check-after-0.1.0.md)
@@ -35,5 +37,7 @@
 - [What a sale costs a server](server-cost.md)
 - [The peak after the speed work](the-peak-after-the-speed-work.md)
 - [The peak, and a region that is away, with chains](the-peak-and-a-region-with-chains.md)
+- [Where the root's report, and the bytes between servers, go](the-roots-report-and-the-links.md)
 - [The wait for rights, and the refusals](the-wait-for-rights.md)
 - [A verdict at full size](verdict-at-full-size.md)
+- [What a rush costs others](what-a-rush-costs.md)
