@@ -47,13 +47,22 @@ fn stranded_batch(world: &mut World) -> Verdict {
     let root = world.plan.topology.root;
     let author = world.add_device(root);
     heal(world)?;
-    let server = world.handhelds[author].status(world.now).and_then(|status| status.server);
-    let server = server.expect("a device at rest has a server");
+    let server = |world: &World| world.handhelds[author].status(world.now).and_then(|status| status.server);
+    // A finalize may have ended its session just now.
+    if server(world).is_none() {
+        wait(world, RECOVERY_TIME_MAX, |world| {
+            server(world).is_none().then(|| "the author has no server".into())
+        })?;
+    }
+    let server = server(world).expect("the wait has seen to that");
     let mut others = world.dice.shuffled(world.servers().into_iter().filter(|&other| other != server));
     world.links.divide(&[server], &others, false, FOR_GOOD);
+    // A finalize ends every session. An author that then saw another server's cut would rightly wait for that server.
+    world.handhelds[author].confined_to = Some(server);
     edit(world, author, root)?;
     world.run_for(SEALING_TIME)?;
     world.take_offline(author, FOR_GOOD);
+    world.handhelds[author].confined_to = None;
     let disk = world.snapshot(server);
     world.replace_disk(server, Default::default(), Duration::ZERO);
     world.links.rejoin();
