@@ -248,6 +248,7 @@
 - [seals-4: hosts could differ for an hour after the last forgery](seals-4-pause-outlasts-the-forger.md)
 - [seals-5: a new cluster moved a site's lead, and its tills, after two seconds](seals-5-first-election.md)
 - [seals-6: a device stayed offline for 20 s after its site came back to its only host](seals-6-twenty-seconds-between-asking.md)
+- [seals-7: a device can fail edits for up to a second after its disk has room again](seals-7-stale-full-disk.md)
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
 - [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
 - [second-1: under steady writes, a forged row stayed at hosts and gates until a lull](second-1-forgery-under-load.md)
