@@ -32,9 +32,15 @@ In the first case, all 120 turns now take at most 7.2 s, while at least three to
 - That slow hosts are enough. With ample stock, and so few top-ups and pending sales, the same site drained in about 30 s with or without the fix.
 - Two other fixes were written and never measured. One gave every second turn to the oldest upload, which would share evenly and keep every till behind until the end. The other is the third point below.
 
+## Later fixes
+- **The floor rises with the queue,** by 5 µs for each line that waits. With 500 top-ups a second under endless pressure, 750 of 1,800 pending claims went in before they expired, and now all do (`credit/tests.rs`). The lab's case above was not run again.
+- **A line's consecutive uploads are joined,** up to a turn's 16 groups. A till that fell behind one sale at a time used to get one sale a turn.
+- **Probation grows when trouble costs a server its leads,** whether by a handover or an election: 2, 8, 32 and then 128 s. Only 512 s with no such loss clears the record. Site3's lead had gone back to server 11 seven times in 300 s.
+  In the unit test, a server that is slow only while it leads takes the lead three times in two minutes, where it took it five times. The price is that such a server is no refuge for others meanwhile.
+
+A wrong guess: that top-ups wait long at the floor in ordinary trade. With 900 devices, and three servers on two cores beside eight busy loops, the credit was mostly at its floor, and in the ticks that we sampled before a kill, none waited 80 ms.
+
 ## What is left
-- **The floor is low.** A starved neighbour holds the credit down even when the backlog is not why it is slow, and a returning site then needs over half a minute. A till's new sales wait behind its backlog and count as bulk, although as live work they would go in at once. The floor should rise by the rate at which the waiting tills sell.
-- **Long lines of restocking can still starve.** In the lab, with or without the fix, over a thousand receipts came after trade had stopped. We take them to be pending sales that were settled only then, since their claims are a longer line than a top-up. They need a part of the credit as uploads now have.
-- **A turn takes one message.** A till that falls behind one sale at a time has one group in each, and so gets one sale a turn. Joining a line's consecutive uploads would mend that. This is from reading only.
-- **A leader that lacks CPU is never degraded for it,** although a neighbour has room. Health goes by the log's wait and discounts late turns, on the ground that load follows the lead. Stolen time does not. Gossip already carries pressure. So a leader whose store has been far behind for some seconds could hand one seam to a host with much less, and then wait a probation before the next.
-- **A lead goes back to a starved server.** Site3's went back to server 11 again and again, for 22 terms in 300 s, and each move cost about a second of p99. The first host in the succession gets the lead whenever it is healthy, and without the lead it is. The probation doubles only when the server finds itself in trouble, and is forgotten after a calm. A lead that is lost to an election should count as a relapse, and only calm spent as leader should clear the count.
+- **A leader that lacks CPU keeps its lead,** although a neighbour has room. Health goes by the log's wait and discounts late turns, on the ground that load follows the lead. Stolen time does not. Gossip already carries pressure, so such a leader could hand one seam to a host with much less.
+- **Greetings get about eight places in each turn of the store,** however long turns are. In that starved run, they waited up to 2 s when the lead went back, and the kill cost 8.3 s. Devices should move more slowly to a leader that is under pressure.
+- **A killed leader is found only by its silence.** In four runs at full size, its neighbours' calls were refused about 0.1 s after its links closed. The biggest site had a new leader after 0.44 to 0.57 s, and the root after 1.3 to 2.4 s, since a far peer is never late. A refused call could make it late at once.
