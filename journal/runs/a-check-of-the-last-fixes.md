@@ -27,6 +27,14 @@ Restoring a backup in which a sale was still undecided brings its name back into
 **A restore after a replacement held,** in 6 of 6 runs. Five tills sold, refunded and handed back through a server that was restarted, emptied, and then replaced, dead or alive. One backup was restored twice, and no till was quarantined.
 The four new tills lost nothing. The till of 0.1.0 lost its sales since the backup, as that release does, and each first restore raised the alarm. In two runs the second restore did not.
 
+## `put_away` failed 3 of 9 short runs
+
+Each time, an erased name was in one file of a server's state. The search had not run out of time: one pass found nothing, and the pass that is recorded then found the name.
+In the two runs whose logs were kept, that server rewrote its files within the same seconds. So a pass had probably missed rows as they moved to a new file. The disks were gone by then, so that is inferred.
+A pass now goes on until no file is new. Its limit is the same, and six runs then passed, two of them on seeds that had failed.
+
+In 9 of the last 12 runs, names stayed in some file for about 45 to 55 s. A rewrite waits for every older snapshot, and what held one that long was not found.
+
 ## The tests that changed
 
 | test | verdict |

@@ -112,11 +112,18 @@ class Run:
         """The end of a sector or a page may split a name, so this looks for each half."""
         halves = [half.encode() for name in self.erased for half in (name[:14], name[14:])]
         disks = [client.disk for client in self.clients] + [self.cluster.disks[number] for number in self.cluster.servers]
-        found = []
-        for path in (os.path.join(folder, name) for disk in disks for folder, _, names in os.walk(disk.path) for name in names):
-            with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
-                contents = file.read()
-                found += [path] * any(half in contents for half in halves)
+
+        def list_files():
+            return {os.path.join(folder, name) for disk in disks for folder, _, names in os.walk(disk.path) for name in names}
+
+        # A rewrite moves rows to a new file while the search goes on, so it ends only once no file is new.
+        searched, found = set(), []
+        while paths := list_files() - searched:
+            searched |= paths
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+                    contents = file.read()
+                    found += [path] * any(half in contents for half in halves)
         return found
 
     def search(self):
