@@ -15,4 +15,6 @@ That has two halves. `archive` first writes a row that closes each list, after w
 
 Servers remember a device's release only while they run. So a gate that has not called since they started counts as old, until it calls or is discarded. A row for each device would spare that refusal, at the price of a write at every first connection.
 
-**What is left.** A device of 0.1.0 that enrols after the archive, and watches a prefix wider than one day's list, is given the thinned list. `watch_gate` never does that, and refusing it would stop old back offices.
+**Wider shapes.** A prefix such as `gate/` covers a closed list, and a gate that was given it admitted used and refunded codes. So servers also withhold such a shape from a link of format 33, if the device's role may scan for that list. That includes the built-in `member`. The device can still watch each live day by itself. A role that may not scan keeps its wide shapes, so an old supervisor or gateway goes on working.
+
+**What is left.** Both halves go by the role as it is at the time. A device of 0.1.0 that may only read can hold a thinned list. If `set-roles` later lets it scan, it admits used and refunded codes of the archived day. Upgrade such devices before their role is widened.

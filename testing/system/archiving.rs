@@ -214,7 +214,8 @@ async fn an_archived_code_admits_nobody_and_late_transfers_and_scans_accuse_nobo
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_gate_of_format_33_comes_to_hold_an_archived_list() {
-    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let roles = format!("{SHIPPED_ROLES}\n[role.usher]\nread = ['@home:gate/']");
+    let mut cluster = Cluster::start_with(3, &roles).await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     let request = json!({ "op": "sell", "sale": sale("s"), "lines": [line("1A", 5)], "gate_site": "south" });
     office.until(request, json!({ "outcome": "confirmed" })).await;
@@ -254,12 +255,25 @@ async fn no_gate_of_format_33_comes_to_hold_an_archived_list() {
         let shape = Shape::new(south(), prefix);
         Watched { id: ShapeId(id), shape, interval: Duration::ZERO, held: false, staged: None }
     };
-    let greeting = Hello { shapes: vec![watch(1, "gate/fri/"), watch(2, "gate/sat/")], ..hello(vec![RUN]) };
-    let (mut session, _) = join(&cluster, "gate").await.greeted_with(&cluster, 1, &greeting).await;
-    let has_saturday = |message: &ToDevice| {
-        let ToDevice::Cut(cut) = message else { return false };
-        assert!(cut.shapes.iter().all(|(id, _)| *id == ShapeId(2)), "{cut:?}");
-        !cut.shapes.is_empty()
-    };
-    session.until(has_saturday).await.unwrap();
+    for (role, prefix, is_given) in [
+        ("gate", "gate/fri/", false),
+        ("gate", "gate/fri/north/", false),
+        ("gate", "gate/fri", false),
+        ("gate", "gate/fr", false),
+        ("gate", "gate/", false),
+        ("member", "", false),
+        ("gate", "gate/fr/", true),
+        ("gate", "gate/s", true),
+        ("usher", "gate/", true),
+    ] {
+        let greeting = Hello { shapes: vec![watch(1, prefix), watch(2, "gate/sat/")], ..hello(vec![RUN]) };
+        let (mut session, _) = join(&cluster, role).await.greeted_with(&cluster, 1, &greeting).await;
+        let last = ShapeId(if is_given { 1 } else { 2 });
+        let has_last = |message: &ToDevice| {
+            let ToDevice::Cut(cut) = message else { return false };
+            assert!(is_given || cut.shapes.iter().all(|(id, _)| *id == last), "{role} {prefix:?}: {cut:?}");
+            cut.shapes.iter().any(|(id, _)| *id == last)
+        };
+        session.until(has_last).await.unwrap();
+    }
 }

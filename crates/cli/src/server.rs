@@ -10,7 +10,7 @@ use seamline_console::{Console, start_patrol};
 use seamline_link::{AddressBook, Dialer, Proxy, ServerIdentity};
 use seamline_server::shell::{self, Addresses, Admin, Options};
 use seamline_server::{FOUNDING_VERSION, Restater};
-use seamline_tickets::archive::closing_key;
+use seamline_tickets::archive::{closes, closing_prefix};
 use seamline_tickets::{end_lost_heirs, endings_around};
 
 use crate::config::{Config, HAS_PEERS_NOTE};
@@ -80,7 +80,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         anyhow::Ok(Admin { address, logins: config.logins.unwrap_or_default(), console, alarms })
     });
     let admin = admin.transpose()?;
-    let restater = Some(Restater { set_of: endings_around, restate: end_lost_heirs, closing_key });
+    let restater = Some(Restater { set_of: endings_around, restate: end_lost_heirs, closing_prefix, closes });
     let options = Options {
         identity,
         topology,

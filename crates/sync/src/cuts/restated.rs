@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use seamline_cluster::{Action, Restater};
+use seamline_cluster::{Action, Current, Restater};
 use seamline_core::protocol::{KeyedRow, ToDevice};
-use seamline_core::{Entry, Scope, Shape, codec};
+use seamline_core::{Entry, Identity, Scope, Shape, codec};
 use seamline_store::State;
 use seamline_store::disk::Result;
 
@@ -38,10 +38,23 @@ impl Restated {
     }
 
     /// Whether a feed's link is at format 33, and its device would go wrong by what is left of a shape.
-    pub fn is_closed(&self, feed: &Feed, shape: &Shape, state: &State) -> Result<bool> {
+    pub fn is_closed(
+        &self,
+        feed: &Feed,
+        identity: &Identity,
+        shape: &Shape,
+        current: &Current,
+    ) -> Result<bool> {
+        let Current { state, topology, .. } = current;
         let restater = self.restater.filter(|_| feed.sealed_for.is_none() && state.hosts(shape.scope));
-        let key = restater.and_then(|restater| (restater.closing_key)(&shape.prefix));
-        key.map_or(Ok(false), |key| Ok(!state.dots(shape.scope, &key, 1)?.is_empty()))
+        let Some(restater) = restater else { return Ok(false) };
+        let Some(prefix) = (restater.closing_prefix)(&shape.prefix) else { return Ok(false) };
+        let mut is_closed = false;
+        state.scan(shape.scope, &prefix, None, |stored| {
+            is_closed = (restater.closes)(stored.key, shape, topology, identity);
+            Ok(if is_closed { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok(is_closed)
     }
 
     /// Corrects what a feed has just said, if its link is at format 33.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use seamline_core::{Edit, Identity, Op, Topology, WriterId};
+use seamline_core::{Edit, Identity, Op, Shape, Topology, WriterId};
 use seamline_device::{Entry, Error, Transaction};
 
 use super::MARKER;
@@ -18,16 +18,31 @@ pub fn lists_in(rows: &[Entry]) -> BTreeSet<GateList> {
     listed.filter_map(|entry| GateList::of_key(entry.scope, &entry.key)).collect()
 }
 
-/// If a prefix lies within one gate list: the key that has a row once that list is closed.
-pub fn closing_key(prefix: &str) -> Option<String> {
-    let (day, _) = prefix.strip_prefix("gate/")?.split_once('/')?;
-    Some(format!("{MARKER}/gate/{day}"))
+/// The key that has a row once a day's list is closed.
+fn closing_key(day: &str) -> String {
+    format!("{MARKER}/gate/{day}")
+}
+
+/// If a prefix overlaps any gate lists: what the closing keys of those lists begin with.
+pub fn closing_prefix(prefix: &str) -> Option<String> {
+    let rest = if "gate/".starts_with(prefix) { "" } else { prefix.strip_prefix("gate/")? };
+    rest.split('/').next().map(closing_key)
+}
+
+/// Whether a closing key keeps a shape from a device of format 33.
+///
+/// A shape that is wider than the closed list is kept only from a device that may scan for that list.
+pub fn closes(key: &str, shape: &Shape, topology: &Topology, identity: &Identity) -> bool {
+    let Some(Ok(day)) = key.strip_prefix(&closing_key("")).map(str::parse) else { return false };
+    let list = GateList { site: shape.scope, day };
+    let prefix = list.shape().prefix;
+    shape.prefix.starts_with(&prefix)
+        || (shape.covers(list.site, &prefix) && may_scan(topology, identity, &list))
 }
 
 /// Closes a list to devices of format 33.
 pub fn close(transaction: &mut Transaction<'_>, list: &GateList) -> Result<(), Error> {
-    let key = closing_key(&list.shape().prefix).expect("a list lies within itself");
-    transaction.put_greatest(list.site, &key, vec![1])
+    transaction.put_greatest(list.site, &closing_key(list.day.as_str()), vec![1])
 }
 
 /// Whether a device's role lets it save scans in a list.
