@@ -189,10 +189,11 @@ async fn a_group_that_is_both_quarantined_and_taken_by_servers_cut_off_is_merged
     )
     .await;
     cluster.set_linked(&[1, 2, 3], &[4, 5], false);
+    // The operator reaches both sides, and may leave the signed revocation with either. So server 4 gets the group first.
+    raw.upload(&cluster, 4, vec![add(south(), "sold")]).await.unwrap();
     cluster.order("revoke raw").await;
-    for server in [3, 4] {
-        raw.upload(&cluster, server, vec![add(south(), "sold")]).await.unwrap();
-    }
+    eventually("server 3 to know", async || raw.greeted(&cluster, 3).await.1 == Some(Bar::Revoked)).await;
+    raw.upload(&cluster, 3, vec![add(south(), "sold")]).await.unwrap();
     until_quarantined(&cluster, "raw", 1).await;
 
     cluster.set_linked(&[1, 2, 3], &[4, 5], true);
