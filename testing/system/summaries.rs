@@ -2,11 +2,9 @@
 
 use std::ops::Range;
 
-use seamline_core::protocol::Read;
-use seamline_core::rights::{CLOSED_PREFIX, OPEN_PREFIX, Return, Right, StockChange, Supply};
-use seamline_core::{Edit, Op, Shape};
+use seamline_core::rights::{CLOSED_PREFIX, Return, Right, StockChange, Supply};
+use seamline_core::{Edit, Op};
 use seamline_device::{Device, Need};
-use seamline_stock_report::OPEN_LOANS;
 use seamline_tickets::{Money, Offer, Sale, Search, Takings, Till};
 
 use crate::harness::*;
@@ -108,36 +106,4 @@ async fn the_few_items_of_the_root_that_have_sold_are_found_without_fetching_the
         matches!(&reports[..], [it] if it.sold == 1 && Some(it) == desk.item_report(tour(), "shirt").await.unwrap().as_ref())
     })
     .await;
-}
-
-/// One item's report reads each loan and right whole.
-#[tokio::test]
-async fn a_host_tells_of_open_loans_in_brief_and_follows_their_sales() {
-    let cluster = Cluster::start_with(3, "[role.clerk]\nread = ['@home:$open/']\n").await;
-    let office = cluster.operator("office", north()).await;
-    stock_up(&office, north()).await;
-    let till = RawDevice::join(&cluster, north()).await;
-    let Right { grant, units, .. } = till.right_to_shirts(&cluster, &office, 2).await;
-    let read = Read::of(Shape::new(north(), OPEN_PREFIX));
-    let (brief, _) = office.summarize_page(&read, &OPEN_LOANS, &[]).await.unwrap();
-    let whole = OPEN_LOANS.answer_from(&[], &office.fetch_page(&read).await.unwrap().0);
-    assert!(2 * brief.len() < whole.len(), "{} bytes of {}", brief.len(), whole.len());
-    let clerk = cluster.bare_device("clerk", cluster.token_as("clerk", north(), "clerk").await).await;
-    in_time("the clerk to connect", clerk.sync()).await.unwrap();
-    let (told, _) = clerk.summarize_page(&read, &OPEN_LOANS, &[]).await.unwrap();
-    assert_eq!(told, whole, "a role that may not read rights was told of their use");
-
-    let report = async || office.item_report(north(), "shirt").await.unwrap().unwrap();
-    assert_eq!(office.stock_report(north(), true).await.unwrap(), [report().await]);
-    for sales in 1..=2 {
-        let spend =
-            Edit { scope: north(), key: grant.right_key(), op: Op::Spend(units.lowest(1), Vec::new()) };
-        till.upload_at(&cluster, 1, sales, till.with_seals(&cluster, vec![spend])).await.unwrap();
-        eventually("the sale", async || {
-            let report = report().await;
-            report.sold == 1 && report.alarms.len() as u64 == sales - 1
-        })
-        .await;
-        assert_eq!(office.stock_report(north(), true).await.unwrap(), [report().await]);
-    }
 }

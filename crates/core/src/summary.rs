@@ -14,8 +14,6 @@ use crate::{Bytes, Dot, Entry, Row, Version, WriterId};
 pub const QUESTION_BYTES_MAX: usize = 1024;
 /// An answer takes no more parts once it is about this large.
 pub const ANSWER_BYTES: usize = 256 << 10;
-/// The one summary that tells of rows beyond its prefix: the rights of the same scope, which its asker must be allowed to read.
-pub const OPEN_LOANS_NAME: &str = "open-loans";
 
 /// One way to summarize rows. Its answers must mean the same wherever the rows are cut into stretches.
 #[derive(Debug, Clone, Copy)]

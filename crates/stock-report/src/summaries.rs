@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::stock::Stock;
-use crate::{OPEN_LOANS, decode, sequence};
+use crate::{decode, sequence};
 
 /// Of rights: the keys of those that show a second use. It may also have some that no longer do.
 pub const USED_TWICE: Summary = Summary {
@@ -40,7 +40,7 @@ pub(crate) const TOUCHED: Summary =
     Summary { name: "touched", condense: |items| heads(items, Stock::may_be_touched), answer: all_heads };
 
 /// Those that a host needs for reports on stock.
-pub const SUMMARIES: [Summary; 5] = [USED_TWICE, BORROWERS, ITEMS, TOUCHED, OPEN_LOANS];
+pub const SUMMARIES: [Summary; 4] = [USED_TWICE, BORROWERS, ITEMS, TOUCHED];
 
 /// Some items' own rows, by name.
 #[derive(Default, Serialize, Deserialize)]

@@ -16,8 +16,8 @@ use std::collections::VecDeque;
 use seamline_core::protocol::{Page, Standing};
 use seamline_core::rights::RIGHT_PREFIX;
 use seamline_core::summary::{ANSWER_BYTES, Summary};
-use seamline_core::{Entry, Row, Scope, Shape, codec};
-use seamline_stock_report::{OPEN_LOANS, USED_TWICE, join_use};
+use seamline_core::{Entry, Scope, Shape, codec};
+use seamline_stock_report::USED_TWICE;
 use seamline_store::disk::Result;
 use seamline_store::{ScopeSnapshot, Stamp, StoredRow};
 
@@ -80,19 +80,9 @@ impl Summarizer {
         source: Source<'_>,
     ) -> Result<Page> {
         let (scope, (mut stretches, mut reader)) = (shape.scope, self.take(summary.name, shape, source));
-        let joins_rights = summary.name == OPEN_LOANS.name;
-        reader.may_keep &= !joins_rights;
-        let row_of = |key: &str| {
-            let mut row = Row::default();
-            source.cut.visit_row(key, |stored| stored.decode().map(|found| row = found))?;
-            Result::Ok(row)
-        };
         let entry = |stored: &StoredRow| {
-            let mut entry = Entry { scope, key: stored.key.to_owned(), row: stored.decode()? };
-            if joins_rights {
-                join_use(&mut entry, row_of)?;
-            }
-            Ok(Some(entry).filter(|entry| !entry.is_removed()))
+            let row = stored.decode()?;
+            Ok(Some(Entry { scope, key: stored.key.to_owned(), row }).filter(|entry| !entry.is_removed()))
         };
         let (mut next, mut ready, mut outcome) = (Some(after.unwrap_or_default()), VecDeque::new(), Ok(()));
         next.iter().for_each(|after| stretches.start_after(after));
