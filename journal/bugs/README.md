@@ -223,6 +223,7 @@
 - [recovery-13: restoring a keeper that was ever forced raised false double spends](recovery-13-false-alarm-in-a-restore.md)
 - [recovery-14: a removed server forgets the cluster in a crash](recovery-14-removed-server.md)
 - [reread-1: the steps that a seam log carries along multiplied with each crash](reread-1-waiting-steps-multiply.md)
+- [resales-1: a best-seller said "none now" for a minute after it had sold out](resales-1-never-sold-out.md)
 - [restore-under-1: a database that was put back under a running device passed for the original](restore-under-1-database-replaced-while-open.md)
 - [restoring-1: a forced seam's recall hid that a right was retired](restoring-1-recall-hides-retirement.md)
 - [restoring-2: late sales that two epochs had booked cancelled each other](restoring-2-late-sales-in-two-epochs.md)

@@ -103,9 +103,11 @@
 - [Finding an order](search.md)
 - [A second attack: work that no budget saw, and ways round the audit](second-attack.md)
 - [Saying "sold out" of a best-seller, truthfully](selling-out.md)
+- [A best-seller's end: selling through, and gathering later](selling-through.md)
 - [A crate for each of the server's parts](server-crates.md)
 - [The server's storage engine](server-storage.md)
 - [Shelves, and figures that refusing cannot improve](shelves-and-due-customers.md)
+- [A short turn before each merge (not kept)](short-turns.md)
 - [Shortest first, by the pressure on live work](shortest-first.md)
 - [A revocation needs no seam](signed-revocations.md)
 - [Seals that their server signs](signed-seals.md)

@@ -26,7 +26,7 @@ The 6,650 claims a second include a rush's 2,500 and the refused sales'. Nine in
 
 ## Gathering later
 
-Slices are gathered a second before an item's end, and not two. The keeper's least reserve is half a second of sales, and not one, or it would take the sites' last units all the same.
+We tried gathering slices a second before an item's end, and not two. The keeper's least reserve was then half a second of sales, and not one, or it would have taken the sites' last units all the same. **That was taken out again,** since it may cost offline fill. The history has it.
 
 ## Measured
 

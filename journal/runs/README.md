@@ -2,6 +2,7 @@
 
 `scripts/journal-index` writes this list.
 
+- [A bad day at full size](a-bad-day.md)
 - [A check of every promise at 7332fcb6, after the redesigns](a-check-after-the-redesigns.md)
 - [A check of every promise at 635fd0bc, after the season](a-check-after-the-season.md)
 - [A check of every promise at 7ae7b907, on a crowded machine](a-check-before-the-redesigns.md)

@@ -106,3 +106,9 @@ From outside, the median machine was 53% busy in ordinary trade, and the busiest
 ## A bad day
 
 **The question.** `sellout.toml` has 40 sites fighting for the same scarce items, six of which return into a rush. Does it keep every promise, what is its p99, and why are units idle while customers are refused? A cut-down copy has too few sites and regions to show that.
+
+[That run](a-bad-day.md) kept every promise, and missed seven limits.
+
+## With servers on the quietest machines
+
+**The question.** False refusals of 1.7% showed only at full size. Has [selling through](../decisions/selling-through.md) ended them, and does every site meet 250 ms if its leader is not stolen from? We choose the servers' machines before the run, by what the hypervisor takes from each under half a minute of the same synthetic load.

@@ -54,3 +54,7 @@ Compression has little more to give. For 16 MB of one recorded lane:
 The limit needs 9%. We suspect supplies: a pull says only what the log holds, so its answer repeats every batch that is waiting there for a cause. Count supplies' bytes at full size before changing that.
 
 In the run of 30, half of all batches were empty, and metadata was 27.8 bytes a group. A host seals an empty batch for each sale of its sites, even if no device is waiting there. Putting that off would lower the idle figure, but might delay a failover.
+
+## A trial that was not kept
+
+The commit "Have hosts tell of open loans in brief" has a host join each open loan with its right. It came too late to be checked under faults, so the next commit takes it out.
