@@ -17,4 +17,8 @@ Servers remember a device's release only while they run. So a gate that has not 
 
 **Wider shapes.** A prefix such as `gate/` covers a closed list, and a gate that was given it admitted used and refunded codes. So servers also withhold such a shape from a link of format 33, if the device's role may scan for that list. That includes the built-in `member`. The device can still watch each live day by itself. A role that may not scan keeps its wide shapes, so an old supervisor or gateway goes on working.
 
-**What is left.** Both halves go by the role as it is at the time. A device of 0.1.0 that may only read can hold a thinned list. If `set-roles` later lets it scan, it admits used and refunded codes of the archived day. Upgrade such devices before their role is widened.
+**Wider roles.** Both halves go by the role as it is at the time. A device of 0.1.0 that may only read can hold a thinned list, and once `set-roles` let it scan, it admitted used and refunded codes. So `set-roles` refuses, and names the devices, if it would newly let one that is not known to be newer scan for a closed list of its site. `--accept-old-gates` overrides that.
+
+The check asks servers nothing unless the cluster is finalized and an existing role gains a `write` or `create` entry that overlaps `gate/`. If it must ask, and a site has no host serving, it cannot know, so it refuses and names that site.
+
+**What is left.** The command makes the check, and servers do not. It misses an old reader that enrols, or an `archive` that runs, between the check and the change of the role.

@@ -276,4 +276,19 @@ async fn no_gate_of_format_33_comes_to_hold_an_archived_list() {
         };
         session.until(has_last).await.unwrap();
     }
+
+    let usher = join(&cluster, "usher").await;
+    usher.welcomed(&cluster, 1).await;
+    let let_ushers_create = |area: &str| {
+        let role = format!("[role.usher]\nread = ['@home:gate/']\ncreate = ['{area}']");
+        fs::write(cluster.path("roles.toml"), role).unwrap();
+    };
+    let_ushers_create("@home:gate/sat/");
+    cluster.order("set-roles roles.toml").await;
+    let_ushers_create("@home:gate/*/*/*/*/*/scan/*{device}");
+    let refusal = format!("{} south/raw runs 0.1.0", usher.id);
+    assert_fails(&mut cluster.command("cluster", "--cluster . set-roles roles.toml"), &refusal).await;
+    cluster.order("set-roles roles.toml --accept-old-gates").await;
+    let_ushers_create("@home:gate/");
+    cluster.order("set-roles roles.toml").await;
 }

@@ -5,7 +5,7 @@
 
 pub mod file;
 mod gather;
-mod old_devices;
+pub mod old_devices;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

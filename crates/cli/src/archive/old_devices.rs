@@ -1,13 +1,13 @@
-//! Refusing to archive while a device of release 0.1.0 would then give wrong answers.
+//! Refusing to archive, or to widen a role, while a device of release 0.1.0 would then give wrong answers.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use seamline_console::{DeviceFilter, DeviceRow};
-use seamline_core::{Format, Identity};
-use seamline_device::{Device, Scope, Shape};
+use seamline_core::{Format, Identity, Permissions, Role};
+use seamline_device::{Device, Read, Scope, Shape};
 use seamline_tickets::GateList;
-use seamline_tickets::archive::may_scan;
+use seamline_tickets::archive::{closed_list, closing_prefix, may_scan};
 
 use crate::cluster::Operator;
 use crate::errand::{self, Rows};
@@ -35,23 +35,88 @@ pub async fn check_gates(lists: &BTreeSet<GateList>, operator: &Operator<'_>) ->
     let topology = &operator.overview().placement.topology;
     let mut gates = String::new();
     for site in BTreeSet::from_iter(lists.iter().map(|list| list.site)) {
-        for DeviceRow { id, name, home, role, format, discarded, .. } in devices_of(site, operator).await? {
-            let identity = Identity { device: id.parse()?, name, home, role };
-            let is_harmless = format >= Some(Format::V34) || discarded || errand::is_errand(&identity);
-            if !is_harmless
-                && lists.iter().any(|list| list.site == site && may_scan(topology, &identity, list))
-            {
-                let why =
-                    if format.is_some() { "runs 0.1.0" } else { "has not called since its servers started" };
-                gates += &format!("\n  {id} {site}/{} {why}", printable(&identity.name));
-            }
+        let scans = |identity: &Identity| {
+            lists.iter().any(|list| list.site == site && may_scan(topology, identity, list))
+        };
+        gates += &name_old(site, scans, operator).await?;
+    }
+    ensure_none(&gates)
+}
+
+/// Fails if these roles would newly let a device scan for a closed list, unless that device is known to run a later release.
+///
+/// It asks servers nothing unless an existing role gains some keys of gate lists.
+pub async fn check_roles(roles: &[(Role, Permissions)], operator: &mut Operator<'_>) -> Result<()> {
+    let before = operator.overview().placement.topology.clone();
+    let gains = |(role, new): &(Role, Permissions)| {
+        before.roles.editions(*role).last().is_some_and(|old| gains_gate_keys(old, new))
+    };
+    if operator.format() < Format::V34 || !roles.iter().any(gains) {
+        return Ok(());
+    }
+    let mut after = before.clone();
+    for (role, permissions) in roles {
+        after.roles.define_as(*role, permissions.clone(), before.next_edition())?;
+    }
+    let mut gates = String::new();
+    for &site in before.scopes.keys().filter(|it| !before.stock_scopes.contains(it)) {
+        let lists = closed_lists(site, operator).await?;
+        let newly_scans = |identity: &Identity| {
+            lists.iter().any(|list| may_scan(&after, identity, list) && !may_scan(&before, identity, list))
+        };
+        if !lists.is_empty() {
+            gates += &name_old(site, newly_scans, operator).await?;
         }
     }
+    ensure_none(&gates)
+}
+
+fn gains_gate_keys(old: &Permissions, new: &Permissions) -> bool {
+    new.write.iter().chain(&new.create).any(|area| {
+        closing_prefix(area.prefix()).is_some() && !old.write.contains(area) && !old.create.contains(area)
+    })
+}
+
+async fn closed_lists(site: Scope, operator: &mut Operator<'_>) -> Result<Vec<GateList>> {
+    ensure!(
+        operator.reach(site).await?,
+        "no host of {site} is serving, so nothing says whether these roles let a device of release 0.1.0 scan for an \
+         archived day there. Start one, or add --accept-old-gates"
+    );
+    let (mut lists, mut after) = (Vec::new(), None);
+    loop {
+        let read =
+            Read { scope: site, keys: Vec::new(), prefixes: Vec::from_iter(closing_prefix("")), after };
+        let page = operator.read_page(read).await?;
+        lists.extend(page.rows.iter().filter_map(|keyed| closed_list(site, &keyed.0)));
+        after = page.stopped_at;
+        if after.is_none() {
+            return Ok(lists);
+        }
+    }
+}
+
+/// A line for each device of a site that `scans`, and that may run release 0.1.0.
+async fn name_old(site: Scope, scans: impl Fn(&Identity) -> bool, operator: &Operator<'_>) -> Result<String> {
+    let mut gates = String::new();
+    for DeviceRow { id, name, home, role, format, discarded, .. } in devices_of(site, operator).await? {
+        let identity = Identity { device: id.parse()?, name, home, role };
+        let is_harmless = format >= Some(Format::V34) || discarded || errand::is_errand(&identity);
+        if !is_harmless && scans(&identity) {
+            let why =
+                if format.is_some() { "runs 0.1.0" } else { "has not called since its servers started" };
+            gates += &format!("\n  {id} {site}/{} {why}", printable(&identity.name));
+        }
+    }
+    Ok(gates)
+}
+
+fn ensure_none(gates: &str) -> Result<()> {
     ensure!(
         gates.is_empty(),
         "a gate of release 0.1.0 would admit the archived codes, used and refunded ones too. These devices may scan:{gates}\n\
-         Upgrade each and let it connect. If one is gone for good, `revoke` and `discard` it. If none will scan for these \
-         sales' days again, add --accept-old-gates"
+         Upgrade each and let it connect. If one is gone for good, `revoke` and `discard` it. If none will scan for the \
+         archived days again, add --accept-old-gates"
     );
     Ok(())
 }

@@ -13,6 +13,7 @@ use serde_json::json;
 
 use super::operator::{Homes, Operator};
 use super::{erasure, quarantine, release, revocation};
+use crate::archive::old_devices;
 use crate::config::parse_roles;
 
 #[derive(clap::Subcommand)]
@@ -24,7 +25,13 @@ pub enum Command {
         json: bool,
     },
     /// Define or change the roles in a file's [role.NAME] tables. Other roles stay as they are
-    SetRoles { file: PathBuf },
+    SetRoles {
+        file: PathBuf,
+        /// Go ahead although a device that may run release 0.1.0 could then scan for an archived day. It would admit that day's
+        /// codes, used and refunded ones too
+        #[arg(long)]
+        accept_old_gates: bool,
+    },
     /// Stop a device from reading and claiming, and quarantine whatever it uploads. It works in an outage too
     Revoke {
         device: String,
@@ -98,7 +105,13 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
                 .await
                 .map(|()| None);
         }
-        Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
+        Command::SetRoles { file, accept_old_gates } => {
+            let roles = read_roles(&file)?;
+            if !accept_old_gates {
+                old_devices::check_roles(&roles, operator).await?;
+            }
+            AccessOrder::SetRoles(roles)
+        }
         Command::Revoke { device, .. } => {
             let (device, _) = find(operator, &device).await?;
             let Some(order) = revocation::run(operator, device).await? else { return Ok(None) };

@@ -22,7 +22,7 @@ mod stage;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use lot::{Lot, Stays, Whole};
-pub use old_gates::{close, closes, closing_prefix, lists_in, may_scan};
+pub use old_gates::{close, closed_list, closes, closing_prefix, lists_in, may_scan};
 use seamline_core::byline::Byline;
 use seamline_core::rights::Spend;
 use seamline_core::{Scope, Shape};

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use seamline_core::{Edit, Identity, Op, Shape, Topology, WriterId};
+use seamline_core::{Edit, Identity, Op, Scope, Shape, Topology, WriterId};
 use seamline_device::{Entry, Error, Transaction};
 
 use super::MARKER;
@@ -29,12 +29,16 @@ pub fn closing_prefix(prefix: &str) -> Option<String> {
     rest.split('/').next().map(closing_key)
 }
 
+/// The list that a closing key of a site closes.
+pub fn closed_list(site: Scope, key: &str) -> Option<GateList> {
+    Some(GateList { site, day: key.strip_prefix(&closing_key(""))?.parse().ok()? })
+}
+
 /// Whether a closing key keeps a shape from a device of format 33.
 ///
 /// A shape that is wider than the closed list is kept only from a device that may scan for that list.
 pub fn closes(key: &str, shape: &Shape, topology: &Topology, identity: &Identity) -> bool {
-    let Some(Ok(day)) = key.strip_prefix(&closing_key("")).map(str::parse) else { return false };
-    let list = GateList { site: shape.scope, day };
+    let Some(list) = closed_list(shape.scope, key) else { return false };
     let prefix = list.shape().prefix;
     shape.prefix.starts_with(&prefix)
         || (shape.covers(list.site, &prefix) && may_scan(topology, identity, &list))
