@@ -112,3 +112,19 @@ From outside, the median machine was 53% busy in ordinary trade, and the busiest
 ## With servers on the quietest machines
 
 **The question.** False refusals of 1.7% showed only at full size. Has [selling through](../decisions/selling-through.md) ended them, and does every site meet 250 ms if its leader is not stolen from? We choose the servers' machines before the run, by what the hypervisor takes from each under half a minute of the same synthetic load.
+
+One run of `149ab285` with link-time optimisation, like the one with room. We took 76 machines, gave the servers the quietest 30, and dropped the worst 8. It cost 224 core-hours. **It kept every promise, missed five limits, and was slower.**
+From outside, the median machine was 54% busy in ordinary trade, and the busiest 74%. The choice did not hold: the hypervisor took 45 to 47% from the machines of servers 11, 12 and 27, and 49% from one of devices.
+
+| | this run | limit |
+| --- | ---: | ---: |
+| edits a second | 62,650 | 60,000 |
+| tap to gate, p50; p99; served p99, ms | 166; **937**; **944** | 250 |
+| the worst 5 s of a server's death, ms | 689 | 1,000 |
+| due fill; false refusals in trade; in the rush, % | 97.3; 0.74; **26.9** | 95; 1; 1 |
+| the rush: winners; losers; bystanders' rise, ms | **1,137**; **173**; 0 | 500; 100; 25 |
+| for each sale: servers' writes; links, kB | **26.7; 8.8** | 25; 8 |
+
+- **Selling through worked.** False refusals in trade fell from 1.7%, and customers who were turned away from 770,000 to 328,000. Due fill was the same.
+- **23 of the 40 sites met the limit.** The five worst had 6 to 28% slow sales, and four of them are in the region of servers 11 and 12. But the biggest site had 4%, though its leader lost only 7%. So stolen time at a site's own leader is not the whole miss.
+- **The rush's false refusals are not traced.** None was idle, so no one seat lay unsold. We suspect that refunded seats took so long to resell that some seat was always on its way. Two changes to rushes came between these runs, and we cannot rule those out.
