@@ -11,6 +11,7 @@
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [A season's operations](a-seasons-operations.md)
 - [Against the first version, and against PostgreSQL](against-the-first-version.md)
+- [Against release 0.1.0](against-the-release.md)
 - [Gates and the box office, tried as a festival would use them](attacking-hints-and-the-box-office.md)
 - [Attacking the rings, and syncing only for a reason](attacking-the-rings.md)
 - [The audit's runs](audit-runs.md)
