@@ -17,8 +17,10 @@ use serde::{Deserialize, Serialize};
 pub enum Format {
     /// That of release 0.1.0.
     V33 = 33,
-    /// That of the release after it.
+    /// That of release 0.2.0.
     V34 = 34,
+    /// That of the release after it.
+    V35 = 35,
 }
 
 /// The number of a format that this release does not have.
@@ -28,11 +30,11 @@ pub struct UnknownFormat(pub u32);
 
 impl Format {
     /// All that this release speaks, the oldest first.
-    pub const ALL: [Self; 2] = [Self::V33, Self::V34];
+    pub const ALL: [Self; 3] = [Self::V33, Self::V34, Self::V35];
     /// The first that was released.
     pub const OLDEST: Self = Self::V33;
     /// The one that a new cluster starts at.
-    pub const LATEST: Self = Self::V34;
+    pub const LATEST: Self = Self::V35;
 }
 
 impl From<Format> for u32 {
