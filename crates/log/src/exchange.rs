@@ -162,12 +162,14 @@ impl Lanes {
         context: &mut Context,
     ) -> Result<()> {
         if self.is_tail_at_stake(base, context)? {
+            self.note_unable(from);
             return Ok(());
         }
         let is_at_hand = |last| context.state.frontier().includes(last) || self.log.held().includes(last);
         if !is_safe && !base.positions().all(is_at_hand) {
             tracing::warn!(peer = %from, "a peer's log lacks batches that this server needs, and its state will not do");
             self.note_dead_end(base, context);
+            self.note_unable(from);
             return Ok(());
         }
         self.skip_to(base)?;

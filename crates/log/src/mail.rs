@@ -76,8 +76,6 @@ pub(crate) struct Named {
     pub batch: Arc<Batch>,
     /// Its body, decompressed, if that takes its chain.
     pub plain: Option<Vec<u8>>,
-    /// Whether this server keeps a [second copy](crate::refill) of it.
-    pub is_copied: bool,
 }
 
 /// A page of a scope's history. The last ends at the last [`Safe`] batch that was sent before it.

@@ -3,15 +3,16 @@
 //! The state has a [copy](Copies) of every such batch above the floor, so the log takes those back, and its peers get them
 //! from it as usual. So whatever any state has merged reaches every server, however many logs have lost it.
 //!
-//! A [chained](super::chain) batch is in six logs or more, and only the servers that host a site with its own copy it. They
-//! write it to their seams' logs within a tick or two. So each site gives its own lanes back, and waits for the others'.
+//! What is below the floor has no copy, and nobody needs it. A peer may still supply it. If none does, the log skips it.
 //!
-//! The rest are below the floor, and nobody needs them. A peer may still supply them. If none does, the log skips them.
+//! A state may lack the copy of a batch above the floor: in format 34, only a [chained](super::chain) batch's own site kept one.
+//! This server may have acknowledged that batch, and to skip it is to claim it. So the log skips it only once every peer has
+//! been in touch for a while, and none has it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use seamline_core::{LaneId, Moment, codec, fail_point};
+use seamline_core::{LaneId, Moment, ServerId, codec, fail_point};
 use seamline_store::disk::Result;
 use seamline_store::{Copies, Frontier};
 
@@ -33,14 +34,19 @@ pub(super) struct Refill {
     chains: BTreeMap<LaneId, Vec<Arc<Batch>>>,
     /// How much of the state the log has, and since when.
     reached: (Frontier, Moment),
+    /// When a peer was last silent, or had a batch that the log lacks and the state includes.
+    hoped_at: Moment,
+    /// The peers that claim such batches, and have answered that their logs do not have them.
+    unable: BTreeSet<ServerId>,
     /// As far as this, it no longer waits for peers to supply what the state has no copy of.
     despaired: Frontier,
 }
 
 impl Refill {
     pub fn new(copies: Copies, now: Moment) -> Self {
-        let (step, has_read_all, chains, despaired) = Default::default();
-        Self { copies, step, has_read_all, chains, reached: (Frontier::default(), now), despaired }
+        let (step, has_read_all, chains, unable, despaired) = Default::default();
+        let reached = (Frontier::default(), now);
+        Self { copies, step, has_read_all, chains, reached, hoped_at: now, unable, despaired }
     }
 
     fn next_batch(&mut self) -> Result<Option<Arc<Batch>>> {
@@ -78,14 +84,30 @@ impl Lanes {
         if refill.reached.0 != reached {
             refill.reached = (reached, context.now);
         }
-        let has_waited = |timeouts| {
-            context.now - refill.reached.1 >= timeouts * self.peers.timeout()
-                && !fail_point!("lost-batch-never-skipped")
+        let may_supply = |peer: ServerId| match self.peers.held_by(peer, context.now) {
+            None => true,
+            Some(held) => {
+                !self.log.held().covers(&held.meet(context.state.frontier())) && !refill.unable.contains(&peer)
+            }
         };
-        if has_waited(if context.is_chained() { COPY_TIMEOUTS } else { LOSS_TIMEOUTS }) {
+        if context.peers().into_iter().any(may_supply) && !fail_point!("batch-is-given-up-unasked") {
+            refill.hoped_at = context.now;
+        }
+        let has_waited = |since: Moment, timeouts: u32| {
+            context.now - since >= timeouts * self.peers.timeout() && !fail_point!("lost-batch-never-skipped")
+        };
+        let timeouts_above_floor = if context.is_chained() { COPY_TIMEOUTS } else { LOSS_TIMEOUTS };
+        if has_waited(refill.reached.1.max(refill.hoped_at), timeouts_above_floor) {
             refill.despaired.extend(context.state.frontier().positions());
-        } else if has_waited(LOSS_TIMEOUTS) {
+        } else if has_waited(refill.reached.1, LOSS_TIMEOUTS) {
             refill.despaired.extend(self.floor.meet(context.state.frontier()).positions());
+        }
+    }
+
+    /// Notes that a peer can neither supply what the log lacks, nor let it skip that.
+    pub(super) fn note_unable(&mut self, peer: ServerId) {
+        if let Some(refill) = &mut self.refill {
+            refill.unable.insert(peer);
         }
     }
 

@@ -40,8 +40,6 @@ pub(super) struct Spread {
     /// The dependable one among those that was not asked for the last batch.
     second: Option<ServerId>,
     circle: BTreeSet<ServerId>,
-    /// This server, and those that host a site with it.
-    fellows: BTreeSet<ServerId>,
     /// What the patient peers have not been sent, and when it must go.
     bundle: Vec<Arc<Batch>>,
     due_at: Option<Moment>,
@@ -74,7 +72,6 @@ impl Spread {
         self.near = self.prompt.iter().copied().filter(is_near).collect();
         self.near.sort_by_key(|peer| (!circle.contains(peer), *peer < me));
         self.circle = circle;
-        self.fellows = widen(&BTreeSet::from([me]), topology);
     }
 
     /// Sends out a new batch, and asks `first` to acknowledge it if that is near and dependable, or else the next that is.
@@ -147,10 +144,6 @@ impl Spread {
     pub fn is_neighbour(&self, peer: ServerId) -> bool {
         let has_neighbours = self.near.first().is_some_and(|first| self.circle.contains(first));
         !has_neighbours || (self.circle.contains(&peer) && self.near.contains(&peer))
-    }
-
-    pub fn is_fellow(&self, server: ServerId) -> bool {
-        self.fellows.contains(&server)
     }
 
     /// How long to wait for the causes of a batch from a peer. An outsider's may be in its neighbours' bundles.

@@ -6,16 +6,13 @@
 //! since the record before, and a start hands their batches to the lanes' log. Whoever remembers a decision that it has made,
 //! or has forgotten one because its cut had it, can then bring that cut back.
 //!
-//! In a wide cluster a step has only the batches that this server copies, and the rest of a decision's past is in other sites'
-//! logs. So there no step waits for longer than a tick or two, even if this server's seams are idle.
-//!
 //! The lanes' log cannot take a step whose cause is lost, and a member that is away may yet bring that cause. Such a step is
 //! carried along by every rewrite, or it would keep its file, and all later ones, for as long as the member stays away.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use seamline_core::{Bytes, LaneId, Position, codec, fail_point};
+use seamline_core::{Bytes, LaneId, Position, codec};
 use seamline_log::Batch;
 use seamline_store::Frontier;
 use seamline_store::disk::{Result, Volume};
@@ -30,8 +27,6 @@ pub(super) type Step = (Position, Bytes);
 pub(super) struct Past {
     unwritten: VecDeque<Step>,
     unwritten_bytes: usize,
-    /// How many ticks of a wide cluster have found those.
-    waited_ticks: u32,
     /// The files with steps that no checkpoint is known to have, and the last cut of each lane in them.
     files: BTreeMap<u64, Frontier>,
     /// The steps of earlier starts that the lanes' log is not known to hold, each with a file that has it.
@@ -56,14 +51,8 @@ impl Past {
         self.unwritten.push_back(step);
     }
 
-    pub fn tick(&mut self, is_chained: bool) {
-        let is_waiting =
-            is_chained && !self.unwritten.is_empty() && !fail_point!("idle-seams-put-copies-off");
-        self.waited_ticks = if is_waiting { self.waited_ticks + 1 } else { 0 };
-    }
-
     pub fn is_due(&self) -> bool {
-        self.unwritten_bytes >= UNWRITTEN_BYTES_MAX || self.waited_ticks > 1
+        self.unwritten_bytes >= UNWRITTEN_BYTES_MAX
     }
 
     /// The steps for the next record, which goes into this file.
@@ -72,7 +61,6 @@ impl Past {
             self.files.entry(file).or_default().advance(*cut);
         }
         self.unwritten_bytes = 0;
-        self.waited_ticks = 0;
         std::mem::take(&mut self.unwritten)
     }
 

@@ -54,8 +54,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("copies-go-without-their-links", chains::each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted, &[Progress, Durability]),
     // A log that has skipped to the floor takes the next link back with the copies of its chain.
     Guard::scene("copied-link-is-given-no-head", chains::each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted, &[Progress, Durability]),
-    // A site's seam logs soon have the batches of which no other site keeps a copy.
-    Guard::scene("idle-seams-put-copies-off", chains::a_batch_that_is_left_in_a_far_state_comes_back_from_its_own_sites_seam_logs, &[Progress, Durability]),
+    // A log gives up a batch above the floor only if every peer lacks it.
+    Guard::scene("batch-is-given-up-unasked", chains::a_server_with_no_copies_waits_for_the_peer_that_has_its_lost_batches, &[Progress, Durability]),
     // A server gives its scopes up only for a peer that had them at the cut that it names.
     Guard::scene("gossip-vouches-for-scopes", disks::two_hosts_do_not_give_a_scope_up_for_a_third_that_has_just_done_so, &[Durability]),
     // Timeouts stretch when every server is slow.

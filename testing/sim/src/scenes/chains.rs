@@ -1,5 +1,5 @@
 //! Nine servers, whose lanes compress each batch against those before it. No batch may become unreadable for that, and
-//! none may be lost although only its own site keeps a second copy.
+//! none may be lost, wherever logs are damaged.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use super::disks::rot_log;
 use super::{all_but, ids, ms, stage};
 use crate::oracle::Bucket;
 use crate::plan::{Plan, scope};
-use crate::steps::{audit, heal};
+use crate::steps::{FOR_GOOD, audit, heal};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
@@ -70,22 +70,63 @@ pub(crate) fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rott
     Ok(())
 }
 
-/// South's state has merged an edit from north's lane, and has no copy of it. North's seams have decided nothing since.
-#[cfg_attr(test, test)]
-pub(crate) fn a_batch_that_is_left_in_a_far_state_comes_back_from_its_own_sites_seam_logs() -> Verdict {
+/// One state of south's has merged an edit from north's lane. No other state and no log has it, of lanes or of seams.
+#[test]
+fn a_batch_that_is_left_in_one_far_state_comes_back_from_there() -> Verdict {
     let (mut world, ahead) = (stage(three_sites(), 0)?, ServerId(5));
     world.run_for(3 * world.plan.tuning.checkpoint_interval)?;
     let others = all_but(&world, ahead);
-    let mut states = Vec::from_iter(others.into_iter().map(|it| (it, world.snapshot(it).state)));
+    let mut states = Vec::from_iter(others.into_iter().map(|it| (it, world.snapshot(it))));
     let [bucket, _] = Bucket::all_in(scope("south"));
     world.with_app(0, |app| app.leave_mark(bucket))?;
     world.run_for(ms(250))?;
-    states.push((ahead, world.hosts[&ahead].volumes.copy().state));
-    for (server, state) in states {
+    states.push((ahead, world.hosts[&ahead].volumes.copy()));
+    for (server, earlier) in states {
         rot_log(&mut world, server);
-        world.hosts.get_mut(&server).expect("the server exists").volumes.state = state;
+        let volumes = &mut world.hosts.get_mut(&server).expect("the server exists").volumes;
+        volumes.state = earlier.state;
+        volumes.seams = earlier.seams;
     }
     require_nothing_lost(&mut world)
+}
+
+/// A host of north and a far server are cut off together, and give receipts. The far one's log rots, and it starts long
+/// before the host does. Once it has met the host again, the host loses its disk.
+fn lose_the_other_disk_of_a_receipt(has_copies: bool) -> Verdict {
+    let (mut world, far) = (stage(three_sites(), 0)?, ServerId(9));
+    let host = super::server_of(&world, 0).expect("the device is connected");
+    let rest = Vec::from_iter(all_but(&world, far).into_iter().filter(|&server| server != host));
+    world.links.divide(&[host, far], &rest, false, FOR_GOOD);
+    rest.iter().for_each(|&server| world.stop_server(server, FOR_GOOD));
+    world.run_for(ms(10_000))?;
+    for number in 0..100 {
+        let noise = Vec::from_iter((0..2000).map(|_| world.dice.number() as u8));
+        super::put_value(&mut world, 0, &format!("noise/{number}"), noise)?;
+        super::edit(&mut world, 0)?;
+        world.run_for(ms(30))?;
+    }
+    world.run_for(3 * world.plan.tuning.checkpoint_interval)?;
+    assert_eq!(world.handhelds[0].status(world.now).map(|status| status.unreceived_groups), Some(0));
+    world.take_offline(0, FOR_GOOD);
+    world.stop_server(host, ms(30_000));
+    rot_log(&mut world, far);
+    if !has_copies {
+        world.hosts[&far].volumes.state.borrow_mut().erase(b"copies/");
+    }
+    world.run_for(ms(45_000))?;
+    world.replace_disk(host, Default::default(), Duration::ZERO);
+    require_nothing_lost(&mut world)
+}
+
+#[test]
+fn a_far_server_that_starts_alone_keeps_the_batches_that_it_acknowledged() -> Verdict {
+    lose_the_other_disk_of_a_receipt(true)
+}
+
+/// A state of format 34 has no copies of another site's batches.
+#[cfg_attr(test, test)]
+pub(crate) fn a_server_with_no_copies_waits_for_the_peer_that_has_its_lost_batches() -> Verdict {
+    lose_the_other_disk_of_a_receipt(false)
 }
 
 /// The logs keep nothing that they need not, so the server begins at the floor, in the middle of its peers' chains.
@@ -105,11 +146,11 @@ pub(crate) fn an_emptied_server_joins_in_the_middle_of_the_chains() -> Verdict {
     Ok(())
 }
 
-/// West is away, so nothing is pruned. North writes one value of 2 kB a hundred times, and then a hundred different ones.
+/// West is away, so nothing is pruned. North writes one value of 2 kB 150 times, and then 150 different ones.
 #[test]
-fn a_far_server_writes_a_batch_once_and_what_repeats_not_at_all() -> Verdict {
+fn every_server_copies_a_batch_and_writes_nothing_that_repeats() -> Verdict {
     let mut world = stage(three_sites(), 0)?;
-    ids(&[7, 8, 9]).into_iter().for_each(|server| world.stop_server(server, crate::steps::FOR_GOOD));
+    ids(&[7, 8, 9]).into_iter().for_each(|server| world.stop_server(server, FOR_GOOD));
     let sizes = |world: &World, server| {
         let volumes = &world.hosts[&ServerId(server)].volumes;
         let [lanes, seams] =
@@ -120,18 +161,16 @@ fn a_far_server_writes_a_batch_once_and_what_repeats_not_at_all() -> Verdict {
     };
     let noise = |world: &mut World| Vec::from_iter((0..2000).map(|_| world.dice.number() as u8));
     let repeated = noise(&mut world);
-    for (is_repeated, at_home, far_away) in
-        [(true, [false; 3], [false; 3]), (false, [true; 3], [true, false, false])]
-    {
-        for _ in 0..100 {
+    for is_repeated in [true, false] {
+        for _ in 0..150 {
             let value = if is_repeated { repeated.clone() } else { noise(&mut world) };
             super::put_value(&mut world, 0, "noise", value)?;
             world.run_for(ms(20))?;
         }
         world.run_for(ms(1500))?;
-        for (server, expected) in [(1, at_home), (2, at_home), (3, at_home), (5, far_away)] {
+        for server in [1, 2, 3, 5] {
             let sizes = sizes(&world, server);
-            assert_eq!(sizes.map(|bytes| bytes > 200_000), expected, "server {server} has {sizes:?}");
+            assert_eq!(sizes.map(|bytes| bytes > 200_000), [!is_repeated; 3], "server {server} has {sizes:?}");
         }
     }
     Ok(())
