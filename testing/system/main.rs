@@ -56,6 +56,7 @@ mod new_scopes;
 mod newer_app;
 mod off_sale;
 mod on_site;
+mod outputs;
 mod passes;
 mod placement;
 mod procedures;

@@ -43,6 +43,7 @@ pub async fn restore_with(cluster: &mut Cluster, server_count: u16, old: &str, f
         fs::rename(cluster.path(&name), cluster.path(old).join(&name)).unwrap();
         fs::rename(cluster.path(&into).join(&name), cluster.path(&name)).unwrap();
     }
+    fs::rename(cluster.path(&into).join("restored-from"), cluster.path("restored-from")).unwrap();
 }
 
 pub async fn found(cluster: &mut Cluster, servers: &[u16]) {

@@ -1,8 +1,6 @@
 //! `seamline erase`: takes a person's details out of orders, and keeps the list by which a restore repeats that.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,9 +10,9 @@ use seamline_core::{Format, ServerId, codec};
 use seamline_device::{Device, Entry, Proxy, Read, Role, Shape};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{Finding, Inquiry};
+use seamline_output::Readers;
 use seamline_tickets::archive::{Stage, Standing};
 use seamline_tickets::{Books, Customer, Erased, Error, Name, SaleName, Sample, Till, sale_naming};
-use tempfile::NamedTempFile;
 
 use crate::archive::file::{Reader, Writer};
 use crate::cluster::{Operator, ensure_all_decided, shred_decided};
@@ -145,7 +143,7 @@ async fn erase_from_archive(
 ) -> Result<Vec<SaleName>> {
     let (label, mut count) = (Reader::open(path)?.label, 0);
     // The draft is locked, so what is read from here on has any other run's erasures.
-    let mut writer = Writer::create(&path.canonicalize()?, &label)?;
+    let mut writer = Writer::create(path, &label)?;
     let mut reader = Reader::open(path)?;
     let is_meant =
         |sale: &SaleName| sales.is_empty() || sales.contains(sale) || sales.contains(&sale.unstamped());
@@ -170,7 +168,7 @@ async fn erase_from_archive(
     }
     errand::sync(device).await?;
     if count > 0 && !is_dry_run {
-        writer.replace()?;
+        writer.finish()?;
     }
     Ok(named)
 }
@@ -255,9 +253,5 @@ pub fn add_to_list(directory: &ClusterDirectory<'_>, erasures: Vec<Erasure>) -> 
     if erasures.iter().filter(|erasure| lines.insert(line(erasure))).count() == 0 {
         return Ok(());
     }
-    let mut draft = NamedTempFile::new_in(directory.0)?;
-    draft.write_all(String::from_iter(lines).as_bytes())?;
-    draft.as_file().sync_all()?;
-    draft.persist(directory.0.join(LIST_NAME))?;
-    Ok(File::open(directory.0)?.sync_all()?)
+    Ok(seamline_output::write(&directory.0.join(LIST_NAME), &String::from_iter(lines), Readers::Owner)?)
 }

@@ -14,7 +14,7 @@ mod placement;
 mod retention;
 
 pub use backup::{
-    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, Extent,
+    Heritage, Irreplaceable,    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, Extent,
     GroupsPage, Label, Partial, Piece, Reach, RowsPage, Shortfall, Stage, genesis, keep_own_scopes, list,
 };
 #[cfg(feature = "rocksdb")]

@@ -5,8 +5,8 @@
 //! at which a name last answered.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::fs::{self, Permissions};
+use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use seamline_core::{ServerId, Topology};
+use seamline_output::Readers;
 use tokio::net::{TcpStream, lookup_host};
 
 use crate::race::{connect_to_any, race};
@@ -69,12 +70,8 @@ impl AddressBook {
     pub fn save(&self) -> io::Result<()> {
         let Some(path) = &self.0.path else { return Ok(()) };
         let path = path.lock().unwrap_or_else(PoisonError::into_inner);
-        let (text, draft) = (self.entries().text(), path.with_extension("new"));
-        let mut file = File::create(&draft)?;
-        keep_private(&draft);
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, &*path)
+        let text = self.entries().text();
+        seamline_output::write(&path, &text, Readers::Owner)
     }
 
     /// The first connection whose handshake succeeds. `shake` must check that `server` is who answers.

@@ -5,17 +5,16 @@
 
 use std::fs::File;
 use std::io::{BufReader, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use seamline_core::{Incarnation, codec};
 use seamline_device::{Entry, Row, Scope};
+use seamline_output::OutputFile;
 use seamline_tickets::Roster;
 use seamline_tickets::archive::Archive;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::{NamedTempFile, PersistError};
 
 /// Its number is that of the file's layout.
 const TITLE: &[u8; 19] = b"Seamline archive 1\n";
@@ -31,8 +30,7 @@ pub struct Label {
 }
 
 pub struct Writer {
-    path: PathBuf,
-    encoder: zstd::Encoder<'static, NamedTempFile>,
+    encoder: zstd::Encoder<'static, OutputFile>,
 }
 
 pub struct Reader {
@@ -50,15 +48,15 @@ impl Label {
 }
 
 impl Writer {
+    /// It replaces only the same archive, as when somebody is erased from that.
     pub fn create(path: &Path, label: &Label) -> Result<Self> {
-        let path = std::path::absolute(path)?;
-        // The draft has customers' details, so a run that follows a kill must find it and take it over.
-        let mut name = path.file_name().context("the archive needs a file's name")?.to_owned();
-        name.push(".draft");
-        let mut builder = tempfile::Builder::new();
-        let mut draft = builder.prefix(&name).rand_bytes(0).make_in(path.with_file_name(""), open_draft)?;
+        let mut draft = OutputFile::create(path, |earlier| {
+            let is_same = Reader::open(earlier)?.label.archive.id == label.archive.id;
+            ensure!(is_same, "another run has written that archive meanwhile: run this again");
+            Ok(())
+        })?;
         draft.write_all(TITLE)?;
-        let mut writer = Self { path, encoder: zstd::Encoder::new(draft, zstd::DEFAULT_COMPRESSION_LEVEL)? };
+        let mut writer = Self { encoder: zstd::Encoder::new(draft, zstd::DEFAULT_COMPRESSION_LEVEL)? };
         writer.encoder.include_checksum(true)?;
         writer.write(label).map(|()| writer)
     }
@@ -67,21 +65,9 @@ impl Writer {
         self.write(&Vec::from_iter(lot.iter().map(|Entry { scope, key, row }| (scope, key, row))))
     }
 
-    pub fn finish(self) -> Result<()> {
-        self.finish_by(|draft, path| draft.persist_noclobber(path))
-    }
-
-    /// For the same archive with somebody erased.
-    pub fn replace(self) -> Result<()> {
-        self.finish_by(|draft, path| draft.persist(path))
-    }
-
-    fn finish_by(mut self, name: fn(NamedTempFile, &Path) -> Result<File, PersistError>) -> Result<()> {
+    pub fn finish(mut self) -> Result<()> {
         self.add_lot(&[])?;
-        let draft = self.encoder.finish()?;
-        draft.as_file().sync_all()?;
-        name(draft, &self.path)?;
-        make_durable(&self.path)
+        Ok(self.encoder.finish()?.finish()?)
     }
 
     fn write(&mut self, record: &impl Serialize) -> Result<()> {
@@ -91,16 +77,10 @@ impl Writer {
     }
 }
 
-fn open_draft(path: &Path) -> std::io::Result<File> {
-    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
-    file.try_lock().map_err(|_| std::io::Error::other("another run is writing this archive"))?;
-    file.set_len(0).map(|()| file)
-}
-
 /// Syncs a file and its name. A run may have been killed before it had, or the file may be a fresh copy.
 pub fn make_durable(path: &Path) -> Result<()> {
     File::open(path)?.sync_all()?;
-    Ok(File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?)
+    Ok(seamline_output::sync_name(path)?)
 }
 
 impl Reader {

@@ -4,6 +4,7 @@
 //! cut, however large, and it is on disk. So this enrols a device for the purpose, lets it catch up, and then writes
 //! every file inside a single read of its view, a page at a time.
 
+mod destination;
 mod ledger;
 mod sheet;
 mod source;
@@ -12,9 +13,10 @@ mod table;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use seamline_device::{Device, Proxy, Role, Scope, Shape, Token};
+use seamline_output::OutputFile;
 use seamline_tickets::{Books, Name, Roster};
 
 use self::sheet::{Format, Sheet};
@@ -93,7 +95,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         )
         .await?;
     }
-    jobs.into_iter().try_for_each(|job| job.sheet.finish())
+    let files = jobs.into_iter().filter_map(|job| job.sheet.close().transpose());
+    let files = files.collect::<Result<_>>().context("no file was written")?;
+    OutputFile::finish_together(files).context("cannot write the files")
 }
 
 async fn export(device: &Device, directory: &Path, jobs: &mut [Job]) -> Result<()> {
@@ -126,7 +130,7 @@ fn bytes_in(directory: &Path) -> u64 {
 }
 
 fn jobs(
-    Arguments { scope, rows, orders, ledger, accounts, prefix, day, format, archive, .. }: &Arguments,
+    Arguments { scope, rows, orders, ledger, accounts, prefix, day, format, .. }: &Arguments,
 ) -> Result<Vec<Job>> {
     ensure!(
         day.is_none() || orders.is_some() || ledger.is_some() || accounts.is_some(),
@@ -143,13 +147,6 @@ fn jobs(
     for (path, table, shape) in choices {
         let Some(path) = path else { continue };
         ensure!(!paths.contains(&path), "{} is named twice: give each its own file", path.display());
-        let is_source =
-            |archive: &PathBuf| path.canonicalize().is_ok_and(|it| Some(it) == archive.canonicalize().ok());
-        ensure!(
-            !archive.as_ref().is_some_and(is_source),
-            "{} is the archive itself: name another file",
-            path.display()
-        );
         paths.push(path);
         jobs.push(Job { sheet: Sheet::create(path, *format, table.columns())?, table, shape });
     }

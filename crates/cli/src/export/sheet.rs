@@ -1,13 +1,14 @@
 //! One file of an export. It gets its name only when it is complete, so half an export is never taken for a cut.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::io::{BufWriter, Write};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
+use seamline_output::OutputFile;
 use serde_json::Value;
-use tempfile::{NamedTempFile, TempPath};
+
+use super::destination::Destination;
 
 const FORMULA_STARTS: [char; 5] = ['=', '+', '-', '@', '\''];
 
@@ -20,32 +21,26 @@ pub enum Format {
 pub struct Sheet {
     writer: Writer,
     columns: &'static [&'static str],
-    /// None if it goes straight to a pipe or the like.
-    draft: Option<Draft>,
+    is_file: bool,
     /// Counts what is written.
     pub progress: ProgressBar,
 }
 
 enum Writer {
-    Csv(Box<csv::Writer<Box<dyn Write>>>),
-    Jsonl(BufWriter<Box<dyn Write>>),
-}
-
-struct Draft {
-    file: File,
-    path: TempPath,
-    final_path: PathBuf,
+    Csv(Box<csv::Writer<Destination>>),
+    Jsonl(BufWriter<Destination>),
 }
 
 impl Sheet {
     pub fn create(path: &Path, format: Option<Format>, columns: &'static [&'static str]) -> Result<Self> {
-        let (mut sink, draft) = open(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let mut sink = Destination::open(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let is_file = matches!(sink, Destination::File(_));
         let is_named_csv = path.extension().is_some_and(|extension| extension == "csv");
         let writer = match format.unwrap_or(if is_named_csv { Format::Csv } else { Format::Jsonl }) {
             Format::Jsonl => Writer::Jsonl(BufWriter::new(sink)),
             Format::Csv => {
                 // Excel reads a file as UTF-8 only by this mark. A pipe leads to a program, which may not expect one.
-                if draft.is_some() {
+                if is_file {
                     write!(sink, "\u{feff}")?;
                 }
                 let mut writer = csv::Writer::from_writer(sink);
@@ -53,12 +48,12 @@ impl Sheet {
                 Writer::Csv(Box::new(writer))
             }
         };
-        Ok(Self { writer, columns, draft, progress: ProgressBar::hidden() })
+        Ok(Self { writer, columns, is_file, progress: ProgressBar::hidden() })
     }
 
     /// Whether it is a file, and not a pipe, which may lead to the terminal.
     pub fn is_file(&self) -> bool {
-        self.draft.is_some()
+        self.is_file
     }
 
     /// Writes an object as one line of JSON, or as the CSV records that `flatten` makes of it.
@@ -79,29 +74,14 @@ impl Sheet {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<()> {
-        match self.writer {
-            Writer::Csv(mut writer) => writer.flush()?,
-            Writer::Jsonl(mut writer) => writer.flush()?,
-        }
-        if let Some(Draft { file, path, final_path }) = self.draft {
-            file.sync_all()?;
-            path.persist(&final_path).with_context(|| format!("cannot write {}", final_path.display()))?;
-        }
-        Ok(())
+    /// Writes out what is buffered. Returns the file, if it is one, which has yet to get its name.
+    pub fn close(self) -> Result<Option<OutputFile>> {
+        let destination = match self.writer {
+            Writer::Csv(writer) => writer.into_inner().map_err(|failure| failure.into_error())?,
+            Writer::Jsonl(writer) => writer.into_inner().map_err(|failure| failure.into_error())?,
+        };
+        Ok(destination.into_file())
     }
-}
-
-fn open(path: &Path) -> io::Result<(Box<dyn Write>, Option<Draft>)> {
-    if path == Path::new("-") {
-        return Ok((Box::new(io::stdout()), None));
-    }
-    // Renaming a draft would replace a named pipe, or /dev/stdout, instead of writing to it.
-    if path.symlink_metadata().is_ok_and(|found| !found.is_file()) {
-        return Ok((Box::new(File::create(path)?), None));
-    }
-    let (file, draft_path) = NamedTempFile::new_in(path.parent().unwrap_or(path))?.into_parts();
-    Ok((Box::new(file.try_clone()?), Some(Draft { file, path: draft_path, final_path: path.to_owned() })))
 }
 
 /// Lists and objects stay JSON. Text that a spreadsheet would run as a formula gets an apostrophe in front, and

@@ -1,13 +1,12 @@
 //! Who may call the gateway: whoever has one of the tokens in a file.
 
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
+use seamline_output::Readers;
 use sha2::{Digest, Sha256};
 use subtle::{Choice, ConstantTimeEq};
 
@@ -15,7 +14,6 @@ use super::problem::Problem;
 
 /// Nothing slows down guessing, so a token must be too long to guess.
 const TOKEN_BYTES_MIN: usize = 32;
-const OWNER_ONLY: u32 = 0o600;
 
 /// The tokens' digests. Comparing those hides a token's length as well as its contents.
 pub struct Bearers(Vec<[u8; 32]>);
@@ -25,9 +23,8 @@ impl Bearers {
     pub fn open(path: &Path) -> Result<Self> {
         let open = || {
             if !path.exists() {
-                let mut file = File::options().write(true).create_new(true).mode(OWNER_ONLY).open(path)?;
-                writeln!(file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
-                file.sync_all()?;
+                let token = hex::encode(rand::random::<[u8; 32]>());
+                seamline_output::write(path, &(token + "\n"), Readers::Owner)?;
             }
             Self::parse(&fs::read_to_string(path)?)
         };

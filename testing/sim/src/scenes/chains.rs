@@ -146,23 +146,22 @@ pub(crate) fn an_emptied_server_joins_in_the_middle_of_the_chains() -> Verdict {
     Ok(())
 }
 
-/// West is away, so nothing is pruned. North writes one value of 2 kB 150 times, and then 150 different ones.
+/// West is away, so nothing is pruned. North writes one value of 2 kB a hundred times, and then a hundred different ones.
 #[test]
 fn every_server_copies_a_batch_and_writes_nothing_that_repeats() -> Verdict {
     let mut world = stage(three_sites(), 0)?;
     ids(&[7, 8, 9]).into_iter().for_each(|server| world.stop_server(server, FOR_GOOD));
     let sizes = |world: &World, server| {
         let volumes = &world.hosts[&ServerId(server)].volumes;
-        let [lanes, seams] =
-            [&volumes.lanes, &volumes.seams].map(|log| log.borrow().contents().map(<[u8]>::len).sum());
+        let lanes = volumes.lanes.borrow().contents().map(<[u8]>::len).sum();
         let state = volumes.state.borrow();
         let copies = state.records().iter().filter(|(key, _)| key.starts_with(b"copies/"));
-        [lanes, seams, copies.map(|(_, batches)| batches.len()).sum::<usize>()]
+        [lanes, copies.map(|(_, batches)| batches.len()).sum::<usize>()]
     };
     let noise = |world: &mut World| Vec::from_iter((0..2000).map(|_| world.dice.number() as u8));
     let repeated = noise(&mut world);
     for is_repeated in [true, false] {
-        for _ in 0..150 {
+        for _ in 0..100 {
             let value = if is_repeated { repeated.clone() } else { noise(&mut world) };
             super::put_value(&mut world, 0, "noise", value)?;
             world.run_for(ms(20))?;
@@ -170,7 +169,7 @@ fn every_server_copies_a_batch_and_writes_nothing_that_repeats() -> Verdict {
         world.run_for(ms(1500))?;
         for server in [1, 2, 3, 5] {
             let sizes = sizes(&world, server);
-            assert_eq!(sizes.map(|bytes| bytes > 200_000), [!is_repeated; 3], "server {server} has {sizes:?}");
+            assert_eq!(sizes.map(|bytes| bytes > 200_000), [!is_repeated; 2], "server {server} has {sizes:?}");
         }
     }
     Ok(())

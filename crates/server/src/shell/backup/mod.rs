@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
 use seamline_control::{
-    BackupAnswer, BackupError, BackupRequest, Census, Course, Label, Overview, Shortfall, Writer,
+    BackupAnswer, BackupError, BackupRequest, Census, Course, Heritage, Label, Overview, Shortfall, Writer,
 };
 use seamline_core::limits::time_on_a_thin_link;
 use seamline_core::{Format, Scope, ServerId};
@@ -69,7 +69,7 @@ struct Sources {
 /// It tells `show` how many bytes of rows it has written, and how many there are.
 pub async fn take_backup(
     dialer: &Dialer,
-    (cluster, format): (&str, Format),
+    (cluster, heritage, format): (&str, &Heritage, Format),
     overview: &Overview,
     path: &Path,
     bytes_per_s: u64,
@@ -78,7 +78,7 @@ pub async fn take_backup(
 ) -> Result<BackedUp> {
     let topology = &overview.placement.topology;
     let mut course = Course::new(topology.clone());
-    let Sources { mut by_scope, set_aside } = choose_sources(&mut course, overview, path, concession)?;
+    let Sources { mut by_scope, set_aside } = choose_sources(&mut course, overview, concession)?;
     let may_be_partial = concession == Concession::Partial;
     let mut census = take_census(dialer, overview, may_be_partial && format >= Format::V34).await;
     let judge = |census: &Census| match census.shortfall() {
@@ -120,7 +120,7 @@ pub async fn take_backup(
         written_bytes += bytes;
         show(written_bytes, label.live_bytes());
     };
-    pages::write_all(course, lines, Writer::create(path, format, &label)?, bytes_per_s, show).await?;
+    pages::write_all(course, lines, Writer::create(path, format, &label, heritage)?, bytes_per_s, show).await?;
     // The backup is whole either way. Without the record, devices only keep more. It takes a new line, since a server hangs up on
     // one that has been idle while larger scopes were read.
     if is_recorded
@@ -137,7 +137,6 @@ pub async fn take_backup(
 fn choose_sources(
     course: &mut Course,
     overview: &Overview,
-    path: &Path,
     concession: Concession,
 ) -> Result<Sources> {
     let topology = &overview.placement.topology;
@@ -150,9 +149,6 @@ fn choose_sources(
         match (host, overview.keeper_of_set_aside(scope), concession) {
             (Some(host), ..) => drop(sources.by_scope.insert(scope, host)),
             (None, _, Concession::Partial) if scope != topology.root => course.leave_out(scope),
-            (None, Some(_), Concession::MissingEdits) if path.exists() => {
-                return Err(BackupError::WouldReplace(scope));
-            }
             (None, Some(keeper), Concession::MissingEdits) => {
                 course.take_set_aside(scope);
                 sources.set_aside.push((scope, keeper));
