@@ -49,6 +49,26 @@ pub async fn until_leaderless(cluster: &Cluster, scope: Scope) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_open_with_a_new_token_brings_back_a_till_that_knows_no_member() {
+    let mut cluster = Cluster::start(3).await;
+    let till = cluster.device("till", north()).await;
+    cluster.let_reach(&till, &[]);
+    bump(&till, north(), "away").await;
+    till.close().await;
+    for (old, new) in [(1, 4), (2, 5), (3, 6)] {
+        add_server(&mut cluster, new).await;
+        change(&cluster, &format!("replace {old} --with {new}")).await;
+        cluster.kill(old).await;
+    }
+    cluster.bare_device("till", cluster.token("spare", north()).await).await.close().await;
+    cluster.let_name_reach("till", &[4, 5, 6]);
+    let options = seamline_device::Options::new(cluster.path("till"));
+    let till = seamline_device::Device::open(options).await.unwrap();
+    in_time("the outbox", till.sync()).await.unwrap();
+    until_count(&cluster.device("reader", north()).await, north(), "away", 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_server_is_replaced_while_one_device_sells_and_another_is_away() {
     let mut cluster = Cluster::start(4).await;
     let (tills, absent) = tokio::join!(Tills::open(&cluster, north()), cluster.device("absent", north()));

@@ -36,6 +36,8 @@ struct Shared {
 #[derive(Default)]
 struct Entries {
     suggested: BTreeMap<ServerId, String>,
+    /// The hosts of the last token that had news.
+    introduced: Vec<(ServerId, String)>,
     /// Where each server last answered to a name.
     resolved: BTreeMap<ServerId, SocketAddr>,
     /// The address at which each last answered, which is tried first. It is not saved.
@@ -60,10 +62,19 @@ impl AddressBook {
 
     /// Takes the addresses in a token. Returns whether any is news, so that the book should be [saved](Self::save).
     pub fn suggest(&self, hosts: &[(ServerId, String)]) -> bool {
-        let suggested = &mut self.entries().suggested;
-        let is_news = hosts.iter().any(|(server, address)| suggested.get(server) != Some(address));
-        suggested.extend(hosts.iter().cloned());
-        is_news
+        let mut entries = self.entries();
+        let is_news = hosts.iter().any(|(server, address)| entries.suggested.get(server) != Some(address));
+        entries.suggested.extend(hosts.iter().cloned());
+        if is_news || entries.introduced.is_empty() {
+            entries.introduced = hosts.to_vec();
+            return true;
+        }
+        false
+    }
+
+    /// The hosts of the last token that had news. A device may know none of them, not even by id.
+    pub fn introduced(&self) -> Vec<(ServerId, String)> {
+        self.entries().introduced.clone()
     }
 
     /// Writes the book to its directory, if it has one, and waits for the disk.
@@ -148,7 +159,9 @@ impl Entries {
         let suggested =
             self.suggested.iter().map(|(server, address)| format!("suggested {server} {address}\n"));
         let resolved = self.resolved.iter().map(|(server, address)| format!("resolved {server} {address}\n"));
-        suggested.chain(resolved).collect()
+        let introduced =
+            self.introduced.iter().map(|(server, address)| format!("introduced {server} {address}\n"));
+        suggested.chain(introduced).chain(resolved).collect()
     }
 
     fn parse(text: &str) -> Self {
@@ -158,6 +171,7 @@ impl Entries {
             let Ok(server) = server.parse().map(ServerId) else { continue };
             match kind {
                 "suggested" => entries.suggested.extend([(server, address.to_owned())]),
+                "introduced" => entries.introduced.push((server, address.to_owned())),
                 "resolved" => entries.resolved.extend(address.parse().map(|address| (server, address))),
                 _ => {}
             }

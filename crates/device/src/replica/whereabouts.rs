@@ -6,6 +6,9 @@
 //!
 //! A server that was truly removed must not be called again, since its key may be the stolen one. So the device believes in
 //! removals that leave most of the earlier servers in place.
+//!
+//! A device that was away while all its servers were replaced knows of no member. A new token names some, and the device asks
+//! the way there too. An app may give its first token at every start, so the same rule holds for those.
 
 use std::collections::BTreeMap;
 
@@ -48,6 +51,12 @@ impl<S: Storage> Replica<S> {
         self.uplink.follow_directions(now, &mut self.io, connection, members);
     }
 
+    /// Takes the hosts that a token names. They are only hints.
+    pub fn introduce(&mut self, hosts: Vec<(ServerId, String)>) {
+        self.introduced = hosts.into_iter().collect();
+        self.dial_by(&self.topology.clone());
+    }
+
     /// Adds to the batch that stores a topology from the current server.
     pub(super) fn note_whereabouts(&self, topology: &Topology, batch: &mut WriteBatch) {
         let teller = self.uplink.peer();
@@ -63,7 +72,12 @@ impl<S: Storage> Replica<S> {
 
     /// Has the uplink call the servers of a topology, and failing those, the earlier ones.
     pub(super) fn dial_by(&mut self, topology: &Topology) {
-        let fallbacks = self.whereabouts().besides(topology);
+        let mut fallbacks = self.whereabouts().besides(topology);
+        let by_token = Whereabouts { teller: None, earlier: self.introduced.clone() }.besides(topology);
+        // Every call to a member is also made at the address that a token has for it.
+        fallbacks.extend(by_token.into_iter().filter(|(server, _)| !topology.servers.contains_key(server)));
+        fallbacks.sort();
+        fallbacks.dedup();
         self.uplink.set_hosts(&self.identity, topology, fallbacks);
     }
 
