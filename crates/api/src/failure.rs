@@ -118,6 +118,7 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::FewerUnitsThanPlaces { .. }
         | E::DaysUnsaid { .. }
         | E::CustomerTooLarge
+        | E::MatchesNobody
         | E::OtherSite(_) => Code::BadRequest,
         E::NoSuchItem(..) | E::NoSuchSale(_) | E::Archived(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)

@@ -8,9 +8,9 @@ use clap::ArgGroup;
 use seamline_core::erasure::{Erasure, RECORD_PREFIX};
 use seamline_core::{Format, ServerId, codec};
 use seamline_device::{Device, Entry, Proxy, Read, Role, Shape};
+use seamline_output::Readers;
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{Finding, Inquiry};
-use seamline_output::Readers;
 use seamline_tickets::archive::{Stage, Standing};
 use seamline_tickets::{Books, Customer, Erased, Error, Name, SaleName, Sample, Till, sale_naming};
 
@@ -202,7 +202,8 @@ async fn erase(
 ) -> Result<()> {
     let (till, mut failures) = (Till::new(device.clone()), 0);
     for sale in sales {
-        let erasing = async { till.erase(&till.open(sale).await?, matching).await };
+        let whom = (!matching.is_empty()).then_some(matching);
+        let erasing = async { till.erase(&till.open(sale).await?, whom).await };
         match erasing.await {
             Ok(erased) => tell(&erased),
             Err(Error::Archived(_)) if archived.contains(sale) => {}

@@ -30,17 +30,21 @@ struct Target {
 }
 
 impl Till {
-    /// Erases those of an order's buyer and holders who have all the fields in `matching`, whatever their case. With no
-    /// fields, that is everybody. The order's notes go too, since any may name them.
+    /// Erases those of an order's buyer and holders who have all the fields in `matching`, whatever their case. With `None`,
+    /// that is everybody. No fields, or a blank one, is an error. The order's notes go too, since any may name them.
     ///
     /// It needs no network, and a role with `"SCOPE:$erase/order/"` under `sell`. It cannot be undone. A pending sale must
     /// first settle or be abandoned, since its till would write the buyer again.
-    pub async fn erase(&self, order: &OpenOrder, matching: &Customer) -> Result<Erased, Error> {
+    pub async fn erase(&self, order: &OpenOrder, matching: Option<&Customer>) -> Result<Erased, Error> {
+        if matching.is_some_and(Customer::is_empty) {
+            return Err(Error::MatchesNobody);
+        }
         let mut entries = self.device.read_latest(|view| order.entries(view)).await?;
-        self.erase_rows(order.sale(), &mut entries, matching).await
+        self.erase_rows(order.sale(), &mut entries, matching.unwrap_or(&Customer::new())).await
     }
 
-    /// The same for a sale whose rows are among some that were copied, as to an archive. It blanks those too.
+    /// The same for a sale whose rows are among some that were copied, as to an archive. It blanks those too. Here no fields
+    /// stand for everybody.
     pub async fn erase_rows(
         &self,
         sale: &SaleName,
@@ -48,6 +52,9 @@ impl Till {
         matching: &Customer,
     ) -> Result<Erased, Error> {
         check_customer(matching)?;
+        if matching.values().any(|text| text.trim().is_empty()) {
+            return Err(Error::MatchesNobody);
+        }
         let is_its = |entry: &&Entry| {
             entry.key.starts_with(Landmark::Pending.book_prefix())
                 && Books::sale_of(entry).is_some_and(|owner| owner == *sale || owner == sale.unstamped())

@@ -46,6 +46,9 @@ pub enum Error {
     TitleTooLong,
     #[error("the customer's fields take more than {CUSTOMER_BYTES_MAX} bytes: put the rest in notes")]
     CustomerTooLarge,
+    /// An erasure's `matching` has no field, or a blank one.
+    #[error("`matching` has no field, or a blank one, so it names nobody: leave it out to erase everybody")]
+    MatchesNobody,
     #[error("a cashier and a tender each have at most {DRAWER_BYTES_MAX} bytes")]
     DrawerTooLarge,
     #[error("a sale admits on at most {DAYS_MAX} days: sell the rest separately")]

@@ -48,6 +48,8 @@ def test_an_order_is_found_transferred_and_voided(operator: Device, name: str) -
     assert till.void(f"north/{name}/box/2").total == -900
     with pytest.raises(errors.OrderState):
         till.void(f"north/{name}/box/2")
+    with pytest.raises(Exception, match="names nobody"):
+        till.erase(f"north/{name}/box/1", matching={})
     assert till.erase(f"north/{name}/box/1", matching={"name": "Nobody"}) == 0
     assert till.erase(f"north/{name}/box/1") == 2
     assert till.order(f"north/{name}/box/1").customer == {}

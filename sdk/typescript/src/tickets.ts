@@ -127,10 +127,13 @@ export class Till {
 
   /**
    * Erases for good an order's notes, and its buyer and holders, or just those who have all the `matching` fields.
-   * The sale stays whole and refundable.
+   * A `matching` with no field, or with one that is blank or undefined, is an error. The sale stays whole and refundable.
    */
   erase(sale: string, options?: { matching?: Record<string, string> }): Promise<tickets.Erased> {
-    return this.#native.ask({ op: "erase", sale, ...options });
+    if (!options || !("matching" in options)) return this.#native.ask({ op: "erase", sale, ...options });
+    // JSON drops what is undefined, and fewer fields match more people.
+    const fields = Object.entries<string | undefined>(options.matching ?? {}).map(([field, text]) => [field, text ?? ""]);
+    return this.#native.ask({ op: "erase", sale, ...options, matching: Object.fromEntries(fields) });
   }
 
   /** Finds orders by parts of a customer's name or address. Those that are not watched are read from a server. */

@@ -38,6 +38,10 @@ test("an order is found, transferred and voided", async (context) => {
   await till.sell(`north/${item}/box/2`, ticket, WAIT);
   assert.equal((await till.void(`north/${item}/box/2`)).total, 900);
   await assert.rejects(till.void(`north/${item}/box/2`), { code: "conflict" });
+  for (const matching of [{}, { email: undefined }, { name: " " }, undefined]) {
+    const options = { matching: matching as Record<string, string> };
+    await assert.rejects(till.erase(`north/${item}/box/1`, options), /names nobody/);
+  }
   assert.equal((await till.erase(`north/${item}/box/1`, { matching: { name: "Nobody" } })).people, 0);
   assert.equal((await till.erase(`north/${item}/box/1`)).people, 2);
 });

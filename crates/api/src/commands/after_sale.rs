@@ -36,8 +36,7 @@ impl Commands {
 
     pub async fn erase(&self, Erase { sale, matching }: Erase, timeout: Duration) -> Reply {
         let order = within(timeout, self.till.open_at_once(&sale)).await?;
-        let Erased { sale, people, notes, group } =
-            self.till.erase(&order, &matching.unwrap_or_default()).await?;
+        let Erased { sale, people, notes, group } = self.till.erase(&order, matching.as_ref()).await?;
         Ok(
             json!({ "sale": sale, "people": people, "notes": notes, "group": group.map(|dot| dot.to_string()) }),
         )
