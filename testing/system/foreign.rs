@@ -69,7 +69,7 @@ async fn a_backup_of_another_format_or_cluster_restores_nothing() {
     fs::write(other.path("backup.bin"), &backup).unwrap();
     let format = format!("{}\n", Format::LATEST);
     let at = backup.windows(format.len()).position(|it| it == format.as_bytes()).unwrap();
-    backup[at + format.len() - 2] ^= 1;
+    backup[at + format.len() - 2] += 1;
     fs::write(cluster.path("backup.bin"), backup).unwrap();
 
     for (cluster, expected) in [(&cluster, "the backup has format"), (&other, "another cluster")] {
@@ -213,6 +213,7 @@ async fn a_backup_that_is_rescued_under_another_authority_serves_and_can_be_rest
     till.close().await;
 
     // Neither a restore of that nor a fresh token is taken for another cluster's.
+    fs::remove_file(other.path("backup.bin")).unwrap();
     back_up(&other).await;
     restore(&mut other, 3, "old").await;
     found(&mut other, &[1, 2, 3]).await;

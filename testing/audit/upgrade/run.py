@@ -1,4 +1,4 @@
-"""A cluster of release 0.1.0 is upgraded, rolled back, upgraded again and finalized, while devices of both releases trade."""
+"""A cluster of an earlier release is upgraded, rolled back, upgraded again and finalized, while devices of both releases trade."""
 
 import copy
 import hashlib
@@ -19,7 +19,7 @@ from .devices import UPGRADE_FLAG
 from .releases import add_old_binary, old_binary
 
 FAULTS = ["kill_briefly", "kill_hosts", "pause", "empty_disk"]
-OLD_FORMAT, NEW_FORMAT = 33, 34
+FIRST_FORMAT, NEW_FORMAT = 33, 35
 # The apps restart this often, and an upgrade of theirs takes effect then.
 ROUND_S = 10
 WINDOW_S = 5
@@ -69,7 +69,7 @@ class Upgrade:
             self.cluster.wait_until_repaired()
 
     def formats(self):
-        return {server.status().get("formats", {}).get("current", OLD_FORMAT) for server in self.servers}
+        return {server.status().get("formats", {}).get("current", FIRST_FORMAT) for server in self.servers}
 
     def run_old(self, *words):
         return subprocess.run([self.old, *words], stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=120)
@@ -134,6 +134,7 @@ class Upgrade:
 
     def carry_out(self, box_office):
         victim, old_disk = self.cluster.draw.choice(self.servers), self.given.folder / "disk-of-the-old-release"
+        old_formats = self.formats()
         self.trade()
         victim.stop(signal.SIGTERM)
         replace_contents(old_disk, victim.data)
@@ -146,7 +147,7 @@ class Upgrade:
         (self.given.folder / UPGRADE_FLAG).touch()
         self.trade()
         box_office.check_codes()
-        self.verdict.expect("format_waits_for_finalize", self.formats() == {OLD_FORMAT})
+        self.verdict.expect("format_waits_for_finalize", self.formats() == old_formats)
 
         self.roll_back()
         self.trade()

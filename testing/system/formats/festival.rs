@@ -1,4 +1,4 @@
-//! A cluster with a past, as format 33 left it, which this build must be able to go on with.
+//! A cluster with a past, as a released format left it, which this build must be able to go on with.
 //!
 //! It was restored once, and `north`'s seam was forced. One row of `south` has spilled. Its devices are all stopped:
 //!
@@ -14,6 +14,7 @@
 use std::fs;
 use std::process::Stdio;
 
+use seamline_core::Format;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -30,8 +31,8 @@ pub struct Festival {
 }
 
 impl Festival {
-    pub async fn unpack() -> Self {
-        let cluster = Cluster::unpack(&golden("33/festival.tar.gz")).await;
+    pub async fn unpack(format: Format) -> Self {
+        let cluster = Cluster::unpack(&golden(&format!("{format}/festival.tar.gz"))).await;
         for path in fs::read_dir(cluster.path(".")).unwrap().map(|file| file.unwrap().path()) {
             if path.extension().is_some_and(|extension| extension == "witness") {
                 seamline_device_store::pass_for_original(&path).unwrap();
@@ -41,8 +42,8 @@ impl Festival {
         Self { cluster, expected }
     }
 
-    pub async fn start() -> Self {
-        let mut festival = Self::unpack().await;
+    pub async fn start(format: Format) -> Self {
+        let mut festival = Self::unpack(format).await;
         festival.start_servers(&SERVERS).await;
         festival
     }
@@ -113,7 +114,7 @@ impl Festival {
 
 #[tokio::test]
 async fn a_customer_of_format_33_is_erased_once_the_cluster_is_finalized() {
-    let festival = Festival::start().await;
+    let festival = Festival::start(Format::V33).await;
     assert_fails(&mut festival.command("erase", "--matching name=ZOË"), "finalize").await;
     output_of(&mut festival.command("cluster", "finalize")).await;
     let mut expected = festival.json("export", "north --orders -").await;
@@ -125,16 +126,14 @@ async fn a_customer_of_format_33_is_erased_once_the_cluster_is_finalized() {
     festival.trade_on().await;
 }
 
-#[tokio::test]
-async fn servers_open_with_all_their_books_and_take_what_old_tills_have_saved() {
-    let festival = Festival::start().await;
+async fn servers_open_with_all_their_books_and_take_what_old_tills_have_saved(format: Format) {
+    let festival = Festival::start(format).await;
     festival.check_books().await;
     festival.trade_on().await;
 }
 
-#[tokio::test]
-async fn a_till_opens_offline_with_its_rights_outbox_and_view_however_often_it_is_killed() {
-    let Festival { cluster, expected } = Festival::unpack().await;
+async fn a_till_opens_offline_with_its_rights_outbox_and_view_however_often_it_is_killed(format: Format) {
+    let Festival { cluster, expected } = Festival::unpack(format).await;
     for _ in 0..3 {
         let mut till = Staff::reopen(&cluster, "till").await;
         till.event(json!({ "event": "ready", "restored": false })).await;
@@ -152,9 +151,8 @@ async fn a_till_opens_offline_with_its_rights_outbox_and_view_however_often_it_i
     assert!(!String::from_utf8_lossy(&database).contains("/* format 33 */"));
 }
 
-#[tokio::test]
-async fn a_printed_ticket_admits_once_and_a_refunded_one_does_not() {
-    let festival = Festival::start().await;
+async fn a_printed_ticket_admits_once_and_a_refunded_one_does_not(format: Format) {
+    let festival = Festival::start(format).await;
     festival.cluster.let_name_reach("gate", &[]);
     let new_gate = async {
         let mut gate = Staff::join_as(&festival.cluster, "new-gate", north(), "gate").await;
@@ -169,18 +167,16 @@ async fn a_printed_ticket_admits_once_and_a_refunded_one_does_not() {
     }
 }
 
-#[tokio::test]
-async fn an_unused_token_enrols_a_till() {
-    let festival = Festival::start().await;
+async fn an_unused_token_enrols_a_till(format: Format) {
+    let festival = Festival::start(format).await;
     let mut command = festival.cluster.device_command("newcomer");
     command.args(["--token", festival.expected["token"].as_str().unwrap()]);
     in_time("enrolment", Handheld::start(&mut command)).await.unwrap().kill().await.unwrap();
     Staff::reopen(&festival.cluster, "newcomer").await.sell("first", &[line("2D", 10)]).await;
 }
 
-#[tokio::test]
-async fn a_gateway_repeats_its_answer_to_an_old_key() {
-    let Festival { cluster, expected } = Festival::start().await;
+async fn a_gateway_repeats_its_answer_to_an_old_key(format: Format) {
+    let Festival { cluster, expected } = Festival::start(format).await;
     let proxy = cluster.proxy_for("web");
     let arguments = format!("--data web --witness web.witness --proxy {proxy} --listen 127.0.0.1:0");
     let mut command = cluster.command("gateway", &format!("{arguments} --bearer-tokens bearers"));
@@ -203,9 +199,8 @@ async fn a_gateway_repeats_its_answer_to_an_old_key() {
     .await;
 }
 
-#[tokio::test]
-async fn a_backup_restores_with_all_its_books() {
-    let mut festival = Festival::unpack().await;
+async fn a_backup_restores_with_all_its_books(format: Format) {
+    let mut festival = Festival::unpack(format).await;
     let cluster = &festival.cluster;
     output_of(&mut cluster.command("restore", "backup.bin --cluster . --into restored")).await;
     for server in SERVERS {
@@ -227,3 +222,37 @@ async fn a_backup_restores_with_all_its_books() {
         assert_has(&rows.into(), festival.expected[book].clone());
     }
 }
+
+async fn a_cluster_is_finalized_with_all_its_books_and_trades_on(format: Format) {
+    let festival = Festival::start(format).await;
+    let said = output_of(&mut festival.command("cluster", "finalize")).await;
+    assert!(said.contains(&format!("at format {}", Format::LATEST)), "{said}");
+    festival.check_books().await;
+    festival.trade_on().await;
+}
+
+macro_rules! on_each_released_format {
+    ($($test:ident),*) => {$(
+        mod $test {
+            #[tokio::test]
+            async fn format_33() {
+                super::$test(super::Format::V33).await;
+            }
+
+            #[tokio::test]
+            async fn format_34() {
+                super::$test(super::Format::V34).await;
+            }
+        }
+    )*};
+}
+
+on_each_released_format!(
+    servers_open_with_all_their_books_and_take_what_old_tills_have_saved,
+    a_till_opens_offline_with_its_rights_outbox_and_view_however_often_it_is_killed,
+    a_printed_ticket_admits_once_and_a_refunded_one_does_not,
+    an_unused_token_enrols_a_till,
+    a_gateway_repeats_its_answer_to_an_old_key,
+    a_backup_restores_with_all_its_books,
+    a_cluster_is_finalized_with_all_its_books_and_trades_on
+);

@@ -62,7 +62,7 @@ impl Festival {
 
 #[tokio::test]
 async fn a_cluster_keeps_its_format_until_it_is_finalized_and_then_trades_on() {
-    let festival = Festival::start().await;
+    let festival = Festival::start(Format::V33).await;
     let mut gate = Staff::reopen(&festival.cluster, "gate").await;
     gate.sync().await;
     festival.until_all_are_at(Format::V33).await;
@@ -73,23 +73,23 @@ async fn a_cluster_keeps_its_format_until_it_is_finalized_and_then_trades_on() {
         "{status}"
     );
     let devices = festival.json("status", "devices gate --json").await;
-    assert_has(&devices[0]["devices"], json!([{ "name": "gate", "format": 34 }]));
+    assert_has(&devices[0]["devices"], json!([{ "name": "gate", "format": 35 }]));
     output_of(&mut festival.command("backup", "before.bin")).await;
 
     festival.finalize().await;
     for server in SERVERS {
-        assert_eq!(festival.format_of(server).await, Some(Format::V34));
-        assert!(festival.stamp_says(server, Format::V34));
+        assert_eq!(festival.format_of(server).await, Some(Format::V35));
+        assert!(festival.stamp_says(server, Format::V35));
     }
     festival.finalize().await;
     let metrics = festival.cluster.get(1, "/metrics").bearer_auth(festival.cluster.secret("monitor.token"));
-    assert!(metrics.send().await.unwrap().text().await.unwrap().contains("\nseamline_format 34\n"));
+    assert!(metrics.send().await.unwrap().text().await.unwrap().contains("\nseamline_format 35\n"));
     gate.sync().await;
     festival.check_books().await;
     festival.trade_on().await;
     output_of(&mut festival.command("backup", "after.bin")).await;
     for (file, title) in
-        [("before.bin", "seamline backup, format 33\n"), ("after.bin", "seamline backup, format 34\n")]
+        [("before.bin", "seamline backup, format 33\n"), ("after.bin", "seamline backup, format 35\n")]
     {
         assert!(fs::read(festival.cluster.path(file)).unwrap().starts_with(title.as_bytes()), "{file}");
     }
@@ -97,7 +97,7 @@ async fn a_cluster_keeps_its_format_until_it_is_finalized_and_then_trades_on() {
 
 #[tokio::test]
 async fn finalize_changes_nothing_while_a_member_is_away() {
-    let mut festival = Festival::start().await;
+    let mut festival = Festival::start(Format::V33).await;
     festival.kill_servers(&[5]).await;
     assert_fails(&mut festival.command("cluster", "finalize"), "server 5 does not answer").await;
     assert!(SERVERS.iter().all(|&server| festival.stamp_says(server, Format::V33)));
@@ -105,40 +105,40 @@ async fn finalize_changes_nothing_while_a_member_is_away() {
 
 #[tokio::test]
 async fn a_finalize_that_is_killed_half_way_leaves_all_servers_at_one_format() {
-    let mut festival = Festival::start().await;
+    let mut festival = Festival::start(Format::V33).await;
     for server in SERVERS {
-        festival.take_step(server, UpgradeStep::Require(Format::V34)).await;
+        festival.take_step(server, UpgradeStep::Require(Format::V35)).await;
     }
     festival.kill_servers(&SERVERS).await;
     festival.start_servers(&SERVERS).await;
     festival.until_all_are_at(Format::V33).await;
-    assert!(SERVERS.iter().all(|&server| festival.stamp_says(server, Format::V34)));
+    assert!(SERVERS.iter().all(|&server| festival.stamp_says(server, Format::V35)));
 
     festival.kill_servers(&[2, 3, 4, 5]).await;
-    festival.take_step(1, UpgradeStep::Reach(Format::V34)).await;
+    festival.take_step(1, UpgradeStep::Reach(Format::V35)).await;
     festival.kill_servers(&[1]).await;
     festival.start_servers(&SERVERS).await;
-    festival.until_all_are_at(Format::V34).await;
+    festival.until_all_are_at(Format::V35).await;
     festival.trade_on().await;
 }
 
 #[tokio::test]
 async fn an_old_disk_and_an_empty_one_learn_the_format_from_their_peers() {
-    let (mut festival, old) = (Festival::start().await, Festival::unpack().await);
+    let (mut festival, old) = (Festival::start(Format::V33).await, Festival::unpack(Format::V33).await);
     festival.finalize().await;
     for (server, source) in [(4, Some(&old)), (1, None)] {
         festival.kill_servers(&[server]).await;
         festival.replace_disks(&[server], source).await;
         festival.start_servers(&[server]).await;
-        assert_eq!(festival.format_of(server).await, Some(Format::V34), "it serves at an earlier format");
-        assert!(festival.stamp_says(server, Format::V34));
+        assert_eq!(festival.format_of(server).await, Some(Format::V35), "it serves at an earlier format");
+        assert!(festival.stamp_says(server, Format::V35));
     }
     festival.trade_on().await;
 }
 
 #[tokio::test]
 async fn an_empty_disk_stays_at_the_format_of_a_cluster_that_is_not_finalized() {
-    let mut festival = Festival::start().await;
+    let mut festival = Festival::start(Format::V33).await;
     festival.kill_servers(&[1]).await;
     festival.replace_disks(&[1], None).await;
     festival.start_servers(&[1]).await;
@@ -149,19 +149,19 @@ async fn an_empty_disk_stays_at_the_format_of_a_cluster_that_is_not_finalized() 
 
 #[tokio::test]
 async fn a_force_takes_no_format_back() {
-    let (mut festival, old) = (Festival::start().await, Festival::unpack().await);
+    let (mut festival, old) = (Festival::start(Format::V33).await, Festival::unpack(Format::V33).await);
     festival.finalize().await;
     festival.kill_servers(&[1, 2, 3]).await;
     festival.replace_disks(&[3], Some(&old)).await;
     festival.start_servers(&[3]).await;
     output_of(&mut festival.command("cluster", "force-seam tour --accept-selling-twice")).await;
     festival.start_servers(&[1, 2]).await;
-    festival.until_all_are_at(Format::V34).await;
+    festival.until_all_are_at(Format::V35).await;
 }
 
 #[tokio::test]
 async fn a_device_waits_for_a_cluster_whose_every_disk_has_gone_back_to_the_earlier_format() {
-    let (mut festival, old) = (Festival::start().await, Festival::unpack().await);
+    let (mut festival, old) = (Festival::start(Format::V33).await, Festival::unpack(Format::V33).await);
     festival.finalize().await;
     let mut gate = Staff::reopen(&festival.cluster, "gate").await;
     gate.ask(json!({ "op": "scan", "code": festival.expected["code"], "day": "fri" })).await;

@@ -100,19 +100,21 @@ fn definition(
 }
 
 #[test]
-fn every_shared_type_of_format_33_is_unchanged() {
+fn every_shared_type_of_a_released_format_is_unchanged() {
     let mut current = Listing::default();
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
     for folder in fs::read_dir(crates).unwrap().map(|entry| entry.unwrap().path().join("src")) {
         current.add_folder(&folder);
     }
-    let released = fs::read_to_string(golden("33/types.txt")).unwrap();
-    let changed: Vec<_> = released.trim_end().split("\n\n").filter(|entry| !current.has(entry)).collect();
-    assert!(
-        changed.is_empty(),
-        "These are no longer as format 33 has them. Append a variant, or add a new type:\n\n{}",
-        changed.join("\n\n")
-    );
+    for format in [33, 34] {
+        let released = fs::read_to_string(golden(&format!("{format}/types.txt"))).unwrap();
+        let changed: Vec<_> = released.trim_end().split("\n\n").filter(|entry| !current.has(entry)).collect();
+        assert!(
+            changed.is_empty(),
+            "These are no longer as format {format} has them. Append a variant, or add a new type:\n\n{}",
+            changed.join("\n\n")
+        );
+    }
 }
 
 #[test]
