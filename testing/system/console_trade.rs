@@ -160,3 +160,22 @@ async fn a_quarantined_sale_that_spends_nothing_is_shown_with_a_doubt() {
     let page = format!("/api/device?id={}", till.identity().device);
     until_shown(&cluster, 2, &page, json!({ "quarantined": [copy] })).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archived_totals_whose_counts_overflow_end_no_server_and_no_device() {
+    let cluster = Cluster::start(3).await;
+    let mut desk = Staff::open_shop(&cluster, "desk", north()).await;
+    desk.sell("1", &[line("1A", 50)]).await;
+    // A total of no money, with a count of over 2^63 whose bytes are also text.
+    let total = format!("{}€€€\u{1}\u{1}", "\0".repeat(12));
+    let edits = [0, 1]
+        .map(|number| json!({ "set": format!("ledger/fri/~/archived/a.{number}.AAAAAA"), "value": total, "greatest": true }));
+    desk.ask(json!({ "op": "commit", "edits": edits })).await;
+    desk.until(json!({ "op": "sync", "every_host": true }), json!({})).await;
+    let takings = desk.ask(json!({ "op": "takings", "day": "fri", "site": "north" })).await;
+    assert_has(&takings, json!({ "total": 50 }));
+    for server in 1..=3 {
+        until_shown(&cluster, server, "/api/trade", json!({ "total": { "takings": 50 } })).await;
+        assert!(!cluster.log(server).contains("panicked"));
+    }
+}

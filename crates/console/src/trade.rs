@@ -322,8 +322,8 @@ impl Share {
 
 impl Turnover {
     fn add(&mut self, other: Self) {
-        self.sales += other.sales;
-        self.exchanges += other.exchanges;
+        self.sales = self.sales.saturating_add(other.sales);
+        self.exchanges = self.exchanges.saturating_add(other.exchanges);
         self.takings = self.takings + other.takings;
     }
 }

@@ -139,7 +139,7 @@ fn answer(_: &[u8], parts: Parts<'_>) -> Vec<u8> {
 impl Written {
     fn join(&mut self, encoded: &[u8]) {
         let Self { sums, unreadable } = codec::decode(encoded).unwrap_or_default();
-        self.unreadable += unreadable;
+        self.unreadable = self.unreadable.saturating_add(unreadable);
         sums.into_iter().for_each(|(whose, sum)| self.sums.entry(whose).or_default().add(sum));
     }
 }
@@ -155,7 +155,8 @@ impl Sum {
     }
 
     fn add(&mut self, other: Self) {
-        self.payments += other.payments;
+        // An archived total states its own count, and any member can write one.
+        self.payments = self.payments.saturating_add(other.payments);
         self.taken = self.taken + other.taken;
         self.paid_out = self.paid_out + other.paid_out;
     }

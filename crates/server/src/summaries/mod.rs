@@ -12,6 +12,7 @@ mod stretches;
 mod tests;
 
 use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use seamline_core::protocol::{Page, Standing};
 use seamline_core::rights::RIGHT_PREFIX;
@@ -72,6 +73,9 @@ impl Summarizer {
     }
 
     /// One page of the answer about the rows of a shape that come after a key.
+    ///
+    /// A summary reads what any device wrote, so its panic must not end the server. The page then has no answer, and the asker
+    /// reads plain rows, as from a host that lacks the summary.
     pub fn summarize(
         &mut self,
         (summary, shape): (&Summary, Shape),
@@ -101,10 +105,13 @@ impl Summarizer {
             next = end;
             Some(part)
         });
-        let answer = (summary.answer)(detail, &mut parts.take(PAGE_STRETCHES_MAX));
-        self.put_back(summary.name, stretches);
+        let answer = || (summary.answer)(detail, &mut parts.take(PAGE_STRETCHES_MAX));
+        let answer = catch_unwind(AssertUnwindSafe(answer)).ok();
+        if answer.is_some() {
+            self.put_back(summary.name, stretches);
+        }
         outcome.map(|()| Page {
-            rows: vec![Page::answer_row(answer.into())],
+            rows: Vec::from_iter(answer.map(|answer| Page::answer_row(answer.into()))),
             stopped_at: next,
             marks: Vec::new(),
             late: Default::default(),

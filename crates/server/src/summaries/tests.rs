@@ -154,3 +154,18 @@ fn nothing_is_remembered_of_a_scope_that_was_replaced_between_two_steps() {
     host.state.replay(shape().scope, Vec::new(), frontier).unwrap();
     assert_eq!(host.summarize(&host.cut(), None, u8::MAX).len(), 0);
 }
+
+#[test]
+fn a_summary_that_panics_gives_no_answer_and_spoils_no_later_one() {
+    let mut host = Host::new();
+    let (cut, stamp) = host.cut();
+    let source = Source { cut: &cut, stamp, noted_through: stamp };
+    let mut has_answer = |summary: Summary| {
+        host.summarizer.summarize((&summary, shape()), None, &[], source).unwrap().answer().is_some()
+    };
+    let sound =
+        Summary { name: "any", condense: |_| Vec::new(), answer: |_, parts| parts.flatten().collect() };
+    assert!(!has_answer(Summary { condense: |_| panic!("a bad row"), ..sound }));
+    assert!(!has_answer(Summary { answer: |_, _| panic!("a bad part"), ..sound }));
+    assert!(has_answer(sound));
+}
