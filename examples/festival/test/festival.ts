@@ -19,7 +19,12 @@ const seamline = process.env.SEAMLINE!;
 const app = fileURLToPath(new URL("../src/server/main.js", import.meta.url));
 export const directory = mkdtempSync(join(tmpdir(), "festival-"));
 const cluster = join(directory, "cluster");
-const browser = await chromium.launch({ executablePath: process.env.CHROMIUM!, args: ["--disable-gpu", "--disable-quic"] });
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM!,
+  args: ["--disable-gpu", "--disable-quic"],
+  // People's browsers have that cache.
+  ignoreDefaultArgs: ["--disable-back-forward-cache"],
+});
 const scriptErrors: Error[] = [];
 const stops: (() => Promise<unknown>)[] = [];
 let address = "";
@@ -70,7 +75,7 @@ export async function whileHung(processes: number[], work: () => Promise<void>):
 }
 
 export async function open(query: string, width: number, height: number): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width, height }, deviceScaleFactor: 1.5 });
+  const page = await (await browser.newContext({ viewport: { width, height }, deviceScaleFactor: 1.5 })).newPage();
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => scriptErrors.push(error));
   await page.goto(address + query);

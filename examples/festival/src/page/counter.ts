@@ -5,7 +5,7 @@ import { ROWS, STAGE } from "../programme.js";
 import type { Basket, TillScreen } from "../screens.js";
 import { type Taps, money, requestId } from "./handheld.js";
 
-type Choices = Pick<Basket, "seats" | "goods" | "name">;
+export type Choices = Pick<Basket, "seats" | "goods" | "name">;
 
 export class Counter {
   #basket: Choices = emptyBasket();
@@ -13,7 +13,12 @@ export class Counter {
   constructor(
     private readonly taps: Taps,
     private readonly pay: (basket: Basket) => void,
+    private readonly change: (choices: Choices) => void,
   ) {}
+
+  get choices(): Choices {
+    return this.#basket;
+  }
 
   fill(basket: Choices = emptyBasket()): void {
     this.#basket = structuredClone(basket);
@@ -30,7 +35,7 @@ export class Counter {
       const tap = this.taps.handler(() => this.pay({ ...this.#basket, id: requestId(), tender }));
       return html`<button class="primary" ?disabled=${chosen.length === 0 || this.taps.guard.isUp} @click=${tap}>${label}</button>`;
     };
-    const named = ({ target }: { target: HTMLInputElement }) => (this.#basket.name = target.value);
+    const named = ({ target }: { target: HTMLInputElement }) => this.#choose({ name: target.value });
     return html`<div class="stage">${stage.title} · ${stage.closed ? "closed" : money(stage.price)}</div>
       <div class="seats">${ROWS.map((row) => html`<span>${parseInt(row[0]!)}</span>${row.map((seat) => this.#seat(screen, seat))}`)}</div>
       <p class="legend"><span class="held">Held here</span><span class="free">Free</span><span class="out">Not here</span><span class="sold">Sold</span></p>
@@ -38,7 +43,7 @@ export class Counter {
       ${notice}
       <div class="basket">
         <span>${chosen.join(", ") || "Tap a seat or an item"}</span>
-        ${chosen.length > 0 ? html`<button class="quiet" @click=${this.taps.handler(() => this.fill({ ...emptyBasket(), name: this.#basket.name }))}>Clear</button>` : nothing}
+        ${chosen.length > 0 ? html`<button class="quiet" @click=${this.taps.handler(() => this.#choose({ seats: [], goods: {} }))}>Clear</button>` : nothing}
         <b>${money(total)}</b>
       </div>
       <div class="pair">
@@ -47,12 +52,16 @@ export class Counter {
       </div>`;
   }
 
+  #choose(changes: Partial<Choices>): void {
+    this.change({ ...this.#basket, ...changes });
+  }
+
   #seat(screen: TillScreen, seat: string): TemplateResult {
     const { seats } = this.#basket;
     const state = screen.seats[seat]!;
     const isChosen = seats.includes(seat);
     const isGrey = (state === "sold" || state === "out") && !isChosen;
-    const toggle = this.taps.handler(() => (this.#basket.seats = isChosen ? seats.filter((other) => other !== seat) : [...seats, seat]));
+    const toggle = this.taps.handler(() => this.#choose({ seats: isChosen ? seats.filter((other) => other !== seat) : [...seats, seat] }));
     return html`<button class=${state} aria-label=${seat} aria-pressed=${isChosen} ?disabled=${isGrey} @click=${toggle}>${seat.at(-1)}</button>`;
   }
 
@@ -61,7 +70,7 @@ export class Counter {
     const { held, availability } = screen.goods[item]!;
     const chosen = this.#basket.goods[item] ?? 0;
     const isGrey = availability === "out" || (!screen.isOnline && !unlimited && chosen >= held);
-    return html`<button ?disabled=${isGrey} @click=${this.taps.handler(() => (this.#basket.goods[item] = chosen + 1))}>
+    return html`<button ?disabled=${isGrey} @click=${this.taps.handler(() => this.#choose({ goods: { ...this.#basket.goods, [item]: chosen + 1 } }))}>
       <b>${title}</b>${money(price)}<small>${closed ? "closed" : unlimited ? "no limit" : availability === "out" ? "none now" : `${held} held here`}</small>
     </button>`;
   }

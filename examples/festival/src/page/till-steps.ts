@@ -7,6 +7,7 @@
 import type { Code, Order, Refusal, Refused, Reservation } from "seamline";
 import { labelOf } from "../programme.js";
 import type { Basket, Handover, Sold } from "../screens.js";
+import type { Choices } from "./counter.js";
 import { ask, insist, money } from "./handheld.js";
 
 export type Paid = Sold & { basket: Basket };
@@ -20,7 +21,7 @@ export interface Reversal {
 }
 
 export type Step =
-  | { at: "counter"; basket?: Basket }
+  | { at: "counter"; basket?: Choices }
   | { at: "selling"; basket: Basket }
   | { at: "charging" | "confirming" | "cancelling"; basket: Basket; reservation: Reservation }
   | { at: "receipt"; paid: Paid }

@@ -5,7 +5,7 @@ import type { Code, Order } from "seamline";
 import { encode } from "uqr";
 import { labelOf } from "../programme.js";
 import type { Basket, TillScreen } from "../screens.js";
-import { Counter } from "./counter.js";
+import { type Choices, Counter } from "./counter.js";
 import { Taps, ask, frame, money, redraw, requestId } from "./handheld.js";
 import { type OrderActions, OrdersPage } from "./orders.js";
 import { takings } from "./takings.js";
@@ -16,14 +16,20 @@ const TABS = ["Sell", "Orders", "Takings"] as const;
 export class TillPage {
   #tab: (typeof TABS)[number] = "Sell";
   #notice = "";
-  #step: Step = { at: "counter" };
+  #step: Step;
   readonly #taps = new Taps(() => (this.#notice = ""));
-  readonly #counter = new Counter(this.#taps, (basket) => this.#go({ at: "selling", basket }));
+  readonly #counter = new Counter(this.#taps, (basket) => this.#go({ at: "selling", basket }), (choices) => this.#choose(choices));
   readonly #orders: OrdersPage;
 
   constructor(private readonly id: string) {
     this.#orders = new OrdersPage(id, this.#taps);
-    this.#go(savedStep(id));
+    this.#step = savedStep(id);
+    this.#go(this.#step);
+    addEventListener("storage", () => this.#catchUp());
+    addEventListener("pageshow", ({ persisted }) => {
+      // The page that was left may have been in the middle of a request.
+      if (persisted && this.#catchUp()) this.#go(this.#step);
+    });
   }
 
   draw(screen: TillScreen): TemplateResult {
@@ -116,13 +122,36 @@ export class TillPage {
     return this.#goLater(askToReverse(this.id, reversal, lines.some((line) => line.admits), this.#step));
   }
 
-  #go(step: Step, notice = ""): void {
-    saveStep(this.id, step);
-    this.#step = step;
-    this.#notice = notice;
+  /** Shows the saved step if another tab, or a page before the browser's Back, has moved on. Returns whether one has. */
+  #catchUp(): boolean {
+    const saved = savedStep(this.id);
+    if (JSON.stringify(saved) === JSON.stringify(this.#step)) return false;
+    this.#step = saved;
+    this.#notice = "";
+    this.#counter.fill(saved.at === "counter" ? saved.basket : undefined);
     this.#taps.guard.raise();
+    redraw();
+    return true;
+  }
+
+  /** Every change passes here, so nothing that was chosen on a stale screen takes effect. Returns whether this one has. */
+  #save(step: Step): boolean {
+    if (this.#catchUp()) return false;
     if (step.at === "selling") this.#counter.fill();
     if (step.at === "counter" && step.basket) this.#counter.fill(step.basket);
+    this.#step = step.at === "counter" ? { ...step, basket: this.#counter.choices } : step;
+    saveStep(this.id, this.#step);
+    return true;
+  }
+
+  #choose(basket: Choices): void {
+    this.#save({ at: "counter", basket });
+  }
+
+  #go(step: Step, notice = ""): void {
+    if (!this.#save(step)) return;
+    this.#notice = notice;
+    this.#taps.guard.raise();
     if (step.at === "counter" && this.#tab === "Orders") void this.#orders.search();
     void carryOut(this.id, step)?.then((outcome) => this.#go(...outcome));
     redraw();
