@@ -71,7 +71,8 @@ async fn a_command_writes_through_a_link_and_leaves_like_names_alone() {
     for (command, target) in [(BACKUP, "backup"), (EXPORT, "export"), (ARCHIVE, "new")] {
         let (link, before) = (format!("link-to-{target}"), fs::read(cluster.path(target)).ok());
         symlink(target, cluster.path(&link)).unwrap();
-        let neighbours = [&link, target].map(|name| [format!("{name}.partial"), format!("{name}.draft")]).concat();
+        let neighbours =
+            [&link, target].map(|name| [format!("{name}.partial"), format!("{name}.draft")]).concat();
         neighbours.iter().for_each(|name| fs::write(cluster.path(name), &archive).unwrap());
         output_of(&mut write_to(&cluster, command, &link)).await;
         assert!(cluster.path(&link).is_symlink(), "{link} was replaced");
@@ -103,7 +104,9 @@ async fn a_command_whose_disk_takes_nothing_leaves_every_file_as_it_was() {
     ] {
         let plain = write_to(&cluster, command, name);
         let mut limited = Command::new("sh");
-        limited.args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$@\"", "sh"]).arg(plain.as_std().get_program());
+        limited
+            .args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$@\"", "sh"])
+            .arg(plain.as_std().get_program());
         limited.args(plain.as_std().get_args()).current_dir(cluster.path("."));
         assert_refused(&cluster, limited, file).await;
     }

@@ -14,8 +14,9 @@ mod placement;
 mod retention;
 
 pub use backup::{
-    Heritage, Irreplaceable,    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, Extent,
-    GroupsPage, Label, Partial, Piece, Reach, RowsPage, Shortfall, Stage, genesis, keep_own_scopes, list,
+    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, Extent,
+    GroupsPage, Heritage, Irreplaceable, Label, Partial, Piece, Reach, RowsPage, Shortfall, Stage, genesis,
+    keep_own_scopes, list,
 };
 #[cfg(feature = "rocksdb")]
 pub use backup::{Packed, Scratch, Writer};

@@ -87,7 +87,8 @@ impl Lanes {
         let may_supply = |peer: ServerId| match self.peers.held_by(peer, context.now) {
             None => true,
             Some(held) => {
-                !self.log.held().covers(&held.meet(context.state.frontier())) && !refill.unable.contains(&peer)
+                !self.log.held().covers(&held.meet(context.state.frontier()))
+                    && !refill.unable.contains(&peer)
             }
         };
         if context.peers().into_iter().any(may_supply) && !fail_point!("batch-is-given-up-unasked") {

@@ -29,7 +29,8 @@ pub(crate) enum IfTaken {
 /// A new, empty and locked draft of the file at an absolute path.
 pub(crate) fn take(path: &Path, readers: Readers, if_taken: IfTaken) -> io::Result<NamedTempFile> {
     let name = path.file_name().filter(|name| !name.as_encoded_bytes().ends_with(SUFFIX.as_bytes()));
-    let name = name.ok_or_else(|| io::Error::other(format!("name a file that does not end with {SUFFIX}")))?;
+    let name =
+        name.ok_or_else(|| io::Error::other(format!("name a file that does not end with {SUFFIX}")))?;
     let hidden = OsString::from_iter([".".as_ref(), name]);
     let mut builder = tempfile::Builder::new();
     builder.prefix(&hidden).rand_bytes(0).suffix(SUFFIX);

@@ -52,7 +52,10 @@ impl OutputFile {
     /// Begins a file. If one of that name has any bytes, `judge` must fail unless the new file supersedes it.
     ///
     /// It fails while another process is writing that file, and keeps the others out until it is finished or dropped.
-    pub fn create<E: From<io::Error>>(path: &Path, judge: impl FnOnce(&Path) -> Result<(), E>) -> Result<Self, E> {
+    pub fn create<E: From<io::Error>>(
+        path: &Path,
+        judge: impl FnOnce(&Path) -> Result<(), E>,
+    ) -> Result<Self, E> {
         Self::begin(path, Readers::Owner, IfTaken::Fail, judge)
     }
 
@@ -99,7 +102,8 @@ impl OutputFile {
             }
         }
         for Self { draft, path, earlier } in files {
-            let _locked = if earlier.is_some() { draft.persist(&path) } else { draft.persist_noclobber(&path) }?;
+            let _locked =
+                if earlier.is_some() { draft.persist(&path) } else { draft.persist_noclobber(&path) }?;
             sync_name(&path)?;
         }
         Ok(())

@@ -79,6 +79,7 @@ impl Writer {
 
 /// Syncs a file and its name. A run may have been killed before it had, or the file may be a fresh copy.
 pub fn make_durable(path: &Path) -> Result<()> {
+    ensure!(path.is_file(), "{} is not a regular file: name one", path.display());
     File::open(path)?.sync_all()?;
     Ok(seamline_output::sync_name(path)?)
 }

@@ -56,10 +56,13 @@ fn check_is_export(path: &Path) -> Result<()> {
     let mut table = csv::Reader::from_reader(File::open(path)?.take(HEADER_BYTES_MAX));
     let is_csv = table.headers().is_ok_and(|header| {
         let first = Vec::from_iter(header.iter().take(FIRST_COLUMNS));
-        [Table::Rows, Table::Orders, Table::Accounts].iter().any(|table| first == table.columns()[..FIRST_COLUMNS])
+        [Table::Rows, Table::Orders, Table::Accounts]
+            .iter()
+            .any(|table| first == table.columns()[..FIRST_COLUMNS])
     });
     let lines = serde_json::Deserializer::from_reader(BufReader::new(File::open(path)?));
-    let first: BTreeMap<String, IgnoredAny> = lines.into_iter().next().and_then(Result::ok).unwrap_or_default();
+    let first: BTreeMap<String, IgnoredAny> =
+        lines.into_iter().next().and_then(Result::ok).unwrap_or_default();
     let is_jsonl = [["scope", "key"], ["sale", "state"], ["sale", "ledger"], ["sale", "broken"]]
         .iter()
         .any(|fields| fields.iter().all(|&field| first.contains_key(field)));

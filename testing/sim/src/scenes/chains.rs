@@ -169,7 +169,11 @@ fn every_server_copies_a_batch_and_writes_nothing_that_repeats() -> Verdict {
         world.run_for(ms(1500))?;
         for server in [1, 2, 3, 5] {
             let sizes = sizes(&world, server);
-            assert_eq!(sizes.map(|bytes| bytes > 200_000), [!is_repeated; 2], "server {server} has {sizes:?}");
+            assert_eq!(
+                sizes.map(|bytes| bytes > 200_000),
+                [!is_repeated; 2],
+                "server {server} has {sizes:?}"
+            );
         }
     }
     Ok(())

@@ -120,7 +120,8 @@ pub async fn take_backup(
         written_bytes += bytes;
         show(written_bytes, label.live_bytes());
     };
-    pages::write_all(course, lines, Writer::create(path, format, &label, heritage)?, bytes_per_s, show).await?;
+    pages::write_all(course, lines, Writer::create(path, format, &label, heritage)?, bytes_per_s, show)
+        .await?;
     // The backup is whole either way. Without the record, devices only keep more. It takes a new line, since a server hangs up on
     // one that has been idle while larger scopes were read.
     if is_recorded
@@ -134,11 +135,7 @@ pub async fn take_backup(
     Ok(BackedUp { label, shortfall, set_aside, meets_latest_backup })
 }
 
-fn choose_sources(
-    course: &mut Course,
-    overview: &Overview,
-    concession: Concession,
-) -> Result<Sources> {
+fn choose_sources(course: &mut Course, overview: &Overview, concession: Concession) -> Result<Sources> {
     let topology = &overview.placement.topology;
     let mut sources = Sources::default();
     for &scope in topology.scopes.keys() {
