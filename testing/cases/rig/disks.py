@@ -1,0 +1,61 @@
+"""Small, full and damaged disks."""
+
+import base64
+import contextlib
+import os
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+from .processes import CLEANUP, run
+from .verdict import CONTROL
+
+
+def small_disk(size_mib: int, name: str = "disk") -> Path:
+    """It needs namespaces."""
+    path = Path(name).resolve()
+    path.mkdir()
+    run("mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "disk", path).must()
+    CLEANUP.callback(run, "umount", "--lazy", path)
+    return path
+
+
+def move_to_small_disk(folder: Path) -> None:
+    """The folder keeps its path and its files."""
+    aside = folder.rename(f"{folder}.aside")
+    shutil.copytree(aside, small_disk(2, str(folder)), dirs_exist_ok=True)
+
+
+@contextlib.contextmanager
+def full(disk: Path) -> Iterator[None]:
+    """Fills a small disk for a while, except in the control."""
+    assert disk.is_mount()
+    filler = disk / "filler"
+    filler.write_bytes(bytes(0 if CONTROL else shutil.disk_usage(disk).free))
+    yield
+    filler.unlink()
+
+
+def no_room_for(file: Path) -> list[str]:
+    """A command under which each write to the file fails as on a full disk, except in the control."""
+    return [] if CONTROL else ["strace", "-f", "-o", "/dev/null", "-e", "inject=write,pwrite64,writev:error=ENOSPC", f"-P{file}"]
+
+
+def flip(path: Path, offset: int, bit: int = 0) -> None:
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1 << bit
+    path.write_bytes(content)
+
+
+def files_with(text: str, folder: Path) -> list[str]:
+    found = []
+    for path in folder.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):  # Its program is running.
+            if path.is_file() and text.encode() in path.read_bytes():
+                found.append(str(path.relative_to(folder)))
+    return found
+
+
+def noise(length: int) -> str:
+    """Text that hardly compresses."""
+    return base64.b64encode(os.urandom(length))[:length].decode()

@@ -1,0 +1,45 @@
+"""Programs that end with their case."""
+
+import contextlib
+import os
+import subprocess
+from pathlib import Path
+from typing import Any, NamedTuple
+
+CLONE = Path(__file__).resolve().parents[3]
+NEW = os.environ["SEAMLINE"]
+OLD = os.environ["SEAMLINE_OLD"]  # Release 0.1.0.
+# What the running case must undo at its end.
+CLEANUP = contextlib.ExitStack()
+
+Json = dict[str, Any]
+
+
+class Refused(Exception):
+    """A program would not start, or would not do what it was asked."""
+
+
+class Ran(NamedTuple):
+    worked: bool
+    said: str
+
+    def must(self) -> str:
+        if not self.worked:
+            raise Refused(self.said)
+        return self.said
+
+
+def adopt(process: subprocess.Popen[Any]) -> subprocess.Popen[Any]:
+    CLEANUP.callback(process.wait)
+    CLEANUP.callback(process.kill)
+    return process
+
+
+def spawn(*words: object, **options: Any) -> subprocess.Popen[Any]:
+    return adopt(subprocess.Popen([str(word) for word in words], stdin=subprocess.DEVNULL, **options))
+
+
+def run(*words: object) -> Ran:
+    process = spawn(*words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, encoding="utf-8", errors="replace")
+    said = "".join(process.communicate(timeout=300)).strip()
+    return Ran(process.returncode == 0, said)

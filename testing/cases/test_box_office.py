@@ -1,0 +1,114 @@
+"""Orders, searches, and what the console says of them."""
+
+import glob
+import re
+import time
+
+from pytest import mark
+
+from cases.rig import BEER, CONTROL, Cluster, eventually, expect, sync, until
+
+
+@mark.bug("boxoffice-3")
+def test_a_note_with_a_mistyped_stamp_does_not_hide_its_sale():
+    cluster = Cluster()
+    till, desk = cluster.device("till"), cluster.device("supervisor")
+    sale = till.sell(17, BEER)["sale"]
+    mistyped = sale[:-1] + ("y" if sale.endswith("x") else "x")
+    till.attempt("note", sale=sale if CONTROL else mistyped, text="wheelchair")
+    sync(till, desk)
+    for op in ("order", "refund"):
+        answer = desk.attempt(op, sale="north/fri/main/17")
+        expect("error" not in answer, str(answer))
+
+
+@mark.bug("boxoffice-8", "outside-12", "stress-10")
+def test_a_search_ignores_case_and_accents():
+    typed_for = {"Zoë Müller": "ZOE MULLER", "ИВАНОВ": "Иванов"} if CONTROL else {
+        "Παππάς": "ΠΑΠΠΑΣ", "ΠΑΠΑΔΟΠΟΥΛΟΣ": "Παπαδόπουλος", "Yıldız": "YILDIZ", "AYDIN": "Aydın",
+        "Weiß": "WEISS", "Søren": "soren", "Michał": "michal",
+    }
+    till = Cluster().device("till")
+    for id, name in enumerate(typed_for):
+        till.sell(id, BEER, customer={"name": name})
+    till.sync()
+    assert all(till.ask("find_orders", text=name)["orders"] for name in typed_for)
+    missed = [typed for typed in typed_for.values() if not till.ask("find_orders", text=typed)["orders"]]
+    expect(not missed, f"{missed} find nobody")
+
+
+@mark.bug("design-12")
+def test_a_search_for_items_lists_every_match():
+    cluster = Cluster()
+    cluster.office(**dict.fromkeys(["t-shirt", "tour-shirt", "tote-bag" if CONTROL else "shirt-bag"], 5))
+
+    def found(text):
+        return [it["item"] for it in cluster.console(f"/api/items?scope=north&search={text}").get("items", [])]
+
+    until(lambda: len(found("")) == 3)
+    expect("t-shirt" in until(lambda: found("shirt")), "the console hides t-shirt")
+    expect("t-shirt" in cluster.must("status", "stock", "north", "shirt"), "`status stock` hides t-shirt")
+
+
+def shown(cluster, kind, under="alarms"):
+    return [alarm for alarm in cluster.console("/api/attention").get(under, []) if alarm["kind"] == kind]
+
+
+@mark.bug("design-13")
+def test_an_alarm_writes_money_as_the_console_does():
+    cluster = Cluster()
+    desks = [cluster.device("supervisor", name) for name in ("one", "other")]
+    sale = desks[0].sell(1, {**BEER, "price": 4500})["sale"]
+    for desk in desks:
+        desk.ask("watch_orders", day="fri")
+        desk.sync().offline()
+    for desk in desks[:1] if CONTROL else desks:
+        desk.ask("refund", sale=sale)
+    sync(*(desk.online() for desk in desks))
+    until(lambda: CONTROL or shown(cluster, "ended_twice"))
+    for alarm in shown(cluster, "ended_twice"):
+        expect(not re.search(r"\b4500 too much|paid out 4500(,|\.( |$))", alarm["detail"]), alarm["detail"])
+
+
+@mark.bug("design-14", race=True)
+def test_a_second_outage_is_not_covered_by_the_first_ones_acknowledgement():
+    cluster = Cluster()
+
+    def shows_outage():
+        return shown(cluster, "dead_server") or shown(cluster, "dead_server", "acknowledged")
+
+    def keep_looking(for_s):
+        eventually(lambda: shows_outage() and False, for_s, 0.5)
+
+    def outage():
+        cluster.kill(3)
+        until(shows_outage)
+        keep_looking(8)  # Until the alarm's words have settled.
+
+    outage()
+    if not CONTROL:
+        cluster.must("cluster", "acknowledge", shown(cluster, "dead_server")[0]["id"], "--note", "a planned restart")
+        until(lambda: shown(cluster, "dead_server", "acknowledged"))
+    cluster.restart(3)
+    until(lambda: not shows_outage())
+    keep_looking(15)
+    outage()
+    expect(eventually(lambda: shown(cluster, "dead_server"), 10), "the second outage raises no alarm")
+
+
+@mark.bug("design-15", race=True)
+def test_the_consoles_tables_add_up_to_its_headline():
+    """The till's clock is 14.5 minutes slow, so that its payments soon leave the console's last 15."""
+    cluster = Cluster()
+    [library, *_] = glob.glob("/usr/lib*/faketime/libfaketimeMT.so.1") + glob.glob("/usr/*/*/faketime/libfaketimeMT.so.1")
+    slow_clock = ["env", f"LD_PRELOAD={library}", "FAKETIME=-870s", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"]
+    till = cluster.device("till", under=[] if CONTROL else slow_clock)
+    readings = 0
+    for id in range(120):
+        till.sell(id, BEER, tender="cash")
+        time.sleep(0.5)
+        if (trade := cluster.console("/api/trade?span=minutes")).get("tenders"):
+            readings += 1
+            sums = [trade["total"]["takings"], *(sum(row["takings"] for row in trade[table]) for table in ("tenders", "tills"))]
+            expect(len(set(sums)) == 1, f"the headline, the tenders and the tills come to {sums}")
+    assert readings > 50

@@ -1,0 +1,152 @@
+"""Who gets in, and which entries are flagged."""
+
+import time
+
+from pytest import mark
+
+from cases.rig import CONTROL, ENTRY, NEW, OLD, Cluster, code_of, eventually, expect, sync
+
+
+@mark.bug("K18")
+def test_an_exit_that_two_gates_read_lets_no_second_person_in():
+    cluster = Cluster()
+    till, main, side, dark = cluster.device("till"), cluster.gate("main"), cluster.gate("side"), cluster.gate("dark")
+    ticket = till.sell(1, ENTRY, codes=True)
+    sync(till, main, side, dark)
+    dark.offline()
+
+    def scan(gate, **more):
+        time.sleep(1)  # Scans are ordered by their clocks.
+        sync(main, side)
+        return gate.scan(ticket, **more)
+
+    assert scan(main) == "admitted" and scan(main, exit=True) == "left"
+    if not CONTROL:
+        scan(side, exit=True)
+    assert scan(dark) == "admitted"
+    dark.online().sync()
+    expect(scan(main) != "admitted", "with the holder inside, a gate that has every scan admits the ticket")
+
+
+@mark.bug("K34")
+def test_a_new_holder_gets_in_once_the_old_one_has_left_on_the_old_code():
+    cluster = Cluster()
+    desk, gate = cluster.device("supervisor"), cluster.gate()
+    ticket = desk.sell(1, ENTRY, codes=True)
+
+    def scan(receipt, **more):
+        time.sleep(1)
+        sync(desk, gate)
+        return gate.scan(receipt, **more)
+
+    assert scan(ticket) == "admitted"
+    if CONTROL:
+        scan(ticket, exit=True)
+    transfer = desk.ask("transfer", sale=ticket["sale"], to={"name": "Bo"}, codes=True)
+    if not CONTROL:
+        scan(ticket, exit=True)
+    verdict = scan(transfer)
+    expect(verdict == "admitted", f"the new holder is told {verdict}")
+
+
+@mark.bug("clients-6")
+def test_an_entry_on_a_code_that_a_transfer_had_voided_is_flagged():
+    cluster = Cluster()
+    desk, dark, lit = cluster.device("supervisor"), cluster.gate("dark"), cluster.gate("lit")
+    ticket = desk.sell(1, ENTRY, codes=True)
+    sync(desk, dark, lit)
+    dark.offline()
+    if CONTROL:
+        desk.ask("refund", sale=ticket["sale"])
+    else:
+        transfer = desk.ask("transfer", sale=ticket["sale"], to={"name": "Bo"}, codes=True)
+    desk.sync()
+    time.sleep(2)
+    assert dark.scan(ticket, scan="old") == "admitted"
+    sync(dark.online(), lit)
+    if not CONTROL:
+        lit.scan(transfer, scan="new")
+    scans = {scan["scan"]: scan for scan in lit.ask("ticket", sale=ticket["sale"])["ticket"]["scans"]}
+    expect(scans["old"]["flagged"], "the entry on the old code is not flagged")
+
+
+@mark.bug("handheld-9", race=True)
+def test_a_slow_watch_that_has_ended_does_not_delay_a_gates_list():
+    cluster = Cluster()
+    desk, gate = cluster.device("supervisor"), cluster.gate()
+    ticket = desk.sell(1, ENTRY, codes=True)
+    screen = gate.send("watch", prefix="gate/fri/", events=True, interval_ms=0 if CONTROL else 60_000)
+    if gate.answer(screen) == {}:
+        gate.ask("unwatch", watch=screen)
+    sync(desk, gate)
+    desk.ask("refund", sale=ticket["sale"])
+    desk.sync()
+    eventually(lambda: any(event.get("ended") for event in list(gate.events)), 10)
+    expect(gate.scan(ticket) == "void", "an online gate has not heard of a refund of 10 s ago")
+
+
+@mark.bug("design-7")
+def test_the_code_of_a_transfer_at_another_sites_gateway_admits_offline():
+    cluster = Cluster(south=[1, 2, 3])
+    till, gate = cluster.device("till"), cluster.gate()
+    ticket = till.sell(1, ENTRY, codes=True, customer={"name": "Ada"})
+    sync(till, gate)
+    gate.offline()
+    gateway = cluster.gateway(home="north" if CONTROL else "south")
+    status, transfer = gateway.call("/v1/transfers", {"sale": ticket["sale"], "to": {"name": "Bo"}})
+    assert status < 500, transfer
+    if status in (200, 202):
+        status, ticket = gateway.call(f"/v1/orders/{ticket['sale']}/codes?line={transfer['lines'][0]['line']}")
+        expect(status == 200, f"the gateway voided the old code, and gives no new one: {ticket}")
+    expect(gate.scan(ticket) == "admitted", "the holder's code is refused")
+
+
+@mark.bug("stress-12")
+def test_no_role_reprints_a_code_that_gates_refuse():
+    cluster = Cluster()
+    till, gate = cluster.device("till"), cluster.gate()
+    sale = till.sell(1, ENTRY)["sale"]
+    sync(till, gate)
+    reprint = cluster.device("till" if CONTROL else "inspector", "desk").attempt("codes", sale=sale)
+    expect(not reprint.get("codes") or gate.sync().scan(reprint) == "admitted", "the reprint of a valid ticket is refused")
+
+
+@mark.bug("outside-13")
+def test_a_code_admits_whatever_the_layout_of_the_keyboard_that_a_scanner_types_on():
+    american = "ABCDEFGHIJKLMNOPQRSTUVWXYZ1234567:"
+    # What libxkbcommon gives for those keys.
+    layouts = {"Czech QWERTZ": 'ABCDEFGHIJKLMNOPQRSTUVWXZY+ěščřžý"'} if CONTROL else {
+        "Slovak QWERTZ": 'ABCDEFGHIJKLMNOPQRSTUVWXZY+ľščťžý"',
+        "Czech QWERTY": 'ABCDEFGHIJKLMNOPQRSTUVWXYZ+ěščřžý"',
+        "Bulgarian": "ѝФЪАЕОЖГСТНВПХДЗыИЯШКЭУЙЩЮ1234567М",
+    }
+    cluster = Cluster()
+    till, gate = cluster.device("till"), cluster.gate()
+    for id, (layout, keys) in enumerate(layouts.items()):
+        typed = code_of(till.sell(id, ENTRY, codes=True)).translate(str.maketrans(american, keys))
+        expect(gate.ask("scan", code=typed, day="fri")["verdict"] == "admitted", f"with the layout {layout}, a true code is refused")
+
+
+@mark.bug("upgrade-4")
+def test_a_gate_that_is_upgraded_after_a_transfer_crossed_a_refund_agrees_with_others():
+    cluster = Cluster()
+    one, other = cluster.device("supervisor", "one"), cluster.device("supervisor", "other")
+    upgraded, new = cluster.gate("upgraded", binary=OLD), cluster.gate("new")
+    upgraded.binary = NEW
+    if CONTROL:
+        upgraded.close().open()
+
+    def lists_at_rest():
+        assert all(device.syncs() for device in (one, other, upgraded, new) * 2)
+        return {str(gate.ask("read", prefixes=[{"prefix": "gate/fri/"}], digest=True)) for gate in (upgraded, new)}
+
+    one.ask("watch_orders", day="fri")
+    sale = one.sell(1, ENTRY)["sale"]
+    sync(one, other)
+    lists_at_rest()
+    one.offline().ask("transfer", sale=sale, to={"name": "Bo"})
+    other.ask("refund", sale=sale)
+    sync(other, one.online())
+    lists_at_rest()
+    upgraded.close().open()
+    expect(eventually(lambda: len(lists_at_rest()) == 1, 20), "two gates of this release differ at rest")
