@@ -1,12 +1,14 @@
 """Orders, searches, and what the console says of them."""
 
-import glob
 import re
+import signal
 import time
 
-from pytest import mark
+from pytest import mark, skip
 
-from cases.rig import BEER, CONTROL, Cluster, eventually, expect, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig.disks import fail_second_sync
+from cases.rig.processes import shifted_clock
 
 
 @mark.bug("boxoffice-3")
@@ -100,9 +102,7 @@ def test_a_second_outage_is_not_covered_by_the_first_ones_acknowledgement():
 def test_the_consoles_tables_add_up_to_its_headline():
     """The till's clock is 14.5 minutes slow, so that its payments soon leave the console's last 15."""
     cluster = Cluster()
-    [library, *_] = glob.glob("/usr/lib*/faketime/libfaketimeMT.so.1") + glob.glob("/usr/*/*/faketime/libfaketimeMT.so.1")
-    slow_clock = ["env", f"LD_PRELOAD={library}", "FAKETIME=-870s", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"]
-    till = cluster.device("till", under=[] if CONTROL else slow_clock)
+    till = cluster.device("till", under=[] if CONTROL else shifted_clock("-870s"))
     readings = 0
     for id in range(120):
         till.sell(id, BEER, tender="cash")
@@ -112,3 +112,78 @@ def test_the_consoles_tables_add_up_to_its_headline():
             sums = [trade["total"]["takings"], *(sum(row["takings"] for row in trade[table]) for table in ("tenders", "tills"))]
             expect(len(set(sums)) == 1, f"the headline, the tenders and the tills come to {sums}")
     assert readings > 50
+
+
+@mark.bug("counter-2")
+def test_events_end_a_transfer_that_a_refund_has_made_void():
+    cluster = Cluster()
+    desk, other, screen = (cluster.device("supervisor", name) for name in ("desk", "other", "screen"))
+    sale = desk.sell(1, ENTRY)["sale"]
+    for device, watch in (other, "watch_orders"), (screen, "watch_orders"), (screen, "watch_gate"):
+        device.ask(watch, day="fri")
+    sync(desk, other)
+    other.offline()
+    desk.ask("transfer", sale=sale, to={"name": "Bo"})
+    desk.sync()
+    if CONTROL:
+        other.online().sync()
+    other.ask("refund", sale=sale)
+    sync(other.online(), screen)
+    assert all(it["ended"] for it in screen.ask("ticket", sale=sale)["ticket"]["lines"])
+    newcomer = cluster.gate()
+
+    def valid_lines(device, kind):
+        added, ended, parts = ({it[1] for event in device.heard(kind) for it in event.get(news, [])} for news in ("added", "ended", "ended_places"))
+        return added - ended - parts
+
+    watches = [(screen, "gate"), (screen, "orders"), (newcomer, "gate")]
+    expect(eventually(lambda: not any(valid_lines(*watch) for watch in watches), 5), "the events add up to a valid ticket")
+
+
+@mark.bug("counter-6", race=True)
+def test_an_upgrade_that_waited_does_not_credit_a_ticket_that_was_refunded_meanwhile():
+    cluster = Cluster(south=[4, 5, 6])
+    cluster.office("south", vip=5)
+    upgrader, refunder = cluster.device("supervisor", "upgrader"), cluster.device("supervisor", "refunder")
+    sale = refunder.sell(1, ENTRY, gate_site="south")["sale"]
+    for desk in (refunder, upgrader) if CONTROL else (refunder,):
+        desk.ask("watch_orders", day="fri")
+    sync(refunder, upgrader)
+    leader = cluster.servers[until(lambda: cluster.leaders().get("south"))].process
+    leader.send_signal(signal.SIGSTOP)
+    upgrade = upgrader.send("upgrade", sale=sale, to=line("vip", scope="south", admits=True), wait_ms=30_000)
+    refunder.attempt("refund", sale=sale)
+    until(lambda: any(it["ended"] for it in upgrader.order(sale).get("lines", [])))
+    if upgrade in upgrader.lines.answers:
+        skip("the upgrade ended before its desk showed the refund")
+    upgrader.answer(upgrade)
+    leader.send_signal(signal.SIGCONT)
+    expect(not until(upgrader.sync().books)[sale]["ledger"]["overpaid"], "a desk credited a ticket that it had shown as refunded")
+
+
+@mark.bug("counter-7", race=True)
+def test_a_confirm_whose_error_says_to_reverse_the_charge_leaves_no_sale():
+    cluster = Cluster()
+    office, till = cluster.office(arena=["14C"]), cluster.device("till")
+    sale = till.ask("reserve", sale="north/fri/main/1", lines=[seat("14C")], wait_ms=30_000)["sale"]
+    till.sync()
+    time.sleep(3)
+    if not CONTROL:
+        fail_second_sync(till.process)
+    error = till.attempt("confirm", sale=sale, tender="card").get("error")
+    sync(till.close().open(), office)
+    if error and error["code"] != "unavailable" and error.get("state") != "confirmed":
+        expect(office.order(sale).get("state") != "confirmed", f"the sale stands after {error}")
+
+
+@mark.bug("counter-8")
+def test_a_till_whose_certificate_has_expired_can_void_what_it_sells():
+    cluster = Cluster()
+    till = cluster.device("cashier").sync().close()
+    for server in cluster.servers.values():
+        server.command[:0] = shifted_clock("+1d" if CONTROL else "+600d")
+    cluster.restart()
+    till.open()
+    until(lambda: till.offline() if CONTROL else till.status("barred") == "expired")
+    answer = till.attempt("void", sale=till.sell(1, BEER)["sale"])
+    expect("error" not in answer, str(answer))

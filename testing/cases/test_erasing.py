@@ -8,8 +8,8 @@ import time
 
 from pytest import mark, skip
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, Cluster, eventually, expect, run, seat, until
-from cases.rig.disks import files_with, flip, full, move_to_small_disk
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, Cluster, eventually, expect, run, seat, sync, until
+from cases.rig.disks import files_with, flip, full, move_to_small_disk, noise
 
 ADA = "ada.lovelace@example.com"
 BUYER = {"email": ADA}
@@ -177,3 +177,44 @@ def test_an_erased_buyer_leaves_the_files_of_a_gateway_that_another_program_was_
         time.sleep(8)
     gateway.sell(3, ENTRY)
     expect(eventually(lambda: not files_with(ADA, gateway.folder), 60, 1), f"she is still in {files_with(ADA, gateway.folder)}")
+
+
+@mark.bug("runbook-2")
+def test_erasing_a_sale_in_an_archive_spares_another_of_the_same_name():
+    cluster = Cluster()
+    one, other = cluster.device("till", "one"), cluster.device("till", "other")
+    one.sell(17, BEER, customer=BUYER)
+    other.sell(18 if CONTROL else 17, BEER, customer={"name": "Bo"})
+    sync(one, other)
+    cluster.must("archive", "fri.archive", *FRIDAY)
+    cluster.command("erase", "north/fri/main/17", "--archive", "fri.archive")
+    first, second = cluster.export(archive="fri.archive")
+    expect(first["customer"] or second["customer"], "both buyers are gone for good")
+
+
+@mark.bug("runbook-3")
+def test_erasing_an_archived_order_that_has_no_buyer_erases_its_notes():
+    cluster = Cluster()
+    till = cluster.device("till")
+    sale = till.sell(1, BEER)["sale"]
+    till.ask("note", sale=sale, text=ADA)
+    till.sync()
+    if CONTROL:
+        cluster.must("erase", sale)
+    cluster.must("archive", "fri.archive", *FRIDAY)
+    if cluster.command("erase", sale, "--archive", "fri.archive").worked:
+        expect(ADA not in str(cluster.export(archive="fri.archive")), "the archive still has the note")
+
+
+@mark.bug("K57")
+def test_an_erased_buyer_leaves_the_files_of_a_quiet_clusters_servers():
+    cluster, name = Cluster(), noise(24)  # Compression leaves it as it is.
+    till = cluster.device("till")
+    sale = till.sell(1, BEER, customer={"name": "Bo" if CONTROL else name})["sale"]
+    till.sync()
+    cluster.must("erase", sale)
+
+    def holders():
+        return [file for server in cluster.servers.values() for file in files_with(name, server.data)]
+
+    expect(eventually(lambda: not holders(), 120, 10), f"two minutes later the name is still in {holders()}")

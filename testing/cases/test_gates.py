@@ -1,10 +1,12 @@
 """Who gets in, and which entries are flagged."""
 
 import time
+from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import CONTROL, ENTRY, NEW, OLD, Cluster, code_of, eventually, expect, sync
+from cases.rig import CONTROL, ENTRY, NEW, OLD, Cluster, code_of, eventually, expect, result, sync
+from cases.rig.cluster import SHIPPED_ROLES
 
 
 @mark.bug("K18")
@@ -150,3 +152,64 @@ def test_a_gate_that_is_upgraded_after_a_transfer_crossed_a_refund_agrees_with_o
     lists_at_rest()
     upgraded.close().open()
     expect(eventually(lambda: len(lists_at_rest()) == 1, 20), "two gates of this release differ at rest")
+
+
+@mark.bug("counter-3")
+def test_a_partys_exit_counts_for_those_whose_entry_its_gate_missed():
+    cluster = Cluster()
+    till, lit, dark = cluster.device("till"), cluster.gate("lit"), cluster.gate("dark")
+    party = till.sell(1, ENTRY | {"count": 4}, codes=True)
+    tickets = [{"codes": [code]} for code in party["codes"]]
+    sync(till, lit, dark)
+    dark.offline()
+    for gate, ticket in zip([lit if CONTROL else dark, lit, lit, lit], tickets, strict=True):
+        assert gate.scan(ticket) == "admitted"
+    time.sleep(1)
+    dark.ask("scan", sale=party["sale"], count=4, exit=True)
+    sync(dark.online(), lit)
+    verdicts = [lit.scan(ticket) for ticket in tickets]
+    expect(set(verdicts) == {"admitted"}, f"four guests who were scanned out are told {verdicts}")
+
+
+@mark.bug("counter-4")
+def test_admitting_a_buyer_by_name_spares_the_ticket_that_she_transferred():
+    cluster = Cluster()
+    desk, gate = cluster.device("supervisor"), cluster.gate()
+    sale = desk.sell(1, ENTRY | {"count": 2}, customer={"name": "Ada"})["sale"]
+    transfer = desk.sync().ask("transfer", sale=sale, places=[2 if CONTROL else 1], to={"name": "Bo"}, codes=True)
+    sync(desk, gate)
+    assert gate.ask("scan", sale=sale, count=1)["verdict"] == "admitted"
+    expect(gate.scan(transfer) == "admitted", "Bo, who has never been in, is refused")
+
+
+@mark.bug("counter-9")
+def test_an_offline_gate_admits_the_codes_of_a_role_that_is_newer_than_its_last_sync():
+    cluster = Cluster()
+    gate = cluster.gate().offline()
+    Path("roles.toml").write_text(SHIPPED_ROLES + SHIPPED_ROLES[:SHIPPED_ROLES.index("[role.cashier]")].replace("role.till", "role.kiosk"))
+    cluster.must("cluster", "set-roles", "roles.toml")
+    cluster.office().sync()
+    ticket = cluster.device("till" if CONTROL else "kiosk").sell(1, ENTRY, codes=True)
+    expect(gate.scan(ticket) == "admitted", "a genuine code is refused")
+
+
+@mark.bug("counter-10")
+def test_the_longest_code_that_a_till_signs_admits():
+    cluster = Cluster()
+    till, gate = cluster.device("till"), cluster.device("gate")
+    days = [f"{number:02}".ljust(64, "d") for number in range(16 if CONTROL else 32)]
+    ticket = till.attempt("sell", sale=f"north/{days[0]}/{'s' * 64}/{'n' * 64}", lines=[ENTRY | {"item": "p" * 128, "days": days}], codes=True)
+    if result(ticket) == "confirmed":
+        gate.ask("watch_gate", day=days[0])
+        expect(gate.scan(ticket, days[0]) == "admitted", "a genuine code is refused")
+
+
+@mark.bug("K94")
+def test_an_offline_gate_admits_a_genuine_code_of_a_day_that_it_first_watches_then():
+    cluster = Cluster()
+    till, gate = cluster.device("till"), cluster.gate()
+    if CONTROL:
+        gate.ask("watch_gate", day="sat")
+    gate.answer(gate.offline().send("watch_gate", day="sat"), 3)
+    answer = gate.attempt("scan", code=code_of(till.sell(1, ENTRY, day="sat", codes=True)), day="sat")
+    expect(answer.get("verdict") == "admitted", f"the gate answers {answer}")

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, Cluster, Refused, eventually, expect, result, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, OLD, Cluster, Refused, eventually, expect, result, run, sync, until
 from cases.rig.cluster import SHIPPED_ROLES
 from cases.rig.disks import flip
 from cases.rig.rows import text
@@ -90,8 +90,7 @@ def test_a_flipped_bit_in_the_streams_file_skips_no_sale_in_silence():
     token = gateway.changes()[0]["token"]
     second = gateway.sell(2, BEER)["sale"]
     until(lambda: len(gateway.sales()) == 2)
-    gateway.process.terminate()
-    gateway.process.wait()
+    gateway.stop()
     file = gateway.folder / "changes.db"
 
     def query(path, *statement):
@@ -247,3 +246,41 @@ def test_an_order_with_a_long_chain_of_upgrades_stops_nothing():
     began = time.monotonic()
     gateway.sell(1, BEER)
     expect(time.monotonic() - began < 20, "six lookups of the order hold a sale up")
+
+
+@mark.bug("runbook-4")
+def test_an_archive_deletes_nothing_from_the_stream_of_an_old_gateway_that_was_stopped():
+    cluster = Cluster(binary=OLD)
+    gateway = cluster.gateway("member")
+    gateway.sell(1, BEER)
+    until(gateway.sales)
+    follower = Follower(gateway)
+    follower.catch_up()
+    until(cluster.export)
+    gateway.stop()
+    cluster.upgrade()
+    cluster.must("cluster", "finalize")
+    if CONTROL:
+        gateway.start()
+        follower.catch_up()
+    archived = cluster.command("archive", "fri.archive", *FRIDAY, "--accept-old-gates")  # A member may also scan.
+    assert archived.worked or "--accept-old-gateways" in archived.said
+    gateway.stop()
+    gateway.start()
+    is_deleted = eventually(lambda: follower.catch_up() and not all(it["order"] for it in follower.sales.values()), 60 * archived.worked)
+    expect(not is_deleted, "the stream reports archived sales as gone")
+
+
+@mark.bug("runbook-8")
+def test_the_stream_of_a_gateway_that_moved_site_invents_no_lost_sale():
+    cluster = Cluster(south=[1, 2, 3])
+    gateway = cluster.gateway()
+    gateway.sell(1, BEER)
+    until(lambda: gateway.sales() and cluster.confirmed())
+    follower = Follower(gateway)
+    follower.catch_up()
+    gateway.stop()
+    run(NEW, "move", "--data", gateway.folder, "--token", cluster.token("web", "gateway", "north" if CONTROL else "south")).must()
+    gateway.start()
+    is_lost = eventually(lambda: follower.catch_up() and [sale for sale, it in follower.sales.items() if not it["order"]], 20)
+    expect(not is_lost, f"the stream reports {is_lost} as lost")

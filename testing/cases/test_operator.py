@@ -187,3 +187,13 @@ def test_a_second_alarm_of_one_kind_pages():
 def test_a_missed_scrape_does_not_page_for_an_old_failure():
     series = {'seamline_disk_failures_total{job="seamline",instance="one"}': f"0x10 1x200 {1 if CONTROL else 'stale'} 1x100"}
     expect(not pages(series, 100, 300), "a disk failure of three hours before paged again")
+
+
+@mark.bug("runbook-9", race=True)
+def test_import_works_or_says_what_to_do_once_its_own_device_has_expired():
+    cluster = Cluster()
+    cluster.must("cluster", "certificate-life", 3600 if CONTROL else 10)
+    for item in ("shirt", "cap"):
+        worked, said = cluster.load(f"scope,item,stock\nnorth,{item},5\n")
+        expect(worked or "reinstate" in said, said)
+        time.sleep(13)

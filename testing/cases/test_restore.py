@@ -1,11 +1,12 @@
 """What a cluster loses, repeats or shows out of order after it is restored from a backup."""
 
+import contextlib
 import shutil
 import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, OLD, Cluster, Refused, eventually, expect, line, result, run, seat, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, NEW, OLD, Cluster, Device, Refused, eventually, expect, line, result, run, seat, sync, until
 
 ARENA = ["14A", "14B", "14C", "14D"]
 
@@ -455,3 +456,28 @@ def test_a_restore_with_the_founding_file_can_make_tokens():
     till.open().sync().sell(1, BEER)
     till.sync()
     expect(*cluster.command("token", "--home", "north", "--name", "new", "--role", "till"))
+
+
+@mark.bug("runbook-11", race=True)
+def test_a_scan_by_name_never_shows_before_its_sale():
+    cluster = Cluster(is_proxied=True)
+    till, gate, reader = cluster.device("till"), cluster.gate(), cluster.device("gate", "reader")
+    backup = cluster.backup()
+    sale = till.sell(1, ENTRY)["sale"]
+    sync(till, gate)
+    gate.ask("scan", sale=sale)
+    sync(gate, reader)
+    cluster.network.delay_s["till"] = 0.4
+    restore(cluster, backup)
+    [first_seen] = until(lambda: reader.attempt("gate_list", day="fri", detached=True).get("tickets"))
+    expect("broken" not in first_seen, f"another gate reads {first_seen}")
+
+
+@mark.bug("K55")
+def test_a_used_token_does_not_enrol_again():
+    cluster = Cluster()
+    backup, token = cluster.backup(), cluster.token("till", "till")
+    Device("first").open("--token", token).sync().close()
+    restore(cluster, backup)
+    with contextlib.suppress(Refused):
+        expect(not Device("second").open("--token", token).syncs(), "one token has enrolled two devices")

@@ -4,7 +4,7 @@ import json
 
 from pytest import fixture, mark
 
-from cases.rig import CLONE, CONTROL, Cluster, eventually, expect, run
+from cases.rig import CLONE, CONTROL, ENTRY, Cluster, eventually, expect, result, run
 
 pytestmark = mark.sdk
 KOTLIN = "sdk/kotlin/target/test-classes/seamline/CasesKt.class"
@@ -23,6 +23,17 @@ def kotlin():
         return json.loads(said.splitlines()[0])
 
     return run_app
+
+
+def typescript(cluster, role, body):
+    """Runs an app that has a `device`, and returns what it printed."""
+    app = f"""
+        import {{ Device, Gate, Till }} from "{(CLONE / TYPESCRIPT).as_uri()}";
+        const device = await Device.open("app", {{ token: "{cluster.token("app", role)}" }});
+        {body}
+        await device.close();
+    """
+    return run("node", "--input-type=module", "--eval", app).must()
 
 
 @mark.bug("clients-4", race=True)
@@ -65,9 +76,7 @@ def test_typescript_set_item_changes_the_item_that_it_names():
     office = cluster.office(adult=100, child=100)
     office.ask("set_item", item="adult", title="Weekend pass", price=12_000, admits=True, days=["fri", "sat"])
     office.sync()
-    app = f"""
-        import {{ Device, Till }} from "{(CLONE / TYPESCRIPT).as_uri()}";
-        const device = await Device.open("app", {{ token: "{cluster.token("app", "operator")}" }});
+    typescript(cluster, "operator", f"""
         const till = new Till(device);
         await till.catalog();
         await device.sync();
@@ -75,11 +84,25 @@ def test_typescript_set_item_changes_the_item_that_it_names():
         const alike = {"{ days: adult.days }" if CONTROL else "adult"};
         await till.setItem("north", "child", {{ ...alike, price: 1000, admits: true }}).catch(console.log);
         await device.sync();
-        await device.close();
-    """
-    run("node", "--input-type=module", "--eval", app).must()
+    """)
 
     def has_changed():
         return [it for it in office.sync().ask("catalog")["items"] if it["item"] == "adult" and it["price"] != 12_000]
 
     expect(not eventually(has_changed, 10), "setting `child` changed the price of `adult`")
+
+
+@mark.bug("counter-5")
+@mark.needs(TYPESCRIPT)
+def test_typescript_gate_looks_up_a_ticket_that_was_upgraded_to_its_day():
+    cluster = Cluster()
+    desk = cluster.device("supervisor")
+    sale = desk.sell(1, ENTRY | {"days": ["sat" if CONTROL else "fri"]})["sale"]
+    assert result(desk.sync().ask("upgrade", sale=sale, to=ENTRY | {"days": ["sat"]})) == "confirmed"
+    desk.sync()
+    said = typescript(cluster, "gate", f"""
+        const gate = await Gate.open(device, "sat");
+        await device.request({{ op: "sync", every_host: true }});
+        try {{ await gate.ticket("{sale}"); }} catch (error) {{ console.log(String(error)); }}
+    """)
+    expect("Error" not in said, said)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, Refused, eventually, expect, until
+from cases.rig import CONTROL, Cluster, Refused, eventually, expect, line, result, until
 from cases.rig.disks import noise
 
 NORTH, SOUTH = [1, 2, 3], [4, 5, 6]
@@ -142,3 +142,40 @@ def test_a_server_that_has_just_restarted_twice_can_be_vouched_for():
         eventually(lambda: cluster.command("cluster", "vouch", "2,3").worked, 9, 3)
         expect(eventually(lambda: len(cluster.leaders(2, 3)) == 2, 20), "after a true vouch, a seam has no leader")
         cluster.restart(1)
+
+
+@mark.bug("ledger-6", race=True)
+def test_the_roots_seam_goes_on_when_its_leaders_region_is_lost_with_a_backlog():
+    regions = {"north": NORTH, "south": SOUTH, "west": [7, 8, 9]}
+    cluster = Cluster(is_proxied=True, regions="aaabbbccc", tour=[2, 5, 8], **regions)
+    tills = {site: cluster.device("operator", site, site) for site in regions}
+    tills["north"].create("finale", [str(number) for number in range(100)], "tour")
+    time.sleep(5)
+    leader = until(lambda: cluster.leaders().get("tour"))
+    [(site, lost)] = [(site, hosts) for site, hosts in regions.items() if leader in hosts]
+    till, other = tills.pop(site), tills.popitem()[1]
+
+    def sells(seller):
+        return result(seller.offer(time.monotonic_ns(), line("finale", scope="tour"), wait_ms=4000)) == "confirmed"
+
+    cluster.network.throttle(lambda sender, receiver: sender in lost and receiver in cluster.servers.keys() - lost, 250_000)
+    write_rows(till, 1600, 1000)
+    sells(till)
+    if CONTROL:
+        until(lambda: other.attempt("fetch", scope=site, keys=["row/01599"]).get("rows"))
+        time.sleep(30)
+    cluster.network.split(lost, cluster.servers.keys() - lost)
+    expect(eventually(lambda: sells(other), 60), "two of the three voters are in touch, and grant nothing")
+
+
+@mark.bug("K64")
+def test_a_seam_with_a_dead_voter_outlives_the_restart_of_another():
+    cluster = Cluster()
+    cluster.office(arena=["14C"])
+    till = cluster.device("till")
+    cluster.kill(3)
+    if not CONTROL:
+        cluster.kill(2)
+        cluster.start(2)
+    until(lambda: cluster.serves(1, 2))
+    expect(eventually(lambda: result(till.offer(1, line("arena"))) == "confirmed", 30), "the seam waits for an operator")

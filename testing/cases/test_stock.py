@@ -6,6 +6,7 @@ import time
 from pytest import mark
 
 from cases.rig import CONTROL, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig.disks import noise
 
 ARENA = ["14A", "14B", "14C"]
 
@@ -179,7 +180,7 @@ def test_a_deleted_item_that_never_sold_is_not_sold_out():
         expect(result(till.offer(id, line("cap"))) != "sold_out", "an item with no sale is sold out")
 
 
-@mark.bug("clients-12")
+@mark.bug("clients-12", "ledger-4")
 def test_creating_a_once_deleted_item_with_another_stock_acts_or_fails():
     office = Cluster().office()
     if not CONTROL:
@@ -293,3 +294,96 @@ def test_top_ups_of_sold_out_items_leave_claims_for_customers():
         answer = result(till.offer(id, seat(str(3 * id))))
         expect(answer == "confirmed", f"a free seat is {answer}")
         time.sleep(0.05)
+
+
+@mark.bug("ledger-1", race=True)
+@mark.parametrize("change", ["refund", "opening"])
+def test_a_pending_sale_is_not_judged_without_what_its_till_had_seen_in_an_outage(change):
+    """A change at the site puts 14C back on sale. When the uplink returns, the claim overtakes that change's backlog."""
+    far, site, wanted = {1, 2, 3}, {4, 5, 6}, seat("14C", scope="tour")
+    cluster = Cluster(is_proxied=True, north=sorted(site))
+    office, till = cluster.office("tour", arena=ARENA), cluster.device("till")
+    till.ask("watch_orders", day="fri")
+    if change == "refund":
+        request = {"op": "refund", "sale": office.sell("first", wanted)["sale"]}
+    else:
+        request = {"op": "set_item", "scope": "tour", "item": "arena", "price": 4500, "closed": False}
+        office.ask(**request | {"closed": True})
+    if CONTROL:
+        office.ask(**request)
+    sync(office, till)
+    time.sleep(2)
+    cluster.split(far, site)
+    for number in range(20):
+        office.put(f"backlog/{number}", noise(50_000))
+    if not CONTROL:
+        office.ask(**request)
+    assert office.syncs() and till.syncs()
+    till.ask("catalog")
+    sale = till.pend(1, wanted)
+    cluster.network.throttle(lambda sender, receiver: sender in site and receiver in far, 500_000)
+    cluster.network.split()
+    settled = result(till.settlement(sale))
+    expect(settled == "confirmed", f"a seat that nobody else wants is {settled}")
+
+
+@mark.bug("ledger-2", race=True)
+def test_a_hold_that_is_repeated_before_its_answer_holds_once():
+    cluster = Cluster(is_proxied=True)
+    cluster.office(shirt=20, arena=ARENA)
+    till = cluster.device("till")
+    cluster.network.delay_s["till"] = 0.05
+
+    def hold_twice(**want):
+        requests = [{"op": "hold", "wait_ms": 30_000, **want}] * 2
+        return [result(answer) for answer in ([till.ask(**it) for it in requests] if CONTROL else till.pipeline(requests))]
+
+    hold_twice(item="shirt", count=10)
+    time.sleep(3)
+    expect(till.held("shirt") <= 10, f"a hold of 10 holds {till.held('shirt')}")
+    expect(hold_twice(item="arena", seats=["14C"]) == ["held", "held"], "14C is refused to the till that holds it")
+
+
+@mark.bug("ledger-3", race=True)
+def test_a_basket_that_was_refused_as_too_large_does_not_count_against_its_till():
+    cluster = Cluster(roles='[role.kiosk]\nread = ["*:"]\nwrite = ["*:"]\nsell = ["*:"]\nunits_max = 20\n')
+    cluster.office(adult=1000, child=1000)
+    till = cluster.device("kiosk")
+    assert CONTROL or result(till.offer("party", line("adult", count=20), line("child", count=5))) == "holds_too_many"
+    for id in range(5):
+        expect(result(till.offer(id, line("adult"), wait_ms=4000)) != "unavailable", "with every server well, one ticket is unavailable")
+        time.sleep(1)
+
+
+@mark.bug("ledger-5", race=True)
+def test_a_sale_with_no_price_of_a_far_sites_item_keeps_to_its_wait():
+    cluster = Cluster(is_proxied=True, south=[4, 5, 6])
+    cluster.load("scope,item,stock,price\nsouth,camping,100,45.00\n").must()
+    desk = cluster.device("supervisor")
+    cluster.split({1, 2, 3}, {4, 5, 6})
+    assert desk.syncs()
+    for id in range(3):
+        began = time.monotonic()
+        desk.offer(id, {"scope": "south", "item": "camping"} | ({"price": 4500} if CONTROL else {}), wait_ms=300, pending=True)
+        took_s = time.monotonic() - began
+        expect(took_s <= 2.5, f"a sale that may wait 0.3 s took {took_s:.1f} s")
+
+
+@mark.bug("counter-1", race=True)
+def test_a_till_that_is_closed_while_it_settles_tells_of_every_settlement():
+    cluster = Cluster()
+    cluster.office(camping=100_000)
+    till, ticket = cluster.device("till"), line("camping", admits=True)
+    for id in range(4):  # So that it stocks up by itself.
+        till.sell(f"early-{id}", ticket)
+    sales = [{"op": "sell", "sale": f"north/fri/main/{id}", "lines": [ticket], "pending": True} for id in range(500)]
+    untold = {answer["sale"] for answer in till.sync().offline().pipeline(sales) if answer["outcome"] == "pending"}
+    assert untold
+    if not CONTROL:
+        till.online()
+        until(lambda: till.heard("settled"), 0.001)
+    till.close().lines.reader.join()
+    untold -= {event["sale"] for event in till.heard("settled")}
+    till.open()
+    until(lambda: not till.status("pending"))
+    expect(eventually(lambda: untold <= {event["sale"] for event in till.heard("settled")}, 5), "sales settled with no event")

@@ -169,17 +169,18 @@ class Cluster:
         self.must("backup", name)
         return name
 
-    def restore(self, backup: str, *options: str, without: int | None = None) -> None:
-        """Follows "Restoring" in docs/incidents.md. The server `without` is not started."""
+    def restore(self, backup: str, *options: str, without: int | None = None) -> str:
+        """Follows "Restoring" in docs/incidents.md, and returns what the command said. The server `without` is not started."""
         self.kill()
         restored = Path(f"restored-{next(self.serial)}").resolve()
-        self.must("restore", backup, "--into", restored, *options)
+        said = self.must("restore", backup, "--into", restored, *options)
         self.folder = restored
         for number in self.servers:
             if number != without:
                 self.add(number, "--found", disk=restored)
         if not without:
             self.wait_until_well()
+        return said
 
     def token(self, name: str, role: str, home: str = "north") -> str:
         return str(make_token(self.binary, self.folder, home, name, role))
@@ -207,4 +208,4 @@ class Cluster:
         return office
 
     def gateway(self, role: str = "gateway", home: str = "north") -> Gateway:
-        return Gateway(self.address(200), self.token("web", role, home))
+        return Gateway(self.address(200), self.token("web", role, home), self.binary)

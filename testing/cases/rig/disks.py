@@ -4,10 +4,13 @@ import base64
 import contextlib
 import os
 import shutil
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-from .processes import CLEANUP, run
+import pytest
+
+from .processes import CLEANUP, run, spawn
 from .verdict import CONTROL
 
 
@@ -59,3 +62,11 @@ def files_with(text: str, folder: Path) -> list[str]:
 def noise(length: int) -> str:
     """Text that hardly compresses."""
     return base64.b64encode(os.urandom(length))[:length].decode()
+
+
+def fail_second_sync(process: subprocess.Popen[bytes]) -> None:
+    """From now on, the second sync of each of its threads fails."""
+    tracer = spawn("strace", "-f", "-o", "/dev/null", "-e", "inject=fdatasync:error=EIO:when=2", "-p", process.pid, stderr=subprocess.PIPE)
+    assert tracer.stderr
+    if b"attached" not in (said := tracer.stderr.readline()):
+        pytest.skip(said.decode())

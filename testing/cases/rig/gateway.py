@@ -7,7 +7,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
-from .processes import CLEANUP, NEW, Json, Refused, spawn
+from .processes import CLEANUP, OLD, Json, Refused, spawn
 from .verdict import until
 
 
@@ -28,7 +28,8 @@ def receive(connection: http.client.HTTPConnection) -> tuple[int, Json]:
 
 
 class Gateway:
-    def __init__(self, address: str, token: str) -> None:
+    def __init__(self, address: str, token: str, binary: str) -> None:
+        self.binary = binary
         self.address = address
         self.folder = Path("web").resolve()
         self.start("--token", token)
@@ -36,16 +37,20 @@ class Gateway:
     def start(self, *options: str) -> None:
         with open("web.log", "w") as log:
             # It has as many threads on any machine.
-            command = ["env", "TOKIO_WORKER_THREADS=4", NEW, "gateway", "--data", self.folder, "--listen", self.address, *options]
+            command = ["env", "TOKIO_WORKER_THREADS=4", self.binary, "gateway", "--data", self.folder, "--listen", self.address, *options]
             self.process = spawn(*command, stdout=subprocess.DEVNULL, stderr=log)
         until(lambda: self.process.poll() is not None or self.is_ready(), 0.02)
         if self.process.poll() is not None:
             raise Refused(Path("web.log").read_text())
         self.bearer = (self.folder / "bearer-tokens").read_text().split()[-1]
 
+    def stop(self) -> None:
+        self.process.terminate()
+        self.process.wait(120)
+
     def is_ready(self) -> bool:
         try:
-            return receive(send(self.address, "", "/readyz"))[0] == 200
+            return receive(send(self.address, "", "/openapi.json" if self.binary == OLD else "/readyz"))[0] == 200
         except OSError:
             return False
 

@@ -1,6 +1,7 @@
 """Programs that end with their case."""
 
 import contextlib
+import glob
 import os
 import subprocess
 from pathlib import Path
@@ -43,3 +44,9 @@ def run(*words: object) -> Ran:
     process = spawn(*words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, encoding="utf-8", errors="replace")
     said = "".join(process.communicate(timeout=300)).strip()
     return Ran(process.returncode == 0, said)
+
+
+def shifted_clock(offset: str) -> list[str]:
+    """A command under which a program's clock is wrong by an offset such as `+600d`."""
+    [library, *_] = glob.glob("/usr/lib*/faketime/libfaketimeMT.so.1") + glob.glob("/usr/*/*/faketime/libfaketimeMT.so.1")
+    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"]
