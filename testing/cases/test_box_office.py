@@ -6,7 +6,7 @@ import time
 
 from pytest import mark, skip
 
-from cases.rig import BEER, CONTROL, ENTRY, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, Cluster, eventually, expect, line, seat, sync, until
 from cases.rig.disks import fail_second_sync
 from cases.rig.processes import shifted_clock
 
@@ -133,7 +133,8 @@ def test_events_end_a_transfer_that_a_refund_has_made_void():
     newcomer = cluster.gate()
 
     def valid_lines(device, kind):
-        added, ended, parts = ({it[1] for event in device.heard(kind) for it in event.get(news, [])} for news in ("added", "ended", "ended_places"))
+        events = device.heard(kind)
+        added, ended, parts = ({it[1] for event in events for it in event.get(news, [])} for news in ("added", "ended", "ended_places"))
         return added - ended - parts
 
     watches = [(screen, "gate"), (screen, "orders"), (newcomer, "gate")]

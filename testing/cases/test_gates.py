@@ -198,7 +198,8 @@ def test_the_longest_code_that_a_till_signs_admits():
     cluster = Cluster()
     till, gate = cluster.device("till"), cluster.device("gate")
     days = [f"{number:02}".ljust(64, "d") for number in range(16 if CONTROL else 32)]
-    ticket = till.attempt("sell", sale=f"north/{days[0]}/{'s' * 64}/{'n' * 64}", lines=[ENTRY | {"item": "p" * 128, "days": days}], codes=True)
+    sale = f"north/{days[0]}/{'s' * 64}/{'n' * 64}"
+    ticket = till.attempt("sell", sale=sale, lines=[ENTRY | {"item": "p" * 128, "days": days}], codes=True)
     if result(ticket) == "confirmed":
         gate.ask("watch_gate", day=days[0])
         expect(gate.scan(ticket, days[0]) == "admitted", "a genuine code is refused")

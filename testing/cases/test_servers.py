@@ -4,9 +4,9 @@ import random
 import time
 from pathlib import Path
 
-from pytest import mark
+from pytest import mark, skip
 
-from cases.rig import CONTROL, Cluster, Refused, eventually, expect, line, result, until
+from cases.rig import CONTROL, Cluster, Refused, eventually, expect, line, result, seat, until
 from cases.rig.disks import noise
 
 NORTH, SOUTH = [1, 2, 3], [4, 5, 6]
@@ -144,28 +144,48 @@ def test_a_server_that_has_just_restarted_twice_can_be_vouched_for():
         cluster.restart(1)
 
 
-@mark.bug("ledger-6", race=True)
-def test_the_roots_seam_goes_on_when_its_leaders_region_is_lost_with_a_backlog():
+def region_with_a_backlog():
+    """The root has a voter in each of three regions. Its leader's region sells 14C, while that region's uplink is behind.
+
+    Returns the cluster, that region's servers, and a till of another region.
+    """
     regions = {"north": NORTH, "south": SOUTH, "west": [7, 8, 9]}
     cluster = Cluster(is_proxied=True, regions="aaabbbccc", tour=[2, 5, 8], **regions)
     tills = {site: cluster.device("operator", site, site) for site in regions}
-    tills["north"].create("finale", [str(number) for number in range(100)], "tour")
+    tills["north"].create("arena", ["14C", "14D"], "tour")
     time.sleep(5)
     leader = until(lambda: cluster.leaders().get("tour"))
-    [(site, lost)] = [(site, hosts) for site, hosts in regions.items() if leader in hosts]
+    [(site, behind)] = [(site, hosts) for site, hosts in regions.items() if leader in hosts]
     till, other = tills.pop(site), tills.popitem()[1]
-
-    def sells(seller):
-        return result(seller.offer(time.monotonic_ns(), line("finale", scope="tour"), wait_ms=4000)) == "confirmed"
-
-    cluster.network.throttle(lambda sender, receiver: sender in lost and receiver in cluster.servers.keys() - lost, 250_000)
+    if not CONTROL:
+        cluster.network.throttle(lambda sender, receiver: sender in behind and receiver in cluster.servers.keys() - behind, 250_000)
     write_rows(till, 1600, 1000)
-    sells(till)
+    if result(till.offer(1, seat("14C", scope="tour"))) != "confirmed" or not till.syncs():
+        skip("the backlog moved the lead")
     if CONTROL:
-        until(lambda: other.attempt("fetch", scope=site, keys=["row/01599"]).get("rows"))
-        time.sleep(30)
+        time.sleep(5)
+    return cluster, behind, other
+
+
+def sells(till, label):
+    return result(till.offer(label, seat(label, scope="tour"), wait_ms=4000)) == "confirmed"
+
+
+@mark.bug("ledger-6", race=True)
+def test_the_roots_seam_goes_on_when_its_leaders_region_is_lost_with_a_backlog():
+    cluster, lost, till = region_with_a_backlog()
     cluster.network.split(lost, cluster.servers.keys() - lost)
-    expect(eventually(lambda: sells(other), 60), "two of the three voters are in touch, and grant nothing")
+    expect(eventually(lambda: sells(till, "14D"), 60), "two of the three voters are in touch, and grant nothing")
+
+
+@mark.bug("ledger-7", race=True)
+def test_a_force_with_one_voter_missing_and_stopped_sells_nothing_twice():
+    cluster, lost, till = region_with_a_backlog()
+    cluster.kill(*lost)
+    cluster.network.split(lost, cluster.servers.keys() - lost)  # Nothing that the proxy still holds may arrive.
+    if not eventually(lambda: "tour" in cluster.leaders(), 20):
+        cluster.command("cluster", "force-seam", "tour", "--accept-selling-twice")
+    expect(not eventually(lambda: sells(till, "14C"), 20), "14C is sold twice")
 
 
 @mark.bug("K64")

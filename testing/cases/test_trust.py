@@ -163,5 +163,5 @@ def test_acknowledged_alarms_make_room_for_the_rest():
     while listed := eventually(lambda: {it["id"] for it in cluster.alarms() if it["kind"] == "ended_twice"} - seen, 5, 1):
         for id in listed:
             cluster.must("cluster", "acknowledge", id, "--note", "written off")
-        seen |= listed
+        seen.update(listed)
     expect(len(seen) >= count, f"only {len(seen)} of {count} second refunds are ever listed")
