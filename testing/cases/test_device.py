@@ -3,10 +3,10 @@
 import threading
 import time
 
-from pytest import mark
+from pytest import mark, skip
 
 from cases.rig import CONTROL, ENTRY, NEW, OLD, Cluster, Refused, code_of, eventually, expect, line, result, run, sync
-from cases.rig.disks import noise, small_disk
+from cases.rig.disks import files_with, flip, noise, small_disk
 
 
 @mark.bug("handheld-2", race=True)
@@ -190,3 +190,20 @@ def test_salvage_leaves_a_sound_folder_to_an_app_of_the_old_release():
         expect(till.open().held("shirt") == 50, "the till has lost rights")
     except Refused as refusal:
         expect(False, str(refusal))
+
+
+@mark.bug("K9")
+def test_one_flipped_bit_loses_no_sale_that_is_still_in_the_outbox():
+    cluster = Cluster()
+    till = cluster.device("till").sync().offline()
+    sales = [till.sell(id, ENTRY)["sale"] for id in range(3)]
+    till.kill()
+    name = sales[1].split("/")[-1]
+    journals = [file for file in files_with(name, till.folder) if "journal" in file]
+    if journals != files_with(name, till.folder):
+        skip("the till had already filed the sale")
+    if not CONTROL:
+        flip(till.folder / journals[0], (till.folder / journals[0]).read_bytes().index(name.encode()))
+    said = run(NEW, "salvage", "--data", till.folder).said
+    till.open().sync()
+    expect(eventually(lambda: cluster.confirmed() == set(sales), 10, 1), said)

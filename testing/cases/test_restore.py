@@ -481,3 +481,22 @@ def test_a_used_token_does_not_enrol_again():
     restore(cluster, backup)
     with contextlib.suppress(Refused):
         expect(not Device("second").open("--token", token).syncs(), "one token has enrolled two devices")
+
+
+@mark.bug("restore-11", race=True)
+def test_a_sync_that_is_under_way_when_its_device_hears_of_going_back_ends():
+    cluster = Cluster()
+    tills = [cluster.device("till", f"till-{number}") for number in range(12)]
+    backup = cluster.backup()
+    for till in tills:
+        till.sell(till.name, BEER)
+        till.sync().close()
+    cluster.restore(backup)
+    cluster.restore(cluster.backup(), "--go-back")
+    for till in tills:
+        till.open()
+        if CONTROL:
+            till.sync()
+        answer = till.attempt("sync", every_host=True, timeout_ms=30_000)
+        till.sync()
+        expect(answer == {}, "with every server well the first sync times out, and the next succeeds")

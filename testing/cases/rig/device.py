@@ -118,13 +118,16 @@ class Device:
         return self
 
     def sync(self) -> Self:
-        """Waits for every host, so that whoever asks any server next sees what this device did."""
-        self.ask("sync", every_host=True, timeout_ms=150_000)
+        """Waits for every host, so that whoever asks any server next sees what this device did.
+
+        It asks again and again, as `syncs` does, since one request can hang after a restore (restore-11).
+        """
+        until(lambda: self.attempt("sync", every_host=True, timeout_ms=20_000) == {})
         return self
 
     def syncs(self, limit_s: int = 120) -> bool:
         """Whether it gets its receipts, and catches up with one server."""
-        return self.attempt("sync", timeout_ms=limit_s * 1000) == {}
+        return eventually(lambda: self.attempt("sync", timeout_ms=min(limit_s, 20) * 1000) == {}, limit_s)
 
     def delivers(self, limit_s: float = 60) -> bool:
         """Whether all that it has saved gets a receipt. That need not be shown yet."""
