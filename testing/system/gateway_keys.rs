@@ -65,7 +65,7 @@ enum Taken {
     Running,
     /// The same, but as a backup of its files and not of its whole disk. It then sells a seat, which moves its witness.
     RunningAsFiles,
-    /// The same, but it sells only what is unlimited, which leaves its witness as it was.
+    /// The same, but it sells only what is unlimited, which uses no right.
     RunningAsFilesWithNoSeat,
     /// It has no files.
     Never,
@@ -262,18 +262,22 @@ async fn retry_after_server_1_has_lost_its_disk(taken: Taken) {
     assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
 }
 
-/// The stated limit. Nothing that the gateway can reach differs from an ordinary restart with one server dead.
+/// A known bug, what is left of K25. Nothing that the gateway can reach differs from a restart with one server dead.
 #[tokio::test]
-async fn two_lost_disks_and_a_silent_server_can_give_a_key_a_second_answer_and_that_raises_an_alarm() {
+#[should_panic(expected = "it sold again")]
+async fn a_key_keeps_its_answer_through_a_snapshot_of_the_running_gateway_a_lost_disk_and_a_silent_server() {
     let mut cluster = Cluster::start(5).await;
     let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, Taken::Running).await;
     give_server_1_an_empty_disk(&mut cluster).await;
     let _gateway = gateway.restart(&cluster, Signal::SIGKILL, async { snapshot.roll_back(&cluster) }).await;
     let again = shop.post("/v1/sales", "key", &beer()).await;
-    assert!(!again.is_replay && again.body["outcome"] == "confirmed", "{again:?} after {sold:?}");
+    if again.is_replay && again.body == sold.body {
+        return;
+    }
     cluster.set_linked(&[4], &[1, 2, 3, 5], true);
     let alarm = "two answers under 1 idempotency key, such as gateway/web/key,";
     eventually("the alarm", async || cluster.alarms().await.contains(alarm)).await;
+    panic!("it sold again: {again:?} after {sold:?}");
 }
 
 #[tokio::test]
@@ -290,6 +294,11 @@ async fn so_does_a_gateway_that_has_lost_its_disk() {
 #[tokio::test]
 async fn so_does_a_gateway_whose_files_are_put_back_to_before_a_seat_of_its_last_run() {
     retry_after_server_1_has_lost_its_disk(Taken::RunningAsFiles).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_has_sold_only_what_is_unlimited_since() {
+    retry_after_server_1_has_lost_its_disk(Taken::RunningAsFilesWithNoSeat).await;
 }
 
 #[tokio::test]

@@ -16,15 +16,23 @@ pub struct Arguments {
     /// How long to wait for the servers' receipt
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u64,
+    /// Go on without what the disk fails to read, and lose the sales in it. Only for sectors that are bad for good
+    #[arg(long)]
+    give_up_unreadable: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     runtime::Builder::new_current_thread().enable_all().build()?.block_on(salvage(arguments))
 }
 
-async fn salvage(Arguments { opening, wait }: Arguments) -> Result<()> {
+async fn salvage(Arguments { opening, wait, give_up_unreadable }: Arguments) -> Result<()> {
     let options = opening.options();
-    match Device::salvage(&options).await? {
+    let salvaged = if give_up_unreadable {
+        Device::salvage_giving_up_unreadable(&options).await?
+    } else {
+        Device::salvage(&options).await?
+    };
+    match salvaged {
         None => println!("Nothing is damaged."),
         Some(Salvage { groups_kept, groups_lost, damaged_files }) => println!(
             "Groups that could be read: {groups_kept}. Missing between them: {groups_lost}. More may be missing before or after.

@@ -9,17 +9,18 @@
 //! | keeps the files that the backup lacks | two markers, or one that is ahead of the witness |
 //! | deletes them | a new file with another fingerprint, or no marker |
 //!
-//! The rename follows the witness's sync, and only a run's first rename is synced. So a kill or a power cut can leave
-//! the marker behind the witness, and never ahead of it. A power cut makes the marker forget the renames that the file
-//! system had yet to commit, so until a close the witness says that it is [unsettled](super::unsettled).
+//! The rename follows the witness's sync, so a crash can leave the marker behind the witness, and never ahead of it. The
+//! rename is synced before the journal gets the witness's frame. So once anybody can know of a sale, no power cut brings
+//! back a marker that a backup from before that sale would match.
 //!
-//! Each write takes two numbers. The marker moves to the second when the journal, too, has the witness's frame.
+//! Each write takes two numbers. The marker moves to the second when the journal, too, has the witness's frame. That
+//! rename needs no sync.
 
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
-use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{io, mem};
 
 use rustix::fs::{AtFlags, renameat, unlinkat};
 use rustix::io::Errno;
@@ -53,8 +54,6 @@ pub(super) struct Marker {
     others: Vec<u64>,
     /// No witness has a higher number, as far as the files tell.
     last_number: u64,
-    /// Whether the marker has durably followed a witness of this run.
-    has_moved: bool,
 }
 
 /// What no copy of a file shares with the original.
@@ -89,7 +88,6 @@ impl Marker {
             others: marks.iter().map(|mark| mark.number).collect(),
             // The last run may have died between a write and its rename, and a backup may have that write.
             last_number: highest.saturating_add(1),
-            has_moved: false,
         })
     }
 
@@ -111,7 +109,7 @@ impl Marker {
 
     /// Moves on from [halfway](Mark::halfway) to the last mark that was given out.
     pub fn finish(&mut self) -> io::Result<()> {
-        self.latest.map_or(Ok(()), |latest| self.move_to(Mark { number: self.last_number, ..latest }))
+        self.latest.map_or(Ok(()), |latest| self.rename_to(Mark { number: self.last_number, ..latest }))
     }
 
     /// What the next witness must record. The marker is durable before any witness records it.
@@ -127,25 +125,28 @@ impl Marker {
         Ok(Mark { number: self.last_number, ..latest })
     }
 
-    /// Renames the marker to what a durable witness has recorded.
+    /// Renames the marker, durably, to what a durable witness has recorded.
     pub fn move_to(&mut self, mark: Mark) -> io::Result<()> {
+        self.rename_to(mark)?;
+        for number in mem::take(&mut self.others) {
+            unlinkat(&self.directory, self.name(number), AtFlags::empty()).ok();
+        }
+        self.sync()
+    }
+
+    fn rename_to(&mut self, mark: Mark) -> io::Result<()> {
         let Some(latest) = self.latest.filter(|latest| *latest != mark) else { return Ok(()) };
         match renameat(&self.directory, self.name(latest.number), &self.directory, self.name(mark.number)) {
             // If the marker was deleted while the device ran, the next open takes the files for a copy.
             Ok(()) | Err(Errno::NOENT) => self.latest = Some(mark),
             Err(error) => return Err(error.into()),
         }
-        if !self.has_moved {
-            for number in &self.others {
-                unlinkat(&self.directory, self.name(*number), AtFlags::empty()).ok();
-            }
-            self.sync()?;
-            self.has_moved = mark.number >= self.last_number.saturating_sub(1);
-        }
         Ok(())
     }
 
     pub fn sync(&self) -> io::Result<()> {
+        #[cfg(test)]
+        super::restore_tests::before_sync_of_names(&self.directory_path);
         self.directory.sync_all()
     }
 

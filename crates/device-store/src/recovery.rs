@@ -8,7 +8,8 @@ use seamline_core::Bytes;
 
 use super::journal::{self, FILE_NAMES, NOTE_NAME, Place};
 use super::records::{self, RECORDS_MAX, Records};
-use super::sector::{self, BLANK, SECTOR_BYTES, SectorFile};
+use super::sector::{self, BLANK, SECTOR_BYTES};
+use super::store::LOG_NAME;
 use super::{format_33, read_if_there};
 
 /// The records that can be read, from the number `first` on.
@@ -104,10 +105,14 @@ impl Found {
             ring.write(sector, turn, frame)?;
             ring.sync()?;
         }
-        let paths = FILE_NAMES.map(|name| directory.join(name));
-        let mut paths = paths.iter().filter(|path| !self.records.is_empty() && journal::has_bytes(path));
-        paths.try_for_each(|path| SectorFile::new(File::open(path)?, 0).sync())
+        Ok(())
     }
+}
+
+/// Has the files of the journal and the database's log read as a power cut would leave them.
+pub(super) fn settle(directory: &Path) -> io::Result<()> {
+    let paths = FILE_NAMES.into_iter().chain([NOTE_NAME, LOG_NAME]).map(|name| directory.join(name));
+    paths.filter(|path| journal::has_bytes(path)).try_for_each(|path| sector::settle(&File::open(path)?))
 }
 
 fn read_files(directory: &Path) -> io::Result<[Bytes; 2]> {

@@ -1,7 +1,8 @@
 //! However a backup is put back, its witness says nothing. Whatever else happens to the files, the witness stands.
 
+use std::cell::RefCell;
 use std::process::Command;
-use std::time::Duration;
+use std::time::SystemTime;
 
 use seamline_core::{RunId, codec};
 use tempfile::TempDir;
@@ -145,66 +146,78 @@ fn a_power_cut_that_undoes_the_markers_renames_is_no_restore() {
     assert_eq!(folder.open(2).1, None);
 }
 
-/// Leaves the files as a power cut does that takes back every rename since the backup. Without a backup it takes none.
+thread_local! {
+    /// The marker's path when its directory was last synced.
+    static DURABLE_MARKER: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
+}
+
+/// Called before the marker's directory is synced.
+pub(super) fn before_sync_of_names(directory: &Path) {
+    let mut paths = fs::read_dir(directory).into_iter().flatten().map(|file| file.unwrap().path());
+    DURABLE_MARKER.set(paths.find(|path| path.to_string_lossy().contains("witness.at-")));
+}
+
+/// Leaves the files as a power cut does that takes back every rename which was not synced.
 fn cut_power(folder: &Folder, disk: Disk) {
-    let path = folder.0.path().join("till/witness");
-    let mut bytes = fs::read(&path).unwrap();
+    let durable = DURABLE_MARKER.take().unwrap();
     drop(disk);
-    witness::date_from_another_boot(&mut bytes);
-    fs::write(path, bytes).unwrap();
-    folder.run("[ ! -e backup ] || mv till/witness.at-* till/$(basename backup/witness.at-*)");
+    folder.run(&format!("[ -e {0} ] || mv till/witness.at-* {0}", durable.display()));
 }
 
-/// A reboot takes longer than this.
-fn wait_for_the_reboot() {
-    std::thread::sleep(Duration::from_millis(2100));
-}
-
+/// No time passes, and the machine does not start again.
 #[test]
-fn a_backup_is_noticed_although_a_power_cut_has_undone_the_renames_of_the_sales_that_it_lacks() {
-    let folders = RESTORES.map(|restore| {
+fn a_backup_is_noticed_after_a_power_cut() {
+    for restore in RESTORES {
         let folder = Folder::new();
         let (disk, _) = folder.open(1);
         folder.run("cp -a till backup");
         disk.sync(witness(1, 1)).unwrap();
         cut_power(&folder, disk);
-        let mut backed_up = fs::read(folder.0.path().join("backup/witness")).unwrap();
-        witness::date_from_another_boot(&mut backed_up);
-        fs::write(folder.0.path().join("backup/witness"), backed_up).unwrap();
-        (folder, restore)
-    });
-    wait_for_the_reboot();
-    for (folder, restore) in folders {
+        folder.run(restore);
+        assert_eq!(folder.open(2).1, None, "{restore}");
+    }
+}
+
+/// Makes the witness one that format 34 wrote so long before its `ctime`, and never closed.
+fn leave_as_format_34(folder: &Folder, age_ms: i64) {
+    let path = folder.0.path().join("till/witness");
+    let mut bytes = fs::read(&path).unwrap();
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    witness::date_from_format_34(&mut bytes, now_ms - age_ms);
+    fs::write(path, bytes).unwrap();
+}
+
+/// The cut has taken back the renames since the backup, so the marker matches that.
+#[test]
+fn so_is_a_backup_of_format_34_after_a_power_cut_in_that_format() {
+    for restore in RESTORES {
+        let folder = Folder::new();
+        drop(folder.open(1));
+        leave_as_format_34(&folder, 60_000);
+        folder.run("cp -a till backup && echo a sale >> till/witness");
         folder.run(restore);
         assert_eq!(folder.open(2).1, None, "{restore}");
     }
 }
 
 #[test]
-fn a_power_cut_alone_is_no_restore_and_nor_is_a_chmod_after_a_kill_or_a_close() {
-    let [cut, killed, closed] = [(); 3].map(|()| Folder::new());
-    cut_power(&cut, cut.open(1).0);
-    let (disk, _) = killed.open(1);
-    killed.run("cp till/witness at-the-kill");
-    drop(disk);
-    killed.run("cp at-the-kill till/witness");
-    drop(closed.open(1));
-    let path = closed.0.path().join("till/witness");
-    let mut bytes = fs::read(&path).unwrap();
-    witness::date_from_another_boot(&mut bytes);
-    fs::write(path, bytes).unwrap();
-    wait_for_the_reboot();
-
-    // The first open after the cut dies before it has written a witness.
-    let till = cut.0.path().join("till");
-    let (_, disk, said) = Disk::open(&till, &till.join("witness")).unwrap();
-    assert_eq!(said, witness(1, 0));
-    cut.run("cp till/witness at-the-kill");
-    drop(disk);
-    cut.run("cp at-the-kill till/witness");
-    for folder in [cut, killed, closed] {
-        folder.run("chmod -R u+r till");
+fn a_power_cut_in_format_34_is_no_restore_also_between_a_frame_and_its_head() {
+    for is_in_a_sale in [false, true] {
+        let folder = Folder::new();
+        let till = folder.0.path().join("till");
+        let (mut store, disk, _) = Disk::open(&till, &till.join("witness")).unwrap();
+        disk.sync(witness(1, 0)).unwrap();
+        if is_in_a_sale {
+            folder.run("head -c 512 till/witness > head");
+            store.write(&WriteBatch { changes: vec![(b"sale".to_vec(), Some(vec![1]))] }).unwrap();
+            disk.sync(witness(1, 1)).unwrap();
+            folder.run("cat head 1<> till/witness && mv till/witness.at-* till/witness.at-1");
+        }
+        drop((store, disk));
+        leave_as_format_34(&folder, if is_in_a_sale { 60_000 } else { -60_000 });
         assert_eq!(folder.open(2).1, witness(1, 0));
+        folder.run("chmod -R u+r till");
+        assert_eq!(folder.open(3).1, witness(2, 0));
     }
 }
 
@@ -248,7 +261,7 @@ fn a_database_that_is_put_back_under_an_open_device_takes_none_of_its_later_reco
         for _ in 0..later_writes {
             let changes = [(b"the run".into(), Some(b"after".repeat(10)))].into();
             store.write(&WriteBatch { changes }).ok();
-            disk.sync(witness(2, 0)).unwrap();
+            assert!(disk.sync(witness(2, 0)).is_err(), "{restore}");
         }
         drop((store, disk));
 
@@ -259,20 +272,53 @@ fn a_database_that_is_put_back_under_an_open_device_takes_none_of_its_later_reco
 }
 
 #[test]
-fn a_sale_that_may_be_uploaded_outlasts_a_kill_and_the_loss_of_the_witness() {
-    let folder = tempfile::tempdir().unwrap();
-    let [own, copy] = ["own", "copy"].map(|name| folder.path().join(name));
-    let (mut store, disk, _) = Disk::open(&own, &folder.path().join("witness")).unwrap();
-    store.write(&WriteBatch { changes: vec![(b"sale".to_vec(), Some(vec![1]))] }).unwrap();
-    let copy_files = || {
-        fs::create_dir(&copy).unwrap();
-        for file in fs::read_dir(&own).unwrap().map(Result::unwrap) {
-            fs::copy(file.path(), copy.join(file.file_name())).unwrap();
-        }
+fn nothing_is_called_saved_once_a_backup_is_put_back_under_an_open_device() {
+    let save = |store: &mut Store, disk: &Disk, key: &str| {
+        store.write(&WriteBatch { changes: [(key.into(), Some(Vec::new()))].into() }).unwrap();
+        disk.sync(None)
     };
-    let witness = Witness { run: seamline_core::RunId(1), groups: 1 };
-    disk.sync_telling(disk.written(), Some(witness), copy_files).unwrap();
+    for (restore, is_same_run) in itertools::iproduct!(RESTORES, [true, false]) {
+        let folder = Folder::new();
+        let open = || Disk::open(&folder.0.path().join("till"), &folder.0.path().join("till/witness"));
+        let (mut store, mut disk, _) = open().unwrap();
+        folder.run("cp -a till backup");
+        save(&mut store, &disk, "before").unwrap();
+        if !is_same_run {
+            drop((store, disk));
+            (store, disk, _) = open().unwrap();
+        }
+        folder.run(restore);
+        let outcome = save(&mut store, &disk, "after");
+        assert!(matches!(outcome, Err(SyncFailure::Database(_))), "{restore}, {is_same_run}: {outcome:?}");
+    }
+}
 
-    let (store, ..) = Disk::open(&copy, &folder.path().join("new-witness")).unwrap();
-    assert_eq!(store.get(b"sale"), Ok(Some(vec![1])));
+/// A directory is in the way of the new witness file, as a lack of room would be.
+#[test]
+fn a_backup_from_before_an_upgrade_on_a_full_disk_is_noticed() {
+    let folder = Folder::of_format_33();
+    folder.run("cp -a till backup && mkdir till/witness.new");
+    let till = folder.0.path().join("till");
+    let (_, disk, said) = Disk::open(&till, &till.join("witness")).unwrap();
+    assert_eq!(said, witness(1, 0));
+    disk.sync(witness(2, 0)).ok();
+    folder.run("rmdir till/witness.new");
+    disk.sync(witness(2, 1)).unwrap();
+    drop(disk);
+    folder.run(RESTORES[8]);
+    assert_eq!(folder.open(3).1, None);
+}
+
+#[test]
+fn a_power_cut_is_no_restore_whatever_has_moved_the_files_times() {
+    for command in ["chmod -R u+r till", "touch till/witness", "mkdir links && ln till/* links"] {
+        let folder = Folder::new();
+        cut_power(&folder, folder.open(1).0);
+        let path = folder.0.path().join("till/witness");
+        let mut bytes = fs::read(&path).unwrap();
+        witness::date_from_another_boot(&mut bytes);
+        fs::write(path, bytes).unwrap();
+        folder.run(command);
+        assert_eq!(folder.open(2).1, witness(1, 0), "{command}");
+    }
 }

@@ -49,7 +49,7 @@ impl SectorFile {
     }
 
     /// Whether a frame that ends before this sector needs no sync but its own.
-    pub fn is_ready(&self, end: usize) -> bool {
+    fn is_ready(&self, end: usize) -> bool {
         lock(&self.room).durable > end
     }
 
@@ -91,12 +91,29 @@ impl SectorFile {
         synced
     }
 
+    /// Whether a sector is there, and has this tag.
+    pub fn has_tag(&self, sector: usize, tag: u64) -> io::Result<bool> {
+        let mut found = [0; TAG_BYTES];
+        Ok(self.file.read_at(&mut found, offset(sector))? == TAG_BYTES && found == tag.to_le_bytes())
+    }
+
     /// Empties the file durably. Its frames may begin at the sector `first` again.
     pub fn erase(&self, first: usize) -> io::Result<()> {
         *lock(&self.room) = Room { intact: first, durable: first };
         self.file.set_len(0)?;
         self.file.sync_all()
     }
+}
+
+/// Syncs what an earlier run wrote, so that what is read next is on the disk. If a sync of that run failed, Linux still has
+/// the bytes in its cache, marked clean, and no later sync writes them. So the cache is dropped too.
+pub(super) fn settle(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    super::power_tests::before_sync(file);
+    file.sync_data()?;
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    nix::fcntl::posix_fadvise(file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+    Ok(())
 }
 
 /// The kernel caches a larger write as one piece. Each frame that later overwrote a sector of it would make all of it dirty.

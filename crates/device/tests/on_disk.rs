@@ -454,3 +454,16 @@ async fn a_basket_that_cannot_be_opened_is_answered_only_once_all_is_saved() {
     assert!(device.spend(basket, |_, _| Ok::<_, Error>(())).await.is_err());
     assert_eq!(earlier.saved().now_or_never(), Some(Ok(())));
 }
+
+#[tokio::test]
+async fn a_kill_undoes_no_watch_and_no_unwatch() {
+    let directory = tempdir().unwrap();
+    let device = enrolled(directory.path()).await;
+    device.watch(device.home(), "locker/").unwrap();
+    let watching = snapshot_of(directory.path());
+    device.unwatch(device.home(), "locker/").unwrap();
+    for (killed, shapes) in [(watching, 1), (snapshot_of(directory.path()), 0)] {
+        let reopened = Device::open(Options::new(killed.path())).await.unwrap();
+        assert_eq!((reopened.shapes().unwrap().len(), reopened.holder()), (shapes, device.holder()));
+    }
+}

@@ -40,7 +40,7 @@ impl Dialogue {
     ) -> Reply {
         let shapes = subject.shapes();
         shapes.iter().try_for_each(|shape| {
-            self.commands.device.watch_every(shape.scope, &shape.prefix, subject.interval())
+            self.commands.device.begin_watching(shape.scope, &shape.prefix, subject.interval())
         })?;
         self.watches.borrow_mut().insert(id.to_string(), Watch { shapes: shapes.clone(), events: None });
         if events == Some(false) {
@@ -63,7 +63,18 @@ impl Dialogue {
         Ok(done(()))
     }
 
-    pub(super) fn unwatch(&self, id: Option<Value>, scope: Option<Scope>, prefix: Option<String>) -> Reply {
+    pub(super) async fn unwatch(
+        &self,
+        id: Option<Value>,
+        scope: Option<Scope>,
+        prefix: Option<String>,
+    ) -> Reply {
+        let reply = self.begin_unwatching(id, scope, prefix)?;
+        self.commands.device.all_saved().await?;
+        Ok(reply)
+    }
+
+    fn begin_unwatching(&self, id: Option<Value>, scope: Option<Scope>, prefix: Option<String>) -> Reply {
         let mut watches = self.watches.borrow_mut();
         let shapes = match (id, prefix) {
             (Some(id), None) => {
@@ -79,7 +90,9 @@ impl Dialogue {
         };
         let mut unused =
             shapes.iter().filter(|shape| !watches.values().any(|watch| watch.shapes.contains(shape)));
-        Ok(unused.try_for_each(|shape| self.commands.device.unwatch(shape.scope, &shape.prefix)).map(done)?)
+        Ok(unused
+            .try_for_each(|shape| self.commands.device.begin_unwatching(shape.scope, &shape.prefix))
+            .map(done)?)
     }
 
     async fn follow(self: Rc<Self>, id: Value, subject: Subject, mut query: LiveQuery) {

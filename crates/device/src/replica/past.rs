@@ -62,6 +62,7 @@ impl<S: Storage> Replica<S> {
         self.io.hold_writes(false);
         written?;
         self.outbox.replace_queue(rest);
+        self.io.signal(crate::Signal::Covered(self.outbox.covered()));
         self.keeping.is_due = true;
         self.causes.give_up();
         self.leave(now, "the cluster has gone back in time, and this device has given up its later edits");

@@ -63,6 +63,7 @@ impl<S: Storage> Replica<S> {
         draft.edits.extend(self.wallet.spend_edits(&spends));
         self.check(draft.edits, self.edition())?;
 
+        self.outbox.advance_witness(&mut self.io)?;
         self.wallet.cancel_reservation(&mut self.io, &name)?;
         let expires_ms = self.outbox.unix_ms(now).saturating_add(lasts.as_millis() as u64);
         let reservation = Reservation { name, spends, intent, expires_ms };
@@ -112,6 +113,9 @@ impl<S: Storage> Replica<S> {
     /// Lets a reservation's units go, and says whether it had any.
     pub fn cancel_reservation(&mut self, now: Moment, name: &str) -> Result<bool, Error> {
         let was_live = matches!(self.reservation(now, name), Ok(Some(_)));
+        if was_live {
+            self.outbox.advance_witness(&mut self.io)?;
+        }
         self.wallet.cancel_reservation(&mut self.io, name).map(|()| was_live)
     }
 

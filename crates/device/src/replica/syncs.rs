@@ -20,7 +20,7 @@ use seamline_core::{Moment, Topology, fail_point};
 use super::Replica;
 use crate::pace::{Pace, Urgency};
 use crate::storage::Storage;
-use crate::{ConnectionId, Error, Output, SavePoint, Signal, SyncFailure};
+use crate::{ConnectionId, Error, Output, SavePoint, Signal, SyncFailure, Witness};
 
 #[derive(Default)]
 pub(super) struct Syncs {
@@ -95,10 +95,10 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Reports that an [`Output::Sync`] has made its witness durable, and with that all its writes, although those would not
-    /// yet outlast the loss of the witness. Their upload can then begin. A driver need not report this.
-    pub fn witness_written(&mut self) {
-        self.outbox.note_witness_written();
+    /// The witness, if any, that a sync outside the driver must write. None if no shape or other such record awaits a sync.
+    pub(crate) fn witness_for_records(&self) -> Option<Option<Witness>> {
+        let is_due = self.io.last_save() > self.io.last_synced() && !self.io.is_read_only();
+        is_due.then(|| self.outbox.unwritten_witness())
     }
 
     /// Reports the end of an [`Output::Sync`].

@@ -2,8 +2,8 @@
 //!
 //! A reservation is a record on the device's own disk, and no server hears of it. Its units are rights that the device holds,
 //! which no seam can take away. They are marked as reserved, like a basket's, so no other basket gets them and no hand-back
-//! has them. Each run marks them again before it can do either. Nothing is spent, so the witness stays as it is, and one
-//! sync saves a reservation.
+//! has them. Each run marks them again before it can do either. Making or cancelling one advances the witness, or a
+//! backup from before would pass for a restart, and give the units to somebody else.
 //!
 //! It expires by whichever of the device's clocks says so first. The wall clock may be set back, and the other stands still
 //! while a phone sleeps.

@@ -36,7 +36,7 @@ fn handed_back(bench: &mut Bench) -> Vec<u64> {
 }
 
 #[test]
-fn a_reservation_takes_one_sync_with_no_witness_and_outlives_a_power_cut() {
+fn a_reservation_takes_one_sync_with_a_witness_and_outlives_a_power_cut() {
     let mut bench = Bench::online();
     bench.stock_up("cap", 10..12);
     bench.go_offline();
@@ -44,9 +44,8 @@ fn a_reservation_takes_one_sync_with_no_witness_and_outlives_a_power_cut() {
     reserve_cap(&mut bench, "a").unwrap();
     let sync = bench.replica.reservations_sync();
     assert_eq!(bench.replica.check_reservations_saved(sync), None);
-    assert_eq!(bench.held_sync.take(), Some(None));
-    bench.sync(None);
-    bench.poll();
+    assert!(matches!(bench.held_sync, Some(Some(_))));
+    bench.end_sync();
     assert_eq!((bench.replica.check_reservations_saved(sync), bench.held_sync), (Some(Ok(())), None));
 
     bench.holds_syncs = false;
@@ -118,4 +117,22 @@ fn on_a_full_disk_a_reservation_is_neither_made_nor_ended() {
     assert!(matches!(bench.replica.cancel_reservation(bench.now, "a"), Err(Error::Storage(_))));
     bench.disk.0.borrow_mut().is_full = false;
     assert_eq!((bench.sell("cap", 1), spend(&mut bench, "a")), (Ok(vec![11]), Ok(vec![10])));
+}
+
+#[test]
+fn a_backup_that_lacks_a_reservation_or_its_cancellation_is_a_copy() {
+    for lacks_only_the_cancellation in [false, true] {
+        let mut bench = Bench::online();
+        bench.stock_up("cap", 10..12);
+        bench.go_offline();
+        let mut backup = bench.backup();
+        reserve_cap(&mut bench, "a").unwrap();
+        if lacks_only_the_cancellation {
+            backup = bench.backup();
+            bench.replica.cancel_reservation(bench.now, "a").unwrap();
+            bench.poll();
+        }
+        bench.restore(backup);
+        assert!(bench.replica.status(bench.now).restored);
+    }
 }

@@ -155,20 +155,11 @@ fn a_sale_is_listed_as_pending_from_the_saving_of_one_group_to_that_of_the_next(
 }
 
 #[test]
-fn a_sale_is_uploaded_once_its_witness_has_it_and_shown_only_once_it_is_saved() {
+fn a_sale_is_uploaded_and_shown_only_once_it_is_saved() {
     let mut bench = slow_till();
     sell(&mut bench, "order/1");
     sell(&mut bench, "order/2");
-    assert!(bench.uploads().is_empty());
-    bench.replica.witness_written();
-    bench.poll();
-    let [(first, _)] = bench.uploads()[..] else { panic!("the witness has only the first sale") };
-
-    bench.events.clear();
-    bench.receive(ToDevice::Receipt(first));
-    bench.cut(&[first], vec![(FIRST_SHAPE, vec![register("order/1", "Ada")])]);
-    assert_eq!((bench.shown().len(), held(&bench), bench.events.len()), (0, 2, 0));
+    assert_eq!((bench.uploads().len(), bench.shown().len(), held(&bench)), (0, 0, 2));
     bench.end_sync();
-    assert_eq!((bench.shown(), held(&bench)), (vec!["order/1=Ada".into()], 1));
-    assert_eq!(bench.events, [Event::Received(first)]);
+    assert_eq!((bench.uploads().len(), bench.shown(), held(&bench)), (1, vec!["order/1=Ada".into()], 1));
 }

@@ -193,7 +193,7 @@ impl Catalog {
     /// Returns the shapes that the role, and the disk, let it watch.
     fn watch(&self) -> Vec<Shape> {
         let mut shapes = Self::shapes(&self.device);
-        shapes.retain(|shape| self.device.watch(shape.scope, &shape.prefix).is_ok());
+        shapes.retain(|shape| self.device.begin_watching(shape.scope, &shape.prefix, Duration::ZERO).is_ok());
         shapes
     }
 
