@@ -53,6 +53,13 @@ fn empty_the_journal(cluster: &Cluster) {
     }
 }
 
+/// Or a salvage would take the damaged sales from there.
+fn lose_the_second_copy(cluster: &Cluster, directory: &str) {
+    for turn in 0..2 {
+        fs::write(cluster.path(&format!("{directory}/device.unsent-{turn}")), []).unwrap();
+    }
+}
+
 /// Returns how many of the sales the servers have afterwards.
 async fn salvage(cluster: &Cluster, directory: &str) -> i64 {
     let open = || Device::open(Options::new(cluster.path(directory)));
@@ -91,18 +98,38 @@ async fn kill_and_damage(cluster: &Cluster, till: Device) {
 }
 
 #[tokio::test]
-async fn a_flipped_bit_in_the_journal_costs_one_sale() {
+async fn a_flipped_bit_in_the_journal_costs_no_sale() {
     let cluster = Cluster::start(3).await;
     kill_and_damage(&cluster, sell_offline(&cluster).await).await;
+    assert_eq!(salvage(&cluster, "killed").await, SALES);
+}
+
+#[tokio::test]
+async fn nor_does_the_loss_of_the_whole_database_after_a_restart() {
+    let cluster = Cluster::start(3).await;
+    sell_offline(&cluster).await.close().await;
+    let options = Options { is_offline: true, ..Options::new(cluster.path("till")) };
+    Device::open(options).await.unwrap().close().await;
+    empty_the_journal(&cluster);
+    fs::write(cluster.path("till/device.db"), []).unwrap();
+    assert_eq!(salvage(&cluster, "till").await, SALES);
+}
+
+#[tokio::test]
+async fn with_no_second_copy_a_flipped_bit_in_the_journal_costs_one_sale() {
+    let cluster = Cluster::start(3).await;
+    kill_and_damage(&cluster, sell_offline(&cluster).await).await;
+    lose_the_second_copy(&cluster, "killed");
     assert_eq!(salvage(&cluster, "killed").await, SALES - 1);
 }
 
 #[tokio::test]
-async fn a_flipped_bit_in_the_database_costs_at_most_one_block_of_sales() {
+async fn with_no_second_copy_a_flipped_bit_in_the_database_costs_at_most_one_block_of_sales() {
     for (column, loses_sales) in [("last || first", false), ("substr(records, 1, 100)", true)] {
         let cluster = Cluster::start(3).await;
         sell_offline(&cluster).await.close().await;
         empty_the_journal(&cluster);
+        lose_the_second_copy(&cluster, "till");
         let path = cluster.path("till/device.db");
         let outbox = "substr(first, 1, 1) = x'6a' ORDER BY last LIMIT 1 OFFSET 1";
         let select = format!("SELECT CAST({column} AS BLOB), length(last) FROM blocks WHERE {outbox}");
@@ -137,6 +164,7 @@ async fn a_till_that_is_salvaged_after_a_restore_brings_back_its_groups_and_prov
     manager.until(caps, json!({})).await;
     back_up(&cluster).await;
     kill_and_damage(&cluster, sell_offline(&cluster).await).await;
+    lose_the_second_copy(&cluster, "killed");
     restore_with(&mut cluster, 3, "old", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
 

@@ -12,10 +12,18 @@ use std::path::{Path, PathBuf};
 use super::journal::{FILE_NAMES, NOTE_NAME};
 use super::sector::SECTOR_BYTES;
 use super::store::{DATABASE_NAME, LOG_NAME};
-use super::{StorageError, create_private_directory, open_private, spare, sync_directory_of};
+use super::{StorageError, create_private_directory, open_private, second_copy, spare, sync_directory_of};
 
 /// The files that a salvage replaces.
-const ORIGINALS: [&str; 5] = [DATABASE_NAME, LOG_NAME, NOTE_NAME, FILE_NAMES[0], FILE_NAMES[1]];
+const ORIGINALS: [&str; 7] = [
+    DATABASE_NAME,
+    LOG_NAME,
+    NOTE_NAME,
+    FILE_NAMES[0],
+    FILE_NAMES[1],
+    second_copy::FILE_NAMES[0],
+    second_copy::FILE_NAMES[1],
+];
 /// The folder that is kept, until it has all the originals.
 const KEEPING_NAME: &str = "damaged.partial";
 const NEW_DATABASE_NAME: &str = "salvaged.db";

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use seamline_core::protocol::{Bar, ToDevice};
 use seamline_core::{Moment, Topology, fail_point};
+use seamline_device_store::CopiedGroup;
 
 use super::Replica;
 use crate::pace::{Pace, Urgency};
@@ -99,6 +100,11 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn witness_for_records(&self) -> Option<Option<Witness>> {
         let is_due = self.io.last_save() > self.io.last_synced() && !self.io.is_read_only();
         is_due.then(|| self.outbox.unwritten_witness())
+    }
+
+    /// The groups for the [`SecondCopy`](seamline_device_store::SecondCopy), since the last call.
+    pub(crate) fn take_uncopied(&mut self) -> Vec<CopiedGroup> {
+        self.outbox.take_uncopied()
     }
 
     /// Reports the end of an [`Output::Sync`].

@@ -6,6 +6,7 @@ mod connections;
 mod device;
 mod doubt;
 mod driver;
+mod files;
 mod held;
 mod hints;
 mod index;
