@@ -27,3 +27,5 @@ That till says `restored`, and is like one that was restored from a backup taken
 - The floor assumed that the upload follows both syncs. It is 43 ms.
 - At first the upload began before the journal was even written, so a mere kill with a lost witness had that cost too. A check from outside found it. The journal is now written first, and only its sync is not awaited.
 - The simulator's extra draw moved every scene's timing, and one scene then found [a false refusal](../bugs/guards-1-last-units-of-a-slice.md) that had been there before.
+
+**Undone.** See [K17](../bugs/K17-uploaded-before-its-last-sync.md).

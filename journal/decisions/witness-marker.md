@@ -48,3 +48,5 @@ A witness that still has it, from another boot, and that has been changed since 
 
 **Tests.** `crates/device-store/src/restore_tests.rs` runs nine ways of restoring with `cp` and `tar`. Three of them imitate rsync.
 Tests that stand for a snapshot or a crash by copying files now call `pass_for_original`.
+
+**Since then** the directory is [synced with each sale](a-durable-marker.md), and no time is recorded.

@@ -1,6 +1,6 @@
 // Preloaded into a till, this stands for a disk that does not take what is written to the journal.
 //
-// While the file HANG_WHILE exists, no sync of the journal ends, and the file HUNG is made to say so.
+// While the file HANG_WHILE exists, no sync of the journal ends, and the file HUNG is made to say so. PASS_ONE lets one end.
 // ON_THE_DISK has the first ring as the disk has it after a failed sync. Dropping the ring from the cache shows that.
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -20,6 +20,11 @@ int fdatasync(int file) {
     while (is_named(file, "device.journal") && !access(getenv("HANG_WHILE"), F_OK)) {
         close(creat(getenv("HUNG"), 0600));
         usleep(10000);
+        if (!access(getenv("PASS_ONE"), F_OK)) {
+            unlink(getenv("HUNG"));
+            unlink(getenv("PASS_ONE"));
+            break;
+        }
     }
     return syscall(SYS_fdatasync, file);
 }

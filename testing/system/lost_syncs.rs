@@ -1,4 +1,4 @@
-//! Nobody hears of a group whose last sync has not reached the disk.
+//! What is told of a group whose last sync hangs, or never reaches the disk.
 
 use std::fs;
 use std::time::Duration;
@@ -16,7 +16,7 @@ async fn reopen(cluster: &Cluster) -> Staff {
     output_of(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source])).await;
     let mut command = cluster.device_command("till");
     command.env("LD_PRELOAD", library);
-    command.envs(["HANG_WHILE", "HUNG", "ON_THE_DISK"].map(|name| (name, cluster.path(name))));
+    command.envs(["HANG_WHILE", "HUNG", "PASS_ONE", "ON_THE_DISK"].map(|name| (name, cluster.path(name))));
     Staff::of_command("till", &mut command).await
 }
 
@@ -57,4 +57,32 @@ async fn an_open_goes_by_the_disk_and_not_by_what_a_failed_sync_has_left_in_the_
     till.stop().await;
     let status = reopen(&cluster).await.ask(json!({ "op": "status" })).await;
     assert_eq!(status["unreceived_groups"], 1);
+}
+
+#[tokio::test]
+async fn the_app_hears_how_a_pending_sale_ended_although_the_till_was_killed_as_it_settled() {
+    let cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.sell("first", &[line("1B", 10)]).await;
+    till.sync().await;
+    till.go_offline(&cluster).await;
+    till.ask(json!({ "op": "sell", "sale": sale("a"), "lines": [line("1A", 10)], "pending": true })).await;
+    till.stop().await;
+    let till = reopen(&cluster).await;
+    let witness = || fs::read(cluster.path("till.witness")).unwrap();
+    let before = witness();
+    fs::write(cluster.path("HANG_WHILE"), []).unwrap();
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    // Each sync is let through, up to the one whose witness has the settlement.
+    eventually("the settlement's sync to hang", async || {
+        let is_hung = !cluster.path("PASS_ONE").exists() && cluster.path("HUNG").exists();
+        let is_settling = is_hung && witness() != before;
+        if is_hung && !is_settling {
+            fs::write(cluster.path("PASS_ONE"), []).unwrap();
+        }
+        is_settling
+    })
+    .await;
+    let mut till = till.restart(&cluster, || {}).await;
+    till.event(json!({ "event": "settled_earlier", "sale": sale("a"), "outcome": "confirmed" })).await;
 }

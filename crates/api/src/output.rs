@@ -60,6 +60,11 @@ impl Output {
         self.0.send(Message::Text(text.into())).await.ok();
     }
 
+    /// Whether whoever delivered the messages has stopped.
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed()
+    }
+
     /// Waits until all that was sent before is written.
     pub async fn flush(&self) {
         let (done, is_done) = oneshot::channel();

@@ -28,7 +28,9 @@ fn event(name: &str, event: &Value) -> Vec<String> {
         "connection" if event["server"].is_null() => vec!["offline".into()],
         "connection" => vec![fill("online, through server {server}", event)],
         "received" => vec!["safe on two servers".into()],
-        "settled" => [vec![fill("pending sale {sale} is settled", event)], answer(event)].concat(),
+        "settled" | "settled_earlier" => {
+            [vec![fill("pending sale {sale} is settled", event)], answer(event)].concat()
+        }
         "gate" => {
             let told = [("sold", "sold"), ("added", "upgraded"), ("ended", "void"), ("scans", "scanned")];
             let facts = |(list, verb)| each(event, list).map(move |fact| format!("{verb}: {}", plain(fact)));

@@ -1,0 +1,70 @@
+//! Settling pending sales, and telling the app of each although the process may die at any moment.
+//!
+//! The event is saved as a memo in the group that settles the sale, and the memo is forgotten once the event is written.
+//! A run that finds such a memo cannot know whether the app has had the event. So it says `settled_earlier`, and `settled`
+//! never comes twice.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use seamline_core::codec;
+use seamline_device::Error;
+use serde_json::json;
+use tokio::time::sleep;
+
+use super::Dialogue;
+use crate::failure::Failure;
+use crate::show;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const UNTOLD_PREFIX: &str = "$settled/";
+
+impl Dialogue {
+    pub(super) async fn settle_for_ever(self: Rc<Self>) {
+        let device = &self.commands.device;
+        if let Err(error) = self.tell_of_earlier_runs().await {
+            tracing::warn!(%error, "could not read which pending sales an earlier run has settled");
+        }
+        loop {
+            let settling = device.settle_ready(|transaction, pending, answer| {
+                let outcome = self.commands.settle(transaction, pending, answer)?;
+                transaction.memo_with(&format!("{UNTOLD_PREFIX}{}", pending.key), &outcome.to_string());
+                Ok(outcome)
+            });
+            for settled in settling.await {
+                match settled {
+                    Ok(commit) => {
+                        self.output.send(show::merged(json!({ "event": "settled" }), commit.value)).await
+                    }
+                    Err(Failure { message, .. }) if device.status().is_ok() => {
+                        tracing::warn!("a pending sale could not be settled yet: {message}");
+                        sleep(RETRY_INTERVAL).await;
+                    }
+                    Err(_) => return,
+                }
+            }
+            self.forget_once_told().await;
+        }
+    }
+
+    async fn tell_of_earlier_runs(&self) -> Result<(), Error> {
+        let untold = self.commands.device.read(|view| view.memos(UNTOLD_PREFIX, usize::MAX))?;
+        for (_, memo) in &untold {
+            if let Ok(outcome) = codec::decode::<String>(memo)?.parse() {
+                self.output.send(show::merged(json!({ "event": "settled_earlier" }), outcome)).await;
+            }
+        }
+        if !untold.is_empty() {
+            self.forget_once_told().await;
+        }
+        Ok(())
+    }
+
+    async fn forget_once_told(&self) {
+        self.output.flush().await;
+        if !self.output.is_closed() {
+            // A memo that stays is only told of again.
+            self.commands.device.forget_memos(UNTOLD_PREFIX).await.ok();
+        }
+    }
+}
