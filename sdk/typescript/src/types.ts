@@ -158,9 +158,9 @@ export type DeviceEvent =
   | { event: "connection"; server: number | null }
   /** What a customer was refused is worth offering again. Another till may still be first. */
   | ({ event: "offer_again" } & Shortage)
-  /** A pending transaction or sale has its answer. */
   /** An earlier run died as it settled this one, and may not have sent `settled`. */
   | ({ event: "settled_earlier" } & (({ pending: string } & (Spent | Declined)) | SaleSettled))
+  /** A pending transaction or sale has its answer. */
   | ({ event: "settled" } & (({ pending: string } & (Spent | Declined)) | SaleSettled));
 
 /** A new item, or more of one: a count, or rows of neighbouring seats. */

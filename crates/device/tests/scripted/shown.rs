@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seamline_core::protocol::{Page, Read, ToDevice};
+use seamline_core::protocol::{Page, Read};
 use seamline_device::*;
 
 use crate::bench::*;
