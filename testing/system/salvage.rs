@@ -112,7 +112,7 @@ async fn nor_does_the_loss_of_the_whole_database_after_a_restart() {
     Device::open(options).await.unwrap().close().await;
     empty_the_journal(&cluster);
     fs::write(cluster.path("till/device.db"), []).unwrap();
-    assert_eq!(salvage(&cluster, "till").await, SALES);
+    assert_eq!(sales_after_a_salvage(&cluster).await, SALES);
 }
 
 #[tokio::test]
@@ -149,11 +149,15 @@ async fn the_block_with_the_devices_key_is_not_the_only_one() {
     empty_the_journal(&cluster);
     let lose = "DELETE FROM blocks WHERE CAST('a' AS BLOB) BETWEEN first AND last";
     assert_eq!(rusqlite::Connection::open(cluster.path("till/device.db")).unwrap().execute(lose, []), Ok(1));
+    assert!(sales_after_a_salvage(&cluster).await > SALES / 2);
+}
 
+/// For a till that may have lost its shapes, so another device counts.
+async fn sales_after_a_salvage(cluster: &Cluster) -> i64 {
     output_of(&mut cluster.command("salvage", "--data till")).await;
     let reader = cluster.device("reader", north()).await;
     in_time("a sync", reader.sync()).await.unwrap();
-    assert!(count(&reader, north(), "sold") > SALES / 2);
+    count(&reader, north(), "sold")
 }
 
 #[tokio::test]
