@@ -74,8 +74,7 @@ impl Summarizer {
 
     /// One page of the answer about the rows of a shape that come after a key.
     ///
-    /// A summary reads what any device wrote, so its panic must not end the server. The page then has no answer, and the asker
-    /// reads plain rows, as from a host that lacks the summary.
+    /// A summary reads what any device wrote, so its panic must not end the server. The page then has no answer, and that read fails.
     pub fn summarize(
         &mut self,
         (summary, shape): (&Summary, Shape),
