@@ -271,7 +271,7 @@ async fn tickets_from_before_a_restore_are_an_alarm_once_they_exceed_the_stock()
     found(cluster, &[1, 2, 3]).await;
     office.until(add(2), json!({})).await;
     away.go_online(cluster, &[1]).await;
-    office.until_stock("tour", "shirt", json!({ "stock": 12, "sold": 10 })).await;
+    office.until_stock("tour", "shirt", json!({ "stock": 12, "sold": 12 })).await;
     assert!(cluster.alarms().await.starts_with("Alarms: 0\n"));
 
     let thief = festival.till("thief").await;

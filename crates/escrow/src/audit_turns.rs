@@ -93,11 +93,16 @@ impl Draft<'_> {
         }
         self.balances.waive();
         self.item_mut(name).free = &free - &twice;
+        self.ask_for_audit(name, &twice);
+    }
+
+    /// Leaves it to a later decision to find out where some units are, that were out twice.
+    pub(super) fn ask_for_audit(&mut self, name: &str, twice: &Units) {
         let key = format!("{DUE_AUDIT_PREFIX}{:x}", self.next_grant_number());
         self.write(key, &(name, twice, self.cut.incarnation()));
     }
 
-    /// Acts on the row that [`Self::audit_given_back`] has left. A restore since then has not found those units to freeze.
+    /// Acts on the row that [`Self::ask_for_audit`] has left. A restore since then has not found those units to freeze.
     pub(super) fn take_word_of_audit(&mut self, value: &[u8]) {
         let Ok((name, units, incarnation)) = codec::decode::<(String, Units, Incarnation)>(value) else {
             return;
@@ -113,7 +118,7 @@ impl Draft<'_> {
     }
 
     /// Makes the audit that the returns so far call for, so that later requests find their units.
-    pub fn audit_returns(&mut self) {
+    pub(super) fn audit_returns(&mut self) {
         self.list_lent_again();
         let Some(name) = self.due_audit.as_ref().map(|due| due.name.clone()) else { return };
         self.charged(|draft| draft.audit_now(&name));

@@ -11,7 +11,9 @@ use seamline_core::*;
 use super::tests::{DECISIONS_KEY, decided_by_others, note_decision};
 use super::*;
 
+mod debts;
 mod lost_seats;
+mod releases;
 mod withdrawn_seats;
 
 const ITEM: &str = "cap";
@@ -171,7 +173,9 @@ impl Side {
     fn settle(&mut self) {
         for _ in 0..6 {
             self.now = self.now + Duration::from_millis(100);
-            Vec::from_iter(self.books.keys().copied()).into_iter().for_each(|scope| drop(self.item(scope)));
+            for scope in Vec::from_iter(self.books.keys().copied()) {
+                self.decide(scope, |draft| _ = draft.item(&name_at(scope)));
+            }
         }
     }
 
@@ -526,9 +530,8 @@ fn a_late_sale_of_a_counted_item_that_is_created_again_with_seats_puts_no_seat_o
     assert_eq!(out_twice(&side), [], "A has only one buyer");
 }
 
-/// The audit names its ticket instead.
 #[test]
-fn a_late_sale_of_a_seat_takes_no_unit_of_an_item_that_is_created_again_as_counted_stock() {
+fn a_late_sale_of_a_seat_takes_a_free_unit_of_an_item_that_is_created_again_as_counted_stock() {
     for is_restored in [false, true] {
         let (mut lost, mut side) = (Side::with(row("A B")), Side::empty(None));
         let sold = lost.claim(root(), Want::Seats(seats("A"))).unwrap();
@@ -539,7 +542,7 @@ fn a_late_sale_of_a_seat_takes_no_unit_of_an_item_that_is_created_again_as_count
         assert!(side.change(StockChange::Create(Supply::Count(2))));
         side.claim(root(), Want::Count(1)).unwrap();
         side.upload(word_of(&sold));
-        assert_eq!((side.item(root()).free.len(), out_twice(&side)), (1, vec![]), "{is_restored}");
+        assert_eq!((side.item(root()).free.len(), out_twice(&side)), (0, vec![]), "{is_restored}");
     }
 }
 

@@ -13,7 +13,14 @@ use seamline_core::rights::{
 use seamline_core::{Scope, fail_point, spelling};
 
 use super::book::decided_value;
-use super::{Booked, Draft};
+use super::{Book, Booked, Draft};
+
+impl Book {
+    /// What an item of `scope` is called in this seam's books.
+    pub(super) fn name_here(&self, scope: Scope, item: &str) -> String {
+        if scope == self.scope { item.to_owned() } else { Slice::name(scope, item) }
+    }
+}
 
 impl Draft<'_> {
     /// The outline of an item in the scope that apps know it by. If it has a keeper, that is all of it.
@@ -45,14 +52,9 @@ impl Draft<'_> {
         })
     }
 
-    /// What an item of `scope` is called in this seam's books.
-    pub(super) fn name_here(&self, scope: Scope, item: &str) -> String {
-        if scope == self.scope() { item.to_owned() } else { Slice::name(scope, item) }
-    }
-
-    /// The same for the item of a grant.
+    /// What the item of a grant is called in this seam's books.
     pub(super) fn name_of(&self, grant: &Grant) -> String {
-        self.name_here(grant.scope, &grant.item)
+        self.book.name_here(grant.scope, &grant.item)
     }
 
     /// The same for an item that a stock request names, in the spelling that the item was created with.
@@ -60,15 +62,15 @@ impl Draft<'_> {
         let scope = self.cut.catalog().unwrap_or(self.scope());
         let others = spelling::others(item);
         if others.is_empty() {
-            return self.name_here(scope, item);
+            return self.book.name_here(scope, item);
         }
         for other in [item.to_owned()].iter().chain(&others) {
-            let name = self.name_here(scope, other);
+            let name = self.book.name_here(scope, other);
             if self.item_or_listing(&name).is_some() {
                 return name;
             }
         }
-        self.name_here(scope, &spelling::findable(item))
+        self.book.name_here(scope, &spelling::findable(item))
     }
 
     /// Why this seam lends nothing of an item that it lacks. A router whose cut has no listing yet, or is ahead of the

@@ -17,12 +17,14 @@ mod cancellations;
 mod census;
 mod claims;
 mod dealing;
+mod debts;
 mod decrees;
 #[cfg(test)]
 mod forced_tests;
 mod frozen;
 mod items;
 mod keepers;
+mod late_sales;
 mod level;
 mod loan_counts;
 mod lost_grants;
@@ -51,6 +53,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod twice_lists;
+mod unbooked;
 mod unrest;
 
 pub use availability::{Availability, Verdict, check_claim, check_top_up};

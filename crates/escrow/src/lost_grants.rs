@@ -1,8 +1,7 @@
 //! Sales on a grant that was lost with a cut, and not by a restore.
 //!
 //! The seam takes those units to be free. A server that takes such a sale from an outbox finds no right for it, and sends
-//! the lender word. The units then go on a closed loan, as after a [restore](super::frozen). One that has been lent again
-//! is on both loans, which raises the alarm and recalls it.
+//! the lender word. The sale is then [booked late](super::late_sales).
 //!
 //! A sale that no seal proves may be made up. It is booked all the same, within its till's [`Allowance`]. No recall touches a
 //! firm hold, so that stays with its till.
@@ -13,7 +12,7 @@
 //! retired, so it keeps both. Such a row is no return: nothing reads it unless a sale on that grant is booked.
 
 use seamline_core::rights::{Allowance, Grant, Loan, Return, Terms};
-use seamline_core::{DeviceId, Scope, Units, codec};
+use seamline_core::{Scope, Units, codec};
 
 use super::{Booked, Draft};
 
@@ -118,58 +117,16 @@ impl Draft<'_> {
     }
 
     pub(super) fn take_sale_on_lost_grant(&mut self, word @ Return { grant, .. }: &Return) {
-        let name = &self.name_of(grant);
-        let unlent = self.item(name).map(|item| &item.free | &item.frozen);
-        let mut loan = match self.loan(grant) {
-            Some((loan, _)) if loan.terms == Terms::Lost => loan,
-            // The grant has come after all.
-            Some(_) => return,
-            None => Loan {
-                grant: grant.clone(),
-                device: DeviceId(0),
-                home: self.scope(),
-                granted: Units::default(),
-                out: Units::default(),
-                terms: Terms::Lost,
-                moved: [].into(),
-            },
-        };
-        // A till can make up the grant that its next claim would get, and the two would then share one row.
-        self.cancel_lost_claim(grant);
-        let unbooked = word.part(&(&word.sold - &loan.granted));
-        let (sold, lacking) = &self.place_seats(name, &unbooked, &mut loan);
-        let (taken, twice) = match unlent.map(|unlent| loan.units_at(&unlent)) {
-            Some(unlent) if sold.is_subset(&unlent) => (sold.clone(), Units::default()),
-            Some(unlent) => (sold & &unlent, &(sold - &unlent) & &loan.units_at(&self.units_out(name))),
-            None => Default::default(),
-        };
-        let booked = &taken | &twice;
-        if !booked.is_empty() {
-            // A sale may be made up, and can split a set as finely as a return can.
-            if !self.has_room_for_sale(name, &loan, &booked) {
-                return;
-            }
-            self.balances.waive();
-            let (item, taken) = (self.item_mut(name), loan.places(&taken));
-            (item.frozen, item.free) = (&item.frozen - &taken, &item.free - &taken);
-            (loan.granted, loan.out) = (&loan.granted | &booked, &loan.out | &booked);
-            loan.moved.retain(|unit, _| loan.granted.contains(*unit));
-            self.write(Loan::closed_key_in(self.scope(), grant), &loan);
+        let Some(loan) = self.loan_for_late_sales(grant) else { return };
+        if !grant.is_stand_in() {
+            // A till can make up the grant that its next claim would get, and the two would then share one row.
+            self.cancel_lost_claim(grant);
         }
-        if !twice.is_empty() {
-            self.note_lent_again(name, &loan.places(&twice));
-        }
-        let rest = unbooked.part(&(&unbooked.sold - &booked));
         // The lender sends the root the word of an item that is lost, which may since have been created again.
-        match self.other_keeper_of(grant).filter(|_| [grant.lender, grant.scope].contains(&self.scope())) {
-            _ if rest.sold.is_empty() => {}
-            Some(keeper) => self.put(keeper, rest.key(), Some(codec::encode(&rest).into())),
-            None => {
-                let is_lost_whole = self.item(name).is_none();
-                self.await_seats(name, if is_lost_whole { &rest } else { lacking }, word);
-                let (scope, item, units) = (grant.scope, &grant.item, rest.sold);
-                tracing::error!(%scope, item, ?units, "alarm: a sale on a lost grant is of units that are gone");
-            }
+        let keeper =
+            self.other_keeper_of(grant).filter(|_| [grant.lender, grant.scope].contains(&self.scope()));
+        if let Some((rest, keeper)) = self.book_late_sale(word, loan, keeper.is_some()).zip(keeper) {
+            self.put(keeper, rest.key(), Some(codec::encode(&rest).into()));
         }
     }
 }

@@ -15,10 +15,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::limits::SEATS_MAX;
-use seamline_core::rights::{Grant, LOST_SEATS_PREFIX, Loan, RETURN_PREFIX, Return, SeatPrint};
+use seamline_core::rights::{Grant, LOST_SEATS_PREFIX, Loan, Return, SALE_PREFIX, SeatPrint};
 use seamline_core::{HolderId, Op, Scope, Units, codec};
 
 use super::Draft;
+use super::debts::debtor;
 use super::scatter::Obstacle;
 use super::seating::Seating;
 
@@ -38,7 +39,7 @@ type Sales = BTreeMap<Grant, BTreeMap<u64, SeatPrint>>;
 
 impl Draft<'_> {
     /// Gives a loan the places of a late sale's seats. Returns those of its units that can be booked so, and the part of
-    /// the sale that is of seats which the map lacks. A sale of counted units takes no seat, and one of seats no counted
+    /// the sale that is of seats which the map lacks. A sale of counted units names no seat, and one of seats no counted
     /// unit: its item was lost, and has been created again as the other kind.
     pub(super) fn place_seats(&mut self, name: &str, sale: &Return, loan: &mut Loan) -> (Units, Return) {
         let Some(seating) = self.seating(name) else {
@@ -102,6 +103,11 @@ impl Draft<'_> {
         fits
     }
 
+    /// Whether any sales wait for an item, its seats or its free units.
+    pub(super) fn has_waiting_sales(&mut self, name: &str) -> bool {
+        self.has_debts(name) || self.waiting_bytes(name) > 0
+    }
+
     /// The size of all that waits for an item or its seats.
     pub(super) fn waiting_bytes(&self, name: &str) -> usize {
         let size = |key: &String| Some(key.len() + self.value(key)?.len());
@@ -111,6 +117,7 @@ impl Draft<'_> {
     /// Must follow the creation of an item, any change to its map, and whatever overruled voters have written of an item or
     /// of the sales that wait for it. Hands its keeper what need wait here no longer.
     pub fn resume_lost_sales(&mut self, name: &str) {
+        self.note_overruled_debts(name);
         self.book.waiting_sizes.remove(name);
         let obstacle = Obstacle::Seats(name.to_owned());
         for key in self.take_inherited_sales(name) {
@@ -123,11 +130,14 @@ impl Draft<'_> {
         let seating = Seating::new(self.seat_map(name).unwrap_or_default());
         let (keeper, mut places) = (item.keeper.unwrap_or(self.scope()), Vec::new());
         let is_in_stock = |print| seating.place(print).is_some_and(|place| !item.withdrawn.contains(place));
-        let is_due = |print| item.keeper.is_some() || is_in_stock(print);
+        let takes_any_unit = !item.seated && self.keeps_debts();
+        let is_due = |print| item.keeper.is_some() || takes_any_unit || is_in_stock(print);
         for (grant, mut seats) in self.take_waiting_sales(name, is_due) {
             self.keep_bookable(&grant, &mut seats);
             places.extend(seats.values().filter_map(|&print| seating.place(print)));
-            if !seats.is_empty() {
+            if takes_any_unit {
+                self.owe(name, &grant, &seats.into_keys().collect(), &Units::default());
+            } else if !seats.is_empty() {
                 let sale = Return::late_sale(grant, seats.keys().copied().collect());
                 self.post(keeper, &sale.of_seats(&Vec::from_iter(seats.into_values())));
             }
@@ -148,7 +158,7 @@ impl Draft<'_> {
     fn take_inherited_sales(&mut self, name: &str) -> Vec<String> {
         if self.book.inherited_sales.is_none() {
             let mut by_item = BTreeMap::<_, Vec<_>>::new();
-            for (key, row) in self.cut.scan(&format!("{RETURN_PREFIX}+")) {
+            for (key, row) in self.cut.scan(SALE_PREFIX) {
                 let sale = row.value().and_then(|value| codec::decode::<Return>(value).ok());
                 if let Some(sale) = sale.filter(|sale| !sale.seats.is_empty()) {
                     by_item.entry(self.name_of(&sale.grant)).or_default().push(key);
@@ -227,9 +237,9 @@ impl Draft<'_> {
     }
 }
 
-/// The item that a row waits for, if it is one of these.
+/// The item that a row waits for, if it is one of these or a debt.
 pub fn awaited_item(key: &str) -> Option<&str> {
-    Some(key.strip_prefix(LOST_SEATS_PREFIX)?.rsplit_once(' ')?.0)
+    debtor(key).or_else(|| Some(key.strip_prefix(LOST_SEATS_PREFIX)?.rsplit_once(' ')?.0))
 }
 
 /// An item's name has no spaces, so a space ends it.

@@ -19,6 +19,12 @@ use super::Draft;
 
 impl Draft<'_> {
     pub(super) fn take_refund(&mut self, refund: Return) {
+        if self.may_have_stand_in(&refund.grant) {
+            self.take_refund(Return { grant: refund.grant.stand_in(), ..refund.clone() });
+            if self.obstacle.is_some() {
+                return;
+            }
+        }
         if refund.grant.scope == self.scope() && self.item_or_listing(&refund.grant.item).is_none() {
             // The item may be lost, and nobody knows which seam will keep it once it is created again.
             self.add_unmatched_refund(&refund.grant, &refund.units);

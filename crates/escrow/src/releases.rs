@@ -3,8 +3,13 @@
 //! The device may have handed those very units back, unknown to the host that released them. That is no double spend. So a
 //! release only asks the lender, which frees what is still out, and hands back just that to the right. And the right is never
 //! retired, since only its row can tell a hand-back that comes afterwards from a sale.
+//!
+//! The device may also have sold them, as may an old copy of a device that has handed them back. From format 35 such a sale is
+//! [booked late](super::late_sales), under the grant's [stand-in](Grant::stand_in). The host that takes it sends word. But that
+//! host may not have seen the release, so the seam of the holder's home does too, once the right's row shows both.
 
-use seamline_core::rights::{Loan, Return, Right};
+use seamline_core::codec;
+use seamline_core::rights::{Grant, Loan, Return, Right};
 
 use super::Draft;
 
@@ -17,6 +22,31 @@ impl Draft<'_> {
         if let Some((home, freed)) = self.take_return(release) {
             self.tell_home(home, Right::released_key(&release.grant.right_key()), &freed);
         }
+    }
+
+    /// Tells the lender of the right under a key which of its units are both sold and given back.
+    pub(super) fn tell_of_returned_sales(&mut self, key: &str) {
+        let row = self.cut.row(key);
+        self.note_grant_read(codec::encoded_len(&row));
+        let word = row.usage.as_ref().and_then(|usage| Return::sale_of_returned(&row, &usage.spent));
+        // Each sale on a right from before a restore has had its word.
+        let is_due = |word: &Return| self.keeps_debts() && !self.is_from_before_a_restore(&word.grant);
+        let Some(word) = word.filter(is_due) else { return };
+        if word.grant.lender == self.scope() {
+            self.take_return(&word);
+            self.note_if_postponed(key);
+        } else {
+            self.post(word.grant.lender, &word);
+        }
+    }
+
+    /// Whether this seam has lent a grant, and sales of it are or may yet be booked under its stand-in.
+    pub(super) fn may_have_stand_in(&mut self, grant: &Grant) -> bool {
+        self.keeps_debts()
+            && grant.lender == self.scope()
+            && !grant.is_stand_in()
+            && (self.value(&Right::unretired_key(&grant.right_key())).is_some()
+                || !self.counted_sales(&grant.stand_in()).is_empty())
     }
 
     /// Whether a loan's right is retired once all its units are back. If not, the empty loan stays, to tell another epoch that.

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{
     CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan,
-    NOTICE_PREFIX, Notice, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX, Return, Terms,
+    NOTICE_PREFIX, Notice, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX, RIGHT_PREFIX, Return, Terms,
 };
 use seamline_core::{Op, Row, Scope, Units, codec, fail_point};
 
@@ -39,11 +39,20 @@ impl Draft<'_> {
         (self.grant_bytes, self.has_return_in_hand) = (0, true);
         if key.starts_with(EARLY_REFUND_PREFIX) {
             self.review_early_refund(key);
+        } else if key.starts_with(RIGHT_PREFIX) {
+            self.tell_of_returned_sales(key);
         } else {
+            self.book.unbooked.forget(key);
             self.take_versions(key);
         }
         self.has_return_in_hand = false;
         self.grant_bytes
+    }
+
+    /// Must follow a decision's returns, so that its requests find just those units free that may be sold.
+    pub fn settle_returns(&mut self) {
+        self.audit_returns();
+        self.pay_all_debts();
     }
 
     /// A small return can name a large loan or right, and reading that is work too.
@@ -154,30 +163,6 @@ impl Draft<'_> {
             .or_else(|| Some((find(Loan::closed_key_in(self.scope(), grant))?, false)));
         self.note_grant_read(found.as_ref().map_or(0, codec::encoded_len));
         found
-    }
-
-    /// Books a sale whose right may be lost, and then the refunds that have waited for it.
-    fn take_word_of_sale(&mut self, word: &Return) {
-        if word.is_unproven() && self.is_overdrawn(&word.grant) {
-            let (holder, item, units) = (word.grant.holder, &word.grant.item, &word.sold);
-            tracing::error!(%holder, item, ?units, "alarm: an unproven sale is past its till's allowance, and is not booked");
-            return;
-        }
-        // It goes through the item's unlent units, whether or not it takes any.
-        let item = self.item(&self.name_of(&word.grant));
-        self.bytes += item.map_or(0, |item| item.free.ranges().len() + item.frozen.ranges().len());
-        let is_from_before_a_restore = self.is_from_before_a_restore(&word.grant);
-        if is_from_before_a_restore {
-            self.take_late_sale(word);
-        } else {
-            self.take_sale_on_lost_grant(word);
-        }
-        if self.obstacle.is_none() {
-            self.match_refunds(&word.grant);
-        }
-        if self.obstacle.is_none() && is_from_before_a_restore {
-            self.review_early_refund(&Return::early_refund_key(&word.grant.right_key()));
-        }
     }
 
     /// Those of the units that come back from a loan which must not go on sale, unless the return is to be postponed.

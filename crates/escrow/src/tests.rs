@@ -764,7 +764,7 @@ impl Seam {
         let mut draft = self.book.draft(&cut);
         draft.note_time(now);
         keys.iter().for_each(|key| _ = draft.take_returns(key));
-        draft.audit_returns();
+        draft.settle_returns();
         let resumed = draft.resume_returns();
         self.in_flight.extend(draft.finish());
         ((cut.read_bytes() / Counted::ROW_BYTES) as u64, resumed)

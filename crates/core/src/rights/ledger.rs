@@ -19,6 +19,8 @@ pub const CLOSED_PREFIX: &str = "$closed/";
 pub const TWICE_PREFIX: &str = "$twice/";
 /// What the key of every row of [`Return`](super::Return)s that wait for lost seats starts with.
 pub const LOST_SEATS_PREFIX: &str = "$lost-seats/";
+/// What the key of every debt of an item starts with: late sales that wait for any free unit. From format 35.
+pub const DEBT_PREFIX: &str = "$debt/";
 
 /// An item's stock. Each unit of it is free, frozen, out on exactly one [`Loan`], or in one site's [`Slice`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,9 +14,11 @@
 //! | `$once-twice/<item>` | the item | the seam | at least the units that ever were |
 //! | `$lost-seats/<item> <device>/<hash>` | the item | the seam | a late sale of seats that the map lacks, until they are added |
 //! | `$lost-seats/<item> <device>` | the item | the seam | how many seats that device's sales are waiting for |
+//! | `$debt/<item> $right/<grant>` | the item | the seam | the late sales on that grant that have no unit, until free ones pay for them |
+//! | `$counted/<grant>` | the item | the seam | the units of that grant's late sales that it has dealt with for good |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |
-//! | `$return/+<number>/<hash>` | the item | a server | the same, if it tells of a sale from before a restore |
+//! | `$return/+<number>/<hash>` | the item | a server | the same, if it tells of a sale whose right the seam may not know |
 //! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
 //! | `$return/sold/<number>/<hash>` | the item | the holder's seam | the same, once it has |
 //! | `$return/release/<number>/~<hash>` | the item | a server | the same, for an operator's release |
@@ -60,15 +62,15 @@ mod top_up;
 pub use allowance::Allowance;
 pub use claim::{Claim, ClaimId, Refusal, Shortage, Want, is_settlement};
 pub use ledger::{
-    CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, LOST_SEATS_PREFIX, Lent, Loan, OPEN_PREFIX, SeatMap,
-    TWICE_PREFIX, Terms,
+    CLOSED_PREFIX, DEBT_PREFIX, Enrolment, ITEM_PREFIX, Item, LOST_SEATS_PREFIX, Lent, Loan, OPEN_PREFIX,
+    SeatMap, TWICE_PREFIX, Terms,
 };
 pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use parties::Parties;
 pub use right::{
-    CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns,
-    REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX, RELEASED_PREFIX, RETURN_PREFIX, RIGHT_PREFIX,
-    Return, Right, SeatPrint, Spend, TRUSTED_PREFIX,
+    CHECKED_REFUND_PREFIX, COUNTED_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX,
+    Grant, GrantedRuns, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX, RELEASED_PREFIX, RETURN_PREFIX,
+    RIGHT_PREFIX, Return, Right, SALE_PREFIX, SeatPrint, Spend, TRUSTED_PREFIX,
 };
 pub use scatter::Scatter;
 pub use seal::{Seal, SealedRight, SealedRoot, ShownSeals, TreeHash};

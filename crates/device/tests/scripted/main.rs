@@ -12,6 +12,7 @@ mod lost_cuts;
 mod model;
 mod pending;
 mod pending_backlogs;
+mod reinstated;
 mod reservations;
 mod restore;
 mod rights;

@@ -160,3 +160,20 @@ fn nor_is_it_just_after_an_election_although_other_tills_have_taken_all_the_room
     assert_eq!(items.last().unwrap().free, (0..1).into(), "its sale is not booked");
     assert!(items.iter().all(|item| item.free == (0..1).into()), "a sold seat is on sale");
 }
+
+#[test]
+fn a_claim_waits_for_the_sales_that_one_decision_has_no_room_to_book() {
+    let (mut rows, mut now) = (BTreeMap::new(), Moment::default());
+    let mut leading = leader(1, 0, &rows);
+    let changes = vec![(ITEM.into(), StockChange::Create(Supply::Count(SEATS)))];
+    let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false, key: None };
+    leading.take_request(now, (ServerId(0), RequestNumber(1)), Request::Stock(DeviceId(0), request));
+    run(&mut leading, &mut rows, &mut now);
+    for number in 1..=SEATS {
+        merge(&mut rows, word(1, number, &[SeatPrint::of("any")]), Some(&mut leading));
+    }
+    let claim = Request::Claim(claimant(0), claim_of(0, Want::Count(1)));
+    leading.take_request(now, (ServerId(0), RequestNumber(2)), claim);
+    let last = run(&mut leading, &mut rows, &mut now).pop().unwrap();
+    assert_eq!((last.free.len(), last.open_loans), (0, 0), "a unit that was sold is lent");
+}

@@ -357,6 +357,20 @@ impl Host {
     }
 }
 
+/// An old copy of a till can make such a sale. It shows no seal, so no host can tell the sale from one that is made up.
+#[test]
+#[should_panic(expected = "no seam hears of the sale")]
+fn the_lender_hears_of_a_sale_on_a_right_that_was_handed_back_whole_and_is_retired() {
+    let mut host = Host::new(Incarnation::FIRST);
+    host.state.set_format(Format::LATEST);
+    let right = Op::Write { replaces: Vec::new(), value: "right".into() };
+    host.merge(&[group(dot(2, 1), [(lost_right(), right)]), group(dot(2, 2), [(lost_right(), Op::Retire)])]);
+    let sale = use_of_lost_right(1, Op::Spend((0..1).into(), Vec::new()));
+    let groups = host.state.after_word_of_lost_grants(sale, false).unwrap();
+    let mut edits = groups.iter().flat_map(|group| &group.edits);
+    assert!(edits.any(uses::is_word_of_late_sale), "no seam hears of the sale");
+}
+
 #[test]
 fn only_a_second_use_of_a_right_that_is_lost_is_a_double_spend() {
     let mut host = Host::new(Incarnation::FIRST);

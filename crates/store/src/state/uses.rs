@@ -20,9 +20,9 @@
 //! notes beside the right that it has taken the use [on trust](Right::used_on_trust), so that nobody calls it a double spend.
 //! All three are groups of their own: the copy of the use that comes after its right has none.
 
-use seamline_core::rights::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return, Right};
+use seamline_core::rights::{Grant, Head, Item, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, SeatPrint};
 use seamline_core::{
-    Dot, Edit, Group, Incarnation, Op, Row, Scope, Units, Usage, WriterId, codec, fail_point,
+    Dot, Edit, Format, Group, Incarnation, Op, Row, Scope, Units, Usage, WriterId, codec, fail_point,
 };
 
 use super::{State, StoredRow, late, layout};
@@ -131,6 +131,13 @@ impl State {
         let dot = |kind, said: Vec<u8>| Dot { writer: group.dot.writer.derive(kind, &said), sequence: 1 };
         for Edit { key, op, .. } in &group.edits {
             let (Op::Spend(units, _) | Op::HandBack(units)) = op else { continue };
+            if let Op::Spend(_, seats) = op
+                && let Some((seam, word)) =
+                    self.word_for_seam((group.home, key), (units, seats), absence_of(key))?
+            {
+                let edit = Edit { scope: seam, ..word.edit() };
+                groups.push(Group { dot: dot("sale", codec::encode(&edit)), home: seam, edits: vec![edit] });
+            }
             if self.has_right(group.home, key)? || may_be_lost(key, self.incarnation) {
                 continue;
             }
@@ -157,6 +164,35 @@ impl State {
         }
         groups.push(group);
         Ok(groups)
+    }
+
+    /// Word of a sale that a seam would not hear of in time otherwise, and that seam. From format 35.
+    ///
+    /// The lender must hear if it has taken the units back. And after a restore it is the item's keeper that has them, frozen.
+    /// The word in the sale's own group goes by way of the lender, whose seam may have no leader.
+    fn word_for_seam(
+        &self,
+        (home, key): (Scope, &str),
+        (units, seats): (&Units, &[SeatPrint]),
+        absence: Absence,
+    ) -> Result<Option<(Scope, Return)>> {
+        if self.format() < Format::V35 {
+            return Ok(None);
+        }
+        let grant = self.incarnation.is_restored().then(|| Grant::of_right_key(key)).flatten();
+        let Some(grant) = grant.filter(|grant| grant.is_from_before(self.incarnation)) else {
+            let word = Return::sale_of_returned(&self.row(home, key)?, units);
+            return Ok(word.map(|word| (word.grant.lender, word)));
+        };
+        if !self.hosts(grant.scope) || fail_point!("late-sale-stays-frozen") {
+            return Ok(None);
+        }
+        let listing = self.row(grant.scope, &Item::key(&grant.item))?;
+        let head = listing.decided().and_then(|version| codec::decode::<Head>(&version.value).ok());
+        let keeper = head.and_then(|head| head.outline.keeper).unwrap_or(grant.scope);
+        let word = Return::late_sale(grant, units.clone()).of_seats(seats);
+        let word = Return { closes: absence == Absence::Unproven, ..word };
+        Ok((keeper != word.grant.lender).then_some((keeper, word)))
     }
 
     /// What the notes of a right's uses add up to. While the right is not here, each use rewrites these too.

@@ -1,0 +1,50 @@
+//! The rights of a device that has been revoked.
+//!
+//! An operator may release them meanwhile, and only a cut tells the device so. Its reinstatement comes before that cut, which
+//! may be hours later if the link drops. So from the revocation until it is up to date again its rights are *in doubt*, and it
+//! sells as if it held none.
+
+use seamline_core::Moment;
+use seamline_core::protocol::Bar;
+
+use super::Replica;
+use crate::Error;
+use crate::storage::{Storage, Table, WriteBatch};
+
+impl<S: Storage> Replica<S> {
+    /// Takes over the doubt of an earlier run.
+    pub(super) fn load_doubt(&mut self, now: Moment) -> Result<(), Error> {
+        self.wallet.set_in_doubt(now, self.io.storage().get(&doubt_key())?.is_some());
+        Ok(())
+    }
+
+    /// Adds the doubt to the batch of a new topology, which may lift the revocation that shows it.
+    pub(super) fn store_doubt(&self, batch: &mut WriteBatch) {
+        if self.wallet.is_in_doubt() {
+            batch.put(doubt_key(), &());
+        }
+    }
+
+    /// Begins or ends the doubt. It must be called between a revocation and its lifting.
+    pub(super) fn follow_revocation(&mut self, now: Moment) {
+        let was_in_doubt = self.wallet.is_in_doubt();
+        let is_up_to_date = self.uplink.is_up_to_date();
+        let is_in_doubt = self.bar() == Some(Bar::Revoked) || (was_in_doubt && !is_up_to_date);
+        if is_in_doubt == was_in_doubt {
+            return;
+        }
+        self.wallet.set_in_doubt(now, is_in_doubt);
+        let mut batch = WriteBatch::default();
+        if is_in_doubt {
+            self.store_doubt(&mut batch);
+        } else {
+            batch.delete(doubt_key());
+        }
+        // If the disk is full, the next topology saves the doubt. One that stays there lasts only until the next run's first cut.
+        self.io.save(&batch).ok();
+    }
+}
+
+fn doubt_key() -> Vec<u8> {
+    Table::Topology.key_at(0, "rights-in-doubt")
+}

@@ -1,0 +1,59 @@
+//! A till that is reinstated, and whose rights an operator may have released meanwhile.
+
+use std::time::Duration;
+
+use seamline_core::protocol::{Bar, ToDevice};
+use seamline_device::*;
+
+use crate::bench::*;
+
+/// A till with two caps, one of them reserved, that has heard of its reinstatement and has had no cut since.
+fn reinstated() -> Bench {
+    let mut bench = Bench::online();
+    bench.stock_up("cap", 10..12);
+    let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
+    let reserve = Reserve { name: "a".into(), intent: Bytes::new(), lasts: Duration::from_secs(3600) };
+    bench.replica.set_aside(bench.now, basket, reserve, |_, _| Ok::<_, Error>(())).unwrap();
+    let mut topology = bench.replica.topology().clone();
+    for answer in [ToDevice::Barred(Bar::Revoked), ToDevice::Welcome] {
+        bench.go_offline();
+        bench.accept();
+        topology.version += 1;
+        topology.revoked = &topology.revoked ^ &[bench.replica.identity().device].into();
+        bench.receive(ToDevice::Topology(topology.clone()));
+        bench.receive(answer);
+    }
+    assert_eq!(bench.replica.bar(), None);
+    bench
+}
+
+fn spend_reserved(bench: &mut Bench) -> Result<(), Error> {
+    bench.replica.spend_reserved(bench.now, "a", |_, _| Ok(())).map(drop)
+}
+
+#[test]
+fn it_sells_nothing_that_it_held_until_it_has_had_a_cut_also_after_a_power_cut() {
+    for loses_power in [false, true] {
+        let mut bench = reinstated();
+        if loses_power {
+            bench.cut_power();
+        }
+        bench.go_offline();
+        assert_eq!(bench.sell("cap", 1), Err(Refusal::Offline));
+        assert_eq!(spend_reserved(&mut bench), Err(Error::Barred(Bar::Revoked)));
+
+        bench.connect();
+        bench.cut_power();
+        bench.go_offline();
+        assert_eq!((bench.sell("cap", 1), spend_reserved(&mut bench)), (Ok(vec![11]), Ok(())));
+    }
+}
+
+#[test]
+fn a_customer_who_waits_for_that_cut_gets_what_it_still_holds() {
+    let mut bench = reinstated();
+    let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
+    assert_eq!(bench.replica.decision(basket), None);
+    bench.cut(&[], Vec::new());
+    assert_eq!(bench.confirm(basket), Ok(vec![11]));
+}

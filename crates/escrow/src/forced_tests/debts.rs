@@ -1,0 +1,94 @@
+//! Late sales that have no unit.
+
+use super::*;
+
+/// A cluster that has lost an item, by a restore or with a cut, and the right on which three units of it were sold.
+fn lose_item(supply: Supply, is_restored: bool, stock_scope: Option<Scope>) -> (Side, Right) {
+    let mut lost = Side::with(supply);
+    let sold = lost.claim(root(), Want::Count(3)).unwrap();
+    let mut side = Side { counter: lost.counter, ..Side::empty(stock_scope) };
+    if is_restored {
+        side.restore();
+    }
+    (side, sold)
+}
+
+#[test]
+fn an_item_that_is_created_again_counts_its_late_sales_whatever_its_kind_and_its_keeper() {
+    let supplies = [Supply::Count(5), row("A B C D E")];
+    for case in 0..32 {
+        let [was, is, restored, kept, first] = [0, 1, 2, 3, 4].map(|bit| (case >> bit) & 1);
+        let keeper = (kept == 1).then(|| scopes()[2]);
+        let (mut side, sold) = lose_item(supplies[was].clone(), restored == 1, keeper);
+        side.upload(if first == 1 { word_of(&sold) } else { Vec::new() });
+        assert!(side.change(StockChange::Create(supplies[is].clone())));
+        side.upload(if first == 1 { Vec::new() } else { word_of(&sold) });
+        let item = side.item(keeper.unwrap_or(root()));
+        assert_eq!((item.free.len(), item.frozen.len(), out_twice(&side)), (2, 0, vec![]), "{case:05b}");
+    }
+}
+
+#[test]
+fn a_debt_is_paid_by_the_very_decision_that_adds_units_and_no_site_is_dealt_them() {
+    let (mut side, sold) = lose_item(Supply::Count(5), true, None);
+    side.upload(word_of(&sold));
+    let changes = vec![(ITEM.into(), StockChange::Create(Supply::Count(100)))];
+    let request = StockRequest { id: RequestId(0), scope: root(), changes, dry_run: false, key: None };
+    side.decide(root(), |draft| {
+        draft.change_stock(DeviceId(0), &request).unwrap();
+        assert_eq!(draft.item(ITEM).unwrap().free.len(), 97);
+    });
+}
+
+#[test]
+fn a_frozen_unit_pays_no_debt_until_it_is_released() {
+    let mut side = Side::with(Supply::Count(4));
+    let grant = side.claim(root(), Want::Count(1)).unwrap().grant;
+    side.restore();
+    sell_late(&mut side, &grant, (4..7).into());
+    assert_eq!(side.item(root()).frozen.len(), 4);
+    assert!(side.change(StockChange::Add(Supply::Count(2))));
+    assert_eq!(side.item(root()).free.len(), 0);
+    // A debt outlasts its leader, and a second restore.
+    side.restore();
+    assert!(side.change(StockChange::ReleaseAll));
+    assert_eq!(side.item(root()).free.len(), 3);
+}
+
+#[test]
+fn a_refund_frees_the_unit_that_paid_for_its_sale_and_a_repeated_word_takes_none() {
+    for case in 0..4 {
+        let (is_restored, is_refund_first) = (case & 1 == 1, case & 2 == 2);
+        let (mut side, sold) = lose_item(Supply::Count(5), is_restored, None);
+        side.upload(word_of(&sold));
+        side.refund(&sold.grant, sold.units.lowest(is_refund_first.into()));
+        assert!(side.change(StockChange::Create(Supply::Count(5))));
+        side.refund(&sold.grant, sold.units.lowest((!is_refund_first).into()));
+        side.upload(word_of(&sold));
+        assert!(side.change(StockChange::ReleaseAll));
+        assert_eq!(side.item(root()).free.len(), 3, "{case}");
+    }
+}
+
+#[test]
+fn an_oversold_item_sells_no_refunded_or_added_unit_until_every_sale_has_one() {
+    let (mut side, sold) = lose_item(Supply::Count(5), false, None);
+    assert!(side.change(StockChange::Create(Supply::Count(5))));
+    let again = side.sell(root(), Want::Count(5)).unwrap();
+    side.upload(word_of(&sold));
+    assert_eq!(out_twice(&side), [sold.units]);
+
+    side.refund(&again.grant, Units::from_iter([0, 4]));
+    assert_eq!((side.item(root()).free.len(), out_twice(&side)[0].len()), (0, 1));
+    assert!(side.change(StockChange::Add(Supply::Count(3))));
+    side.settle();
+    assert_eq!((side.item(root()).free.len(), out_twice(&side)), (2, vec![]));
+}
+
+#[test]
+fn a_debt_that_is_too_large_for_a_loan_is_paid_all_the_same() {
+    let (mut side, sold) = lose_item(Supply::Count(5), true, None);
+    side.upload(made_up_word(&sold.grant, (0..1 << 40).into(), ""));
+    assert!(side.change(StockChange::Create(Supply::Count((1 << 40) + 2))));
+    assert_eq!(side.item(root()).free.len(), 2);
+}

@@ -1,0 +1,176 @@
+//! The one rule for a sale whose right the seam no longer knows: a [restore](super::frozen) or a [lost cut](super::lost_grants)
+//! has taken the grant away, or the seam has [taken the units back](super::releases).
+//!
+//! No sale may be revoked, so each unit of it must come off sale. It goes on a closed loan, by the first line that fits:
+//!
+//! | the unit that was sold | so |
+//! | --- | --- |
+//! | is free or frozen | the loan takes it |
+//! | is a seat that the map lacks | the sale [waits for that seat](super::lost_seats) |
+//! | is a seat that is out already | it is on both loans, which raises the alarm, and keeps it off sale until both have given it back |
+//! | is any other | the item has a [debt](super::debts). Until that is paid, a unit that is out already is on both loans too. |
+//!
+//! Word of one sale may come by several ways. So a row lists the units that a seam has dealt with for good, and no later
+//! word books those again, also not after their refund.
+
+use seamline_core::rights::{Grant, Loan, Return, Terms};
+use seamline_core::{DeviceId, Format, Units, codec};
+
+use super::Draft;
+
+impl Draft<'_> {
+    /// Whether every server that may lead this seam knows of debts, and of the other rows that came with them.
+    pub(super) fn keeps_debts(&self) -> bool {
+        self.cut.format() >= Format::V35
+    }
+
+    /// Books a sale whose right may be lost, and then the refunds that have waited for it.
+    pub(super) fn take_word_of_sale(&mut self, word: &Return) {
+        if word.is_unproven() && self.is_overdrawn(&word.grant) {
+            let (holder, item, units) = (word.grant.holder, &word.grant.item, &word.sold);
+            tracing::error!(%holder, item, ?units, "alarm: an unproven sale is past its till's allowance, and is not booked");
+            return;
+        }
+        // It goes through the item's unlent units, whether or not it takes any.
+        let name = &self.name_of(&word.grant);
+        let item = self.item(name);
+        self.bytes += item.map_or(0, |item| item.free.ranges().len() + item.frozen.ranges().len());
+        if self.is_from_before_a_restore(&word.grant) {
+            self.take_late_sale(word);
+        } else {
+            self.take_sale_on_lost_grant(word);
+        }
+        self.take_waiting_refunds(&word.grant);
+        if self.obstacle.is_none() {
+            self.pay_debt_of(name, &word.grant);
+        }
+    }
+
+    /// Must follow the booking of a late sale. Acts on the refunds that came before it.
+    pub(super) fn take_waiting_refunds(&mut self, grant: &Grant) {
+        if self.obstacle.is_none() {
+            self.match_refunds(grant);
+        }
+        if self.obstacle.is_none() && self.is_from_before_a_restore(grant) {
+            self.review_early_refund(&Return::early_refund_key(&grant.right_key()));
+        }
+    }
+
+    /// The loan on which a grant's late sales go. None if the grant was taken for lost, and has come after all.
+    pub(super) fn loan_for_late_sales(&mut self, grant: &Grant) -> Option<Loan> {
+        // Reading the item first lets an audit put its loans straight.
+        self.item(&self.name_of(grant));
+        let Some((loan, _)) = self.loan(grant) else {
+            return Some(Loan {
+                grant: grant.clone(),
+                // These serve to recall a right, and this one is gone.
+                device: DeviceId(0),
+                home: self.scope(),
+                granted: Units::default(),
+                out: Units::default(),
+                terms: if self.is_from_before_a_restore(grant) { Terms::ForNow } else { Terms::Lost },
+                moved: [].into(),
+            });
+        };
+        self.may_lack_right(&loan).then_some(loan)
+    }
+
+    /// Books what this seam can of a late sale. Returns the rest if `passes_on`, and else keeps that too.
+    pub(super) fn book_late_sale(
+        &mut self,
+        word: &Return,
+        mut loan: Loan,
+        passes_on: bool,
+    ) -> Option<Return> {
+        let grant = &word.grant;
+        let name = &self.name_of(grant);
+        let counted = self.counted_sales(grant);
+        // A loan from before a restore also has units that had come back unsold.
+        let known = if loan.terms == Terms::Lost { &loan.granted } else { &loan.out };
+        let sale = word.part(&(&(&word.sold - known) - &counted));
+        let earlier_moves = loan.moved.clone();
+        let (placed, lacking) = self.place_seats(name, &sale, &mut loan);
+        let (taken, mut twice) = self.find_sold_units(name, &placed, &loan);
+        let item = self.item(name);
+        let is_of_slice = item.is_some_and(|item| item.slice.is_some());
+        let needs_own_seats = !sale.seats.is_empty() && item.is_none_or(|item| item.seated);
+        let spare = item.map_or(0, |item| (&item.free - &loan.places(&taken)).len());
+        let lacking = if item.is_some() { lacking } else { sale.clone() };
+
+        let may_owe = self.keeps_debts() && !needs_own_seats;
+        if may_owe {
+            // A debt that is paid at once puts no unit out twice. A site leaves its debts to the item's keeper.
+            twice = &twice - &twice.lowest(if passes_on { u64::MAX } else { spare });
+        }
+        let booked = &taken | &twice;
+        let rest = sale.part(&(&sale.sold - &booked));
+        let is_rest_settled = may_owe && (is_of_slice || !passes_on);
+        let now_counted = &counted | if is_rest_settled { &sale.sold } else { &booked };
+        // A sale may be made up, and can split a set as finely as a return can.
+        let has_room = self.book.is_restoring
+            || ((booked.is_empty() || self.has_room_for_sale(name, &loan, &booked))
+                && (!self.keeps_debts() || self.make_room(grant, &counted, &now_counted)));
+        if !has_room {
+            return None;
+        }
+
+        if self.keeps_debts() && now_counted != counted {
+            self.write(Return::counted_key(grant), &now_counted);
+        }
+        if !booked.is_empty() {
+            loan.moved.retain(|unit, _| booked.contains(*unit));
+            loan.moved.extend(earlier_moves.into_iter().filter(|(unit, _)| !booked.contains(*unit)));
+            self.put_on_closed_loan(name, &mut loan, &booked);
+        }
+        if !twice.is_empty() {
+            self.note_lent_again(name, &loan.places(&twice));
+        }
+        if passes_on {
+            return Some(rest).filter(|rest| !rest.sold.is_empty());
+        }
+        if may_owe {
+            self.owe(name, grant, &rest.sold, &twice);
+        } else if !rest.sold.is_empty() {
+            self.await_seats(name, &lacking, word);
+            let (scope, item, units) = (grant.scope, &grant.item, rest.sold);
+            tracing::error!(%scope, item, ?units, "alarm: a late sale is of units that are gone");
+        }
+        None
+    }
+
+    /// Of some of a loan's units, those that are free or frozen, and those that are out somewhere else.
+    fn find_sold_units(&mut self, name: &str, sold: &Units, loan: &Loan) -> (Units, Units) {
+        let is_from_before = self.is_from_before_a_restore(&loan.grant);
+        let first_unit = self.cut.incarnation().first_unit();
+        let Some(item) = self.item(name) else { return Default::default() };
+        // No right from before a restore is to counted units that were added since. A seat may have been added again.
+        let end = if is_from_before && !item.seated { first_unit.max(item.first_new_unit) } else { u64::MAX };
+        let sold = sold & &Units::from(0..end);
+        let taken = &sold & &loan.units_at(&(&item.frozen | &item.free));
+        if taken == sold {
+            return (taken, Units::default());
+        }
+        let elsewhere = &self.units_out(name) - &loan.places_out();
+        let twice = &(&sold - &taken) & &loan.units_at(&elsewhere);
+        (taken, twice)
+    }
+
+    /// Counts some units as sold on a loan, and takes their places off sale.
+    pub(super) fn put_on_closed_loan(&mut self, name: &str, loan: &mut Loan, units: &Units) {
+        self.balances.waive();
+        let places = loan.places(units);
+        let item = self.item_mut(name);
+        item.frozen = &item.frozen - &places;
+        item.free = &item.free - &places;
+        loan.granted = &loan.granted | units;
+        loan.out = &loan.out | units;
+        self.write(Loan::closed_key_in(self.scope(), &loan.grant), loan);
+    }
+
+    /// The units of a grant's late sales that this seam has booked, owes, or has left to the item's keeper.
+    pub(super) fn counted_sales(&mut self, grant: &Grant) -> Units {
+        let counted = self.units_of_all_epochs(&Return::counted_key(grant));
+        self.note_grant_read(codec::encoded_len(&counted));
+        counted
+    }
+}

@@ -1,0 +1,109 @@
+//! Stock counts every sale that servers have, also one whose right was released or lost.
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::lost_disks::copy_all_disks;
+use crate::restoring::{back_up, found, restore_with};
+
+fn passes(count: u64) -> Value {
+    json!({ "scope": "tour", "item": "pass", "count": count, "price": 5 })
+}
+
+fn supply(op: &str, count: u64) -> Value {
+    json!({ "op": op, "scope": "tour", "items": [{ "item": "pass", "count": count }] })
+}
+
+async fn revoke_and_release(cluster: &Cluster, name: &str) {
+    cluster.order(&format!("revoke {name}")).await;
+    cluster.order(&format!("release {name} --accept-selling-twice")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn released_units_come_off_sale_when_their_sale_arrives_and_go_back_with_its_refund() {
+    let cluster = Cluster::start(3).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut lost = Staff::join(&cluster, "lost", north()).await;
+    let shirts = |count| json!({ "scope": "tour", "item": "shirt", "count": count, "price": 5 });
+    let hold = json!({ "op": "hold", "scope": "tour", "item": "shirt", "count": 10 });
+    lost.until(hold, json!({ "outcome": "held" })).await;
+    lost.hold("1A").await;
+    lost.sync().await;
+    lost.go_offline(&cluster).await;
+    lost.sell("offline", &[line("1A", 10), shirts(3)]).await;
+    revoke_and_release(&cluster, "lost").await;
+    office.until_stock("north", "arena", json!({ "free": 8 })).await;
+    office.until_stock("tour", "shirt", json!({ "free": 10 })).await;
+    office.sell("meanwhile", &[shirts(2)]).await;
+
+    cluster.order("reinstate lost").await;
+    lost.go_online(&cluster, &[1]).await;
+    office.until_stock("north", "arena", json!({ "free": 7, "sold": 1 })).await;
+    office.until_stock("tour", "shirt", json!({ "sold": 5 })).await;
+    let alarms = cluster.alarms().await;
+    assert!(alarms.contains("Double Spend: lost") && !alarms.contains("Without"), "{alarms}");
+
+    office.sync().await;
+    office.ask(json!({ "op": "refund", "sale": sale("offline") })).await;
+    office.until_stock("north", "arena", json!({ "free": 8, "sold": 0 })).await;
+    office.until_stock("tour", "shirt", json!({ "sold": 2 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn counted_stock_that_is_added_again_after_a_restore_pays_for_the_sales_that_came_back() {
+    let mut cluster = Cluster::start(3).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    till.until(supply("create_items", 10), json!({})).await;
+    back_up(&cluster).await;
+    till.ask(supply("add_stock", 10)).await;
+    till.sell("early", &[passes(15)]).await;
+    till.sync().await;
+
+    restore_with(&mut cluster, 3, "old", "").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    till.until_stock("tour", "pass", json!({ "stock": 10, "sold": 10 })).await;
+    till.ask(supply("add_stock", 10)).await;
+    till.until_stock("tour", "pass", json!({ "stock": 20, "sold": 15, "frozen": 0 })).await;
+    let alarms = cluster.alarms().await;
+    assert!(!alarms.contains("Without") && !alarms.contains("Double"), "{alarms}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_keeper_counts_a_sale_from_before_a_restore_although_the_seam_of_its_site_has_no_leader() {
+    let mut cluster = Cluster::start(4).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    let mut till = Staff::join(&cluster, "till", south()).await;
+    till.until(supply("create_items", 1000), json!({})).await;
+    back_up(&cluster).await;
+    till.sell("early", &[passes(50)]).await;
+    till.sync().await;
+
+    restore_with(&mut cluster, 4, "old", "").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    office.until_stock("tour", "pass", json!({ "sold": 50, "frozen": 950 })).await;
+}
+
+/// The office's word that history is lost has no proof, so it cannot be allowed to stop the cluster's sales.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the seat is sold again")]
+async fn no_unit_of_a_lost_grant_is_sold_again_once_the_servers_have_heard_that_history_is_lost() {
+    let mut cluster = Cluster::start(3).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    copy_all_disks(&mut cluster, "data", "old").await;
+    till.sell("lost", &[line("1A", 10)]).await;
+    till.go_offline(&cluster).await;
+    office.sell("witnessed", &[line("1B", 10)]).await;
+    office.sync().await;
+    copy_all_disks(&mut cluster, "old", "data").await;
+
+    eventually("the alarm", async || cluster.alarms().await.contains("Lost History: office")).await;
+    office.sync().await;
+    let request = json!({ "op": "sell", "sale": sale("again"), "lines": [line("1A", 10)] });
+    eventually("a definite answer", async || {
+        let answer = office.ask(request.clone()).await;
+        assert_eq!(answer["outcome"], "refused", "the seat is sold again");
+        answer["reason"] == "none_now"
+    })
+    .await;
+}
