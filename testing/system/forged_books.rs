@@ -290,7 +290,7 @@ async fn tickets_from_before_a_restore_are_an_alarm_once_they_exceed_the_stock()
         Sale::new(sale("made-up").parse().unwrap(), [Offer::new(Need::count(tour(), "shirt", 1), Money(5))]);
     let write = thief.transact(|tx| made_up.write(tx, thief.identity(), vec![vec![spend]]));
     in_time("a receipt", write.await.unwrap().received()).await.unwrap();
-    festival.assert_named(&[("thief", "more tickets than stock"), ("away", "more tickets than stock")]).await;
+    festival.assert_named(&[("thief", "more tickets than stock")]).await;
 }
 
 #[tokio::test]

@@ -75,7 +75,8 @@ async fn the_keeper_counts_a_sale_from_before_a_restore_although_the_seam_of_its
     let mut till = Staff::join(&cluster, "till", south()).await;
     till.until(supply("create_items", 1000), json!({})).await;
     back_up(&cluster).await;
-    till.sell("early", &[passes(50)]).await;
+    let request = json!({ "op": "sell", "sale": "south/fri/main/early", "lines": [passes(50)] });
+    till.until(request, json!({ "outcome": "confirmed" })).await;
     till.sync().await;
 
     restore_with(&mut cluster, 4, "old", "").await;

@@ -115,31 +115,23 @@ impl Draft<'_> {
         }
     }
 
-    /// Pays what it can of one grant's debt. A refund that has waited for a payment may free the unit for the next.
+    /// Pays what it can of one grant's debt.
     pub(super) fn pay_debt_of(&mut self, name: &str, grant: &Grant) {
-        while self.has_debts(name) && self.pay_once(name, grant) {
-            self.take_waiting_refunds(grant);
-            // Such a refund stays where it is, which only keeps its units off sale.
-            self.obstacle = None;
-        }
-    }
-
-    /// Returns whether it has taken any units.
-    fn pay_once(&mut self, name: &str, grant: &Grant) -> bool {
         let key = key(name, grant);
-        let free = self.item(name).map(|item| item.free.clone()).unwrap_or_default();
-        if free.is_empty() || self.value(&key).is_none() {
-            return false;
+        if !self.has_debts(name) || self.value(&key).is_none() {
+            return;
         }
+        let Some(free) = self.item(name).map(|item| item.free.clone()).filter(|free| !free.is_empty()) else {
+            return;
+        };
         let Debt { unplaced, doubled, .. } = self.debt(name, grant);
         let Some(mut loan) = self.loan_for_late_sales(grant) else {
-            self.put(self.scope(), key, None);
-            return false;
+            return self.put(self.scope(), key, None);
         };
         // Either sale of a unit may have been refunded since, and another epoch may have paid.
         let doubled = &doubled & &loan.out;
         let doubled = &doubled & &loan.units_at(&self.out_twice(name, &loan.places(&doubled)));
-        let unplaced = &unplaced - &loan.out;
+        let unplaced = &(&unplaced - &loan.out) - &self.waiting_refunds(grant);
         let paid = &unplaced.lowest(free.len()) | &doubled.lowest(free.len().saturating_sub(unplaced.len()));
         // Units are lent from the lowest up, so these are the least likely to be named by a sale that is yet to come.
         let places = &free - &free.lowest(free.len() - paid.len());
@@ -160,7 +152,6 @@ impl Draft<'_> {
         } else {
             self.write(key, &rest);
         }
-        !paid.is_empty()
     }
 
     fn withdraw_for_debt(&mut self, name: &str, units: &Units) {

@@ -509,14 +509,14 @@ fn a_refund_that_comes_before_its_late_sale_waits_for_it() {
 }
 
 #[test]
-fn counted_units_that_are_added_after_a_restore_are_not_taken_by_a_late_sale_of_lost_ones() {
+fn counted_units_that_are_added_after_a_restore_pay_for_a_late_sale_of_lost_ones() {
     let mut side = Side::with(Supply::Count(4));
     let grant = side.claim(root(), Want::Count(1)).unwrap().grant;
     side.restore();
     assert!(side.change(StockChange::Add(Supply::Count(4))));
     let new = side.item(root()).free;
-    side.upload(side.late_sale(&grant, new.clone()));
-    assert_eq!(side.item(root()).free, new);
+    side.upload(side.late_sale(&grant, new.lowest(3)));
+    assert_eq!((side.item(root()).free.len(), out_twice(&side)), (1, vec![]));
 }
 
 #[test]
@@ -1193,9 +1193,12 @@ fn a_unit_of_a_lost_grant_that_was_lent_again_is_recalled_and_stays_off_sale_unt
     let mut side = Side::with(Supply::Count(4));
     side.top_up(root(), 1);
     let (right, left) = side.rights().remove(0);
+    // A free unit would take its place.
+    let rest = side.sell(root(), Want::Count(4 - left.len())).unwrap();
     let lost = sell_on_lost_grant(&mut side, root(), left.clone());
     assert!(side.rights()[0].0.recalled && side.rows[&root()].scan(TWICE_PREFIX).len() == 1);
     side.use_up(&right.grant, left.clone(), false);
+    side.refund(&rest.grant, rest.units);
     assert_eq!(side.item(root()).free, &Units::from(0..4) - &left);
     side.refund(&lost, left);
     assert_eq!(side.item(root()).free, (0..4).into());
@@ -1298,7 +1301,7 @@ fn a_sites_lost_grant_is_booked_wherever_its_units_are() {
     let free =
         |side: &mut Side| scopes().iter().fold(Units::default(), |all, &it| &all | &side.item(it).free);
     side.settle();
-    assert_eq!(free(&mut side), &Units::from(0..400) - &sold);
+    assert_eq!(free(&mut side).len(), 400 - sold.len());
     side.refund(&lost, sold);
     assert_eq!(free(&mut side), (0..400).into());
 }
@@ -1412,7 +1415,8 @@ fn a_grant_that_was_taken_for_lost_and_comes_after_all_is_one_loan() {
 #[test]
 fn made_up_lost_grants_cannot_scatter_an_item_without_end() {
     let (mut side, runs) = (Side::with(Supply::Count(1 << 20)), crate::scatter::FREE_RUNS_MAX as u64);
-    for first in [0, runs] {
+    let undealt = side.item(root()).free.iter().next().unwrap() / 2;
+    for first in [undealt, undealt + runs] {
         sell_on_lost_grant(&mut side, root(), (first..first + runs).map(|it| 2 * it..2 * it + 1).collect());
     }
     assert_eq!(side.item(root()).free.ranges().len() as u64, runs);

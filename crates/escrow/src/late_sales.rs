@@ -10,8 +10,8 @@
 //! | is a seat that is out already | it is on both loans, which raises the alarm, and keeps it off sale until both have given it back |
 //! | is any other | the item has a [debt](super::debts). Until that is paid, a unit that is out already is on both loans too. |
 //!
-//! Word of one sale may come by several ways. So a row lists the units that a seam has dealt with for good, and no later
-//! word books those again, also not after their refund.
+//! Word of one sale may come by several ways. So where its loan cannot tell, a row lists the units that a seam has dealt with for good.
+//! No later word books those again, also not after their refund.
 
 use seamline_core::rights::{Grant, Loan, Return, Terms};
 use seamline_core::{DeviceId, Format, Units, codec};
@@ -47,7 +47,7 @@ impl Draft<'_> {
     }
 
     /// Must follow the booking of a late sale. Acts on the refunds that came before it.
-    pub(super) fn take_waiting_refunds(&mut self, grant: &Grant) {
+    fn take_waiting_refunds(&mut self, grant: &Grant) {
         if self.obstacle.is_none() {
             self.match_refunds(grant);
         }
@@ -105,16 +105,23 @@ impl Draft<'_> {
         let booked = &taken | &twice;
         let rest = sale.part(&(&sale.sold - &booked));
         let is_rest_settled = may_owe && (is_of_slice || !passes_on);
-        let now_counted = &counted | if is_rest_settled { &sale.sold } else { &booked };
+        let now_counted = if is_rest_settled {
+            &counted | &sale.sold
+        } else if self.keeps_debts() && grant.lender != self.scope() {
+            // Its word comes here both straight and by way of its lender.
+            &counted | &booked
+        } else {
+            counted.clone()
+        };
         // A sale may be made up, and can split a set as finely as a return can.
         let has_room = self.book.is_restoring
             || ((booked.is_empty() || self.has_room_for_sale(name, &loan, &booked))
-                && (!self.keeps_debts() || self.make_room(grant, &counted, &now_counted)));
+                && (now_counted == counted || self.make_room(grant, &counted, &now_counted)));
         if !has_room {
             return None;
         }
 
-        if self.keeps_debts() && now_counted != counted {
+        if now_counted != counted {
             self.write(Return::counted_key(grant), &now_counted);
         }
         if !booked.is_empty() {

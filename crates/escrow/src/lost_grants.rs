@@ -86,13 +86,18 @@ impl Draft<'_> {
         if out.is_empty() || !self.may_lack_right(loan) {
             return;
         }
-        let mut kept = self.unmatched_refund(grant);
-        if self.is_from_before_a_restore(grant) {
-            kept = &kept | &self.early_units(&Return::early_refund_key(&grant.right_key()));
-        }
-        for refund in Return::in_parts(grant, &(&kept & out), false) {
+        for refund in Return::in_parts(grant, &(&self.waiting_refunds(grant) & out), false) {
             self.write(refund.checked_refund_key(), &refund);
         }
+    }
+
+    /// The units of a grant's refunds that have found no sale to undo.
+    pub(super) fn waiting_refunds(&mut self, grant: &Grant) -> Units {
+        let kept = self.unmatched_refund(grant);
+        if !self.is_from_before_a_restore(grant) {
+            return kept;
+        }
+        &kept | &self.early_units(&Return::early_refund_key(&grant.right_key()))
     }
 
     fn unmatched_refund(&mut self, grant: &Grant) -> Units {

@@ -46,6 +46,7 @@ impl Draft<'_> {
             && grant.lender == self.scope()
             && !grant.is_stand_in()
             && (self.value(&Right::unretired_key(&grant.right_key())).is_some()
+                || self.loan(&grant.stand_in()).is_some()
                 || !self.counted_sales(&grant.stand_in()).is_empty())
     }
 

@@ -772,17 +772,26 @@ impl Seam {
 
     /// A till has sold the first of ten units again on each of many grants that it has made up.
     fn with_made_up_loans() -> (Self, Vec<Grant>, u64) {
-        let mut seam = Seam::with(Supply::Count(10));
+        let mut seam = Seam::with(numbered_seats(10));
         seam.claim(1, &claim(1, Want::Count(1)));
         let real = seam.right(1).grant;
         let made_up = |number| Grant { number, holder: claimant(2).holder, ..real.clone() };
         let (grants, mut rows) = (Vec::from_iter((1..=MADE_UP).map(made_up)), 0);
         for grants in grants.chunks(100) {
-            let words = grants.iter().map(|grant| Return::late_sale(grant.clone(), (0..1).into()));
+            let words = grants.iter().map(|grant| sale_of_seats(grant.clone(), (0..1).into()));
             rows += seam.take_together(words, Moment::default()).0;
         }
         (seam, grants, rows)
     }
+}
+
+fn numbered_seats(count: u64) -> Supply {
+    Supply::Seats(SeatMap(vec![(0..count).map(|seat| seat.to_string()).collect()]))
+}
+
+fn sale_of_seats(grant: Grant, units: Units) -> Return {
+    let prints = Vec::from_iter(units.iter().map(|seat| SeatPrint::of(&seat.to_string())));
+    Return::late_sale(grant, units).of_seats(&prints)
 }
 
 fn return_of_first(grant: &Grant) -> Return {
@@ -971,11 +980,11 @@ fn the_audit_that_a_sites_notice_brings_about_is_spread_over_decisions() {
 #[test]
 #[should_panic(expected = "it writes the whole list")]
 fn one_more_unit_that_is_out_twice_is_noted_in_a_small_decision() {
-    let mut seam = Seam::with(Supply::Count(10));
+    let mut seam = Seam::with(numbered_seats(10));
     seam.claim(1, &claim(1, Want::Count(1)));
     let made_up = Grant { number: 1, holder: claimant(2).holder, ..seam.right(1).grant };
     seam.decide(|draft| draft.note_twice(ITEM, &(100..).step_by(2).take(200_000).collect()));
-    seam.take_together([Return::late_sale(made_up, (0..1).into())].into_iter(), Moment::default());
+    seam.take_together([sale_of_seats(made_up, (0..1).into())].into_iter(), Moment::default());
     assert!(codec::encoded_len(&seam.in_flight) < 100_000, "it writes the whole list");
 }
 
@@ -988,13 +997,13 @@ proptest! {
         order in Just(Vec::from_iter(0..900_u64)).prop_shuffle(),
         lags in prop::collection::vec(0..3_usize, 1..9),
     ) {
-        let mut seam = Seam::with(Supply::Count(301));
+        let mut seam = Seam::with(numbered_seats(301));
         seam.claim(1, &claim(1, Want::Count(301)));
         let real = seam.right(1).grant;
         seam.give_back(&real, (0..300).into(), false);
         let grant = |number: u64| Grant { number: 1 + number, holder: claimant(2).holder, ..real.clone() };
         let unit = |number| Units::from(number % 300..number % 300 + 1);
-        let sales = seam.post_all(order.iter().map(|&it| Return::late_sale(grant(it), unit(it))));
+        let sales = seam.post_all(order.iter().map(|&it| sale_of_seats(grant(it), unit(it))));
         let returns = seam.post_all(order[..800].iter().map(|&it| Return::new(grant(it), unit(it), false)));
         seam.take_keys(&sales[..400], Moment::default());
         let (mut sales, mut returns) = (sales[400..].chunks(10), returns.chunks(10));
@@ -1024,13 +1033,13 @@ proptest! {
         steps in prop::collection::vec((0..3_usize, 0..16_u8), 60),
         forced_at in 0..120_u64,
     ) {
-        let mut seam = Seam::with(Supply::Count(300));
+        let mut seam = Seam::with(numbered_seats(300));
         seam.claim(1, &claim(1, Want::Count(1)));
         let real = seam.right(1).grant;
         seam.give_back(&real, (0..1).into(), true);
         let grant = |number: u64| Grant { number: 1 + number, holder: claimant(2).holder, ..real.clone() };
         let unit = |number| Units::from(number % 300..number % 300 + 1);
-        let sales = seam.post_all(order.iter().map(|&it| Return::late_sale(grant(it), unit(it))));
+        let sales = seam.post_all(order.iter().map(|&it| sale_of_seats(grant(it), unit(it))));
         seam.take_keys(&sales, Moment::default());
         let mut returns = order.chunks(15).map(|part| part.iter().map(|&it| Return::new(grant(it), unit(it), false)));
         let (mut keys, mut now, mut writer) = (Vec::new(), Moment::default(), WriterId::of_seam(scope()));

@@ -169,9 +169,9 @@ fn read_item(rows: &Rows, name: &str) -> Verdict<Option<Item>> {
     rows.get(&key).map(|head| read(head).ok_or_else(malformed)).transpose()
 }
 
-/// What is out on each loan. The seams must have acted on all that came back, but after a restore a refund may
+/// Each grant's loan. The seams must have acted on all that came back, but after a restore a refund may
 /// wait for good: its sale is lost, or it repeats one whose grant was retired.
-fn loans(scopes: &BTreeMap<Scope, Rows>, was_restored: bool) -> Verdict<BTreeMap<Grant, Units>> {
+fn loans(scopes: &BTreeMap<Scope, Rows>, was_restored: bool) -> Verdict<BTreeMap<Grant, Loan>> {
     let everywhere = |prefix| scopes.values().flat_map(move |rows| with_prefix(rows, prefix));
     let is_due = |(key, _): &(&String, _)| !(was_restored && key.starts_with(EARLY_REFUND_PREFIX));
     if let Some((key, _)) = everywhere(RETURN_PREFIX).chain(everywhere(NOTICE_PREFIX)).find(is_due) {
@@ -180,7 +180,7 @@ fn loans(scopes: &BTreeMap<Scope, Rows>, was_restored: bool) -> Verdict<BTreeMap
     let loans = everywhere(OPEN_PREFIX)
         .chain(everywhere(CLOSED_PREFIX))
         .map(|(key, row)| decode::<Loan>(key, Some(row)));
-    loans.map(|loan| loan.map(|loan| (loan.grant, loan.out))).collect()
+    loans.map(|loan| loan.map(|loan| (loan.grant.clone(), loan))).collect()
 }
 
 pub(super) fn audit(
@@ -190,7 +190,8 @@ pub(super) fn audit(
     holders: &Holders,
 ) -> Verdict {
     let everywhere = |prefix| scopes.values().flat_map(move |rows| with_prefix(rows, prefix));
-    let mut out = loans(scopes, false)?;
+    let mut out =
+        BTreeMap::from_iter(loans(scopes, false)?.into_iter().map(|(grant, loan)| (grant, loan.out)));
     let kept: Vec<_> = sales.made.iter().filter(|sale| is_kept(sale.dot)).collect();
     let refunded_on =
         |grant: &Grant| sold_on(grant, kept.iter().copied().filter(|sale| sale.is_refunded(is_kept)));
@@ -242,11 +243,13 @@ pub(super) fn require_whole(
     sales: &Sales,
     is_kept: Option<&dyn Fn(Dot) -> bool>,
 ) -> Verdict {
-    let mut out = loans(scopes, true)?;
+    let loans = loans(scopes, true)?;
+    // A counted sale whose unit is out already has another in its place.
+    let mut out = BTreeMap::from_iter(loans.iter().map(|(grant, loan)| (grant.clone(), loan.places_out())));
     if let Some(is_kept) = is_kept {
         for sale in sales.made.iter().filter(|sale| is_kept(sale.dot)) {
             for Spend { grant, units, .. } in &sale.spends {
-                let is_out = out.get(grant).map(|out| out & units).unwrap_or_default();
+                let is_out = loans.get(grant).map(|loan| &loan.out & units).unwrap_or_default();
                 let due = if sale.is_refunded(is_kept) { Units::default() } else { units.clone() };
                 Rule::NoLeak.require(is_out == due, || {
                     format!("of {}, {due:?} are sold, but {is_out:?} are out", sale.dot)
@@ -276,6 +279,9 @@ pub(super) fn require_whole(
 
 /// After a restore, the units of each sale that a right shows, and that nobody has refunded, must count as sold.
 pub(super) fn require_booked(scopes: &BTreeMap<Scope, Rows>, sales: &Sales) -> Verdict {
+    let closed = scopes.values().flat_map(|rows| with_prefix(rows, CLOSED_PREFIX));
+    let mut moved: Vec<Loan> = closed.map(|(key, row)| decode(key, Some(row))).collect::<Verdict<_>>()?;
+    moved.retain(|loan| !loan.moved.is_empty());
     for stock in &sales.stock {
         let Account { frozen, free, .. } = stock.account(scopes)?;
         let unsold = free.values().fold(frozen, |all, free| &all | free);
@@ -286,7 +292,9 @@ pub(super) fn require_booked(scopes: &BTreeMap<Scope, Rows>, sales: &Sales) -> V
                 continue;
             };
             let refunded = sold_on(grant, sales.made.iter().filter(|sale| !sale.refunds.is_empty()));
-            let unbooked = &(&usage.spent - &refunded) & &unsold;
+            let sold = &usage.spent - &refunded;
+            let loan = moved.iter().find(|loan| loan.grant == *grant && !stock.is_seated);
+            let unbooked = &loan.map_or_else(|| sold.clone(), |loan| loan.places(&sold)) & &unsold;
             Rule::NoOversell.require(unbooked.is_empty(), || {
                 format!("{unbooked:?} of {key} are sold, and frozen or free")
             })?;
