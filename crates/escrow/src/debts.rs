@@ -13,6 +13,7 @@ use seamline_core::rights::{DEBT_PREFIX, Grant, Return};
 use serde::{Deserialize, Serialize};
 
 use super::recalls::Recall;
+use super::stock::UNITS_MAX;
 use super::{Booked, Draft};
 
 /// A loan lists each unit that has moved, and must fit a decision. The units that pay any more of its debt are withdrawn.
@@ -42,6 +43,8 @@ pub(super) struct Debtors {
 impl Draft<'_> {
     /// Adds to the debt for a grant's sales.
     pub(super) fn owe(&mut self, name: &str, grant: &Grant, unplaced: &Units, doubled: &Units) {
+        // Any higher number is made up, and a loan that had it would be taken for a damaged one.
+        let unplaced = &(unplaced & &Units::from(0..UNITS_MAX));
         if unplaced.is_empty() && doubled.is_empty() {
             return;
         }

@@ -60,7 +60,13 @@ impl Draft<'_> {
     pub(super) fn loan_for_late_sales(&mut self, grant: &Grant) -> Option<Loan> {
         // Reading the item first lets an audit put its loans straight.
         self.item(&self.name_of(grant));
-        let Some((loan, _)) = self.loan(grant) else {
+        let loan = if self.is_from_before_a_restore(grant) {
+            // The restore has closed it.
+            self.read(&Loan::closed_key_in(self.scope(), grant))
+        } else {
+            self.loan(grant).map(|(loan, _)| loan)
+        };
+        let Some(loan) = loan else {
             return Some(Loan {
                 grant: grant.clone(),
                 // These serve to recall a right, and this one is gone.
@@ -72,7 +78,7 @@ impl Draft<'_> {
                 moved: [].into(),
             });
         };
-        self.may_lack_right(&loan).then_some(loan)
+        (loan.grant == *grant && self.may_lack_right(&loan)).then_some(loan)
     }
 
     /// Books what this seam can of a late sale. Returns the rest if `passes_on`, and else keeps that too.
@@ -137,6 +143,11 @@ impl Draft<'_> {
         }
         if may_owe {
             self.owe(name, grant, &rest.sold, &twice);
+            if !(&loan.granted & &rest.sold).is_empty() {
+                // Their refund must wait for the debt, and not pass for a repeat.
+                loan.granted = &loan.granted - &rest.sold;
+                self.write(Loan::closed_key_in(self.scope(), grant), &loan);
+            }
         } else if !rest.sold.is_empty() {
             self.await_seats(name, &lacking, word);
             let (scope, item, units) = (grant.scope, &grant.item, rest.sold);

@@ -92,3 +92,39 @@ fn a_debt_that_is_too_large_for_a_loan_is_paid_all_the_same() {
     assert!(side.change(StockChange::Create(Supply::Count((1 << 40) + 2))));
     assert_eq!(side.item(root()).free.len(), 2);
 }
+
+proptest! {
+    /// Four lost grants have each sold some of the same few units, which the seam lends again meanwhile.
+    #[test]
+    fn what_is_on_sale_is_the_stock_less_the_sales_that_stand_in_whatever_order_they_come(
+        is_restored: bool,
+        lost in prop::array::uniform4((0..8u64, 1..4u64, any::<bool>())),
+        steps in Just(Vec::from_iter(0..28usize)).prop_shuffle(),
+    ) {
+        let mut side = Side::with(Supply::Count(4));
+        let real = side.claim(root(), Want::Count(1)).unwrap();
+        side.use_up(&real.grant, real.units, false);
+        if is_restored {
+            side.restore();
+        }
+        let mut new_sales = [const { None::<Right> }; 4];
+        for (step, at) in steps.into_iter().map(|it| (it / 4, it % 4)) {
+            let (first, count, is_refunded) = lost[at];
+            let grant = Grant { number: 1 + at as u64, claim: ClaimId(0), ..real.grant.clone() };
+            match step {
+                0 => side.upload(made_up_word(&grant, (first..first + 1).into(), "")),
+                1 => side.upload(made_up_word(&grant, (first..first + count).into(), "")),
+                2 if is_refunded => side.refund(&grant, (first..first + count).into()),
+                3 => prop_assert!(side.change(StockChange::Add(Supply::Count(2)))),
+                4 => new_sales[at] = side.sell(root(), Want::Count(1)).ok(),
+                5 => new_sales[at].take().into_iter().for_each(|sale| side.refund(&sale.grant, sale.units)),
+                _ => prop_assert!(side.change(StockChange::ReleaseAll)),
+            }
+        }
+        prop_assert!(side.change(StockChange::ReleaseAll));
+        side.settle();
+        let late: u64 = lost.iter().filter(|(.., is_refunded)| !is_refunded).map(|(_, count, _)| count).sum();
+        let sold = late + new_sales.iter().flatten().count() as u64;
+        prop_assert_eq!(side.item(root()).free.len(), 12_u64.saturating_sub(sold));
+    }
+}
