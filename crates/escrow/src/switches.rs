@@ -9,9 +9,7 @@ impl Draft<'_> {
     pub(super) fn refusal_by_switch(&self, name: &str, for_later: bool) -> Option<Refusal> {
         let (scope, item) = Slice::parse_name(name).unwrap_or((self.scope(), name));
         let is_on = |switch: Switch| Switch::is_on(&self.cut.row_in(scope, &switch.key(item)));
-        if self.cut.root_row("$stock-in-doubt").count > 0 {
-            Some(Refusal::Unavailable)
-        } else if for_later {
+        if for_later {
             (is_on(Switch::Closed) || is_on(Switch::OnDemand)).then_some(Refusal::NoneNow)
         } else {
             is_on(Switch::Closed).then_some(Refusal::NotAllowed)
