@@ -70,6 +70,7 @@ impl From<TicketError> for Failure {
             TicketError::NamePending(_) => Some("pending"),
             TicketError::NameDeclined(_) => Some("declined"),
             TicketError::NameTaken(_) => Some("another_till"),
+            TicketError::InDoubt(..) => Some("in_doubt"),
             _ => None,
         };
         Self { state, ..Self::new(ticket_code(&error), error) }
@@ -119,6 +120,7 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::DaysUnsaid { .. }
         | E::CustomerTooLarge
         | E::OtherSite(_) => Code::BadRequest,
+        E::InDoubt(..) => Code::Unavailable,
         E::NoSuchItem(..) | E::NoSuchSale(_) | E::Archived(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)
         | E::NamePending(_)

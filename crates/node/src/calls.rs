@@ -15,7 +15,7 @@ use seamline_api::commands::{Commands, Reply, done, within};
 use seamline_api::dialogue::Dialogue;
 use seamline_api::failure::{Code, Failure};
 use seamline_api::output::Output;
-use seamline_api::request::{Request, Units, milliseconds};
+use seamline_api::request::{Op, Request, Units, milliseconds};
 use seamline_api::show;
 use seamline_device::{
     Device, Error, Index, LiveQuery, Options, Outcome, Salvage, Scope, Shape, Transaction,
@@ -92,7 +92,17 @@ impl Calls {
     pub async fn carry_out(self: Rc<Self>, id: i64, request: String) -> Reply {
         let request: Map<String, Value> = serde_json::from_str(&request).map_err(Failure::bad_request)?;
         if request.contains_key("op") {
-            return self.dialogue()?.carry_out(&id.into(), Request::from_object(request)?).await;
+            let (dialogue, request) = (self.dialogue()?, Request::from_object(request)?);
+            return match request.op {
+                // The SDK's methods for these return no promise, so they cannot wait for their turn.
+                Op::Status {}
+                | Op::SetOffline { .. }
+                | Op::Unwatch { .. }
+                | Op::Holdings {}
+                | Op::Shortages {}
+                | Op::Ticket { .. } => dialogue.carry_out(&id.into(), request).await,
+                _ => dialogue.carry_out_in_order(&id.into(), request).await,
+            };
         }
         match serde_json::from_value(request.into()).map_err(Failure::bad_request)? {
             Call::Open(opening) => {
@@ -103,6 +113,10 @@ impl Calls {
             Call::MoveTo(opening) => Ok(Device::move_to(&opening.into_options()?).await.map(done)?),
             Call::Salvage(opening) => {
                 Ok(Device::salvage(&opening.into_options()?).await?.map(salvaged).into())
+            }
+            call @ (Call::Transact {} | Call::Spend { .. } | Call::Close {} | Call::Received { .. }) => {
+                let dialogue = self.dialogue()?;
+                dialogue.order.run(self.call(&dialogue.commands, id, call)).await
             }
             call => self.call(&self.dialogue()?.commands, id, call).await,
         }

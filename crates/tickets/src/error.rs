@@ -9,7 +9,7 @@ use crate::sale::{DAYS_MAX, ITEM_BYTES_MAX, LINES_MAX};
 use crate::search::{FOUND_MAX, SEARCH_BYTES_MAX};
 use crate::takings::DRAWER_BYTES_MAX;
 use crate::transfer::TRANSFERS_MAX;
-use crate::{Broken, Money, Name, SaleName};
+use crate::{Broken, Doubt, Money, Name, SaleName};
 
 /// Why a call failed. It wrote nothing, unless the device's own error says otherwise.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -91,6 +91,8 @@ pub enum Error {
     NameReserved(SaleName),
     #[error("another till has a sale named {0}, and this one has sold nothing: choose another id")]
     NameTaken(SaleName),
+    #[error("this device cannot tell whether sale {0} was made, so keep any charge for now: {1}")]
+    InDoubt(SaleName, Doubt),
     #[error("{0} could be {1} or {2}: give the whole name, with its stamp")]
     Ambiguous(String, String, String),
     #[error("there is no sale named {0}")]

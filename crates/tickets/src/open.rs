@@ -8,6 +8,7 @@ use seamline_device::{DetachedRows, Device, Entry, View};
 
 use crate::archive::{is_marked, marker_of_day};
 use crate::books::Book;
+use crate::void::{note_archived, note_shown};
 use crate::{Books, Error, Line, Name, Order, Purchase, SaleName, State};
 
 /// An order that [`crate::Till::open`] has found.
@@ -18,6 +19,8 @@ pub struct OpenOrder {
     detached: Option<DetachedRows>,
     /// Whether the order has no row of its own, and its day has been archived.
     is_archived: bool,
+    /// Whether the till may have changed the order, and forgotten that in a restore.
+    pub(crate) is_in_doubt: bool,
 }
 
 impl OpenOrder {
@@ -32,11 +35,20 @@ impl OpenOrder {
                 (device.peek(|view| Ok::<_, Error>(rows.entries_in(view)))?, Some(rows))
             }
         };
+        note_shown(device, &entries)?;
         let sale = once_saved(device, only_sale(name, &entries)).await?;
         let is_there = Order::read_all(&entries).flatten().any(|order| Some(order.sale) == sale);
         let is_archived = !is_there && is_day_archived(device, name, detached.is_some()).await?;
+        if is_archived {
+            note_archived(device, name)?;
+        }
         let missing = if is_archived { Error::Archived } else { Error::NoSuchSale };
-        Ok(Self { sale: sale.ok_or_else(|| missing(name.clone()))?, detached, is_archived })
+        Ok(Self {
+            sale: sale.ok_or_else(|| missing(name.clone()))?,
+            detached,
+            is_archived,
+            is_in_doubt: false,
+        })
     }
 
     /// The sale's whole name.
@@ -52,6 +64,11 @@ impl OpenOrder {
         Ok(Order::read_all(&self.entries(view)?)
             .next()
             .ok_or_else(|| Error::NoSuchSale(self.sale.clone()))??)
+    }
+
+    /// The same, for a transaction that ends some of its places.
+    pub(crate) fn read_to_change(&self, view: &View<'_>) -> Result<Order, Error> {
+        if self.is_in_doubt { Err(seamline_device::Error::Offline.into()) } else { self.read(view) }
     }
 
     /// The order's rows as they stand now.
@@ -72,7 +89,10 @@ impl OpenOrder {
 async fn is_day_archived(device: &Device, sale: &SaleName, may_ask: bool) -> Result<bool, Error> {
     let Shape { scope, prefix: key } = marker_of_day(sale);
     if may_ask {
-        return Ok(device.fetch(scope, &[&key], &[]).await.is_ok_and(|fetched| !fetched.entries.is_empty()));
+        return Ok(match device.fetch(scope, &[&key], &[]).await {
+            Err(seamline_device::Error::Forbidden(_)) => false,
+            fetched => !fetched?.entries.is_empty(),
+        });
     }
     device.read(|view| Ok(is_marked(view, &Book::Orders.shape(sale))?))
 }

@@ -8,19 +8,18 @@
 
 use std::time::Duration;
 
-use seamline_core::{Shape, codec};
+use seamline_core::codec;
 use seamline_device::{Error as DeviceError, Refused, Reserve, Transaction};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::books::Intent;
 use crate::books::row::{self, Nested};
-use crate::books::{Book, Intent};
+use crate::standing::{Purpose, Standing, reserved_memos};
 use crate::till::{check_customer, memo_name, write_sale};
 use crate::turns::Turn;
 use crate::void::Counterfoil;
-use crate::{
-    Customer, Error, Line, Money, Name, Offer, Order, Purchase, Receipt, Sale, SaleName, State, Till,
-};
+use crate::{Customer, Doubt, Error, Line, Money, Offer, Purchase, Receipt, Sale, SaleName, Till};
 
 /// Before the name of a sale's memo, this makes that of its receipt's.
 pub(crate) const RECEIPT_MEMO_PREFIX: &str = "till/receipt/";
@@ -52,7 +51,7 @@ pub struct Confirmation {
 
 /// What the device keeps with the units.
 #[derive(Serialize, Deserialize)]
-struct Kept {
+pub(crate) struct Kept {
     intent: Nested<Intent>,
     /// Of the sale as it was asked for, to tell a repeat from another basket.
     request_digest: [u8; 32],
@@ -71,12 +70,13 @@ impl Till {
         let (name, request_digest) = (sale.name.unstamped(), digest(&sale));
         self.check_sites(&name, &sale.gate)?;
         let turn = self.turn(&name).await;
-        if let Some(earlier) = self.live_reservation(&name).await? {
-            let (reservation, kept) = Reservation::of(&earlier)?;
+        if let Some(earlier) = self.live_reservation(&name)? {
+            drop(turn);
+            let (reservation, kept) = self.once_kept(&earlier).await?;
             let is_repeat = kept.request_digest == request_digest;
             return if is_repeat { Ok(Ok(reservation)) } else { Err(Error::NameReserved(reservation.sale)) };
         }
-        self.check_unused(&name).await?;
+        let turn = self.check_unused(&sale, turn).await?;
         let (basket, intent) = match self.ring_up(sale, &turn).await? {
             Ok(rung_up) => rung_up,
             Err(closed) => return Ok(Err(closed)),
@@ -87,10 +87,18 @@ impl Till {
             intent: row::encode(&kept).into(),
             lasts: lasts.unwrap_or(LASTS_DEFAULT),
         };
+        // The memo comes first, so that no reservation is ever saved without it.
+        let earlier = self.replace_reserved_memo(&name, Some(self.reserved_memo(&kept.intent.0.sale)))?;
+        let mut turn = Some(turn);
         let reserving = self.device.reserve(basket, reserve, |transaction, spends| {
-            write_sale(transaction, self.device.identity(), &kept.intent.0, spends).map(drop)
+            write_sale(transaction, self.device.identity(), &kept.intent.0, spends).map(|_| drop(turn.take()))
         });
-        Ok(match reserving.await? {
+        let outcome = reserving.await;
+        // If nothing was reserved, the memo must hide no earlier reservation, remembered or not.
+        if turn.is_some() && (earlier.is_some() || self.has_gaps(&name.day)?) {
+            self.replace_reserved_memo(&name, earlier)?;
+        }
+        Ok(match outcome? {
             Ok(reserved) => Ok(Reservation::of(&reserved)?.0),
             Err(refused) => Err(self.refusal_of(&kept.intent.0, &needs, refused)?),
         })
@@ -102,8 +110,9 @@ impl Till {
     /// [`DeviceError::ReservationLost`] after a restore, and [`DeviceError::Barred`] if the till is revoked. Reverse the
     /// charge then. After an error of the disk, the sale may yet be saved: [`Self::cancel`] tells.
     ///
-    /// A till that was ever restored or salvaged may have forgotten a sale that stands, so it asks its home's hosts. That gives
-    /// [`Error::NameInUse`] if there is one, and [`DeviceError::Offline`] if it cannot find out. Keep the charge after either.
+    /// A till that may have forgotten the sale, or did not reserve it, asks the servers. That gives [`Error::NameInUse`] if the
+    /// sale stands, [`DeviceError::Offline`] if they do not answer, and [`Error::InDoubt`] if they cannot tell. Keep the charge
+    /// after any of these.
     pub async fn confirm(&self, sale: &SaleName, confirmation: Confirmation) -> Result<Receipt, Error> {
         self.confirm_with(sale, confirmation, |_, _| Ok(())).await
     }
@@ -115,13 +124,19 @@ impl Till {
         Confirmation { customer, cashier, tender }: Confirmation,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), DeviceError>,
     ) -> Result<Receipt, Error> {
-        let _turn = self.turn(sale).await;
+        self.check_reserved_at_home(sale)?;
+        let turn = self.turn(sale).await;
         if let Some(earlier) = self.device.peek(|view| Counterfoil::read(view, &receipt_memo(sale)))? {
+            drop(turn);
             self.device.all_saved().await?;
             return Ok(earlier.into_receipt());
         }
         let name = sale.unstamped().to_string();
+        let fresh =
+            self.live_intent(sale)?.map(|intent| self.fresh_memo(&intent.sale)).transpose()?.flatten();
         let commit = self.device.spend_reserved(&name, |transaction, reserved| {
+            drop(turn);
+            fresh.inspect(|memo| transaction.memo(memo));
             let mut intent =
                 intent_for(reserved, sale)?.ok_or_else(|| DeviceError::NoReservation(sale.to_string()))?;
             intent.customer = customer.unwrap_or(intent.customer);
@@ -139,10 +154,7 @@ impl Till {
         match commit.await {
             // The app would reverse the charge, so it must hear if the name was sold some other way.
             Err(Error::Device(gone @ (DeviceError::NoReservation(_) | DeviceError::ReservationLost(_)))) => {
-                let has_lost_rights = matches!(gone, DeviceError::ReservationLost(_));
-                let is_in_doubt = has_lost_rights || self.may_have_forgotten(sale)?;
-                self.check_not_sold(sale, is_in_doubt).await?;
-                let is_lost = has_lost_rights || (is_in_doubt && self.device.status()?.restored);
+                let is_lost = self.check_not_sold(sale).await?;
                 Err(if is_lost { DeviceError::ReservationLost(name) } else { gone }.into())
             }
             outcome => Ok(outcome?.value),
@@ -150,88 +162,91 @@ impl Till {
     }
 
     /// Ends a reservation with no sale, and says whether there was one to end. If it was confirmed, this fails with
-    /// [`Error::NameInUse`].
+    /// [`Error::NameInUse`]. If that cannot be told, it fails as [`Self::confirm`] does.
     pub async fn cancel(&self, sale: &SaleName) -> Result<bool, Error> {
-        let _turn = self.turn(sale).await;
-        let reserved = self.live_reservation(sale).await?;
-        let is_anothers =
-            reserved.map(|it| intent_for(&it, sale)).transpose()?.is_some_and(|intent| intent.is_none());
-        if !is_anothers && self.device.cancel_reservation(&sale.unstamped().to_string()).await? {
-            return Ok(true);
+        self.check_reserved_at_home(sale)?;
+        let turn = self.turn(sale).await;
+        // A reservation that is lost is not live. It is what says that its sale is in doubt, so it stays until it expires.
+        let is_live = self.live_intent(sale)?.is_some();
+        let is_cancelled =
+            is_live && self.device.cancel_reservation_at_once(&sale.unstamped().to_string())?;
+        drop(turn);
+        self.device.reservations_saved().await?;
+        if !is_cancelled {
+            self.check_not_sold(sale).await?;
         }
-        self.check_not_sold(sale, self.may_have_forgotten(sale)?).await.map(|()| false)
+        Ok(is_cancelled)
     }
 
     /// This till's reservations, in order of name.
     pub async fn reservations(&self) -> Result<Vec<Reservation>, Error> {
-        let all = self.device.reservations().await?;
-        // The app may have reserved other things.
-        let of_sales = all.iter().filter(|reserved| reserved.name.parse::<SaleName>().is_ok());
-        Ok(of_sales.filter_map(|reserved| Some(Reservation::of(reserved).ok()?.0)).collect())
+        Ok(of_sales(&self.device.reservations().await?))
     }
 
-    /// Fails if the name has a reservation. Call it during the name's turn.
-    pub(crate) async fn check_unreserved(&self, name: &SaleName) -> Result<(), Error> {
-        match self.live_reservation(name).await? {
-            Some(reserved) => Err(Error::NameReserved(Reservation::of(&reserved)?.0.sale)),
-            None => Ok(()),
-        }
+    /// The same, saved or not, by their names alone.
+    pub(crate) fn reserved_sales(&self) -> Result<Vec<SaleName>, Error> {
+        Ok(of_sales(&self.device.peek_reservations()?).into_iter().map(|it| it.sale).collect())
     }
 
     pub(crate) async fn turn(&self, sale: &SaleName) -> Turn {
-        Turn::take((self.device.identity().device, sale.unstamped(), None)).await
+        Turn::take(&self.device, sale.unstamped(), None).await
     }
 
-    async fn live_reservation(&self, sale: &SaleName) -> Result<Option<seamline_device::Reservation>, Error> {
-        match self.device.reservation(&sale.unstamped().to_string()).await {
+    /// A name's reservation, saved or not. Call it during the name's turn.
+    pub(crate) fn live_reservation(
+        &self,
+        sale: &SaleName,
+    ) -> Result<Option<seamline_device::Reservation>, Error> {
+        match self.device.peek_reservation(&sale.unstamped().to_string()) {
             Err(DeviceError::ReservationLost(_)) => Ok(None),
             found => Ok(found?),
         }
     }
 
-    fn may_have_forgotten(&self, sale: &SaleName) -> Result<bool, Error> {
-        if self.device.peek(|view| view.has_memo(&forgotten_day_memo(&sale.day)))? {
-            return Ok(true);
-        }
-        Ok(!sale.id.was_stamped_by(self.device.writer()) && self.device.may_have_forgotten_groups()?)
+    fn live_intent(&self, sale: &SaleName) -> Result<Option<Intent>, Error> {
+        Ok(self.live_reservation(sale)?.map(|reserved| intent_for(&reserved, sale)).transpose()?.flatten())
     }
 
-    /// Fails if this till has sold under a name. A snapshot of its whole disk may have gone unnoticed, so it asks a server
-    /// too if it has one. If the till `is_in_doubt`, it must have an answer.
-    async fn check_not_sold(&self, sale: &SaleName, is_in_doubt: bool) -> Result<(), Error> {
-        match self.check_unused(sale).await {
-            Ok(()) | Err(Error::NameTaken(_)) => {}
-            Err(error) => return Err(error),
-        }
-        let sold = if is_in_doubt {
-            // Any other error would tell the app to reverse the charge.
-            self.ask_hosts_for_own_sale(sale).await.map_err(|_| DeviceError::Offline)?
-        } else if sale.id.was_stamped_by(self.device.writer()) || self.device.status()?.server.is_none() {
-            None
+    /// Reads a reservation, once that is saved.
+    pub(crate) async fn once_kept(
+        &self,
+        reserved: &seamline_device::Reservation,
+    ) -> Result<(Reservation, Kept), Error> {
+        self.device.reservations_saved().await?;
+        Ok(Reservation::of(reserved)?)
+    }
+
+    /// Returns the memo that the name had.
+    fn replace_reserved_memo(&self, name: &SaleName, memo: Option<String>) -> Result<Option<String>, Error> {
+        let prefix = reserved_memos(name);
+        let earlier = self.device.peek(|view| view.first_memo(&prefix))?;
+        self.device.forget_memos_at_once(&prefix)?;
+        memo.map(|memo| self.device.leave_memo(&memo)).transpose()?;
+        Ok(earlier)
+    }
+
+    /// Memos do not name the site, so another site's sale must not be looked for in them.
+    fn check_reserved_at_home(&self, sale: &SaleName) -> Result<(), Error> {
+        if sale.site == self.device.home() {
+            Ok(())
         } else {
-            self.fetch_own_sale(sale).await.unwrap_or(None)
-        };
-        sold.map_or(Ok(()), |sold| Err(Error::NameInUse(sold)))
+            Err(Error::InDoubt(sale.clone(), Doubt::ReservedElsewhere))
+        }
     }
 
-    /// A forgotten sale may have reached only one host so far, so there is none only if every host lacks it.
-    async fn ask_hosts_for_own_sale(&self, sale: &SaleName) -> Result<Option<SaleName>, DeviceError> {
-        if let Some(sold) = self.fetch_own_sale(sale).await? {
-            return Ok(Some(sold));
+    /// Fails unless a reservation that is gone was never sold. Returns whether it was lost.
+    async fn check_not_sold(&self, sale: &SaleName) -> Result<bool, Error> {
+        match self.standing(sale, Purpose::Settling).await? {
+            Standing::Lost => Ok(true),
+            standing => standing.check_unsold().map(|()| false),
         }
-        for host in self.device.topology()?.hosts(self.device.home()) {
-            self.device.catch_up_with(host).await?;
-        }
-        self.fetch_own_sale(sale).await
     }
+}
 
-    /// This till's confirmed sale of a name, as a server has it. A restored view would be as old as its copy.
-    async fn fetch_own_sale(&self, sale: &SaleName) -> Result<Option<SaleName>, DeviceError> {
-        let (Shape { scope, prefix }, tag) = (Book::Orders.shape(sale), self.device.identity().device.tag());
-        let entries = self.device.fetch(scope, &[], &[&prefix]).await?.entries;
-        let is_own = |order: &Order| order.state == State::Confirmed && order.sale.id.device_tag() == tag;
-        Ok(Order::read_all(&entries).flatten().find(is_own).map(|order| order.sale))
-    }
+/// The app may have reserved other things than sales.
+fn of_sales(all: &[seamline_device::Reservation]) -> Vec<Reservation> {
+    let named = all.iter().filter(|reserved| reserved.name.parse::<SaleName>().is_ok());
+    named.filter_map(|reserved| Some(Reservation::of(reserved).ok()?.0)).collect()
 }
 
 impl Reservation {
@@ -256,11 +271,6 @@ fn intent_for(
 ) -> Result<Option<Intent>, DeviceError> {
     let Kept { intent: Nested(intent), .. } = row::decode(&reserved.intent)?;
     Ok((!sale.id.is_stamped() || intent.sale == *sale).then_some(intent))
-}
-
-/// The name of the memo which says that the app has had this till forget a day's sales.
-pub(crate) fn forgotten_day_memo(day: &Name) -> String {
-    format!("till/forgotten/{day}")
 }
 
 fn receipt_memo(sale: &SaleName) -> String {

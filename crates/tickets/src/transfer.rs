@@ -45,7 +45,7 @@ impl Till {
         }
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
-            let order = order.read(transaction)?;
+            let order = order.read_to_change(transaction)?;
             check_line_unused(&order, transfer.new_line.as_ref())?;
             if order.transfers.len() >= TRANSFERS_MAX {
                 return Err(Error::TooManyTransfers);

@@ -1,7 +1,8 @@
 //! Taps that must not overlap: a sale or an upgrade, and its repeats.
 //!
 //! While the first tap waits for rights it is written nowhere, and nobody knows how it will end. So a repeat waits for
-//! that end. The turns are the process's, since an app may well make a new [`crate::Till`] between two taps.
+//! that end. A turn ends as soon as its tap is written, so that no call waits for the disk before it acts.
+//! The turns are the process's, since an app may well make a new [`crate::Till`] between two taps.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -9,10 +10,10 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use seamline_core::DeviceId;
-use seamline_device::Basket;
+use seamline_device::{Basket, Device};
 use tokio::sync::watch;
 
-use crate::{Name, SaleName};
+use crate::{Name, SaleName, before_acting};
 
 /// A till, a sale, and for an upgrade the id of its new line.
 type Tap = (DeviceId, SaleName, Option<Name>);
@@ -27,7 +28,8 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
-    pub async fn take(tap: Tap) -> Self {
+    pub async fn take(device: &Device, sale: SaleName, new_line: Option<Name>) -> Self {
+        let tap = (device.identity().device, sale, new_line);
         let (began, mut waited) = (Instant::now(), Duration::ZERO);
         loop {
             let mut earlier = match under_way().entry(tap.clone()) {
@@ -37,7 +39,12 @@ impl Turn {
                     return Self { tap, waited };
                 }
             };
-            earlier.changed().await.ok();
+            if device.is_offline() == Ok(true) {
+                // The earlier tap can be waiting only for the disk.
+                before_acting(earlier.changed()).await.ok();
+            } else {
+                earlier.changed().await.ok();
+            }
             waited = began.elapsed();
         }
     }

@@ -11,10 +11,12 @@ use crate::{Error, GateList, Line, Name, Offer, Order, Purchase, Upgrade};
 
 impl Upgrade {
     /// The line and the places that end. `line` stands in for [`Self::line`], so that a second look finds the same line.
+    /// `asked` is the offer before the catalog completed it.
     pub(crate) fn replaced<'a>(
         &self,
         order: &'a Order,
         line: Option<&Name>,
+        asked: &Offer,
     ) -> Result<(&'a Line<Purchase>, Units), Error> {
         let named = line.map(std::slice::from_ref).unwrap_or_default();
         let mut lines = valid_places(order, named, self.places.as_deref())?;
@@ -23,7 +25,7 @@ impl Upgrade {
         }
         let (old, places) = lines.swap_remove(0);
         self.check_people(old, &places)?;
-        self.check_days(old, &order.gate)?;
+        self.check_days(old, &order.gate, asked)?;
         Ok((old, places))
     }
 
@@ -40,10 +42,11 @@ impl Upgrade {
         }
     }
 
-    fn check_days(&self, old: &Line<Purchase>, gate: &GateList) -> Result<(), Error> {
+    fn check_days(&self, old: &Line<Purchase>, gate: &GateList, asked: &Offer) -> Result<(), Error> {
         let days = old.detail.days_at(gate);
-        let is_said = self.to.admits == Some(false) || !self.to.days.is_empty();
-        let is_kept = self.does_new_line_admit() && days.iter().all(|day| *day == gate.day);
+        let is_said = asked.admits == Some(false) || !asked.days.is_empty();
+        let new_days = if self.to.days.is_empty() { std::slice::from_ref(&gate.day) } else { &self.to.days };
+        let is_kept = self.does_new_line_admit() && days.iter().all(|day| new_days.contains(day));
         if !old.detail.admits || is_said || is_kept {
             return Ok(());
         }

@@ -2,23 +2,28 @@
 //!
 //! A void is a refund of the whole sale, from the same drawer. A till need not watch its orders for that, since it keeps a
 //! memo of its last receipt. Whatever else the till does to that sale ends the memo, so it never pays for a line twice.
+//! So does any change that the till is shown. A memo from before a restore proves nothing, and the order must be read.
 
 use std::collections::BTreeMap;
 
 use seamline_core::Dot;
-use seamline_device::{Error as DeviceError, Transaction, View};
+use seamline_device::{Device, Entry, Error as DeviceError, Shape, Transaction, View};
 use serde::{Deserialize, Serialize};
 
+use crate::books::Book;
 use crate::books::hints::tell_gates;
 use crate::books::row::{self, Nested};
 use crate::books::write::stamp;
 use crate::open::once_saved;
 use crate::till::{memo_name, write_refund};
 use crate::{
-    Customer, Drawer, Error, GateList, Line, Order, Purchase, Receipt, Refund, SaleName, State, Till,
+    Customer, Drawer, Error, GateList, Line, News, OpenOrder, Order, Purchase, Receipt, Refund, SaleName,
+    State, Till, before_acting,
 };
 
 const LAST_SALE_MEMO: &str = "till/last-sale";
+/// Before the name of a sale's memo, this says that the till has been shown a change to that sale.
+pub(crate) const CHANGED_MEMO_PREFIX: &str = "till/changed/";
 
 /// A sale's receipt as a memo has it. It has nothing of the customer.
 #[derive(Serialize, Deserialize)]
@@ -70,7 +75,8 @@ impl Counterfoil {
 }
 
 impl Till {
-    /// Refunds the whole of this till's last sale, to the cashier and tender that took it. It needs no network.
+    /// Refunds the whole of this till's last sale, to the cashier and tender that took it. It needs no network,
+    /// unless the till was restored or salvaged after that sale.
     ///
     /// The sale must be named, so that a second tap voids no other. The role needs `refund`, or `$void/` under `sell`.
     pub async fn void(&self, sale: &SaleName) -> Result<Receipt, Error> {
@@ -84,17 +90,7 @@ impl Till {
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), DeviceError>,
     ) -> Result<Receipt, Error> {
         let last = once_saved(&self.device, self.device.peek(|view| voidable(view, sale))).await?;
-        // Another till may have changed the sale. Offline, this one cannot know, just as with any refund.
-        let open = match self.open_at_once(&last.sale).await {
-            Ok(open) => Some(open),
-            Err(Error::Device(
-                DeviceError::Offline
-                | DeviceError::TimedOut
-                | DeviceError::Forbidden(_)
-                | DeviceError::Read(_),
-            )) => None,
-            Err(error) => return Err(error),
-        };
+        let open = before_acting(self.open_to_void(&last.sale)).await?;
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
             let last = voidable(transaction, sale)?;
@@ -129,6 +125,72 @@ impl Till {
             outcome => Ok(outcome?.value),
         }
     }
+
+    /// Tells the till of rows that the app has fetched by itself, so that it voids no sale that they show as changed.
+    pub async fn note_fetched(&self, entries: &[Entry]) -> Result<(), Error> {
+        if note_shown(&self.device, entries)? {
+            // Reads go on if the disk fails.
+            self.device.all_saved().await.ok();
+        }
+        Ok(())
+    }
+
+    /// None if the till must go by its memo. Another till may then have changed the sale unseen, just as with any refund.
+    async fn open_to_void(&self, sale: &SaleName) -> Result<Option<OpenOrder>, Error> {
+        let is_memo_true = self.has_sold_since_restore(sale)?;
+        if !is_memo_true && !self.recover_past().await? {
+            return Err(DeviceError::Offline.into());
+        }
+        match OpenOrder::find(&self.device, sale).await {
+            Err(Error::Device(
+                DeviceError::Offline
+                | DeviceError::TimedOut
+                | DeviceError::Forbidden(_)
+                | DeviceError::Read(_),
+            )) if is_memo_true => Ok(None),
+            found => found.map(Some),
+        }
+    }
+}
+
+/// Remembers it if some rows end a place of the till's last sale, and says whether they do.
+pub(crate) fn note_shown(device: &Device, entries: &[Entry]) -> Result<bool, DeviceError> {
+    note_if(device, |last| entries.iter().any(|entry| ends_a_place(entry, last)))
+}
+
+/// Remembers it if the till's last sale is one that has left the books.
+pub(crate) fn note_archived(device: &Device, name: &SaleName) -> Result<bool, DeviceError> {
+    note_if(device, |last| last == name || last.unstamped() == *name)
+}
+
+fn note_if(device: &Device, is_changed: impl FnOnce(&SaleName) -> bool) -> Result<bool, DeviceError> {
+    let last = device.peek(|view| Counterfoil::read(view, LAST_SALE_MEMO))?;
+    let Some(last) = last.filter(|last| !last.is_changed && is_changed(&last.sale)) else { return Ok(false) };
+    // Reads go on if the disk fails. No void is saved then either.
+    device.save_memo(&changed_memo(&last.sale)).ok();
+    Ok(true)
+}
+
+fn ends_a_place(entry: &Entry, sale: &SaleName) -> bool {
+    News::of(entry).is_some_and(|(its, news)| {
+        its == *sale && matches!(news, News::Ended(_) | News::PlacesEnded(..) | News::SeveralEnded(_))
+    })
+}
+
+fn changed_memo(sale: &SaleName) -> String {
+    format!("{CHANGED_MEMO_PREFIX}{}", memo_name(sale))
+}
+
+/// Whether the till has changed a sale, has been shown a change, or has one in any book that it watches.
+fn is_known_changed(view: &View<'_>, last: &Counterfoil) -> Result<bool, DeviceError> {
+    for Shape { scope, prefix } in Book::all(&last.gate).map(|book| book.shape(&last.sale)) {
+        if view.holds(scope, &prefix)
+            && view.scan(scope, &prefix)?.iter().any(|it| ends_a_place(it, &last.sale))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(last.is_changed || view.has_memo(&changed_memo(&last.sale))?)
 }
 
 /// Call it in every group that ends a place of a sale.
@@ -142,7 +204,7 @@ pub(crate) fn note_change(transaction: &mut Transaction<'_>, sale: &SaleName) ->
 fn voidable(view: &View<'_>, name: &SaleName) -> Result<Counterfoil, Error> {
     let last = Counterfoil::read(view, LAST_SALE_MEMO)?;
     match last.filter(|last| last.sale == *name || last.sale.unstamped() == *name) {
-        Some(last) if last.is_changed => Err(Error::ChangedSinceSale(last.sale)),
+        Some(last) if is_known_changed(view, &last)? => Err(Error::ChangedSinceSale(last.sale)),
         Some(last) if last.basket.is_empty() => Err(Error::NotConfirmed(last.sale)),
         // A day that is forgotten has no takings to pay from.
         Some(last) if view.has_memo(&memo_name(&last.sale))? => Ok(last),

@@ -29,7 +29,7 @@ export class SeamlineError extends Error {
     readonly code: ErrorCode,
     message: string,
     /** For a sale under a name that has been used, how the earlier sale stands. Only `confirmed` means that it was made. A reservation may have `ended`, or be `lost` in a restore. */
-    readonly state?: "confirmed" | "pending" | "declined" | "another_till" | "reserved" | "ended" | "lost",
+    readonly state?: "confirmed" | "pending" | "declined" | "another_till" | "reserved" | "ended" | "lost" | "in_doubt",
   ) {
     super(message);
   }

@@ -21,6 +21,7 @@ const BEARER_TOKEN: &str = "a-token-that-is-long-enough-for-the-gateway";
 
 /// The device `web`, under the shipped role. Besides the books, it follows the prefix `account/`.
 pub struct Gateway {
+    name: &'static str,
     address: SocketAddr,
     process: Child,
 }
@@ -46,6 +47,10 @@ pub struct Events {
 
 impl Gateway {
     pub async fn start(cluster: &Cluster) -> (Self, Shop) {
+        Self::start_as(cluster, "web").await
+    }
+
+    pub async fn start_as(cluster: &Cluster, name: &'static str) -> (Self, Shop) {
         let roles =
             SHIPPED_ROLES.replacen(r#""@home:gateway/","#, r#""@home:gateway/", "@home:account/","#, 1);
         fs::write(cluster.path("roles.toml"), roles).unwrap();
@@ -53,7 +58,7 @@ impl Gateway {
         fs::write(cluster.path("bearers"), BEARER_TOKEN).unwrap();
         let [address, _] = free_addresses();
         let shop = Shop { address, client: Client::builder().no_proxy().build().unwrap() };
-        (Self::start_at(cluster, address).await, shop)
+        (Self::start_at(cluster, name, address).await, shop)
     }
 
     /// Stops it with a signal, does something while it is down, and starts it again at the same address.
@@ -67,7 +72,7 @@ impl Gateway {
         let status = in_time("the gateway to stop", self.process.wait()).await.unwrap();
         assert_eq!(status.success(), signal != Signal::SIGKILL);
         meanwhile.await;
-        Self::start_at(cluster, self.address).await
+        Self::start_at(cluster, self.name, self.address).await
     }
 
     /// Does something while none of its threads runs.
@@ -80,16 +85,16 @@ impl Gateway {
         outcome
     }
 
-    async fn start_at(cluster: &Cluster, address: SocketAddr) -> Self {
-        let (token, proxy) = (cluster.token_as("web", north(), "gateway").await, cluster.proxy_for("web"));
-        let device = format!("--data web --witness web.witness --token {token} --proxy {proxy}");
+    async fn start_at(cluster: &Cluster, name: &'static str, address: SocketAddr) -> Self {
+        let (token, proxy) = (cluster.token_as(name, north(), "gateway").await, cluster.proxy_for(name));
+        let device = format!("--data {name} --witness {name}.witness --token {token} --proxy {proxy}");
         let arguments = format!(
             "{device} --listen {address} --bearer-tokens bearers --follow account/ --write account/web/"
         );
         let mut process = cluster.command("gateway", &arguments).stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(process.stdout.as_mut().unwrap()).lines();
         in_time("the gateway to serve", lines.next_line()).await.unwrap().expect("the gateway stopped");
-        Self { address, process }
+        Self { name, address, process }
     }
 }
 

@@ -127,6 +127,12 @@ impl Staff {
         self.handheld.send(request).await.unwrap();
     }
 
+    /// Sends some requests before it reads any answer. Gives what is under each `ok`, or else the whole answer.
+    pub async fn pipeline(&mut self, requests: &[Value]) -> Vec<Value> {
+        let answers = in_time(&format!("{requests:?}"), self.handheld.answers(requests)).await.unwrap();
+        answers.into_iter().map(|answer| answer.get("ok").cloned().unwrap_or(answer)).collect()
+    }
+
     pub async fn ask(&mut self, request: Value) -> Value {
         in_time(&request.to_string(), self.handheld.ask(request)).await.unwrap()
     }

@@ -71,6 +71,7 @@ impl Commands {
         let [keys, prefixes] =
             [&keys, &prefixes].map(|names| Vec::from_iter(names.iter().map(String::as_str)));
         let Fetched { entries, pages } = self.device.fetch(self.scope(scope), &keys, &prefixes).await?;
+        self.till.note_fetched(&entries).await?;
         Ok(show::merged(show::rows(&entries, digest), json!({ "pages": pages })))
     }
 

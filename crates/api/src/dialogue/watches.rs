@@ -140,7 +140,7 @@ impl Subject {
         }
     }
 
-    fn shapes(&self) -> Vec<Shape> {
+    pub(super) fn shapes(&self) -> Vec<Shape> {
         match self {
             Self::Rows(shape, _) => vec![shape.clone()],
             Self::Gate(list) => vec![list.shape()],

@@ -45,12 +45,20 @@ impl Handheld {
 
     /// Makes a request, and returns its whole answer.
     pub async fn answer(&mut self, request: Value) -> Result<Value> {
-        self.send(request).await?;
-        loop {
-            if let Some(answer) = self.next().await?.filter(|answer| answer["id"] == self.last_id) {
-                return Ok(answer);
-            }
+        Ok(self.answers(&[request]).await?.remove(0))
+    }
+
+    /// The same for several, which are all sent before any answer is read.
+    pub async fn answers(&mut self, requests: &[Value]) -> Result<Vec<Value>> {
+        let (earlier_id, mut answers) = (Some(self.last_id), Vec::new());
+        for request in requests {
+            self.send(request.clone()).await?;
         }
+        while answers.len() < requests.len() {
+            answers.extend(self.next().await?.filter(|answer| answer["id"].as_u64() > earlier_id));
+        }
+        answers.sort_by_key(|answer| answer["id"].as_u64());
+        Ok(answers)
     }
 
     /// The first event that is wanted, whether it has come already or is yet to.

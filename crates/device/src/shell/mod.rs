@@ -12,6 +12,7 @@ mod index;
 mod liaison;
 mod limited;
 mod live;
+mod memos;
 mod moving;
 mod open;
 mod patience;

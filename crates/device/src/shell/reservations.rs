@@ -54,8 +54,23 @@ impl Device {
 
     /// Lets a reservation's units go, and says whether there was one to end.
     pub async fn cancel_reservation(&self, name: &str) -> Result<bool, Error> {
-        let was_live = self.shared().call(|replica, now| replica.cancel_reservation(now, name))?;
+        let was_live = self.cancel_reservation_at_once(name)?;
         self.reservations_saved().await.map(|()| was_live)
+    }
+
+    /// The same with no wait. Tell nobody until [`Self::reservations_saved`].
+    pub fn cancel_reservation_at_once(&self, name: &str) -> Result<bool, Error> {
+        self.shared().call(|replica, now| replica.cancel_reservation(now, name))
+    }
+
+    /// Like [`Self::reservation`], saved or not. Tell nobody until [`Self::reservations_saved`].
+    pub fn peek_reservation(&self, name: &str) -> Result<Option<Reservation>, Error> {
+        self.shared().call(|replica, now| replica.reservation(now, name))
+    }
+
+    /// The same for [`Self::reservations`].
+    pub fn peek_reservations(&self) -> Result<Vec<Reservation>, Error> {
+        self.shared().call(|replica, now| Ok(replica.reservations(now)))
     }
 
     /// The reservation of a name, unless it has ended. It is [`Error::ReservationLost`] after a restore.
@@ -70,7 +85,7 @@ impl Device {
 
     /// All the reservations that can be spent, in order of name.
     pub async fn reservations(&self) -> Result<Vec<Reservation>, Error> {
-        let all = self.shared().call(|replica, now| Ok::<_, Error>(replica.reservations(now)))?;
+        let all = self.peek_reservations()?;
         self.reservations_saved().await?;
         // One that is missing may have been spent by a group that is not saved yet.
         self.all_saved().await.map(|()| all)
@@ -83,7 +98,7 @@ impl Device {
     }
 
     /// Waits until every change to the reservations so far is on the disk.
-    async fn reservations_saved(&self) -> Result<(), Error> {
+    pub async fn reservations_saved(&self) -> Result<(), Error> {
         let sync = self.shared().call(|replica, _| Ok::<_, Error>(replica.reservations_sync()))?;
         let saved = |replica: &mut Replica<Store>, _: Moment| replica.check_reservations_saved(sync);
         self.shared().until(Signal::Reservations, saved).await?

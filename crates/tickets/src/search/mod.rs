@@ -20,7 +20,7 @@ use tokio::task::yield_now;
 use self::index::{Index, Words};
 pub(crate) use self::summary::CUSTOMERS;
 use crate::books::{holder_in, parse};
-use crate::{Books, Customer, Error, Name, News, Order, SaleName, Till};
+use crate::{Books, Customer, Error, Name, News, Order, SaleName, Till, before_acting};
 
 pub(crate) const FOUND_MAX: usize = 200;
 pub(crate) const SEARCH_BYTES_MAX: usize = 256;
@@ -89,12 +89,12 @@ impl Till {
             days.iter().map(|day| Books { site, day: Some(day.clone()) }.orders()).collect()
         };
         // So that the index has this till's last sale.
-        self.device.all_saved().await.ok();
+        before_acting(self.device.all_saved()).await.ok();
         let mut gathering =
             Gathering { till: self, text, words: &words, days, limit, orders: BTreeMap::new() };
         for shape in shapes {
             if holds(&self.device, &shape)? {
-                gathering.search_index(shape).await?;
+                before_acting(gathering.search_index(shape)).await?;
             } else {
                 gathering.search_server(shape).await?;
             }

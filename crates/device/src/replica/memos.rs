@@ -1,0 +1,26 @@
+//! Memos that belong to no group, and how far a device can trust what it remembers.
+
+use super::Replica;
+use crate::Error;
+use crate::storage::{Storage, Table, WriteBatch};
+use crate::wallet::list_pendings;
+
+impl<S: Storage> Replica<S> {
+    /// Like [`Self::leave_memo`], but the next [`Self::save_point`] covers the memo.
+    pub fn save_memo(&mut self, name: &str) -> Result<(), Error> {
+        let mut batch = WriteBatch::default();
+        batch.put(Table::Memos.key_at(0, name), &());
+        self.io.save(&batch)
+    }
+
+    /// The keys of the pending transactions, saved or not.
+    pub fn pending_keys(&self) -> Result<Vec<String>, Error> {
+        Ok(list_pendings(self.io.storage())?.into_iter().map(|pending| pending.key).collect())
+    }
+
+    /// Whether a cut has come since the device took its present holder id. Each holder's rights are a shape of their own.
+    pub fn has_synced_as_holder(&self) -> bool {
+        let rights = &self.wallet.holder().rights;
+        self.latest_view().holds(rights.scope, &rights.prefix)
+    }
+}

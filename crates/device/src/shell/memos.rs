@@ -1,0 +1,34 @@
+//! Memos that belong to no group, and how far a device can trust what it remembers. Nothing here waits.
+
+use super::Device;
+use crate::Error;
+
+impl Device {
+    /// Like [`Self::leave_memo`], but [`Self::all_saved`] waits for the memo.
+    pub fn save_memo(&self, name: &str) -> Result<(), Error> {
+        self.shared().call(|replica, _| replica.save_memo(name))
+    }
+
+    /// Like [`Self::forget_memos`], but it neither yields nor waits for [`Self::all_saved`].
+    pub fn forget_memos_at_once(&self, prefix: &str) -> Result<(), Error> {
+        while self.shared().call(|replica, _| replica.forget_memos(prefix))? {}
+        Ok(())
+    }
+
+    /// The keys of the [`Self::pendings`], saved or not.
+    pub fn pending_keys(&self) -> Result<Vec<String>, Error> {
+        self.shared().look(|replica| replica.pending_keys())
+    }
+
+    /// Whether a server has brought the view up to date since the device took its present [`Self::holder`]. Until then, a
+    /// restored device's view is as old as its copy.
+    pub fn has_synced_as_holder(&self) -> Result<bool, Error> {
+        self.shared().look(|replica| Ok(replica.has_synced_as_holder()))
+    }
+
+    /// Whether a request to a server would fail at once with [`Error::Offline`].
+    pub fn is_offline(&self) -> Result<bool, Error> {
+        let now = self.shared().now();
+        self.shared().look(|replica| Ok(replica.is_offline(now)))
+    }
+}

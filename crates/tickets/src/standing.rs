@@ -1,0 +1,267 @@
+//! How a sale stands, for every request that promises to act once under a name.
+//!
+//! A till's memos say what it sold, but only while they are complete. They are not after `forget_day`, a restore or a salvage,
+//! and never for another device's sale. The books say what any till sold, but only once every receipt has been heard, and only
+//! until the day is archived. A sale is [`Standing::Unsold`] only if a complete source lacks it. Otherwise it is in doubt, and
+//! the app is told neither to keep a charge nor to reverse it.
+
+use seamline_core::Shape;
+use seamline_device::{Error as DeviceError, View};
+
+use crate::archive::marker_of_day;
+use crate::books::{Book, Slot, parse};
+use crate::till::memo_name;
+use crate::{Error, Name, Order, Roster, Sale, SaleName, State, Till};
+
+/// Before the name of a sale's memo, this makes that of the memo of its reservation. The till's holder id follows.
+pub(crate) const RESERVED_MEMO_PREFIX: &str = "till/reserved/";
+
+/// What has become of the sale that a name means.
+pub(crate) enum Standing {
+    Unsold,
+    /// This till sold nothing, and can see another till's sale under the name.
+    Taken(SaleName),
+    Pending(SaleName),
+    Declined(SaleName),
+    /// It may have been refunded since.
+    Confirmed(SaleName),
+    /// It was never sold, and its reservation went with a disk.
+    Lost,
+    InDoubt(Error),
+}
+
+/// Why nobody can say whether a sale was made, although the servers answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Doubt {
+    #[error("its day has been archived, so look in that archive")]
+    Archived,
+    #[error("another device reserved it, and may have confirmed it unheard, so ask that device")]
+    ReservedElsewhere,
+    #[error("another sale has that id, so give the whole name, with its stamp")]
+    Namesake,
+}
+
+/// What a request would do with the answer.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose<'a> {
+    /// It sells unless the name is used. A till sells what it holds whatever the network does, so only a name that is known
+    /// to be used can be in doubt.
+    Selling(&'a Sale),
+    /// It tells the app whether to keep the charge for a reservation that is gone.
+    Settling,
+}
+
+impl Standing {
+    /// Fails unless nothing was sold under the name.
+    pub fn check_unsold(self) -> Result<(), Error> {
+        Err(match self {
+            Self::Unsold | Self::Lost => return Ok(()),
+            Self::Taken(sale) => Error::NameTaken(sale),
+            Self::Pending(sale) => Error::NamePending(sale),
+            Self::Declined(sale) => Error::NameDeclined(sale),
+            Self::Confirmed(sale) => Error::NameInUse(sale),
+            Self::InDoubt(error) => error,
+        })
+    }
+
+    pub fn of(Order { sale, state, .. }: Order) -> Self {
+        match state {
+            State::Confirmed => Self::Confirmed(sale),
+            State::Pending => Self::Pending(sale),
+            State::Declined(_) => Self::Declined(sale),
+        }
+    }
+}
+
+impl Till {
+    /// How the sale of a name stands, if that name has no live reservation. What it tells of is saved.
+    pub(crate) async fn standing(&self, name: &SaleName, purpose: Purpose<'_>) -> Result<Standing, Error> {
+        match (self.remembered(name).await?, purpose) {
+            (Standing::Unsold, Purpose::Selling(sale)) => self.standing_before_restore(name, sale).await,
+            (standing, Purpose::Selling(_)) => Ok(standing),
+            (standing, Purpose::Settling) => self.standing_of_reservation(name, standing).await,
+        }
+    }
+
+    /// What the memos and the view say.
+    async fn remembered(&self, name: &SaleName) -> Result<Standing, Error> {
+        let tag = self.device.identity().device.tag();
+        let Some((sale, state)) = self.device.peek(|view| sold_as(view, name, &tag))? else {
+            return Ok(Standing::Unsold);
+        };
+        // The sale may not be saved yet.
+        self.device.all_saved().await?;
+        let key = Book::Orders.place(&sale, &Slot::Pending).1;
+        Ok(match state {
+            _ if !self.has_stamped(&sale) => Standing::Taken(sale),
+            Some(State::Confirmed) => Standing::Confirmed(sale),
+            Some(State::Pending) => Standing::Pending(sale),
+            Some(State::Declined(_)) => Standing::Declined(sale),
+            None if self.device.pendings()?.iter().any(|pending| pending.key == key) => {
+                Standing::Pending(sale)
+            }
+            // It has settled, perhaps only since it was first read.
+            None => match &self.device.read(|view| view.memos(&memo_name(&sale), 2))?[..] {
+                [(_, payment), ..] if !payment.is_empty() => Standing::Confirmed(sale),
+                [_, (declined, _)] if *declined == key => Standing::Declined(sale),
+                // A restored till does not remember what its lost future did.
+                _ => Standing::of(self.order(&sale).await?),
+            },
+        })
+    }
+
+    async fn standing_of_reservation(&self, asked: &SaleName, seen: Standing) -> Result<Standing, Error> {
+        let is_day_forgotten = self.has_forgotten(&asked.day)?;
+        let has_gaps = self.has_gaps(&asked.day)?;
+        let last = self.last_reserved(asked)?;
+        let is_remembered = last.as_ref().is_some_and(|(_, is_of_this_life)| *is_of_this_life);
+        let last = last.map(|(sale, _)| sale);
+        // A name with no stamp means the last reservation. Since a restore there may have been a later one.
+        let name = last.as_ref().filter(|_| is_remembered && has_gaps).unwrap_or(asked);
+        if let Standing::Confirmed(sale) | Standing::Pending(sale) | Standing::Declined(sale) = &seen
+            && (sale == name || !has_gaps || self.device.peek(|view| view.has_memo(&memo_name(sale)))?)
+        {
+            return Ok(seen);
+        }
+        let is_anothers = name.id.is_stamped() && !self.has_stamped(name);
+        let reservation = self.device.reservation(&asked.unstamped().to_string()).await;
+        let has_lost_rights = matches!(reservation, Err(DeviceError::ReservationLost(_)));
+        let look = async || self.standing_in_books(name, last.as_ref(), is_day_forgotten).await;
+        if is_anothers || has_lost_rights || (has_gaps && !is_remembered) {
+            let is_lost = has_lost_rights || self.device.status()?.restored;
+            let asking = async {
+                if let Some(found) = look().await? {
+                    return Ok(found);
+                }
+                self.hear_every_receipt().await?;
+                match look().await? {
+                    Some(found) => Ok(found),
+                    None => self.standing_outside_books(name, is_lost).await,
+                }
+            };
+            // Any other error would tell the app to reverse the charge.
+            return Ok(asking.await.unwrap_or_else(|_| Standing::InDoubt(DeviceError::Offline.into())));
+        }
+        let is_of_this_run = last.as_ref().unwrap_or(asked).id.was_stamped_by(self.device.writer());
+        // With neither a stamp nor a memo, the reservation may have been that of a device which this one replaces.
+        let is_own = last.is_some() || asked.id.is_stamped();
+        if is_of_this_run || (is_own && self.device.status()?.server.is_none()) {
+            return Ok(Standing::Unsold);
+        }
+        // Nothing says that the memos are incomplete, but a snapshot of a whole disk goes unnoticed.
+        Ok(match look().await {
+            Ok(found) => found.unwrap_or(Standing::Unsold),
+            Err(_) if is_own => Standing::Unsold,
+            Err(_) => Standing::InDoubt(DeviceError::Offline.into()),
+        })
+    }
+
+    /// What a server's order book says, if it has a confirmed sale that fits. `last` is the till's last known reservation.
+    async fn standing_in_books(
+        &self,
+        name: &SaleName,
+        last: Option<&SaleName>,
+        is_day_forgotten: bool,
+    ) -> Result<Option<Standing>, Error> {
+        let Shape { scope, prefix } = Book::Orders.shape(name);
+        let entries = self.device.fetch(scope, &[], &[&prefix]).await?.entries;
+        let confirmed = Order::read_all(&entries).flatten().filter(|order| order.state == State::Confirmed);
+        let sales = Vec::from_iter(confirmed.map(|order| order.sale));
+        if let Some(sale) = sales.iter().find(|sale| *sale == name || Some(*sale) == last) {
+            return Ok(Some(Standing::Confirmed(sale.clone())));
+        }
+        let namesake = Standing::InDoubt(Error::InDoubt(name.clone(), Doubt::Namesake));
+        if let Some(own) = sales.iter().find(|sale| self.has_stamped(sale)) {
+            let may_be_older = is_day_forgotten && last.is_some();
+            return Ok(Some(if may_be_older { namesake } else { Standing::Confirmed(own.clone()) }));
+        }
+        if sales.is_empty() || last.is_some() {
+            return Ok(None);
+        }
+        // The till knows of no reservation of its own, so the app may mean another device's.
+        let roster = Roster::fetch(&self.device, self.device.home()).await?;
+        let inherited = sales.into_iter().find(|sale| self.has_replaced_seller_of(sale, &roster));
+        Ok(Some(inherited.map_or(namesake, Standing::Confirmed)))
+    }
+
+    /// For a sale that is not among all that servers have received.
+    async fn standing_outside_books(&self, name: &SaleName, is_lost: bool) -> Result<Standing, Error> {
+        let in_doubt = |doubt| Standing::InDoubt(Error::InDoubt(name.clone(), doubt));
+        let Shape { scope, prefix: marker } = marker_of_day(name);
+        if !self.device.fetch(scope, &[&marker], &[]).await?.entries.is_empty() {
+            return Ok(in_doubt(Doubt::Archived));
+        }
+        if !name.id.is_stamped() || self.has_stamped(name) {
+            return Ok(if is_lost { Standing::Lost } else { Standing::Unsold });
+        }
+        let roster = Roster::fetch(&self.device, self.device.home()).await?;
+        // A revoked device's sale may be in quarantine.
+        let is_revoked = self.device.topology()?.revoked.iter().any(|it| it.tag() == name.id.device_tag());
+        let is_gone = self.has_replaced_seller_of(name, &roster) && !is_revoked;
+        Ok(if is_gone { Standing::Lost } else { in_doubt(Doubt::ReservedElsewhere) })
+    }
+
+    /// A device that is enrolled under a used name takes the place of the earlier one.
+    fn has_replaced_seller_of(&self, sale: &SaleName, roster: &Roster) -> bool {
+        roster.has_named(sale.id.device_tag(), &self.device.identity().name)
+    }
+
+    pub(crate) fn has_stamped(&self, sale: &SaleName) -> bool {
+        sale.id.device_tag() == self.device.identity().device.tag()
+    }
+
+    /// Whether the memos may lack some of the till's own sales of a day.
+    pub(crate) fn has_gaps(&self, day: &Name) -> Result<bool, Error> {
+        Ok(self.has_forgotten(day)? || self.device.may_have_forgotten_groups()?)
+    }
+
+    pub(crate) fn has_forgotten(&self, day: &Name) -> Result<bool, Error> {
+        Ok(self.device.peek(|view| view.has_memo(&forgotten_day_memo(day)))?)
+    }
+
+    /// The last reservation that the till remembers under a name, and whether the till has kept its holder id since.
+    fn last_reserved(&self, name: &SaleName) -> Result<Option<(SaleName, bool)>, Error> {
+        let memo = self.device.peek(|view| view.first_memo(&reserved_memos(name)))?;
+        Ok(memo.and_then(|memo| {
+            let (key, holder) = memo[RESERVED_MEMO_PREFIX.len()..].split_once(' ')?;
+            Some((parse(name.site, key)?.0, holder == self.device.holder().to_string()))
+        }))
+    }
+
+    /// The name of the memo which says that a sale is the last that this till reserved under its id.
+    pub(crate) fn reserved_memo(&self, sale: &SaleName) -> String {
+        format!("{} {}", reserved_memos(sale), self.device.holder())
+    }
+}
+
+/// What the memos of the reservations that fit a name begin with.
+pub(crate) fn reserved_memos(name: &SaleName) -> String {
+    format!("{RESERVED_MEMO_PREFIX}{}", memo_name(name))
+}
+
+/// The name of the memo which says that the app has had this till forget a day's sales.
+pub(crate) fn forgotten_day_memo(day: &Name) -> String {
+    format!("till/forgotten/{day}")
+}
+
+/// A sale that was asked for under this name, if the device made one or can see one, with its state. That is none for
+/// the device's own sale if it is pending or was declined, since its memo is then empty either way.
+fn sold_as(
+    view: &View<'_>,
+    name: &SaleName,
+    own_tag: &str,
+) -> Result<Option<(SaleName, Option<State>)>, Error> {
+    let Shape { scope, prefix } = Book::Orders.shape(name);
+    if let Some((key, payment)) = view.memos(&prefix, 1)?.pop() {
+        let state = (!payment.is_empty()).then_some(State::Confirmed);
+        return Ok(parse(scope, &key).map(|(sale, _)| (sale, state)));
+    }
+    let entries = if view.holds(scope, &prefix) { view.scan(scope, &prefix)? } else { Vec::new() };
+    // Rows with no sale of their own prove nothing: any till can write a note under any name and stamp.
+    let sales = Order::read_all(&entries).flatten().map(|order| (order.sale, order.state));
+    Ok(sales
+        .min_by_key(|(sale, state)| (sale.id.device_tag() != own_tag, *state != State::Confirmed))
+        .map(|(sale, state)| (sale, Some(state))))
+}
