@@ -68,6 +68,8 @@ async fn a_request_that_waits_for_a_server_holds_up_no_other() {
     let mut till = Staff::join(&cluster, "till", north()).await;
     till.go_offline(&cluster).await;
     till.send(json!({ "op": "watch", "prefix": "job/" })).await;
+    till.send(json!({ "op": "unwatch", "prefix": "gate/fri/" })).await;
+    till.send(request("watch_gate")).await;
     till.send(json!({ "op": "sync", "timeout_ms": 3_600_000 })).await;
     assert_eq!(till.ask(request("sell 1")).await["outcome"], "confirmed");
 }

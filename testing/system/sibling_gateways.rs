@@ -27,7 +27,8 @@ async fn a_retry_at_another_gateway_gets_the_first_answer() {
         assert!(again.is_replay && again.body == answer.body, "{again:?} after {answer:?}");
     }
     // Another request under the key is another shop's.
-    assert_has(&other.post("/v1/sales", "sale", &beer("2")).await.body, json!({ "sale": sale("2") }));
+    one.post("/v1/sales", "shared", &beer("2")).await;
+    assert_has(&other.post("/v1/sales", "shared", &beer("3")).await.body, json!({ "sale": sale("3") }));
 }
 
 /// A gateway that is cut off sells what it holds, and no other can know of that.

@@ -124,6 +124,7 @@ async fn desk(cluster: &Cluster, name: &str) -> Staff {
 async fn what_a_till_or_a_gateway_remembers() {
     let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
     Lines(&mut desk(&cluster, "till").await).check_own_sales().await;
+    let cluster = Cluster::start(3).await;
     let (_gateway, shop) = Gateway::start(&cluster).await;
     Http(&shop).check_own_sales().await;
 }

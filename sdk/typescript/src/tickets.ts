@@ -72,6 +72,7 @@ export class Till {
   /**
    * Makes a reservation a sale, with no network. A repeat gives the same receipt. Reverse the charge if it throws
    * `conflict` with the state `ended` or `lost`, or `rejected` because the till is revoked.
+   * Keep it if the state is `confirmed`, and for now after `unavailable`, which says that the till cannot tell.
    */
   confirm(sale: string, options?: tickets.ConfirmOptions): Promise<tickets.Receipt> {
     return this.#native.ask({ op: "confirm", sale, ...options });
