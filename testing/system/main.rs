@@ -21,6 +21,7 @@ mod device_limits;
 mod disks;
 mod early_versions;
 mod erasing;
+mod every_receipt;
 mod expiry;
 mod export;
 mod false_alarms;

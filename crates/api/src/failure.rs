@@ -84,6 +84,7 @@ fn device_code(error: &DeviceError) -> Code {
         E::Offline | E::TimedOut | E::Busy | E::Read(ReadError::Unavailable(_) | ReadError::Changing) => {
             Code::Unavailable
         }
+        E::Read(ReadError::Unheard(_)) | E::Stock(StockError::NotYet(_)) => Code::Unavailable,
         E::Stock(StockError::KeyReused) => Code::KeyReused,
         E::NoReservation(_) | E::ReservationLost(_) => Code::Conflict,
         E::Storage(_) | E::Stopped(_) => Code::Failed,

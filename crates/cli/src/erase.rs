@@ -67,6 +67,7 @@ pub async fn run(
     let token = errand::token(&directory, "eraser", directory.topology()?.root, Role::Operator)?;
     let work = async |device: &Device| {
         ensure!(dry_run || device.format()? >= Format::V34, seamline_device::Error::NotFinalized);
+        errand::hear_all_receipts(device).await?.context("nothing was searched or erased")?;
         let outcome = erase_everywhere(device, &archives, (&sales, &matching), dry_run).await;
         keep_records(device, &directory).await.and(outcome)
     };

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail};
 use seamline_api::failure::{Code, Failure};
 use seamline_core::Identity;
-use seamline_device::{Device, Entry, Options, Proxy, Read, Role, Scope, Shape, Token};
+use seamline_device::{
+    Device, Entry, Error, Options, Proxy, Read, ReadError, Role, Scope, Shape, Token, Whose,
+};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -70,6 +72,15 @@ pub async fn run_with_directory<T>(
 
 pub async fn sync(device: &Device) -> Result<()> {
     Ok(timeout(PATIENCE, device.sync()).await.context("no server answers: is the cluster up?")??)
+}
+
+/// Has every later read come from a cut with all that has a receipt by now. The inner error says why that cannot be.
+pub async fn hear_all_receipts(device: &Device) -> Result<Result<(), ReadError>> {
+    let hear = async || match device.hear_all_receipts(Whose::Anyone).await {
+        Err(Error::Read(doubt @ ReadError::Unheard(_))) => Ok(Err(doubt)),
+        outcome => outcome.map(Ok),
+    };
+    Ok(patiently(hear).await?)
 }
 
 /// The rows of a shape, read from servers in order. Each page is of a cut of its own.

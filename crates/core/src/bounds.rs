@@ -88,6 +88,7 @@ impl ToServer {
             | Self::Timings(_)
             | Self::Clock(_)
             | Self::Consult(..)
+            | Self::HearAll(..)
             | Self::Cancel(..) => Ok(()),
         }
     }

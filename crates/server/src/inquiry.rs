@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 
 use seamline_control::Overview;
 use seamline_core::protocol::{KeyedRow, Page, Read};
+use seamline_core::receipts::{Shortfall, Whose};
 use seamline_core::{Position, Row, Scope, Shape};
 use seamline_store::disk::Result;
 use seamline_store::{ScopeSnapshot, State, StoredRow};
@@ -38,6 +39,8 @@ pub enum Inquiry {
     ReadHeld(Read, u64),
     /// Which rows have changed since one of its cuts? Since format 34.
     Changes(Changes),
+    /// Which cut has all that had a receipt when this name was first asked under? Since format 35.
+    Receipts(u64, Whose),
 }
 
 /// The answer to the [`Inquiry`] of the same name.
@@ -60,6 +63,8 @@ pub enum Finding {
     /// Empty if it does not know yet.
     Held(Vec<Position>),
     Changes(Changed),
+    /// None if it does not know yet.
+    Receipts(Option<std::result::Result<Position, Shortfall>>),
 }
 
 /// One step of a walk over the rows of a shape that have changed. It reads the latest cut.

@@ -8,6 +8,8 @@ use seamline_seam::SeamMessage;
 use seamline_sync::{CanvassMessage, ReadMessage};
 use serde::{Deserialize, Serialize};
 
+use crate::receipts::ReceiptsMessage;
+
 /// A message between servers. Opaque outside this crate; [`crate::PeerEncoder`] puts it on the wire.
 #[derive(Debug, Clone)]
 pub struct PeerMessage(pub(crate) Topic);
@@ -22,6 +24,8 @@ pub(crate) enum Topic {
     Placement(PlacementMessage),
     /// The challenge of one of the sender's sessions. The link answers it. Since format 34.
     Countersign(u64, [u8; 16]),
+    /// Since format 35.
+    Receipts(ReceiptsMessage),
 }
 
 /// A supply of batches that is larger than this would hold up what is sent behind it.
@@ -81,6 +85,7 @@ impl fmt::Display for PeerMessage {
             Topic::Placement(PlacementMessage::ClusterMap(_)) => f.write_str("cluster-map"),
             Topic::Placement(PlacementMessage::Vouch(_)) => f.write_str("vouch"),
             Topic::Countersign(..) => f.write_str("countersign"),
+            Topic::Receipts(_) => f.write_str("census"),
         }
     }
 }
@@ -106,6 +111,12 @@ impl From<PlacementMessage> for PeerMessage {
 impl From<ReadMessage> for PeerMessage {
     fn from(message: ReadMessage) -> Self {
         Self(Topic::Reads(message))
+    }
+}
+
+impl From<ReceiptsMessage> for PeerMessage {
+    fn from(message: ReceiptsMessage) -> Self {
+        Self(Topic::Receipts(message))
     }
 }
 

@@ -15,9 +15,11 @@ mod outbox;
 mod sessions;
 
 pub use access::{
-    Acknowledgement, DeviceAnswer, DeviceCall, DeviceRefusal, ListedRun, Presented, Provenance,
-    QuarantinedRun, Unsold, has_quarantine, may_enrol,
+    Acknowledgement, DeviceAnswer, DeviceCall, DeviceRefusal, Hearing, ListedRun, Presented, Provenance,
+    QuarantinedRun, Released, SaleSearch, Sighting, Unsold, has_quarantine, may_enrol,
 };
 pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, SummaryJob, SummaryJobs, read_page, read_page_in, read_page_of};
-pub use sessions::{CanvassMessage, Contact, Legs, Presence, Sessions, Span, TimingSlot, WrongClock};
+pub use sessions::{
+    CanvassMessage, Contact, Legs, Presence, Referral, Sessions, Span, TimingSlot, WrongClock,
+};

@@ -12,7 +12,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
 use seamline_core::Format;
 use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
 use seamline_tickets::archive::{Archive, Remover, Stage, Standing, close, lists_in};
@@ -130,6 +129,9 @@ async fn write(
     is_past: impl Fn(&Name) -> bool,
     check_gates: impl AsyncFn(&BTreeSet<GateList>) -> Result<()>,
 ) -> Result<bool> {
+    errand::hear_all_receipts(device)
+        .await?
+        .context("too few servers answer to read all of that day, so no file was written")?;
     let (site, others) = (device.home(), standings(device, &day).await?);
     if let Some(Standing { path, key, .. }) = others.iter().find(|other| other.stage < Stage::Withdrawn) {
         bail!(
@@ -205,7 +207,9 @@ async fn remove(
 /// Makes sure that the archive has the day to itself, and returns how far it has come.
 async fn begin(device: &Device, Label { archive, incarnation, .. }: &Label, name: &str) -> Result<Stage> {
     send(device, |it| archive.reach(it, Stage::Announced, name)).await?;
-    hear_all_receipts(device).await?;
+    errand::hear_all_receipts(device)
+        .await?
+        .context("too few servers answer to rule out another archive of that day")?;
     let (own, others): (Vec<_>, Vec<_>) =
         standings(device, &archive.day).await?.into_iter().partition(|it| it.id == archive.id);
     let mut stage = own.first().map_or(Stage::Announced, |own| own.stage);
@@ -229,20 +233,6 @@ async fn begin(device: &Device, Label { archive, incarnation, .. }: &Label, name
 async fn send(device: &Device, write: impl FnOnce(&mut Transaction<'_>) -> Result<(), Error>) -> Result<()> {
     let receipt = timeout(PATIENCE, device.commit(write)?.received()).await;
     Ok(receipt.context("no two servers have taken the last step: run this again to finish")??)
-}
-
-/// Each receipt is for a group that is on a host of the home, and on one more server.
-async fn hear_all_receipts(device: &Device) -> Result<()> {
-    let topology = device.topology()?;
-    let hear = async || {
-        let ask = async |&server| device.catch_up_with(server).await.err().map(|error| (server, error));
-        let mut silent =
-            Vec::from_iter(join_all(topology.servers.keys().map(ask)).await.into_iter().flatten());
-        let is_enough =
-            silent.len() == 1 || silent.iter().all(|(server, _)| !topology.is_host(*server, device.home()));
-        silent.pop().filter(|_| !is_enough).map_or(Ok(()), |(_, error)| Err(error))
-    };
-    errand::patiently(hear).await.context("too few servers answer to rule out another archive of that day")
 }
 
 async fn standings(device: &Device, day: &Name) -> Result<Vec<Standing>> {

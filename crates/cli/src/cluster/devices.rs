@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use seamline_console::{Standing, Terms};
+use seamline_core::receipts::Whose;
 use seamline_core::{DeviceId, Format, Identity, Permissions, Role};
 use seamline_link::unix_seconds;
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
@@ -158,6 +159,15 @@ pub async fn roster(operator: &mut Operator<'_>) -> Result<(Vec<Identity>, Homes
 ///
 /// Also returns where its home may be. A restore can lose an enrolment, and the home is then found by what it has of the device.
 async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Homes)> {
+    // An id is never in doubt, so a revocation by id waits for nobody.
+    let is_id = name.parse::<DeviceId>().is_ok_and(|device| device.to_string() == name);
+    let site = name.split_once('/').and_then(|(site, _)| site.parse().ok());
+    let site = site.filter(|site| operator.overview().placement.topology.scopes.contains_key(site));
+    let completeness = if is_id {
+        Ok(())
+    } else {
+        operator.hear_all_receipts(site.map_or(Whose::Anyone, Whose::DevicesOf)).await?
+    };
     let (all, homes) = roster(operator).await?;
     let is_exact =
         |it: &&Identity| it.device.to_string() == name || format!("{}/{}", it.home, it.name) == name;
@@ -171,9 +181,15 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
                      {device}, and run this again"
                 );
             }
+            if completeness.is_err() && !is_exact(identity) {
+                bail!(
+                    "servers that are out of touch may have enrolled a device named {name:?} too. If you mean {home}/{name}, say \
+                     that or give its id, {device}, and run this again"
+                );
+            }
             Ok((*device, Homes { served: vec![*home], unserved: Vec::new() }))
         }
-        ([], Ok(device)) if device.to_string() == name => {
+        ([], Ok(device)) if is_id => {
             if homes.unserved.is_empty() {
                 eprintln!(
                     "No device is known to have enrolled as {device}. Check the id, unless it is a token's."
@@ -186,7 +202,10 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
                 "no device is named {name:?} at the sites in reach: give its id, or run this again when its site is served"
             )
         }
-        ([], _) => bail!("no device is named {name:?}: see `seamline cluster devices`"),
+        ([], _) => {
+            completeness.with_context(|| format!("the servers in reach know no device named {name:?}"))?;
+            bail!("no device is named {name:?}: see `seamline cluster devices`")
+        }
         _ => bail!(
             "{} devices are named {name:?}: give SITE/NAME, or an id from `seamline cluster devices`",
             found.len()

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
 use seamline_console::{Deed, DeedKind};
+use seamline_core::receipts::Whose;
 use seamline_core::{DeviceId, Entry, Permissions, Scope};
 use seamline_server::Ruling;
 use seamline_tickets::{Books, Money, Paid};
 
 use super::operator::{Homes, Operator};
-use super::quarantine;
+use super::quarantine::{self, Listing};
 
 const FLAG: &str = "--accept-losing-edits";
 /// How many quarantined groups are read, to say what they are. The rest are only counted.
@@ -26,13 +27,20 @@ pub async fn check_discard(
     if operator.overview().placement.rulings.on(device) != Some(Ruling::Revoked) {
         return Ok(());
     }
-    let runs = quarantine::runs_in_reach(operator, device, homes).await?;
+    let Listing { runs, completeness } = quarantine::runs_in_reach(operator, device, homes).await?;
     let Some(role) = runs.first().map(|run| run.identity.role) else {
         if let Some(home) = homes.unserved.first().filter(|_| !is_loss_accepted) {
             bail!(
                 "nothing was discarded. The device may have sales in quarantine at {home}, and no host of that scope is \
                  serving. Start one, or add {FLAG}"
             );
+        }
+        if let Err(doubt) = completeness {
+            ensure!(
+                is_loss_accepted,
+                "nothing was discarded. The device may have sales in quarantine, since {doubt}. To give up any such sales, add {FLAG}"
+            );
+            return Ok(());
         }
         println!(
             "Device {device} has nothing in quarantine. If it turns up with sales in its outbox, `seamline cluster reinstate \
@@ -85,6 +93,13 @@ pub async fn remove_row(
 ) -> Result<()> {
     let is_known = operator.overview().placement.topology.scopes.contains_key(&scope);
     ensure!(is_known, "the cluster has no scope named {scope}");
+    let completeness = operator.hear_all_receipts(Whose::Anyone).await?;
+    if let Err(doubt) = &completeness {
+        ensure!(
+            is_loss_accepted,
+            "nothing was removed, since {doubt}. To remove the versions in reach, add {FLAG}"
+        );
+    }
     // A server refuses to remove one of Seamline's own rows, with or without the flag.
     if !seamline_core::key::is_system(key) {
         let entry = Entry { scope, key: key.to_owned(), row: operator.read_row(scope, key).await? };
@@ -93,7 +108,10 @@ pub async fn remove_row(
         }
     }
     operator.until_removed(scope, key).await?;
-    println!("No version of {key:?} is left.");
+    println!(
+        "No version of {key:?} is left{}.",
+        if completeness.is_ok() { "" } else { " on the servers in reach" }
+    );
     Ok(())
 }
 

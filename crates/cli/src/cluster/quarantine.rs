@@ -4,6 +4,8 @@ use std::slice;
 
 use anyhow::{Context, Result, bail};
 use seamline_console::{Deed, PaymentLine, SoldLine, describe_edit};
+use seamline_core::protocol::ReadError;
+use seamline_core::receipts::Whose;
 use seamline_core::rights::Grant;
 use seamline_core::{DeviceId, Dot, Group, Identity, Op, Scope};
 use seamline_server::{DeviceAnswer, DeviceCall, Progress, QuarantinedRun, Ruling};
@@ -14,11 +16,27 @@ use super::devices::{roster, standing};
 use super::operator::{Homes, Operator, POLL_INTERVAL};
 use crate::terminal::printable;
 
+const INCOMPLETE: &str = "there may be more in quarantine";
+
+/// What some homes have in quarantine.
+pub struct Listing {
+    pub runs: Vec<QuarantinedRun>,
+    /// An error if servers that are out of touch may have more.
+    pub completeness: Result<(), ReadError>,
+}
+
+impl Listing {
+    /// The runs, if they are all that there are.
+    fn whole(self) -> Result<Vec<QuarantinedRun>> {
+        self.completeness.context(INCOMPLETE).map(|()| self.runs)
+    }
+}
+
 /// One line for each device.
 pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     let (enrolled, homes) = roster(operator).await?;
-    let runs = runs(operator, &homes).await?;
-    if runs.is_empty() && !is_json {
+    let Listing { runs, completeness } = runs(operator, &homes).await?;
+    if runs.is_empty() && completeness.is_ok() && !is_json {
         println!(
             "Nothing is in quarantine{}.",
             if homes.unserved.is_empty() { "" } else { " at the other homes" }
@@ -37,24 +55,29 @@ pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
             println!("{device} {name:<24} {standing:<11} {groups} groups");
         }
     }
-    Ok(())
+    completeness.context(INCOMPLETE)
 }
 
-/// Those of some devices that have groups there, or may be of a home that is out of reach.
+/// Those of some devices that have groups there, or may have some on servers that are out of reach.
 pub async fn may_have_groups(
     operator: &mut Operator<'_>,
     mut devices: Vec<DeviceId>,
 ) -> Result<Vec<DeviceId>> {
+    if devices.is_empty() {
+        return Ok(devices);
+    }
     let (enrolled, homes) = roster(operator).await?;
-    let runs = runs(operator, &homes).await?;
+    let Listing { runs, completeness } = runs(operator, &homes).await?;
     devices.retain(|&device| {
         let is_unseen = !homes.unserved.is_empty() && enrolled.iter().all(|it| it.device != device);
-        is_unseen || runs.iter().any(|run| run.identity.device == device)
+        is_unseen || completeness.is_err() || runs.iter().any(|run| run.identity.device == device)
     });
     Ok(devices)
 }
 
 /// Fails if a quarantined group that may yet be accepted sells one of some items, or if a quarantine is out of reach.
+///
+/// It is only for a cluster from before format 35, whose servers cannot search for themselves.
 pub async fn ensure_no_sale_waits(
     operator: &mut Operator<'_>,
     is_concerned: impl Fn(Scope, &str) -> bool,
@@ -65,7 +88,7 @@ pub async fn ensure_no_sale_waits(
             "sales of these units may be waiting in quarantine at {home}, and no host of it is serving: start one"
         );
     }
-    for run in runs(operator, &homes).await? {
+    for run in runs(operator, &homes).await?.whole()? {
         let Identity { device, name, .. } = &run.identity;
         if operator.overview().placement.rulings.on(*device) == Some(Ruling::Discarded) {
             continue;
@@ -91,6 +114,7 @@ pub async fn ensure_no_sale_waits(
 pub async fn shred_decided(operator: &mut Operator<'_>) -> Result<()> {
     let (_, homes) = roster(operator).await?;
     for &home in &homes.served {
+        operator.hear_all_receipts(Whose::DevicesOf(home)).await?.context(INCOMPLETE)?;
         let mut after = None;
         loop {
             match operator.ask_home(home, DeviceCall::Shred(after.clone())).await? {
@@ -109,7 +133,9 @@ pub async fn ensure_all_decided(operator: &mut Operator<'_>) -> Result<()> {
     if let Some(home) = homes.unserved.first() {
         bail!("the quarantine of {home} is out of reach: start one of its hosts, and run this again");
     }
-    for QuarantinedRun { identity: Identity { device, name, .. }, .. } in runs(operator, homes).await? {
+    for QuarantinedRun { identity: Identity { device, name, .. }, .. } in
+        runs(operator, homes).await?.whole()?
+    {
         if operator.overview().placement.rulings.on(device) != Some(Ruling::Discarded) {
             bail!(
                 "the groups that device {device} ({name:?}) has in quarantine were not searched. Accept or discard them, \
@@ -122,8 +148,9 @@ pub async fn ensure_all_decided(operator: &mut Operator<'_>) -> Result<()> {
 
 /// One device's groups, oldest first.
 pub async fn show(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes, is_json: bool) -> Result<()> {
-    let runs = runs_of(operator, device, homes).await?;
-    read_groups(operator, &runs, usize::MAX, |group| print(group, is_json)).await
+    let Listing { runs, completeness } = runs_of(operator, device, homes).await?;
+    read_groups(operator, &runs, usize::MAX, |group| print(group, is_json)).await?;
+    completeness.context(INCOMPLETE)
 }
 
 /// The first groups of some runs, in order.
@@ -153,13 +180,18 @@ pub async fn accept(
     homes: &Homes,
     through: Option<&str>,
 ) -> Result<()> {
-    let mut runs = runs_of(operator, device, homes).await?;
+    let Listing { mut runs, mut completeness } = runs_of(operator, device, homes).await?;
     if let Some(name) = through {
         let find = |(place, run): (usize, &QuarantinedRun)| {
             let sequence = name.strip_prefix(&format!("{}:", run.writer))?.parse().ok()?;
             (run.first..=run.last).contains(&sequence).then_some((place, sequence))
         };
         let found = runs.iter().enumerate().find_map(find);
+        if found.is_none() {
+            completeness.context(INCOMPLETE)?;
+        }
+        // What lies beyond that group does not matter.
+        completeness = Ok(());
         let (place, sequence) =
             found.with_context(|| format!("device {device} has no group {name} in quarantine"))?;
         runs.truncate(place + 1);
@@ -169,34 +201,29 @@ pub async fn accept(
         operator.until_accepted(run.identity.home, Dot { writer: run.writer, sequence: run.last }).await?;
     }
     println!("Merged {} groups.", runs.iter().map(|run| run.last + 1 - run.first).sum::<u64>());
-    Ok(())
+    completeness.context(INCOMPLETE)
 }
 
-async fn runs_of(
-    operator: &mut Operator<'_>,
-    device: DeviceId,
-    homes: &Homes,
-) -> Result<Vec<QuarantinedRun>> {
-    let runs = runs_in_reach(operator, device, homes).await?;
-    if runs.is_empty() {
+async fn runs_of(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes) -> Result<Listing> {
+    let listing = runs_in_reach(operator, device, homes).await?;
+    if listing.runs.is_empty() {
         homes.ensure_complete(device)?;
     }
-    Ok(runs)
+    Ok(listing)
 }
 
 /// A device's runs at the homes that are served.
-pub async fn runs_in_reach(
-    operator: &mut Operator<'_>,
-    device: DeviceId,
-    homes: &Homes,
-) -> Result<Vec<QuarantinedRun>> {
-    let mut runs = runs(operator, homes).await?;
-    runs.retain(|run| run.identity.device == device);
-    Ok(runs)
+pub async fn runs_in_reach(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes) -> Result<Listing> {
+    let mut listing = runs(operator, homes).await?;
+    listing.runs.retain(|run| run.identity.device == device);
+    Ok(listing)
 }
 
-async fn runs(operator: &mut Operator<'_>, homes: &Homes) -> Result<Vec<QuarantinedRun>> {
-    let mut all = Vec::new();
+async fn runs(operator: &mut Operator<'_>, homes: &Homes) -> Result<Listing> {
+    let (mut all, mut completeness) = (Vec::new(), Ok(()));
+    for &home in &homes.served {
+        completeness = completeness.and(operator.hear_all_receipts(Whose::DevicesOf(home)).await?);
+    }
     for &home in &homes.served {
         let (mut runs, mut after) = (Vec::new(), None);
         loop {
@@ -212,7 +239,7 @@ async fn runs(operator: &mut Operator<'_>, homes: &Homes) -> Result<Vec<Quaranti
         }
         all.extend(QuarantinedRun::in_order(runs));
     }
-    Ok(all)
+    Ok(Listing { runs: all, completeness })
 }
 
 fn print(group: &Group, is_json: bool) {

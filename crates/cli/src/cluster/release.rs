@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use seamline_console::{Console, Error, Unordered};
+use seamline_core::receipts::Whose;
 use seamline_core::{DeviceId, Scope, codec};
 use seamline_server::{DeviceAnswer, DeviceCall, DeviceRefusal, Ruling, Unsold};
 use tokio::time::sleep;
@@ -32,6 +33,11 @@ pub async fn run(
     is_risk_accepted: bool,
     with_unordered: bool,
 ) -> Result<()> {
+    // Any device can edit an order.
+    let homes = possible_homes.served.iter().map(|&home| Whose::DevicesOf(home));
+    for whose in homes.chain(with_unordered.then_some(Whose::Anyone)) {
+        operator.hear_all_receipts(whose).await?.context("nothing was released")?;
+    }
     let console = operator.console();
     let unordered =
         if with_unordered { find_unordered(operator, &console, device).await? } else { Vec::new() };

@@ -1,15 +1,16 @@
 //! What a backup must include, to have all that had a receipt when it began.
 //!
-//! A batch with a receipt is in two servers' logs, and they may be any two. So the backup first asks every member what
-//! its log holds, and can do without the answer of just one. A server that was removed and not shut out may be one of the two.
+//! The backup first asks every member what its log holds. [`Turnout`] says whose answer it can do without.
 
 use std::collections::BTreeMap;
 
 use seamline_cluster::{BackupStage, Placement};
+pub use seamline_core::receipts::Shortfall;
+use seamline_core::receipts::Turnout;
 use seamline_core::{Position, ServerId, Topology, fail_point};
 use seamline_store::Frontier;
 
-use super::contents::{batches, list};
+use super::contents::batches;
 use super::{Answer, Ask, BackupAnswer, BackupRequest, Course, Reach};
 
 const HOLDERS_MIN: usize = 3;
@@ -21,26 +22,6 @@ pub struct Census {
     /// For each that has answered: what it holds, and the peers that it has caught up with since it started.
     answered: BTreeMap<ServerId, (Frontier, Vec<ServerId>)>,
     reaches: BTreeMap<ServerId, Reach>,
-}
-
-/// Why a backup may lack edits that had receipts.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum Shortfall {
-    /// Two silent servers can give each other's edits receipts.
-    #[error("servers {} are silent or out of touch, and may have received edits that no other server has", list(.0))]
-    Silent(Vec<ServerId>),
-    /// The second cannot tell whether it has lost what it acknowledged for the first.
-    #[error(
-        "server {0} is silent, and server {1} has started since it last heard from it. If server {1} lost data \
-        then, some edits are only on server {0}"
-    )]
-    Unrepaired(ServerId, ServerId),
-    /// As with two silent members. But a removed server is seldom coming back, so this must not stop every backup.
-    #[error(
-        "servers {} are silent, or were removed and are not shut out, and may have received edits that no other server has. \
-        Start them, or `seamline cluster shut-out` those whose disks are gone", list(.0)
-    )]
-    Removed(Vec<ServerId>),
 }
 
 impl Census {
@@ -90,18 +71,11 @@ impl Census {
 
     /// None if these answers cover every receipt.
     pub fn shortfall(&self) -> Option<Shortfall> {
-        let silent = self.silent();
-        match silent[..] {
-            [] | [_] if silent.len() + self.removed.len() > 1 => {
-                Some(Shortfall::Removed([&silent[..], &self.removed].concat()))
-            }
-            [] => None,
-            [only] => {
-                let (&unrepaired, _) = self.answered.iter().find(|(_, (_, peers))| !peers.contains(&only))?;
-                Some(Shortfall::Unrepaired(only, unrepaired))
-            }
-            _ => Some(Shortfall::Silent(silent)).filter(|_| !fail_point!("backup-ignores-silent-pair")),
-        }
+        let heard = self.answered.iter().map(|(&member, (_, peers))| (member, peers.clone())).collect();
+        let shortfall =
+            Turnout { heard, silent: self.silent(), removed: self.removed.clone() }.shortfall(|_| true);
+        shortfall
+            .filter(|it| !(matches!(it, Shortfall::Silent(_)) && fail_point!("backup-ignores-silent-pair")))
     }
 
     /// What to ask a server once a whole backup is written, if this census was taken since.

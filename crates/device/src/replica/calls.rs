@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use seamline_core::erasure::{PUT_AWAY_KEY, TALLY_KEY};
 use seamline_core::protocol::{Bar, Hold, Read, ReadError, RequestId, ToServer};
+use seamline_core::receipts::Whose;
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::summary::Question;
 use seamline_core::{
@@ -246,6 +247,16 @@ impl<S: Storage> Replica<S> {
         self.uplink.check_not_barred()?;
         let id = RequestId(self.random.random());
         self.uplink.request(now, id, ToServer::Consult(id, host))
+    }
+
+    /// Asks for a cut with all that has a receipt by now.
+    pub fn request_all_receipts(&mut self, now: Moment, whose: Whose) -> Result<RequestId, Error> {
+        if self.format < Format::V35 {
+            return Err(Error::NotFinalized);
+        }
+        self.uplink.check_not_barred()?;
+        let id = RequestId(self.random.random());
+        self.uplink.request(now, id, ToServer::HearAll(id, whose))
     }
 
     /// Asks a scope's seam to make some changes to stock, all or none, and once for each idempotency `key`.

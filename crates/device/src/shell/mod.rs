@@ -15,6 +15,7 @@ mod live;
 mod moving;
 mod open;
 mod patience;
+mod receipts;
 mod reservations;
 mod shared;
 mod stock;

@@ -56,6 +56,9 @@ impl Device {
     }
 
     /// Puts units that a restore froze back on sale. Do it only for units that a stocktake has shown to be unsold.
+    ///
+    /// Any release fails with [`StockError::NotYet`] while a sale of the item waits in quarantine or at another seam, or may be
+    /// on servers that are out of touch.
     pub async fn release_stock(&self, scope: Scope, item: &str, want: Want) -> Result<(), Error> {
         self.change_stock(scope, vec![(item.to_owned(), StockChange::Release(want))]).await
     }

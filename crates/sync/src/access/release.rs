@@ -4,6 +4,8 @@
 //! else needs a rule for this. If a sale of a released unit turns up after all, it is the second use of that unit: both
 //! are kept, and the right raises the alarm.
 //!
+//! The host frees nothing until its cut has every receipt that the device can have been given.
+//!
 //! A command that loses its host asks another, and the first may still deliver. The two need not have seen the same rights
 //! and sales. So a hand-back goes by way of a [row of its own](Right::released_key), which passes each unit on only once.
 //!
@@ -20,7 +22,7 @@ use seamline_store::disk::Result;
 use seamline_store::{State, may_be_lost};
 use serde::{Deserialize, Serialize};
 
-use super::{Clerk, DeviceAnswer, DeviceRefusal, quarantine};
+use super::{Clerk, DeviceAnswer, DeviceRefusal, Hearing, quarantine};
 
 /// About how much is handed back in one group.
 const GROUP_BYTES: usize = 128 << 10;
@@ -58,6 +60,7 @@ pub(super) fn release(
     home: Scope,
     device: DeviceId,
     after: Option<String>,
+    hearing: Hearing,
     clerk: &mut Clerk,
     current: &Current,
 ) -> Result<DeviceAnswer> {
@@ -100,7 +103,11 @@ pub(super) fn release(
         return Ok(DeviceAnswer::Release(progress, next));
     }
     edits.push(Edit { scope: home, key: released_key(device), op: Op::Add(1) });
-    clerk.release = Some((home, edits));
+    match hearing {
+        Some(Ok(())) => clerk.release = Some((home, edits)),
+        Some(Err(shortfall)) => return Ok(DeviceAnswer::Refused(DeviceRefusal::Unheard(shortfall))),
+        None => {}
+    }
     Ok(DeviceAnswer::Release(Progress::Submitted, after))
 }
 
@@ -119,12 +126,15 @@ pub(super) fn refund(
     home: Scope,
     device: DeviceId,
     spent: Vec<(Grant, Units)>,
+    hearing: Hearing,
     clerk: &mut Clerk,
     current: &Current,
 ) -> Result<DeviceAnswer> {
     if current.cluster_map.ruling_on(device) != Some(Ruling::Discarded) {
         return Ok(DeviceAnswer::Refused(DeviceRefusal::NotDiscarded(device)));
-    } else if clerk.is_releasing(current.state)? {
+    } else if let Some(Err(shortfall)) = hearing {
+        return Ok(DeviceAnswer::Refused(DeviceRefusal::Unheard(shortfall)));
+    } else if hearing.is_none() || clerk.is_releasing(current.state)? {
         return Ok(DeviceAnswer::Refund(Progress::Submitted));
     }
     let (mut edits, mut bytes) = (Vec::new(), 0);

@@ -103,6 +103,7 @@ impl Cost {
             | ToServer::Ping
             | ToServer::Cancel(..)
             | ToServer::Consult(..)
+            | ToServer::HearAll(..)
             | ToServer::Backlog(_)
             | ToServer::Clock(_)
             | ToServer::MoreRuns

@@ -1,0 +1,144 @@
+//! How a server makes sure that its cut has all that had a receipt at some moment.
+//!
+//! It asks every member what its log holds, in numbered rounds, and waits until its own cut has that. Whoever wants to know
+//! takes a [`Ticket`] for the next round, so any number of callers share the rounds. [`Turnout`] says when enough have answered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_cluster::{Current, Epoch, TICK_INTERVAL};
+use seamline_core::receipts::{Turnout, Whose};
+use seamline_core::{Moment, ServerId};
+use seamline_log::LogLink;
+use seamline_store::Frontier;
+use seamline_sync::Hearing;
+
+use super::{Outbox, ReceiptsMessage, Round};
+
+/// How long servers that seem to be away are waited for. One that has only just started seems so for a moment.
+pub(super) const ABSENT_PATIENCE: Duration = Duration::from_secs(5);
+/// The same for those that are in touch, and whose logs may be far ahead of this server's cut. A device waits longer.
+const PRESENT_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Stands for the moment at which it was taken.
+#[derive(Clone, Copy)]
+pub(super) struct Ticket {
+    first_round: u64,
+    taken_at: Moment,
+}
+
+struct Answer {
+    round: u64,
+    held: Frontier,
+    caught_up_with: Vec<ServerId>,
+}
+
+pub(super) struct Census {
+    last_round: Round,
+    /// Whether a verdict has been open since that round began.
+    is_wanted: bool,
+    next_round_at: Moment,
+    /// For each member, the first answer that the cut lacks, which it should have soonest. And the latest, in case the
+    /// first never comes here.
+    awaited: BTreeMap<ServerId, Vec<Answer>>,
+    /// Each member's latest answer that the cut has.
+    merged: BTreeMap<ServerId, Answer>,
+    /// The questions that have come since the log last said what it holds, and those that came before that.
+    new_questions: BTreeMap<ServerId, Round>,
+    ripe_questions: BTreeMap<ServerId, Round>,
+}
+
+impl Census {
+    pub fn new(start: u64) -> Self {
+        let (is_wanted, next_round_at, awaited, merged, new_questions, ripe_questions) = Default::default();
+        let last_round = Round { start, number: 0 };
+        Self { last_round, is_wanted, next_round_at, awaited, merged, new_questions, ripe_questions }
+    }
+
+    pub fn ticket(&self, now: Moment) -> Ticket {
+        Ticket { first_round: self.last_round.number + 1, taken_at: now }
+    }
+
+    pub fn on_question(&mut self, from: ServerId, round: Round) {
+        self.new_questions.insert(from, round);
+    }
+
+    pub fn on_answer(&mut self, from: ServerId, round: Round, held: Frontier, caught_up_with: Vec<ServerId>) {
+        if round.start == self.last_round.start {
+            let answers = self.awaited.entry(from).or_default();
+            answers.truncate(1);
+            answers.push(Answer { round: round.number, held, caught_up_with });
+        }
+    }
+
+    /// Call it in each turn in which the log has said what it holds. Its first word after a question may be older than
+    /// that question, so the answer is its second.
+    pub fn on_word_from_log(&mut self, log: &LogLink, current: &Current, outbox: &mut Outbox) {
+        let ripe = std::mem::replace(&mut self.ripe_questions, std::mem::take(&mut self.new_questions));
+        for (asker, round) in ripe {
+            let held = log.held().positions().chain(current.state.frontier().positions()).collect();
+            let mut caught_up_with = current.peers();
+            caught_up_with.retain(|&peer| log.has_caught_up_with(peer));
+            if asker == current.me {
+                self.on_answer(asker, round, held, caught_up_with);
+            } else {
+                outbox.tell_peer(asker, ReceiptsMessage::Held { round, held, caught_up_with });
+            }
+        }
+    }
+
+    pub fn poll(&mut self, current: &Current, outbox: &mut Outbox) {
+        let cut = current.state.frontier();
+        for (&member, answers) in &mut self.awaited {
+            for answer in answers.extract_if(.., |answer| cut.covers(&answer.held)) {
+                if self.merged.get(&member).is_none_or(|last| last.round < answer.round) {
+                    self.merged.insert(member, answer);
+                }
+            }
+        }
+        if !self.is_wanted {
+            return;
+        }
+        // Unasked, a quiet server never applies another's empty batch.
+        outbox.awaited.extend(self.awaited.values().flatten().flat_map(|answer| answer.held.beyond(cut)));
+        if self.next_round_at <= current.now {
+            self.is_wanted = false;
+            self.next_round_at = current.now + TICK_INTERVAL;
+            self.last_round.number += 1;
+            self.on_question(current.me, self.last_round);
+            for peer in current.peers() {
+                outbox.tell_peer(peer, ReceiptsMessage::AskHeld(self.last_round));
+            }
+        }
+    }
+
+    /// Whether the cut has every receipt from before a ticket. The rounds go on for as long as somebody asks for a verdict that is open.
+    pub fn verdict(&mut self, ticket: Ticket, whose: Whose, log: &LogLink, current: &Current) -> Hearing {
+        let members = || current.topology.servers.keys().copied();
+        let answer = |member| {
+            let answer = self.merged.get(&member).filter(|answer| answer.round >= ticket.first_round)?;
+            Some((member, answer.caught_up_with.clone()))
+        };
+        let heard = BTreeMap::from_iter(members().filter_map(answer));
+        let silent = members().filter(|member| !heard.contains_key(member)).collect();
+        let removed = current.cluster_map.placement.removed.keys().copied();
+        let removed = removed.filter(|&server| current.cluster_map.knows(server)).collect();
+        let turnout = Turnout { heard, silent, removed };
+        let Some(shortfall) = turnout.shortfall(|server| may_have_given(server, whose, current)) else {
+            return Some(Ok(()));
+        };
+        let is_coming = |&server: &ServerId| server == current.me || log.is_present(server, current.now);
+        let patience = if turnout.silent.iter().any(is_coming) { PRESENT_PATIENCE } else { ABSENT_PATIENCE };
+        let is_over = current.now - ticket.taken_at >= patience;
+        self.is_wanted |= !is_over;
+        is_over.then_some(Err(shortfall))
+    }
+}
+
+/// If a home has ever had other hosts, they may have been any.
+fn may_have_given(server: ServerId, whose: Whose, current: &Current) -> bool {
+    let Whose::DevicesOf(home) = whose else { return true };
+    let charter = current.cluster_map.charters.get(&home);
+    current.topology.is_host(server, home)
+        || charter.is_none_or(|it| it.epoch != Epoch::default() || it.voters.contains(&server))
+}
