@@ -97,6 +97,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn export(device: &Device, directory: &Path, jobs: &mut [Job]) -> Result<()> {
+    if let Err(doubt) = errand::hear_all_receipts(device).await? {
+        eprintln!("The export may lack sales that have receipts, since {doubt}.");
+    }
     for Job { shape, .. } in jobs.iter() {
         device.watch(shape.scope, &shape.prefix)?;
     }
