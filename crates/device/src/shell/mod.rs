@@ -16,6 +16,7 @@ mod memos;
 mod moving;
 mod open;
 mod patience;
+mod receipts;
 mod reservations;
 mod shared;
 mod stock;
