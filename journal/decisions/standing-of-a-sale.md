@@ -30,4 +30,4 @@ The name alone cannot tell a retry from a counter that went back, and `confirmed
 
 ## Cost
 
-Each reservation leaves one more memo until `forget_day`, and so does each sale of a restored till. That till's first sale in a stall reads the stall's orders. While the servers do not answer, each of its questions waits up to 3 s.
+Each reservation leaves one more memo until `forget_day`, and so does each sale of a restored till. That till's first sale in a stall reads the stall's orders. While the servers do not answer, each of its questions waits up to 6 s.

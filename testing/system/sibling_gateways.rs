@@ -17,6 +17,8 @@ fn beer(id: &str) -> Value {
 #[tokio::test]
 async fn a_retry_at_another_gateway_gets_the_first_answer() {
     let cluster = Cluster::start(3).await;
+    cluster.let_name_reach("web", &[1]);
+    cluster.let_name_reach("web-2", &[3]);
     let (_first, one) = Gateway::start(&cluster).await;
     let (_second, other) = Gateway::start_as(&cluster, "web-2").await;
     for (path, key, body) in

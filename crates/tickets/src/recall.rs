@@ -8,7 +8,7 @@ use std::time::Duration;
 use seamline_core::Shape;
 use seamline_core::rights::Want;
 use seamline_core::spelling::composed;
-use seamline_device::Error as DeviceError;
+use seamline_device::{Error as DeviceError, Whose};
 use tokio::time::timeout;
 
 use crate::books::{Book, parse};
@@ -21,18 +21,10 @@ use crate::{Error, Line, Offer, Order, Purchase, Sale, SaleName, Sample, State, 
 pub(crate) const RECALLED_MEMO_PREFIX: &str = "till/recalled/";
 /// Before the name of a sale's memo and a holder id, this says that a restored till has made that sale since.
 pub(crate) const FRESH_MEMO_PREFIX: &str = "till/fresh/";
-/// How long a sale or a refund waits for each answer about the till's past.
-const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a sale or a refund waits for each answer about the till's past. It outlasts a server's wait for a silent peer.
+const PATIENCE: Duration = Duration::from_secs(6);
 
 impl Till {
-    /// Makes whatever the till reads of its home's books have all that has a receipt by now.
-    pub(crate) async fn hear_every_receipt(&self) -> Result<(), DeviceError> {
-        for host in self.device.topology()?.hosts(self.device.home()) {
-            self.device.catch_up_with(host).await?;
-        }
-        Ok(())
-    }
-
     /// Whether what the till reads has all of its own past. If not, it tries to make that so, which is needed once a restore.
     pub(crate) async fn recover_past(&self) -> Result<bool, Error> {
         if !self.device.may_have_forgotten_groups()? {
@@ -42,7 +34,10 @@ impl Till {
         if self.device.peek(|view| view.has_memo(&memo))? {
             return Ok(true);
         }
-        let has_heard = self.ask_briefly(self.hear_every_receipt()).await?.is_some();
+        let has_heard = self
+            .ask_briefly(self.device.hear_all_receipts(Whose::DevicesOf(self.device.home())))
+            .await?
+            .is_some();
         if has_heard {
             self.device.leave_memo(&memo)?;
         }

@@ -6,7 +6,7 @@
 //! the app is told neither to keep a charge nor to reverse it.
 
 use seamline_core::Shape;
-use seamline_device::{Error as DeviceError, View};
+use seamline_device::{Error as DeviceError, View, Whose};
 
 use crate::archive::marker_of_day;
 use crate::books::{Book, Slot, parse};
@@ -135,7 +135,11 @@ impl Till {
                 if let Some(found) = look().await? {
                     return Ok(found);
                 }
-                self.hear_every_receipt().await?;
+                self.device.hear_all_receipts(Whose::DevicesOf(name.site)).await?;
+                // A sale that has reached only one host has no receipt, and stands all the same.
+                for host in self.device.topology()?.hosts(name.site) {
+                    self.device.catch_up_with(host).await?;
+                }
                 match look().await? {
                     Some(found) => Ok(found),
                     None => self.standing_outside_books(name, is_lost).await,

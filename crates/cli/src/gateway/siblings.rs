@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use seamline_device::{Device, Error, Shape, View};
+use seamline_device::{Device, Error, Shape, View, Whose};
 use tokio::time::timeout;
 
 const PREFIX: &str = "gateway/";
@@ -23,7 +23,7 @@ pub fn shape(device: &Device) -> Result<Option<Shape>, Error> {
 pub async fn prefixes(device: &Device, own: &Shape) -> Result<Vec<String>, Error> {
     let known = || device.peek(|view| prefixes_in(view, own));
     if !known()?.is_empty() {
-        timeout(HEARING_TIME, device.sync_with_every_host()).await.ok();
+        timeout(HEARING_TIME, device.hear_all_receipts(Whose::DevicesOf(own.scope))).await.ok();
     }
     known()
 }
