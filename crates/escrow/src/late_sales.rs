@@ -101,7 +101,7 @@ impl Draft<'_> {
         let is_of_slice = item.is_some_and(|item| item.slice.is_some());
         let needs_own_seats = !sale.seats.is_empty() && item.is_none_or(|item| item.seated);
         let spare = item.map_or(0, |item| (&item.free - &loan.places(&taken)).len());
-        let lacking = if item.is_some() { lacking } else { sale.clone() };
+        let lacking = if item.is_none() && needs_own_seats { sale.clone() } else { lacking };
 
         let may_owe = self.keeps_debts() && !needs_own_seats;
         if may_owe {
@@ -148,10 +148,12 @@ impl Draft<'_> {
                 loan.granted = &loan.granted - &rest.sold;
                 self.write(Loan::closed_key_in(self.scope(), grant), &loan);
             }
-        } else if !rest.sold.is_empty() {
+        } else {
             self.await_seats(name, &lacking, word);
-            let (scope, item, units) = (grant.scope, &grant.item, rest.sold);
-            tracing::error!(%scope, item, ?units, "alarm: a late sale is of units that are gone");
+            let (scope, item, units) = (grant.scope, &grant.item, &rest.sold - &lacking.sold);
+            if !units.is_empty() {
+                tracing::error!(%scope, item, ?units, "alarm: a late sale is of units that are gone");
+            }
         }
         None
     }
