@@ -70,6 +70,7 @@ impl From<TicketError> for Failure {
             TicketError::NamePending(_) => Some("pending"),
             TicketError::NameDeclined(_) => Some("declined"),
             TicketError::NameTaken(_) => Some("another_till"),
+            TicketError::InDoubt(..) => Some("in_doubt"),
             _ => None,
         };
         Self { state, ..Self::new(ticket_code(&error), error) }
@@ -84,6 +85,7 @@ fn device_code(error: &DeviceError) -> Code {
         E::Offline | E::TimedOut | E::Busy | E::Read(ReadError::Unavailable(_) | ReadError::Changing) => {
             Code::Unavailable
         }
+        E::Read(ReadError::Unheard(_)) | E::Stock(StockError::NotYet(_)) => Code::Unavailable,
         E::Stock(StockError::KeyReused) => Code::KeyReused,
         E::NoReservation(_) | E::ReservationLost(_) => Code::Conflict,
         E::Storage(_) | E::Stopped(_) => Code::Failed,
@@ -118,7 +120,9 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::FewerUnitsThanPlaces { .. }
         | E::DaysUnsaid { .. }
         | E::CustomerTooLarge
+        | E::MatchesNobody
         | E::OtherSite(_) => Code::BadRequest,
+        E::InDoubt(..) => Code::Unavailable,
         E::NoSuchItem(..) | E::NoSuchSale(_) | E::Archived(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)
         | E::NamePending(_)
