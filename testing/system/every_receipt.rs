@@ -103,7 +103,7 @@ async fn no_command_decides_without_two_servers_that_are_cut_off_and_each_does_w
     let outcomes = join_all(table.map(|(words, ..)| outcome(on_one_side(&cluster, words)))).await;
     let mut wrong = Vec::from_iter(table.iter().zip(outcomes));
     wrong.retain(|((_, succeeds, _), (has_succeeded, said))| {
-        succeeds != has_succeeded || !said.contains(SILENT)
+        succeeds != has_succeeded || !said.contains("are silent")
     });
     assert!(wrong.is_empty(), "these went by one host: {wrong:#?}");
     assert!(!cluster.path("fri.archive").exists());

@@ -36,7 +36,7 @@ async fn narrow_the_role(cluster: &Cluster) {
 }
 
 async fn clamp_down(cluster: &Cluster) {
-    for order in ["revoke north/lost", "revoke north/stolen", "discard north/stolen"] {
+    for order in ["revoke north/lost", "revoke north/stolen", "discard north/stolen --accept-losing-edits"] {
         change(cluster, order).await;
     }
     narrow_the_role(cluster).await;

@@ -219,7 +219,7 @@ async fn no_command_succeeds_by_leaving_out_a_devices_home() {
         assert_fails(&mut order(&format!("{verb} {id}")), "may be of south").await;
     }
     assert_fails(&mut order("revoke till"), &format!("give its id, {other}")).await;
-    assert_ne!(cluster.order("quarantine").await.trim(), "Nothing is in quarantine.");
+    assert_fails(&mut order("quarantine"), "there may be more in quarantine").await;
     cluster.order(&format!("revoke {other}")).await;
     assert!(cluster.order(&format!("release {other}")).await.contains("Released 0 units"));
 }

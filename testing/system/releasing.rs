@@ -1,5 +1,8 @@
 //! Units come back from a till that is out of reach: by an operator's word, or by a refund that outruns its sale.
 
+use std::fs;
+
+use seamline_core::Format;
 use seamline_device::{Device, Error};
 use serde_json::json;
 
@@ -43,9 +46,24 @@ async fn a_lost_devices_units_are_released_after_a_warning_and_a_sale_that_turns
     assert!(listed.starts_with("Alarms: 1\n") && listed.contains("Double Spend: lost"), "{listed}");
 }
 
+/// Five servers of format 34, which take no census. Only those release a device on both sides of a partition.
+async fn unfinalized_cluster() -> Cluster {
+    let mut cluster = Cluster::configure(5).await;
+    for server in 1..=5 {
+        fs::create_dir_all(cluster.path(&format!("data-{server}/state"))).unwrap();
+        fs::write(cluster.path(&format!("data-{server}/format-34")), "").unwrap();
+        cluster.restart(server);
+    }
+    cluster.until_all_serve().await;
+    eventually("a placement", async || cluster.report(1).await.is_some_and(|it| it.status.placement > 0))
+        .await;
+    assert_eq!(cluster.report(1).await.unwrap().status.formats.current, Format::V34);
+    cluster
+}
+
 #[tokio::test]
 async fn a_release_that_two_hosts_carry_out_raises_no_alarm() {
-    let cluster = Cluster::start(5).await;
+    let cluster = unfinalized_cluster().await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     let lost = cluster.device("lost", north()).await;
     hold_shirts(&lost, tour(), 10).await;
@@ -82,7 +100,7 @@ async fn a_release_that_two_hosts_carry_out_raises_no_alarm() {
 
 /// The till's last group is accepted on one side of a partition, and it is then released on both.
 async fn alarms_of_a_release_at_hosts_that_differ(last: impl AsyncFnOnce(&Device)) -> String {
-    let cluster = Cluster::start(5).await;
+    let cluster = unfinalized_cluster().await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     stock_up(&cluster.operator("stocker", north()).await, north()).await;
     let lost = cluster.device_at("lost", north(), 2).await;

@@ -191,10 +191,15 @@ async fn a_group_that_is_both_quarantined_and_taken_by_servers_cut_off_is_merged
     cluster.set_linked(&[1, 2, 3], &[4, 5], false);
     // The operator reaches both sides, and may leave the signed revocation with either. So server 4 gets the group first.
     raw.upload(&cluster, 4, vec![add(south(), "sold")]).await.unwrap();
-    cluster.order("revoke raw").await;
+    cluster.order("revoke south/raw").await;
     eventually("server 3 to know", async || raw.greeted(&cluster, 3).await.1 == Some(Bar::Revoked)).await;
     raw.upload(&cluster, 3, vec![add(south(), "sold")]).await.unwrap();
-    until_quarantined(&cluster, "raw", 1).await;
+    // It lists what it finds, and then fails, since the other side may have more.
+    let mut listing = cluster.command("cluster", "quarantine south/raw --json --cluster .");
+    eventually("the quarantine", async || {
+        String::from_utf8(listing.output().await.unwrap().stdout).unwrap().lines().count() == 1
+    })
+    .await;
 
     cluster.set_linked(&[1, 2, 3], &[4, 5], true);
     until_quarantined(&cluster, "raw", 0).await;

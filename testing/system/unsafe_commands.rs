@@ -8,6 +8,7 @@ use tokio::process::Command;
 
 use crate::harness::*;
 use crate::restoring::{back_up, found, restore};
+use crate::revocation::until_quarantined;
 use crate::stolen_tills::until_alarms;
 
 fn order(cluster: &Cluster, arguments: &str) -> Command {
@@ -45,6 +46,32 @@ async fn a_discard_lists_the_sales_that_it_would_lose_and_needs_its_flag() {
     let said = cluster.order("discard till --accept-losing-edits").await;
     assert!(said.contains("1 Sale") && said.contains("come to 4500"), "{said}");
     assert!(cluster.order("devices").await.contains("discarded"));
+}
+
+#[tokio::test]
+async fn a_discard_needs_its_flag_for_a_gates_scans_and_takes_it_for_groups_that_cannot_be_read() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    office.sell("1", &[line("1A", 4500)]).await;
+    let mut gate = Staff::join_as(&cluster, "gate", north(), "gate").await;
+    gate.ask(json!({ "op": "watch_gate", "day": "fri" })).await;
+    office.sync().await;
+    gate.until(json!({ "op": "sync", "every_host": true }), json!({})).await;
+    gate.ask(json!({ "op": "set_offline", "offline": true })).await;
+    gate.ask(json!({ "op": "scan", "sale": sale("1") })).await;
+    cluster.order("revoke gate").await;
+    gate.ask(json!({ "op": "set_offline", "offline": false })).await;
+    until_quarantined(&cluster, "gate", 1).await;
+    gate.stop().await;
+    assert_fails(&mut order(&cluster, "discard gate"), "--accept-losing-edits").await;
+
+    cluster.order("discard gate --accept-losing-edits").await;
+    output_of(&mut cluster.command("erase", "--matching email=ada@example.com --cluster .")).await;
+    let said = cluster.order("reinstate gate --accept-selling-twice").await;
+    assert!(said.contains("has 1 groups in quarantine"), "{said}");
+    cluster.order("revoke gate").await;
+    let said = cluster.order("discard gate --accept-losing-edits").await;
+    assert!(said.contains("1 more, which were not read"), "{said}");
 }
 
 #[tokio::test]

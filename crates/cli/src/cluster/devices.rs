@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use seamline_console::{Standing, Terms};
-use seamline_core::receipts::Whose;
+use seamline_core::protocol::ReadError;
+use seamline_core::receipts::{Shortfall, Whose};
 use seamline_core::{DeviceId, Format, Identity, Permissions, Role};
 use seamline_link::unix_seconds;
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
@@ -64,7 +65,7 @@ pub enum Command {
     /// Never merge what a revoked device has in quarantine, and shut it out. Its units stay off sale
     Discard {
         device: String,
-        /// Go ahead, although its quarantine may have honest sales
+        /// Go ahead, although its quarantine may have honest sales or scans
         #[arg(long)]
         accept_losing_edits: bool,
     },
@@ -124,7 +125,9 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
             AccessOrder::Rule(device, Ruling::Discarded)
         }
         Command::Reinstate { device, accept_selling_twice } => {
-            let (device, now) = (find(operator, &device).await?.0, unix_seconds(SystemTime::now()));
+            let (device, homes) = find(operator, &device).await?;
+            quarantine::tell_what_stays(operator, device, &homes).await?;
+            let now = unix_seconds(SystemTime::now());
             let is_discarded = operator.overview().placement.rulings.on(device) == Some(Ruling::Discarded);
             if is_discarded && accept_selling_twice {
                 ensure!(operator.format() >= Format::V34, "this needs `seamline cluster finalize`");
@@ -159,18 +162,20 @@ pub async fn roster(operator: &mut Operator<'_>) -> Result<(Vec<Identity>, Homes
 ///
 /// Also returns where its home may be. A restore can lose an enrolment, and the home is then found by what it has of the device.
 async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Homes)> {
-    // An id is never in doubt, so a revocation by id waits for nobody.
     let is_id = name.parse::<DeviceId>().is_ok_and(|device| device.to_string() == name);
-    let site = name.split_once('/').and_then(|(site, _)| site.parse().ok());
-    let site = site.filter(|site| operator.overview().placement.topology.scopes.contains_key(site));
-    let completeness = if is_id {
-        Ok(())
-    } else {
-        operator.hear_all_receipts(site.map_or(Whose::Anyone, Whose::DevicesOf)).await?
-    };
-    let (all, homes) = roster(operator).await?;
     let is_exact =
         |it: &&Identity| it.device.to_string() == name || format!("{}/{}", it.home, it.name) == name;
+    let (mut all, mut homes) = roster(operator).await?;
+    let mut completeness = Ok(());
+    // Otherwise nothing is in doubt, and a revocation should wait for nobody.
+    if !is_id && !all.iter().any(|it| is_exact(&it)) {
+        completeness = operator.hear_all_receipts(Whose::Anyone).await?;
+        (all, homes) = roster(operator).await?;
+    }
+    // A revocation by name must work with one server dead and another restarted. A namesake is then missed only if
+    // that restart lost data too.
+    let may_lack_namesake =
+        !matches!(completeness, Ok(()) | Err(ReadError::Unheard(Shortfall::Unrepaired(..))));
     let found = Vec::from_iter(all.iter().filter(|it| is_exact(it) || it.name == name));
     match (&found[..], name.parse::<DeviceId>()) {
         ([identity @ Identity { device, home, .. }], _) => {
@@ -181,7 +186,7 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
                      {device}, and run this again"
                 );
             }
-            if completeness.is_err() && !is_exact(identity) {
+            if may_lack_namesake && !is_exact(identity) {
                 bail!(
                     "servers that are out of touch may have enrolled a device named {name:?} too. If you mean {home}/{name}, say \
                      that or give its id, {device}, and run this again"

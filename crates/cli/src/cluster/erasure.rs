@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use seamline_console::{Deed, DeedKind};
 use seamline_core::receipts::Whose;
-use seamline_core::{DeviceId, Entry, Permissions, Scope};
+use seamline_core::{DeviceId, Entry, Scope};
 use seamline_server::Ruling;
 use seamline_tickets::{Books, Money, Paid};
 
@@ -16,7 +16,7 @@ const FLAG: &str = "--accept-losing-edits";
 /// How many quarantined groups are read, to say what they are. The rest are only counted.
 const GROUPS_TOLD_MAX: usize = 2000;
 
-/// Says what a device has in quarantine, and fails if a discard may lose a sale and that risk is not accepted.
+/// Says what a device has in quarantine, and fails if a discard may lose any of it and that risk is not accepted.
 pub async fn check_discard(
     operator: &mut Operator<'_>,
     device: DeviceId,
@@ -28,7 +28,7 @@ pub async fn check_discard(
         return Ok(());
     }
     let Listing { runs, completeness } = quarantine::runs_in_reach(operator, device, homes).await?;
-    let Some(role) = runs.first().map(|run| run.identity.role) else {
+    if runs.is_empty() {
         if let Some(home) = homes.unserved.first().filter(|_| !is_loss_accepted) {
             bail!(
                 "nothing was discarded. The device may have sales in quarantine at {home}, and no host of that scope is \
@@ -47,39 +47,33 @@ pub async fn check_discard(
              {device} --accept-selling-twice` takes them."
         );
         return Ok(());
-    };
+    }
     let (mut kinds, mut takings, mut told) = (BTreeMap::<DeedKind, u64>::new(), Vec::new(), 0);
-    quarantine::read_groups(operator, &runs, GROUPS_TOLD_MAX, |group| {
+    let reading = quarantine::read_groups(operator, &runs, GROUPS_TOLD_MAX, |group| {
         let deed = Deed::of(group);
         *kinds.entry(deed.kind).or_default() += 1;
         takings.extend(deed.payments.iter().map(|payment| payment.amount));
         told += 1;
-    })
-    .await?;
+    });
+    // An erasure removes the contents of groups that were discarded once. They are then only counted.
+    if let Err(error) = reading.await {
+        eprintln!("Some groups cannot be read: {error:#}.");
+    }
     println!("A discard gives up these groups of device {device}, although each had a receipt:");
     kinds.iter().for_each(|(kind, count)| println!("{count:>8} {kind}"));
     if !takings.is_empty() {
         println!("Their payments come to {}.", takings.into_iter().sum::<Money>().0);
     }
-    let untold = runs.iter().map(|run| run.last + 1 - run.first).sum::<u64>().saturating_sub(told);
+    let untold = quarantine::count_groups(&runs).saturating_sub(told);
     if untold > 0 {
         println!("{untold:>8} more, which were not read");
     }
-    let is_gate = operator.overview().placement.topology.roles.editions(role).iter().all(only_scans);
     ensure!(
-        is_loss_accepted || is_gate,
-        "nothing was discarded. Those may be honest sales, which would be LOST. Read them with `seamline \
+        is_loss_accepted,
+        "nothing was discarded. Those may be honest sales or scans, which would be LOST. Read them with `seamline \
          cluster quarantine {device}`, `accept` the honest ones, and then add {FLAG}"
     );
     Ok(())
-}
-
-/// Whether a role can neither make a sale nor change any row.
-fn only_scans(permissions: &Permissions) -> bool {
-    let Permissions { write, create, sell, refund, .. } = permissions;
-    let are_all_scans =
-        create.iter().all(|area| area.prefix().starts_with("gate/") && area.to_string().contains("/scan/"));
-    are_all_scans && write.is_empty() && sell.is_empty() && !refund
 }
 
 /// Says what a row holds, and removes it if that loses nothing or the loss is accepted.

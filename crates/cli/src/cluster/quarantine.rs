@@ -43,8 +43,7 @@ pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
         );
     }
     for runs in runs.chunk_by(|one, other| one.identity == other.identity) {
-        let (identity, groups) =
-            (&runs[0].identity, runs.iter().map(|run| run.last + 1 - run.first).sum::<u64>());
+        let (identity, groups) = (&runs[0].identity, count_groups(runs));
         let (device, name, standing) =
             (identity.device.to_string(), &identity.name, standing(operator, identity.device));
         let standing =
@@ -146,6 +145,23 @@ pub async fn ensure_all_decided(operator: &mut Operator<'_>) -> Result<()> {
     Ok(())
 }
 
+/// A reinstatement merges nothing by itself, since only a new upload has its causes and its rights checked.
+pub async fn tell_what_stays(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes) -> Result<()> {
+    let Listing { runs, .. } = runs_in_reach(operator, device, homes).await?;
+    if !runs.is_empty() {
+        println!(
+            "Device {device} has {} groups in quarantine, which are merged when it uploads them again. If it is lost or wiped \
+             first, merge them with `seamline cluster accept {device}`.",
+            count_groups(&runs)
+        );
+    }
+    Ok(())
+}
+
+pub fn count_groups(runs: &[QuarantinedRun]) -> u64 {
+    runs.iter().map(|run| run.last + 1 - run.first).sum()
+}
+
 /// One device's groups, oldest first.
 pub async fn show(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes, is_json: bool) -> Result<()> {
     let Listing { runs, completeness } = runs_of(operator, device, homes).await?;
@@ -200,7 +216,7 @@ pub async fn accept(
     for run in &runs {
         operator.until_accepted(run.identity.home, Dot { writer: run.writer, sequence: run.last }).await?;
     }
-    println!("Merged {} groups.", runs.iter().map(|run| run.last + 1 - run.first).sum::<u64>());
+    println!("Merged {} groups.", count_groups(&runs));
     completeness.context(INCOMPLETE)
 }
 

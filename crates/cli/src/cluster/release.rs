@@ -35,8 +35,9 @@ pub async fn run(
 ) -> Result<()> {
     // Any device can edit an order.
     let homes = possible_homes.served.iter().map(|&home| Whose::DevicesOf(home));
+    let mut completeness = Ok(());
     for whose in homes.chain(with_unordered.then_some(Whose::Anyone)) {
-        operator.hear_all_receipts(whose).await?.context("nothing was released")?;
+        completeness = completeness.and(operator.hear_all_receipts(whose).await?);
     }
     let console = operator.console();
     let unordered =
@@ -53,6 +54,8 @@ pub async fn run(
     if homes.is_empty() {
         possible_homes.ensure_complete(device)?;
     }
+    completeness
+        .context("nothing was released, and the device may have sold units that are listed as held")?;
     let mut counts = BTreeMap::<_, u64>::new();
     for Unordered { grant, units, .. } in &unordered {
         *counts.entry((grant.scope, &grant.item)).or_default() += units.len();
