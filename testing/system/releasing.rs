@@ -48,15 +48,15 @@ async fn a_lost_devices_units_are_released_after_a_warning_and_a_sale_that_turns
 
 /// Five servers of format 34, which take no census. Only those release a device on both sides of a partition.
 async fn unfinalized_cluster() -> Cluster {
-    let mut cluster = Cluster::configure(5).await;
+    let mut cluster = Cluster::start(5).await;
     for server in 1..=5 {
-        fs::create_dir_all(cluster.path(&format!("data-{server}/state"))).unwrap();
-        fs::write(cluster.path(&format!("data-{server}/format-34")), "").unwrap();
-        cluster.restart(server);
+        cluster.stop(server).await;
+        let data = cluster.path(&format!("data-{server}"));
+        fs::remove_file(data.join("stamp")).unwrap();
+        fs::rename(data.join("format-35"), data.join("format-34")).unwrap();
     }
+    (1..=5).for_each(|server| cluster.restart(server));
     cluster.until_all_serve().await;
-    eventually("a placement", async || cluster.report(1).await.is_some_and(|it| it.status.placement > 0))
-        .await;
     assert_eq!(cluster.report(1).await.unwrap().status.formats.current, Format::V34);
     cluster
 }

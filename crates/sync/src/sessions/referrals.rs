@@ -7,7 +7,7 @@ use seamline_core::rights::{StockError, StockRequest};
 use seamline_core::{Format, Identity, Moment};
 use seamline_seam::Seams;
 
-use super::Sessions;
+use super::{Sessions, Trouble};
 use crate::access::is_release;
 
 pub enum Referral {
@@ -40,6 +40,20 @@ impl Sessions {
             let refusal = seams.on_stock(id, identity, request, current);
             self.answer(id, refusal);
         }
+    }
+
+    pub(super) fn hear(
+        &mut self,
+        id: SessionId,
+        request: RequestId,
+        whose: Whose,
+        current: &Current,
+    ) -> Result<(), Trouble> {
+        if current.format() < Format::V35 {
+            return Err("a census needs format 35".into());
+        }
+        self.referrals.push((id, Referral::HearAll(request, whose)));
+        Ok(())
     }
 
     pub fn answer_hearing(
