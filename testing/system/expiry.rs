@@ -1,6 +1,6 @@
 //! What an operator is shown of devices that have been away.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -32,4 +32,18 @@ async fn a_device_in_its_box_is_listed_and_named_before_and_after_it_expires() {
     assert_eq!(boxed["standing"], "reinstated");
     assert!(boxed["expires_unix_s"].as_u64().unwrap() >= expired_unix_s + LIFE_S);
     assert!(!cluster.alarms().await.contains("Expir"));
+}
+
+#[tokio::test]
+async fn a_till_that_has_expired_voids_what_it_sells() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "cashier").await;
+    till.sync().await;
+    till.stop().await;
+    cluster.order("certificate-life 40").await;
+    eventually("its expiry", async || listed(&cluster, "till").await["standing"] == "expired").await;
+    let mut till = Staff::reopen(&cluster, "till").await;
+    till.until(json!({ "op": "status" }), json!({ "barred": "expired" })).await;
+    till.sell("1", &[json!({ "item": "beer", "price": 5, "unlimited": true })]).await;
+    assert_eq!(till.ask(json!({ "op": "void", "sale": sale("1") })).await["total"], 5);
 }

@@ -1,6 +1,9 @@
 //! A request that needs no network takes effect before the next starts, although the app waits for no answer.
 
+use std::process::Stdio;
+
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use crate::harness::*;
 
@@ -72,4 +75,49 @@ async fn a_request_that_waits_for_a_server_holds_up_no_other() {
     till.send(request("watch_gate")).await;
     till.send(json!({ "op": "sync", "timeout_ms": 3_600_000 })).await;
     assert_eq!(till.ask(request("sell 1")).await["outcome"], "confirmed");
+}
+
+#[tokio::test]
+async fn a_till_whose_input_ends_tells_of_every_pending_sale_that_it_settles() {
+    let cluster = Cluster::start(3).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    till.until(json!({ "op": "create_items", "items": [{ "item": "pass", "count": 100_000 }] }), json!({}))
+        .await;
+    let pass = json!({ "item": "pass", "price": 5 });
+    for id in ["a", "b", "c", "d"] {
+        till.sell(id, std::slice::from_ref(&pass)).await;
+    }
+    till.go_offline(&cluster).await;
+    let sell =
+        |id: u32| json!({ "op": "sell", "sale": sale(&id.to_string()), "lines": [pass], "pending": true });
+    till.pipeline(&Vec::from_iter((0..500).map(sell))).await;
+    let pending =
+        async |till: &mut Staff| till.ask(json!({ "op": "status" })).await["pending"].as_u64().unwrap();
+    let before = pending(&mut till).await;
+    till.stop().await;
+
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    let mut process = cluster
+        .device_command("till")
+        .arg("--json")
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    // Ordinary sales make it stock up, and so stay online to hand that back as it closes.
+    let sales =
+        String::from_iter((500..504).map(|id| {
+            format!("{}\n", json!({ "op": "sell", "sale": sale(&id.to_string()), "lines": [pass] }))
+        }));
+    process.stdin.as_mut().unwrap().write_all(sales.as_bytes()).await.unwrap();
+    let (mut lines, mut told) = (BufReader::new(process.stdout.take().unwrap()).lines(), 0);
+    while let Some(line) = in_time("a line", lines.next_line()).await.unwrap() {
+        if line.contains(r#""event":"settled""#) {
+            told += 1;
+            process.stdin = None;
+        }
+    }
+    assert!(process.wait().await.unwrap().success());
+    cluster.let_name_reach("till", &[]);
+    assert_eq!(told + pending(&mut Staff::reopen(&cluster, "till").await).await, before);
 }

@@ -3,7 +3,10 @@
 use std::fs;
 
 use nix::sys::signal::Signal;
+use seamline_api::failure::{Code, Failure};
 use seamline_api::show::merged;
+use seamline_device::Need;
+use seamline_tickets::{Answer, Error, Money, Name, Offer, Sale, Till, Upgrade};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -40,7 +43,7 @@ impl Entrance<'_> {
             Lines(staff) => staff.pipeline(&[merged(body, json!({ "op": op }))]).await.remove(0),
             Http(shop) => {
                 let path = REQUESTS.iter().find(|it| it.0 == op).unwrap().1;
-                shop.post_once(path, seamline_tickets::Name::random().as_str(), &body).await.body
+                shop.post_once(path, Name::random().as_str(), &body).await.body
             }
         };
         if answer["error"].is_null() { answer } else { answer["error"].take() }
@@ -151,12 +154,12 @@ async fn pending_and_abandoned() {
     let device = cluster.bare_device("lost", cluster.token_as("lost", north(), "supervisor").await).await;
     device.sync().await.unwrap();
     device.set_offline(true).unwrap();
-    let seat = seamline_device::Need::seats(north(), "arena", ["1A"]);
-    let offer = seamline_tickets::Offer::new(seat, seamline_tickets::Money(5));
-    let mut pending = seamline_tickets::Sale::new(sale("2").parse().unwrap(), [offer]);
+    let seat = Need::seats(north(), "arena", ["1A"]);
+    let offer = Offer::new(seat, Money(5));
+    let mut pending = Sale::new(sale("2").parse().unwrap(), [offer]);
     pending.may_pend = true;
-    let seller = seamline_tickets::Till::new(device.clone());
-    let seamline_tickets::Answer::Pending(name, _) = seller.sell(pending).await.unwrap() else { panic!() };
+    let seller = Till::new(device.clone());
+    let Answer::Pending(name, _) = seller.sell(pending).await.unwrap() else { panic!() };
     device.set_offline(false).unwrap();
     device.sync().await.unwrap();
     seller.abandon(&name).await.unwrap();
@@ -366,4 +369,44 @@ async fn an_upgrade_to_a_listed_item_takes_no_day_away_unasked() {
         let code = office.error(json!({ "op": "upgrade", "sale": name, "to": to })).await;
         assert_eq!(code, if is_made { Value::Null } else { json!("bad_request") }, "{to}");
     }
+}
+
+fn drink(item: &str) -> Offer {
+    Offer::new(Need::count(north(), item, 1), Money(5)).unlimited()
+}
+
+#[tokio::test]
+async fn an_order_that_is_open_has_the_refund_that_its_till_is_shown_meanwhile() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut other = desk(&cluster, "other").await;
+    let device = cluster.bare_device("till", cluster.token_as("till", north(), "supervisor").await).await;
+    let (till, name) =
+        (Till::new(device.clone()), Lines(&mut other).make("1", "sell").await.parse().unwrap());
+    catch_up(&mut other).await;
+    device.sync_with_every_host().await.unwrap();
+    let open = till.open(&name).await.unwrap();
+    Lines(&mut other).make("1", "refund").await;
+    eventually("the refund", async || till.order(&name).await.is_ok_and(|it| it.lines[0].ended)).await;
+    let upgrade = Upgrade {
+        line: None,
+        places: None,
+        to: drink("wine"),
+        new_line: None,
+        wait: None,
+        drawer: Default::default(),
+        day: None,
+    };
+    assert_eq!(till.upgrade(&open, upgrade).await.err(), Some(Error::Refunded(name)));
+}
+
+#[tokio::test]
+async fn a_device_that_has_stopped_does_not_say_to_reverse_a_charge() {
+    let cluster = Cluster::start(3).await;
+    let device = cluster.operator("till", north()).await;
+    let (till, basket) = (Till::new(device.clone()), Sale::new(sale("1").parse().unwrap(), [drink("beer")]));
+    let name = till.reserve(basket, None).await.unwrap().unwrap().sale;
+    till.confirm(&name, Default::default()).await.unwrap();
+    device.close().await;
+    let failure = Failure::from(till.confirm(&name, Default::default()).await.unwrap_err());
+    assert_eq!((failure.code, failure.state), (Code::Unavailable, Some("in_doubt")));
 }

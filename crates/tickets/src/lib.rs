@@ -25,6 +25,7 @@ mod customers;
 mod erase;
 mod error;
 mod gate;
+mod later_rows;
 mod lost;
 mod money;
 mod name;

@@ -3,11 +3,14 @@
 //! A till decides by the order as it stands *inside* the transaction, whether its rows are in the view or came from a
 //! server. Both show all that this device has committed, and transactions take turns. So one till never ends a line twice.
 
+use std::sync::Arc;
+
 use seamline_core::{Shape, Units};
 use seamline_device::{DetachedRows, Device, Entry, View};
 
 use crate::archive::{is_marked, marker_of_day};
 use crate::books::Book;
+use crate::later_rows::LaterRows;
 use crate::void::{note_archived, note_shown};
 use crate::{Books, Error, Line, Name, Order, Purchase, SaleName, State};
 
@@ -17,6 +20,7 @@ pub struct OpenOrder {
     sale: SaleName,
     /// None if the device watches the order.
     detached: Option<DetachedRows>,
+    later: Arc<LaterRows>,
     /// Whether the order has no row of its own, and its day has been archived.
     is_archived: bool,
     /// Whether the till may have changed the order, and forgotten that in a restore.
@@ -43,12 +47,9 @@ impl OpenOrder {
             note_archived(device, name)?;
         }
         let missing = if is_archived { Error::Archived } else { Error::NoSuchSale };
-        Ok(Self {
-            sale: sale.ok_or_else(|| missing(name.clone()))?,
-            detached,
-            is_archived,
-            is_in_doubt: false,
-        })
+        let sale = sale.ok_or_else(|| missing(name.clone()))?;
+        let later = LaterRows::follow(device, Book::Orders.shape(&sale));
+        Ok(Self { sale, detached, later, is_archived, is_in_doubt: false })
     }
 
     /// The sale's whole name.
@@ -58,17 +59,22 @@ impl OpenOrder {
 
     /// The order as it stands now.
     pub fn read(&self, view: &View<'_>) -> Result<Order, Error> {
+        self.order_in(&self.entries(view)?)
+    }
+
+    fn order_in(&self, entries: &[Entry]) -> Result<Order, Error> {
         if self.is_archived {
             return Err(Error::Archived(self.sale.clone()));
         }
-        Ok(Order::read_all(&self.entries(view)?)
-            .next()
-            .ok_or_else(|| Error::NoSuchSale(self.sale.clone()))??)
+        Ok(Order::read_all(entries).next().ok_or_else(|| Error::NoSuchSale(self.sale.clone()))??)
     }
 
-    /// The same, for a transaction that ends some of its places.
+    /// The order with all that the device has been shown of it, for a transaction that ends some of its places.
     pub(crate) fn read_to_change(&self, view: &View<'_>) -> Result<Order, Error> {
-        if self.is_in_doubt { Err(seamline_device::Error::Offline.into()) } else { self.read(view) }
+        if self.is_in_doubt {
+            return Err(seamline_device::Error::Offline.into());
+        }
+        self.order_in(&self.later.added_to(self.entries(view)?))
     }
 
     /// The order's rows as they stand now.

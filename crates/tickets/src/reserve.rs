@@ -108,7 +108,7 @@ impl Till {
     ///
     /// The device's error says why it cannot: [`DeviceError::NoReservation`] if it has expired or was cancelled,
     /// [`DeviceError::ReservationLost`] after a restore, and [`DeviceError::Barred`] if the till is revoked. Reverse the
-    /// charge then. After an error of the disk, the sale may yet be saved: [`Self::cancel`] tells.
+    /// charge then. If the disk fails and the sale may yet be saved, that is [`Error::InDoubt`].
     ///
     /// A till that may have forgotten the sale, or did not reserve it, asks the servers. That gives [`Error::NameInUse`] if the
     /// sale stands, [`DeviceError::Offline`] if they do not answer, and [`Error::InDoubt`] if they cannot tell. Keep the charge
@@ -126,9 +126,10 @@ impl Till {
     ) -> Result<Receipt, Error> {
         self.check_reserved_at_home(sale)?;
         let turn = self.turn(sale).await;
-        if let Some(earlier) = self.device.peek(|view| Counterfoil::read(view, &receipt_memo(sale)))? {
+        let earlier = self.device.peek(|view| Counterfoil::read(view, &receipt_memo(sale)));
+        if let Some(earlier) = earlier.map_err(|_| unsaved(sale))? {
             drop(turn);
-            self.device.all_saved().await?;
+            self.device.all_saved().await.map_err(|_| unsaved(sale))?;
             return Ok(earlier.into_receipt());
         }
         let name = sale.unstamped().to_string();
@@ -157,6 +158,8 @@ impl Till {
                 let is_lost = self.check_not_sold(sale).await?;
                 Err(if is_lost { DeviceError::ReservationLost(name) } else { gone }.into())
             }
+            // It may have stopped between writing the sale and answering.
+            Err(Error::Device(DeviceError::Stopped(_))) => Err(unsaved(sale)),
             outcome => Ok(outcome?.value),
         }
     }
@@ -236,9 +239,10 @@ impl Till {
 
     /// Fails unless a reservation that is gone was never sold. Returns whether it was lost.
     async fn check_not_sold(&self, sale: &SaleName) -> Result<bool, Error> {
-        match self.standing(sale, Purpose::Settling).await? {
-            Standing::Lost => Ok(true),
-            standing => standing.check_unsold().map(|()| false),
+        match self.standing(sale, Purpose::Settling).await {
+            Ok(Standing::Lost) => Ok(true),
+            Err(Error::Device(DeviceError::Storage(_) | DeviceError::Stopped(_))) => Err(unsaved(sale)),
+            standing => standing?.check_unsold().map(|()| false),
         }
     }
 }
@@ -271,6 +275,10 @@ fn intent_for(
 ) -> Result<Option<Intent>, DeviceError> {
     let Kept { intent: Nested(intent), .. } = row::decode(&reserved.intent)?;
     Ok((!sale.id.is_stamped() || intent.sale == *sale).then_some(intent))
+}
+
+fn unsaved(sale: &SaleName) -> Error {
+    Error::InDoubt(sale.clone(), Doubt::Unsaved)
 }
 
 fn receipt_memo(sale: &SaleName) -> String {

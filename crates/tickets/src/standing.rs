@@ -30,7 +30,7 @@ pub(crate) enum Standing {
     InDoubt(Error),
 }
 
-/// Why nobody can say whether a sale was made, although the servers answer.
+/// Why a device cannot say whether a sale was made, if not for lack of a server.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 #[allow(missing_docs, reason = "each message is its variant's documentation")]
@@ -41,6 +41,8 @@ pub enum Doubt {
     ReservedElsewhere,
     #[error("another sale has that id, so give the whole name, with its stamp")]
     Namesake,
+    #[error("it has stopped or cannot save, so open it again, or make room on its disk, and ask again")]
+    Unsaved,
 }
 
 /// What a request would do with the answer.

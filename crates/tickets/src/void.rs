@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 
 use seamline_core::Dot;
-use seamline_device::{Device, Entry, Error as DeviceError, Shape, Transaction, View};
+use seamline_device::{Bar, Device, Entry, Error as DeviceError, Shape, Transaction, View};
 use serde::{Deserialize, Serialize};
 
 use crate::books::Book;
 use crate::books::hints::tell_gates;
 use crate::books::row::{self, Nested};
 use crate::books::write::stamp;
+use crate::later_rows::LaterRows;
 use crate::open::once_saved;
 use crate::till::{memo_name, write_refund};
 use crate::{
@@ -145,6 +146,7 @@ impl Till {
             Err(Error::Device(
                 DeviceError::Offline
                 | DeviceError::TimedOut
+                | DeviceError::Barred(Bar::Expired | Bar::Unproven)
                 | DeviceError::Forbidden(_)
                 | DeviceError::Read(_),
             )) if is_memo_true => Ok(None),
@@ -153,8 +155,9 @@ impl Till {
     }
 }
 
-/// Remembers it if some rows end a place of the till's last sale, and says whether they do.
+/// Takes rows that the device is shown. Remembers it if they end a place of the till's last sale, and says whether they do.
 pub(crate) fn note_shown(device: &Device, entries: &[Entry]) -> Result<bool, DeviceError> {
+    LaterRows::pass_on(device, entries);
     note_if(device, |last| entries.iter().any(|entry| ends_a_place(entry, last)))
 }
 

@@ -95,6 +95,7 @@ async fn serve(Arguments { opening, json, post }: Arguments) -> Result<()> {
         // Nobody is listening any more.
         _ = &mut writing => {}
     }
+    dialogue.stop_settling().await;
     output.flush().await;
     // Whatever is still waiting is about to fail, and that is not news.
     writing.abort();
