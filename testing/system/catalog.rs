@@ -14,7 +14,7 @@ tour,beer,unlimited,,Beer,5.00,no,
 tour,cup-return,Unlimited,,Cup back,-2.00,,
 ";
 
-async fn shop() -> (Cluster, Staff, Staff) {
+pub async fn shop() -> (Cluster, Staff, Staff) {
     let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
     import(&cluster, FILE).await;
     let office = Staff::join(&cluster, "office", north()).await;
@@ -23,12 +23,12 @@ async fn shop() -> (Cluster, Staff, Staff) {
     (cluster, office, till)
 }
 
-async fn import(cluster: &Cluster, text: &str) {
+pub async fn import(cluster: &Cluster, text: &str) {
     fs::write(cluster.path("catalog.csv"), text).unwrap();
     output_of(&mut cluster.command("import", "catalog.csv --cluster .")).await;
 }
 
-fn sell(id: &str, lines: Value) -> Value {
+pub fn sell(id: &str, lines: Value) -> Value {
     Value::from_iter([("op", "sell".into()), ("sale", sale(id).into()), ("lines", lines)])
 }
 
@@ -37,7 +37,7 @@ fn refused(reason: &str) -> Value {
 }
 
 /// Returns once every host has the change.
-async fn set(office: &mut Staff, change: Value) {
+pub async fn set(office: &mut Staff, change: Value) {
     office.ask(merged(json!({ "op": "set_item" }), change)).await;
     office.ask(json!({ "op": "sync", "every_host": true })).await;
 }

@@ -42,6 +42,7 @@ mod hung_disks;
 mod identity;
 mod judged;
 mod last_copies;
+mod listings;
 mod long_reads;
 mod lost_disks;
 mod lost_editions;

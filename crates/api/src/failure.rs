@@ -96,6 +96,8 @@ fn ticket_code(error: &TicketError) -> Code {
     match error {
         E::Device(error) => device_code(error),
         E::MayNotSell(..) | E::MayNotVoid(_) | E::MayNotCharge { .. } | E::HasStock(_) => Code::Rejected,
+        E::StaysUnlimited(_) => Code::Rejected,
+        E::ListingUnknown(_) => Code::Unavailable,
         E::NoLines
         | E::Price
         | E::TicketsOfSeveralLines

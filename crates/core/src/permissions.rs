@@ -140,6 +140,13 @@ impl Permit<'_> {
         Ok(creations)
     }
 
+    /// Whether it may write a key that is new.
+    pub fn may_write(&self, scope: Scope, key: &str) -> bool {
+        [&self.permissions.write, &self.permissions.create]
+            .iter()
+            .any(|areas| self.is_within(areas, scope, key))
+    }
+
     /// Whether it may claim an item.
     pub fn may_sell(&self, scope: Scope, item: &str) -> bool {
         self.is_within(&self.permissions.sell, scope, item)

@@ -51,6 +51,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod twice_lists;
+mod unlimited;
 mod unrest;
 
 pub use availability::{Availability, Verdict, check_claim, check_top_up};

@@ -37,6 +37,7 @@
 //! | `$notice/<item> <scope>/<sequence>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
 //! | `$stocked/<device>/<request>`, `$stocked/key/<hash>` | the items | the seam | the [`StockOutcome`] of that request, or under that idempotency key |
 //! | `$relisted/<item>` | the root | the seam | true, once the item's keeper may have deleted it, and so must judge its creation |
+//! | `$unlimited/<item>` | the item | the seam | true, once the name is [an unlimited item's](StockChange::MakeUnlimited) |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
 //!
 //! A `<grant>` is `<holder>/<lender>/<number>/<incarnation>/<claim>/<scope>/<item>`.

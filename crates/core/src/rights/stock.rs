@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::SeatMap;
+use super::{SeatMap, Switch};
 use crate::id::{RequestId, fingerprint};
 use crate::limits::{STOCK_CHANGES_MAX, STOCK_SEATS_MAX};
-use crate::{DeviceId, Scope, codec, fail_point};
+use crate::{DeviceId, Format, Permit, Scope, codec, fail_point};
 
 /// Changes to the items of one scope, made all together or not at all.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,15 @@ impl StockRequest {
     pub fn is_too_large(&self) -> bool {
         self.changes.len() > STOCK_CHANGES_MAX
             || self.changes.iter().map(|(_, change)| change.seats()).sum::<usize>() > STOCK_SEATS_MAX
+    }
+
+    /// Whether a role allows it. Whoever may list an item as unlimited may make it so.
+    pub fn is_allowed_by(&self, permit: Permit<'_>) -> bool {
+        let may_list = |(item, change): &(String, StockChange)| {
+            *change == StockChange::MakeUnlimited
+                && permit.may_write(self.scope, &Switch::Unlimited.key(item))
+        };
+        permit.permissions.change_stock || (!self.changes.is_empty() && self.changes.iter().all(may_list))
     }
 
     /// The key of the row that has its [`StockOutcome`].
@@ -85,9 +94,21 @@ pub enum StockChange {
     /// Deletes the item, if all its units are free. It can then be created again, with another count or other seats.
     /// Since format 34.
     Delete,
+    /// Settles that the name is an item with no stock limit, and will never have stock. That must precede a listing which says so.
+    /// Since format 35.
+    MakeUnlimited,
 }
 
 impl StockChange {
+    /// The first format that has it.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::MakeUnlimited => Format::V35,
+            Self::Delete => Format::V34,
+            _ => Format::OLDEST,
+        }
+    }
+
     /// How many seats it names.
     pub fn seats(&self) -> usize {
         match self {

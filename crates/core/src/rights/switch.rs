@@ -1,20 +1,22 @@
-//! The two entries of an item's catalog that seams obey.
+//! The entries of an item's catalog that seams obey.
 //!
 //! A catalog is ordinary registers in its items' scope, one for each field, so a role decides who may change it and tills can
-//! watch it. A switch only stops new loans. What a device holds stays that device's, since it may have been sold offline.
+//! watch it. A switch only stops new loans, or new stock. What a device holds stays that device's, since it may have been sold offline.
 
 use crate::{Row, register, spelling};
 
 /// What the key of every field of a catalog starts with.
 pub const CATALOG_PREFIX: &str = "catalog/";
 
-/// A field that limits the lending of an item while it is `true`.
+/// A field that limits what a seam does with an item while it is `true`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Switch {
     /// Nothing is lent.
     Closed,
     /// Units are lent only for a sale, and not for a forecast or a hold.
     OnDemand,
+    /// The item is given no stock.
+    Unlimited,
 }
 
 impl Switch {
@@ -23,6 +25,7 @@ impl Switch {
         let field = match self {
             Self::Closed => "closed",
             Self::OnDemand => "on_demand",
+            Self::Unlimited => "unlimited",
         };
         catalog_prefix_of(item) + field
     }

@@ -261,7 +261,7 @@ impl<S: Storage> Replica<S> {
         if key.as_deref() == Some("") {
             return Err(Error::InvalidArgument("an idempotency key cannot be empty".into()));
         }
-        if self.format < Format::V34 && changes.iter().any(|(_, change)| *change == StockChange::Delete) {
+        if changes.iter().any(|(_, change)| self.format < change.format()) {
             return Err(Error::NotFinalized);
         }
         self.uplink.check_not_barred()?;

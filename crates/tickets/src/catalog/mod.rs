@@ -1,10 +1,11 @@
 //! The catalog: each item's title, price and kind, and whether it is closed.
 //!
 //! It is rows under `catalog/` in the items' scope. A till watches those of its home and of the root, so one change reaches
-//! every till, and an offline till goes by the last that it heard. Seams read only whether an item may be lent.
-//! They know nothing of prices, so it is the till that holds itself to its role.
+//! every till, and an offline till goes by the last that it heard. Seams read only whether an item may be lent, and decide
+//! whether it may be unlimited. They know nothing of prices, so it is the till that holds itself to its role.
 
 mod listing;
+mod lookup;
 mod shelf;
 
 use std::collections::BTreeMap;
@@ -14,16 +15,15 @@ use std::time::Duration;
 pub use listing::Listing;
 pub(crate) use listing::TITLE_BYTES_MAX;
 use seamline_core::limits::{GROUP_EDITS_MAX, READ_TARGETS_MAX};
-use seamline_core::rights::{CATALOG_PREFIX, Item, Refusal, catalog_prefix_of};
-use seamline_core::{Scope, Shape, spelling};
-use seamline_device::{Commit, Device, Error as DeviceError, Refused, StockChange, View};
+use seamline_core::rights::{CATALOG_PREFIX, Item, Switch, catalog_prefix_of};
+use seamline_core::{Format, Scope, Shape, spelling};
+use seamline_device::{Commit, Device, Error as DeviceError, StockChange, View};
 pub use shelf::{Seat, SeatState, Shelved};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use crate::open::once_saved;
+use crate::Error;
 use crate::sale::ITEM_BYTES_MAX;
-use crate::{Error, Offer};
 
 /// How long a device waits for what it can do without: its first catalog, or the word of a host that may be down.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -33,12 +33,13 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct Catalog {
     device: Device,
     first_wait: Arc<OnceCell<()>>,
+    stockless: Arc<lookup::Stockless>,
 }
 
 impl Catalog {
     /// Keeps the catalogs of the device's home and of the root on the device, as far as its role may read them.
     pub fn new(device: Device) -> Self {
-        let catalog = Self { device, first_wait: Arc::default() };
+        let catalog = Self { device, first_wait: Arc::default(), stockless: Arc::default() };
         catalog.watch();
         catalog
     }
@@ -88,8 +89,7 @@ impl Catalog {
         {
             return Err(Error::NoSuchItem(scope, item.to_owned()));
         }
-        // Every field is written, since what looks unchanged here may have been changed unseen.
-        self.write(scope, changes[item].rows(item)).await
+        self.set_all(scope, &changes).await
     }
 
     /// Says what each of some changes would make of its item's listing, in order of item, or why it cannot be made.
@@ -98,18 +98,18 @@ impl Catalog {
         scope: Scope,
         changes: &BTreeMap<String, Listing>,
     ) -> Result<Vec<Result<Listing, Error>>, Error> {
-        let is_name = |item: &str| {
-            (1..=ITEM_BYTES_MAX).contains(&item.len()) && !item.contains(|c: char| c == ' ' || c.is_control())
-        };
         let mut listings = self.fetch(scope, changes.keys().filter(|item| is_name(item))).await?;
         let mut outcomes = Vec::new();
         for (item, change) in changes {
             let mut listing = listings.remove(&*spelling::composed(item)).unwrap_or_default();
+            let ends_unlimited = listing.unlimited == Some(true) && change.unlimited == Some(false);
             listing.take_in(change.clone());
             outcomes.push(if !is_name(item) {
                 Err(Error::ItemName)
             } else if change.unlimited == Some(true) && self.has_ever_had_stock(scope, item).await? {
                 Err(Error::HasStock(item.clone()))
+            } else if ends_unlimited && !self.has_ever_had_stock(scope, item).await? {
+                Err(Error::StaysUnlimited(item.clone()))
             } else {
                 listing.check().map(|()| listing)
             });
@@ -117,14 +117,14 @@ impl Catalog {
         Ok(outcomes)
     }
 
-    /// Makes any number of changes that have passed [`Self::check`], in several groups. Fields that are already so are
-    /// not written. Returns the last group.
+    /// Makes any number of changes that have passed [`Self::check`], in several groups. Returns the last group.
+    ///
+    /// Every field is written, since what looks unchanged here may have been changed unseen.
     pub async fn set_all(&self, scope: Scope, changes: &BTreeMap<String, Listing>) -> Result<Commit, Error> {
-        let listings = self.fetch(scope, changes.keys()).await?;
+        self.make_unlimited(scope, changes).await?;
         let mut rows = BTreeMap::new();
         for (item, change) in changes {
-            let old = listings.get(&*spelling::composed(item)).map(|it| it.rows(item)).unwrap_or_default();
-            rows.extend(change.rows(item).into_iter().filter(|(key, value)| old.get(key) != Some(value)));
+            rows.extend(change.rows(item));
             if rows.len() > GROUP_EDITS_MAX / 8 {
                 self.write(scope, std::mem::take(&mut rows)).await?;
             }
@@ -144,42 +144,33 @@ impl Catalog {
             self.device.change_stock(scope, vec![(item.to_owned(), StockChange::Delete)]).await?;
         } else if fields.is_empty() {
             return Err(Error::NoSuchItem(scope, item.to_owned()));
+        } else {
+            // A listing from before format 35 is all that keeps the seam from giving its name stock.
+            self.make_unlimited(scope, &Listing::read_all(&fields)).await?;
         }
         Ok(self.device.transact(remove).await?)
     }
 
-    /// Fills in what some offers leave out, or refuses the first whose item is closed.
-    pub(crate) async fn complete(&self, offers: &mut [Offer]) -> Result<Result<(), Refused>, Error> {
-        self.arrival().await;
-        for (need, offer) in offers.iter_mut().enumerate() {
-            let listing = self.listing_for(offer).await?;
-            if listing.closed == Some(true) {
-                self.device.all_saved_in_time().await?;
-                return Ok(Err(Refused { need, reason: Refusal::Closed }));
+    /// Has the seam settle that the unlimited ones among some items never have stock. It refuses if one has.
+    async fn make_unlimited(&self, scope: Scope, listings: &BTreeMap<String, Listing>) -> Result<(), Error> {
+        let mut changes = Vec::new();
+        for (item, listing) in listings {
+            if listing.unlimited == Some(true) {
+                // So that a role which may not write the listing uses up no name.
+                self.device
+                    .rehearse(|transaction| transaction.put(scope, &Switch::Unlimited.key(item), "true"))?;
+                changes.push((item.clone(), StockChange::MakeUnlimited));
             }
-            let scope = offer.need.scope;
-            once_saved(&self.device, listing.complete(offer, |entry| self.role_has(scope, entry))).await?;
         }
-        Ok(Ok(()))
+        if self.device.format()? >= Format::V35 {
+            self.device.change_stock_in_bulk(scope, changes, false, drop).await?;
+        }
+        Ok(())
     }
 
     /// Whether the device's role has something under `sell`.
     pub(crate) fn role_has(&self, scope: Scope, entry: &str) -> Result<bool, Error> {
         Ok(self.device.topology()?.permit(self.device.identity()).may_sell(scope, entry))
-    }
-
-    /// An offer that has a price waits for no server, so one for another site's item goes by its own word.
-    async fn listing_for(&self, Offer { need, price, .. }: &Offer) -> Result<Listing, Error> {
-        let prefix = catalog_prefix_of(&need.item);
-        let listings = match self.device.peek(|view| held(view, need.scope, &prefix))? {
-            Some(listings) => listings,
-            None => {
-                // The role may have been widened since the last try.
-                self.watch();
-                if price.is_none() { self.fetch(need.scope, [&need.item]).await? } else { BTreeMap::new() }
-            }
-        };
-        Ok(listings.into_values().next().unwrap_or_default())
     }
 
     /// A seam may answer the creation of an item before the device's own server shows it. A host that is down is passed over.
@@ -193,7 +184,7 @@ impl Catalog {
     /// Returns the shapes that the role, and the disk, let it watch.
     fn watch(&self) -> Vec<Shape> {
         let mut shapes = Self::shapes(&self.device);
-        shapes.retain(|shape| self.device.watch(shape.scope, &shape.prefix).is_ok());
+        shapes.retain(|shape| self.device.keep(shape.scope, &shape.prefix).is_ok());
         shapes
     }
 
@@ -237,6 +228,10 @@ impl Catalog {
 fn held(view: &View<'_>, scope: Scope, prefix: &str) -> Result<Option<BTreeMap<String, Listing>>, Error> {
     let entries = view.holds(scope, prefix).then(|| view.scan(scope, prefix)).transpose()?;
     Ok(entries.as_deref().map(Listing::read_all))
+}
+
+fn is_name(item: &str) -> bool {
+    (1..=ITEM_BYTES_MAX).contains(&item.len()) && !item.contains(|c: char| c == ' ' || c.is_control())
 }
 
 fn spellings(item: &str) -> Vec<String> {
