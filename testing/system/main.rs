@@ -78,6 +78,7 @@ mod safe_roles;
 mod salvage;
 mod sealed_rights;
 mod selling;
+mod shared_shapes;
 mod shipped_roles;
 mod sibling_gateways;
 mod standings;

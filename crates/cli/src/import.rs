@@ -13,15 +13,16 @@ use seamline_api::failure::{Code, Failure};
 use seamline_api::request::Import;
 use seamline_catalog::{Catalog, Error, Options as ReadOptions};
 use seamline_core::Role;
-use seamline_device::{Device, Options, SeatMap};
+use seamline_device::{Bar, Device, Options, SeatMap};
 use serde_json::json;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
 const CONNECT_TIME: Duration = Duration::from_secs(30);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -136,12 +137,40 @@ fn print_terms(catalog: &Catalog) {
     }
 }
 
-/// The operator's device that lives in a cluster's directory, once it is in touch. It enrols on first use.
+/// The operator's device that lives in a cluster's directory, once it is in touch. It enrols on first use, and afresh if its
+/// certificate has expired since the last.
 pub async fn open_operator(cluster: &Path) -> Result<Device> {
+    let path = cluster.join("importer");
+    let mut opened = open_synced(cluster, &path).await?;
+    if matches!(opened, Err(Bar::Expired)) {
+        // Its outbox can have only part of an import that was cut short, which is finished by running it again.
+        fs::remove_dir_all(&path)
+            .with_context(|| format!("cannot remove the expired device in {}", path.display()))?;
+        opened = open_synced(cluster, &path).await?;
+    }
+    opened.with_context(|| format!("servers refuse the device in {}", path.display()))
+}
+
+async fn open_synced(cluster: &Path, path: &Path) -> Result<Result<Device, Bar>> {
     let directory = ClusterDirectory(cluster);
     let expires = SystemTime::now() + TOKEN_LIFETIME;
     let token = directory.token("importer", directory.topology()?.root, Role::Operator, expires)?;
-    let device = Device::open(Options::new(cluster.join("importer")).token(token)).await?;
-    timeout(CONNECT_TIME, device.sync()).await.context("no server answers: is the cluster up?")??;
-    Ok(device)
+    let device = Device::open(Options::new(path).token(token)).await?;
+    let until_barred = async {
+        loop {
+            if let Some(bar) = device.status()?.barred {
+                return anyhow::Ok(bar);
+            }
+            sleep(STATUS_INTERVAL).await;
+        }
+    };
+    let bar = tokio::select! {
+        bar = until_barred => bar?,
+        synced = timeout(CONNECT_TIME, device.sync()) => {
+            synced.context("no server answers: is the cluster up?")??;
+            return Ok(Ok(device.clone()));
+        }
+    };
+    device.close().await;
+    Ok(Err(bar))
 }

@@ -10,6 +10,7 @@ mod blank;
 mod detached;
 mod finite;
 mod overlay;
+mod owners;
 mod queries;
 mod read;
 mod shapes;
@@ -19,6 +20,7 @@ mod unsynced;
 
 pub use detached::DetachedRows;
 use overlay::Overlay;
+pub(crate) use owners::Owners;
 pub use queries::{Changes, QueryId, QueryStep};
 use read::Sight;
 pub use read::View;

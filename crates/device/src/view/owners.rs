@@ -44,7 +44,12 @@ impl Owners {
         self.intervals.get(shape).map_or(interval, |&earlier| earlier.min(interval))
     }
 
-    pub fn note_watched(&mut self, io: &mut Io<impl Storage>, shape: Shape, interval: Duration) -> Result<(), Error> {
+    pub fn note_watched(
+        &mut self,
+        io: &mut Io<impl Storage>,
+        shape: Shape,
+        interval: Duration,
+    ) -> Result<(), Error> {
         self.change(io, |stored| stored.released.remove(&shape))?;
         self.intervals.insert(shape, interval);
         Ok(())
@@ -55,7 +60,12 @@ impl Owners {
     }
 
     /// Ends the app's need of a shape, and says whether it can be dropped at once.
-    pub fn release(&mut self, io: &mut Io<impl Storage>, shape: &Shape, shapes: &Shapes) -> Result<bool, Error> {
+    pub fn release(
+        &mut self,
+        io: &mut Io<impl Storage>,
+        shape: &Shape,
+        shapes: &Shapes,
+    ) -> Result<bool, Error> {
         self.intervals.remove(shape);
         if self.stored.kept.contains(shape) {
             Ok(false)
@@ -76,7 +86,11 @@ impl Owners {
     }
 
     /// `change` says whether it changed anything.
-    fn change(&mut self, io: &mut Io<impl Storage>, change: impl FnOnce(&mut Stored) -> bool) -> Result<(), Error> {
+    fn change(
+        &mut self,
+        io: &mut Io<impl Storage>,
+        change: impl FnOnce(&mut Stored) -> bool,
+    ) -> Result<(), Error> {
         let mut stored = self.stored.clone();
         if change(&mut stored) {
             let mut batch = WriteBatch::default();

@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use seamline_core::rights::{Refusal, catalog_prefix_of};
 use seamline_core::{Scope, spelling};
-use seamline_device::{Basket, Error as DeviceError, Need, Refused, Want};
+use seamline_device::{Basket, Error as DeviceError, Need, Refused, WaitingFor, Want};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Catalog, Listing, PATIENCE, held};
 use crate::open::once_saved;
-use crate::{Error, Offer};
+use crate::{Error, Offer, before_acting};
 
 /// How long a till believes a server that an unlisted item has no stock. An operator may create the item at any time.
 const UNLISTED_TRUST_TIME: Duration = Duration::from_secs(1);
@@ -135,6 +135,9 @@ impl Catalog {
         if self.holds_some(need)? {
             return Ok(true);
         }
+        if self.device.status()?.waiting_for == Some(WaitingFor::Connection) {
+            return Ok(false);
+        }
         let trust_time = match briefly(began_at, self.has_ever_had_stock(need.scope, &need.item)).await {
             Some(Ok(true)) => return Ok(true),
             Some(Err(_)) => return Ok(false),
@@ -174,5 +177,5 @@ fn says_its_kind(offer: &Offer) -> bool {
 
 /// Asks a server on behalf of a line that needs no network.
 async fn briefly<T>(began_at: Instant, asking: impl Future<Output = T>) -> Option<T> {
-    timeout_at(began_at + PATIENCE, asking).await.ok()
+    before_acting(timeout_at(began_at + PATIENCE, asking)).await.ok()
 }

@@ -17,7 +17,7 @@ pub(crate) use listing::TITLE_BYTES_MAX;
 use seamline_core::limits::{GROUP_EDITS_MAX, READ_TARGETS_MAX};
 use seamline_core::rights::{CATALOG_PREFIX, Item, Switch, catalog_prefix_of};
 use seamline_core::{Format, Scope, Shape, spelling};
-use seamline_device::{Commit, Device, Error as DeviceError, StockChange, View};
+use seamline_device::{Commit, Device, Error as DeviceError, StockChange, View, Whose};
 pub use shelf::{Seat, SeatState, Shelved};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -79,7 +79,7 @@ impl Catalog {
     ///
     /// This needs a server, to check that. The change is saved when this returns, and holds at seams once it is received.
     pub async fn set(&self, scope: Scope, item: &str, change: Listing) -> Result<Commit, Error> {
-        self.catch_up(scope).await?;
+        self.catch_up().await;
         let changes = BTreeMap::from([(item.to_owned(), change)]);
         let listing =
             self.check(scope, &changes).await?.pop().expect("there is an outcome for each change")?;
@@ -87,7 +87,13 @@ impl Catalog {
             && changes[item].unlimited.is_none()
             && self.report(scope, item).await?.is_none()
         {
-            return Err(Error::NoSuchItem(scope, item.to_owned()));
+            self.device.hear_all_receipts(Whose::Anyone).await?;
+            let listings = self.fetch(scope, changes.keys()).await?;
+            if !listings.values().any(|it| it.unlimited == Some(true))
+                && self.report(scope, item).await?.is_none()
+            {
+                return Err(Error::NoSuchItem(scope, item.to_owned()));
+            }
         }
         self.set_all(scope, &changes).await
     }
@@ -98,6 +104,10 @@ impl Catalog {
         scope: Scope,
         changes: &BTreeMap<String, Listing>,
     ) -> Result<Vec<Result<Listing, Error>>, Error> {
+        if self.device.format()? < Format::V35 && changes.values().any(|it| it.unlimited == Some(true)) {
+            // No seam will check that the item has no stock.
+            self.device.hear_all_receipts(Whose::Anyone).await?;
+        }
         let mut listings = self.fetch(scope, changes.keys().filter(|item| is_name(item))).await?;
         let mut outcomes = Vec::new();
         for (item, change) in changes {
@@ -134,7 +144,10 @@ impl Catalog {
 
     /// Deletes an item's stock, if all its units are free, and then its listing. Repeat it if it is cut short.
     pub async fn delete(&self, scope: Scope, item: &str) -> Result<Commit, Error> {
-        self.catch_up(scope).await?;
+        self.catch_up().await;
+        if !self.has_ever_had_stock(scope, item).await? {
+            self.device.hear_all_receipts(Whose::Anyone).await?;
+        }
         let fields = self.device.fetch(scope, &[], &[&catalog_prefix_of(item)]).await?.entries;
         let remove = |transaction: &mut seamline_device::Transaction<'_>| {
             fields.iter().try_for_each(|field| transaction.remove_seen(field))
@@ -173,12 +186,10 @@ impl Catalog {
         Ok(self.device.topology()?.permit(self.device.identity()).may_sell(scope, entry))
     }
 
-    /// A seam may answer the creation of an item before the device's own server shows it. A host that is down is passed over.
-    async fn catch_up(&self, scope: Scope) -> Result<(), Error> {
-        let hosts = self.device.topology()?.hosts(scope);
-        let asking = Vec::from_iter(hosts.into_iter().map(|host| self.device.catch_up_with(host)));
-        timeout(PATIENCE, futures::future::join_all(asking)).await.ok();
-        Ok(())
+    /// A seam may answer the creation of an item before the device's own server shows it. This gives up soon, so that a site
+    /// which is cut off can still change a price.
+    async fn catch_up(&self) {
+        timeout(PATIENCE, self.device.hear_all_receipts(Whose::Anyone)).await.ok();
     }
 
     /// Returns the shapes that the role, and the disk, let it watch.
