@@ -1,6 +1,7 @@
 //! Watching shapes, and turning their changes into events.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem::{Discriminant, discriminant};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -22,11 +23,19 @@ pub enum Subject {
     Audit(Sample),
 }
 
-/// This run's watches, by the id of the request that made each.
-pub type Watches = BTreeMap<String, Watch>;
+/// This run's watches.
+pub type Watches = HashMap<Asked, Watch>;
+
+/// What a watching request asked for. An app may use an id again, so only a repeat of all this replaces a watch.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Asked {
+    id: String,
+    shapes: Vec<Shape>,
+    /// The kind of its events, if it has any.
+    events: Option<Discriminant<Subject>>,
+}
 
 pub struct Watch {
-    shapes: Vec<Shape>,
     events: Option<AbortHandle>,
 }
 
@@ -39,10 +48,10 @@ impl Dialogue {
         initial: Option<bool>,
     ) -> Reply {
         let shapes = subject.shapes();
-        shapes.iter().try_for_each(|shape| {
-            self.commands.device.watch_every(shape.scope, &shape.prefix, subject.interval())
-        })?;
-        self.watches.borrow_mut().insert(id.to_string(), Watch { shapes: shapes.clone(), events: None });
+        self.watch_all(&shapes, subject.interval())?;
+        let kind = (events != Some(false)).then(|| discriminant(&subject));
+        let asked = Asked { id: id.to_string(), shapes: shapes.clone(), events: kind };
+        self.watches.borrow_mut().insert(asked.clone(), Watch { events: None });
         if events == Some(false) {
             for shape in &shapes {
                 self.commands.device.held(shape.scope, &shape.prefix).await?;
@@ -56,7 +65,7 @@ impl Dialogue {
         if initial != Some(false) {
             self.output.send(self.event(id, &subject, &first).await?).await;
         }
-        if let Some(watch) = self.watches.borrow_mut().get_mut(&id.to_string()) {
+        if let Some(watch) = self.watches.borrow_mut().get_mut(&asked) {
             let task = spawn_local(Rc::clone(self).follow(id.clone(), subject, query));
             watch.events.replace(task.abort_handle()).iter().for_each(AbortHandle::abort);
         }
@@ -67,19 +76,38 @@ impl Dialogue {
         let mut watches = self.watches.borrow_mut();
         let shapes = match (id, prefix) {
             (Some(id), None) => {
-                let missing = || Failure::new(Code::NotFound, format!("there is no watch {id} in this run"));
-                watches.remove(&id.to_string()).ok_or_else(missing)?.shapes.clone()
+                let id = id.to_string();
+                let ended = watches.extract_if(|asked, _| asked.id == id);
+                let shapes = Vec::from_iter(ended.flat_map(|(asked, _)| asked.shapes));
+                if shapes.is_empty() {
+                    return Err(Failure::new(Code::NotFound, format!("there is no watch {id} in this run")));
+                }
+                shapes
             }
             (None, Some(prefix)) => {
                 let shape = self.commands.shape(scope, prefix);
-                watches.retain(|_, watch| !watch.shapes.contains(&shape));
+                watches.retain(|asked, _| !asked.shapes.contains(&shape));
                 vec![shape]
             }
             _ => return Err(Failure::bad_request("give either a watch or a prefix")),
         };
         let mut unused =
-            shapes.iter().filter(|shape| !watches.values().any(|watch| watch.shapes.contains(shape)));
+            shapes.iter().filter(|shape| !watches.keys().any(|asked| asked.shapes.contains(shape)));
         Ok(unused.try_for_each(|shape| self.commands.device.unwatch(shape.scope, &shape.prefix)).map(done)?)
+    }
+
+    /// Watches all of some shapes, or none. The new ones go first, since only those can be refused.
+    fn watch_all(&self, shapes: &[Shape], interval: Duration) -> Result<(), Failure> {
+        let device = &self.commands.device;
+        let watched = device.shapes()?;
+        let (old, new): (Vec<&Shape>, Vec<&Shape>) = shapes.iter().partition(|shape| watched.contains(shape));
+        for shape in new.iter().chain(&old) {
+            if let Err(error) = device.watch_every(shape.scope, &shape.prefix, interval) {
+                new.iter().try_for_each(|shape| device.unwatch(shape.scope, &shape.prefix))?;
+                return Err(error.into());
+            }
+        }
+        Ok(())
     }
 
     async fn follow(self: Rc<Self>, id: Value, subject: Subject, mut query: LiveQuery) {

@@ -39,7 +39,9 @@ impl Handheld {
     /// Makes a request, without waiting for its answer.
     pub async fn send(&mut self, mut request: Value) -> Result<()> {
         self.last_id += 1;
-        request["id"] = json!(self.last_id);
+        if request["id"].is_null() {
+            request["id"] = json!(self.last_id);
+        }
         Ok(self.requests.write_all(format!("{request}\n").as_bytes()).await?)
     }
 
