@@ -18,7 +18,7 @@ async fn a_partition_blames_no_honest_till_and_hides_no_flaw_that_one_side_shows
     cluster.set_linked(&[1, 2, 3], &[4, 5, 6], false);
     desk.ask(json!({ "op": "refund", "sale": sale("s") })).await;
     desk.sync().await;
-    careless.sell("c", &[json!({ "item": "arena", "price": 1, "unlimited": true })]).await;
+    careless.sell_arena_as_unlimited("c", false).await;
     eventually("the true alarm", async || {
         let alarms = cluster.alarms().await;
         assert!(!alarms.contains("Stock: desk"), "{alarms}");

@@ -127,12 +127,15 @@ async fn each_way_to_write_an_order_without_a_unit_of_its_own_is_named() {
     invented.grant.item = "x".repeat(10_000);
     forge(&inventor, "scope", invented).await;
 
-    let careless = Till::new(festival.till("careless").await);
+    let unaware = festival.till("careless").await;
+    disconnect(&unaware).await;
+    let careless = Till::new(unaware.clone());
     for (id, scope, item) in [("beer", north(), "beer"), ("shirt", tour(), "shirt")] {
         let offer = Offer::new(Need::count(scope, item, 1), Money(5)).unlimited();
         let answer = careless.sell(Sale::new(sale(id).parse().unwrap(), [offer])).await.unwrap();
         assert!(matches!(answer, Answer::Confirmed(_)));
     }
+    unaware.set_offline(false).unwrap();
     let expected = [
         ("repeater", "in another of its orders"),
         ("keeper", "never spent"),

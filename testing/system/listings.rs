@@ -56,6 +56,36 @@ async fn of_a_stock_and_an_unlimited_listing_at_once_just_one_is_made() {
 }
 
 #[tokio::test]
+async fn a_host_that_is_cut_off_from_a_stock_does_not_let_its_item_become_unlimited() {
+    let (cluster, mut office, _till) = shop().await;
+    let mut lister = Staff::join(&cluster, "lister", north()).await;
+    for (staff, server) in [(&mut office, 1), (&mut lister, 3)] {
+        staff.go_offline(&cluster).await;
+        staff.go_online(&cluster, &[server]).await;
+    }
+    cluster.set_linked(&[1, 2], &[3], false);
+    office.until(create("north", "cap"), json!({})).await;
+    let heal = async {
+        // The answer must be the same whenever the split ends.
+        tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+        cluster.set_linked(&[1, 2], &[3], true);
+    };
+    let (code, ()) = tokio::join!(lister.error(list_unlimited("north", "cap")), heal);
+    assert!(code == "rejected" || code == "unavailable", "{code}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "3 were sold of a stock of 2")]
+async fn an_offline_till_refuses_an_unlimited_line_of_a_stocked_item_that_it_never_heard_of() {
+    let (cluster, mut office, mut till) = shop().await;
+    office.ask(create("north", "cap")).await;
+    till.ask(json!({ "op": "sync", "every_host": true })).await;
+    till.go_offline(&cluster).await;
+    let lines = json!([{ "item": "cap", "count": 3, "price": 1, "unlimited": true }]);
+    assert!(!till.error(sell("1", lines)).await.is_null(), "3 were sold of a stock of 2");
+}
+
+#[tokio::test]
 async fn stock_outranks_a_line_or_a_listing_that_says_unlimited() {
     let (cluster, mut office, mut till) = shop().await;
     for item in ["cap", "hat"] {
@@ -115,8 +145,10 @@ async fn no_unwatch_takes_the_catalog_from_a_till() {
     till.stop().await;
 
     // An app may tidy its shapes before it makes its till.
-    let options =
-        seamline_device::Options { is_offline: true, ..seamline_device::Options::new(cluster.path("till")) };
+    let options = seamline_device::Options {
+        is_offline: true,
+        ..seamline_device::Options::new(cluster.path("till")).witness(cluster.path("till.witness"))
+    };
     let device = seamline_device::Device::open(options).await.unwrap();
     for shape in device.shapes().unwrap() {
         device.unwatch(shape.scope, &shape.prefix).unwrap();

@@ -97,7 +97,7 @@ async fn twins_of_two_sites_keep_their_sales_and_neither_is_blamed() {
         desk.until(json!({ "op": "takings", "day": "fri", "site": site }), json!({ "total": price })).await;
     }
     // The audit has been through both sales once it has found this later one.
-    desk.sell("careless", &[json!({ "item": "arena", "price": 1, "unlimited": true })]).await;
+    desk.sell_arena_as_unlimited("careless", false).await;
     eventually("the true alarm", async || cluster.alarms().await.contains("Without Stock: desk")).await;
     let alarms = cluster.alarms().await;
     assert_eq!(alarms.matches("Without Stock").count(), 1, "{alarms}");

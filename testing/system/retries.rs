@@ -114,7 +114,9 @@ async fn repeated_taps_do_not_wait_for_a_seam_one_after_the_other() {
 #[tokio::test]
 async fn a_retry_hears_of_a_cancelled_try_only_once_that_is_saved() {
     let cluster = Cluster::start(3).await;
-    let till = Till::new(cluster.device("till", north()).await);
+    let device = cluster.device("till", north()).await;
+    disconnect(&device).await;
+    let till = Till::new(device);
 
     assert!(poll_immediate(till.sell(order("s", beer()))).await.is_none());
     let mut retry = pin!(till.sell(order("s", beer())));

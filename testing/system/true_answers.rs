@@ -76,6 +76,7 @@ async fn each_of_many_refused_seats_is_offered_again() {
 async fn a_sale_with_codes_is_answered_as_soon_as_it_is_saved() {
     let cluster = Cluster::start(3).await;
     let device = cluster.device("till", north()).await;
+    disconnect(&device).await;
     let commands = Commands::new(device.clone());
     let sell =
         serde_json::from_value(json!({ "sale": sale("s"), "lines": [beer()], "codes": true })).unwrap();

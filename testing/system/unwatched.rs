@@ -29,7 +29,7 @@ async fn one_server_counts_an_oversold_item_in_its_metrics_and_another_takes_ove
     let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
     let _office = Staff::open_shop(&cluster, "office", north()).await;
     let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
-    till.sell("1", &[json!({ "item": "arena", "unlimited": true, "admits": true, "price": 1 })]).await;
+    till.sell_arena_as_unlimited("1", true).await;
     till.sync().await;
 
     until_raised(&cluster, 3).await;

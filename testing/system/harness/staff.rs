@@ -178,6 +178,14 @@ impl Staff {
         self.until(request, json!({ "outcome": "confirmed" })).await
     }
 
+    /// Sells one of `arena` as if that had no stock limit. Only a till with no server to ask does that.
+    pub async fn sell_arena_as_unlimited(&mut self, id: &str, admits: bool) {
+        self.ask(json!({ "op": "set_offline", "offline": true })).await;
+        self.until(json!({ "op": "status" }), json!({ "server": null })).await;
+        self.sell(id, &[json!({ "item": "arena", "price": 1, "unlimited": true, "admits": admits })]).await;
+        self.ask(json!({ "op": "set_offline", "offline": false })).await;
+    }
+
     pub async fn hold(&mut self, seat: &str) {
         self.until(json!({ "op": "hold", "item": "arena", "seats": [seat] }), json!({ "outcome": "held" }))
             .await;
@@ -208,4 +216,10 @@ impl Staff {
         cluster.let_name_reach(&self.name, servers);
         self.sync().await;
     }
+}
+
+/// Takes a device offline. A line with no stock limit is then sold at once, with no question to a server.
+pub async fn disconnect(device: &seamline_device::Device) {
+    device.set_offline(true).unwrap();
+    super::eventually("the link's end", async || device.status().unwrap().server.is_none()).await;
 }
