@@ -72,7 +72,18 @@ impl Dialogue {
         Ok(done(()))
     }
 
-    pub(super) fn unwatch(&self, id: Option<Value>, scope: Option<Scope>, prefix: Option<String>) -> Reply {
+    pub(super) async fn unwatch(
+        &self,
+        id: Option<Value>,
+        scope: Option<Scope>,
+        prefix: Option<String>,
+    ) -> Reply {
+        let reply = self.begin_unwatching(id, scope, prefix)?;
+        self.commands.device.all_saved().await?;
+        Ok(reply)
+    }
+
+    fn begin_unwatching(&self, id: Option<Value>, scope: Option<Scope>, prefix: Option<String>) -> Reply {
         let mut watches = self.watches.borrow_mut();
         let shapes = match (id, prefix) {
             (Some(id), None) => {
@@ -93,7 +104,9 @@ impl Dialogue {
         };
         let mut unused =
             shapes.iter().filter(|shape| !watches.keys().any(|asked| asked.shapes.contains(shape)));
-        Ok(unused.try_for_each(|shape| self.commands.device.unwatch(shape.scope, &shape.prefix)).map(done)?)
+        Ok(unused
+            .try_for_each(|shape| self.commands.device.begin_unwatching(shape.scope, &shape.prefix))
+            .map(done)?)
     }
 
     /// Watches all of some shapes, or none. The new ones go first, since only those can be refused.
@@ -102,8 +115,8 @@ impl Dialogue {
         let watched = device.shapes()?;
         let (old, new): (Vec<&Shape>, Vec<&Shape>) = shapes.iter().partition(|shape| watched.contains(shape));
         for shape in new.iter().chain(&old) {
-            if let Err(error) = device.watch_every(shape.scope, &shape.prefix, interval) {
-                new.iter().try_for_each(|shape| device.unwatch(shape.scope, &shape.prefix))?;
+            if let Err(error) = device.begin_watching(shape.scope, &shape.prefix, interval) {
+                new.iter().try_for_each(|shape| device.begin_unwatching(shape.scope, &shape.prefix))?;
                 return Err(error.into());
             }
         }
