@@ -54,6 +54,7 @@ mod tally;
 mod tests;
 mod twice_lists;
 mod unbooked;
+mod unlimited;
 mod unrest;
 
 pub use availability::{Availability, Verdict, check_claim, check_top_up};
