@@ -145,9 +145,11 @@ impl Auditor<'_> {
             folios.iter().map(|folio| if is_archived(folio) { BTreeSet::new() } else { folio.lost_sale() }),
         );
         let places = self.places_of_old_seats(&cases, &rows);
-        // The walk of the gate lists checks that such a transfer admits only on days that are past.
-        for case in cases.iter().filter(|case| !(case.sold.is_stray_heir && is_archived(&folios[case.folio])))
-        {
+        // A transfer names its seller's units, so without its sale nothing can be said of those. A lost sale has its own alarm.
+        // Of an archived one, the walk of the gate lists checks that the transfer admits only on days that are past.
+        let is_gone =
+            Vec::from_iter(folios.iter().zip(&charges).map(|(it, lost)| is_archived(it) || !lost.is_empty()));
+        for case in cases.iter().filter(|case| !(case.sold.is_stray_heir && is_gone[case.folio])) {
             lock(&self.console.surveys.traces).note_unlisted(self.catalog_places(&case.sold));
             let flaw = self.flaw(sources, case, &rows, &places);
             charges[case.folio].extend(flaw.map(|it| (case.sold.seller().to_owned(), it)));
