@@ -137,7 +137,7 @@ A plain restore of a backup of format 33 or 34 begins at format 35. All servers 
 
 ## Stock, and torn backups
 
-Late sales are booked while the recovery lasts, [as debts if need be](late-sales-and-debts.md). No release or addition is taken until it ends, so both count every sale. Stock stays frozen afterwards, as now.
+Late sales are booked while the recovery lasts, [as debts if need be](late-sales.md). No release or addition is taken until it ends, so both count every sale. Stock stays frozen afterwards, as now.
 
 A backup with set-aside rows has half of some groups (K8), and hosts skip a group that its home has. If `is_torn`, they put every late group in the lane. Each scope merges it once, so the halves are mended before anything is shown. A device that has dropped any group is then short.
 A pair of partial backups that does not fit (K36) is still refused. But the whole backup alone is then safe, since the roll waits for the far side's devices.

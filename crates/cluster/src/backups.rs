@@ -1,5 +1,7 @@
 //! What the root says of the cluster's backups and restores. Devices keep and offer their old groups by it.
 
+use std::ops::Range;
+
 use seamline_core::limits::GROUP_DOTS_MAX;
 use seamline_core::{Bytes, Edit, Incarnation, Op, Position, Scope, codec};
 use seamline_store::disk::{Result, Volume};
@@ -15,7 +17,11 @@ const BACKED_UP_KEY: &str = "$backed-up";
 const BEGUN_KEY: &str = "$backing-up";
 /// The latest [`Incarnation`] that began by going back in time. A backup carries the row into later incarnations, so a
 /// device that was away for several restores still hears of it.
-pub const WENT_BACK_KEY: &str = "$went-back";
+const WENT_BACK_KEY: &str = "$went-back";
+/// For each such restore, the incarnations from its backup's up to its own.
+const GIVEN_UP_KEY: &str = "$given-up";
+/// The identity of each device that has seen history which is lost, by device and incarnation. Since format 35.
+pub const BEREFT_PREFIX: &str = "$bereft/";
 
 /// How far a whole backup has come.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -29,6 +35,26 @@ pub enum BackupStage {
 /// The cuts of the latest whole backups that were begun, and written.
 pub fn cuts_of_backups(state: &State, root: Scope) -> Result<Vec<Frontier>> {
     [BEGUN_KEY, BACKED_UP_KEY].into_iter().filter_map(|key| value(state, root, key).transpose()).collect()
+}
+
+/// The root's rows for a restore that goes back to a backup of the first of these incarnations, and begins the one after them.
+pub fn rows_of_going_back(
+    state: &State,
+    root: Scope,
+    incarnations: Range<Incarnation>,
+) -> Result<Vec<(String, Option<Bytes>)>> {
+    let (latest, mut all) = (incarnations.end, given_up(state, root)?);
+    all.push(incarnations);
+    let rows = [(WENT_BACK_KEY, codec::encode(&latest)), (GIVEN_UP_KEY, codec::encode(&all))];
+    Ok(rows.map(|(key, value)| (key.to_owned(), Some(value.into()))).into())
+}
+
+/// An earlier release recorded only that it went back, and so gave up every incarnation before.
+fn given_up(state: &State, root: Scope) -> Result<Vec<Range<Incarnation>>> {
+    let mut all: Vec<Range<Incarnation>> = value(state, root, GIVEN_UP_KEY)?.unwrap_or_default();
+    let unlisted = value(state, root, WENT_BACK_KEY)?.filter(|&end| all.iter().all(|it| it.end != end));
+    all.extend(unlisted.map(|end| Incarnation::FIRST..end));
+    Ok(all)
 }
 
 fn value<T: DeserializeOwned>(state: &State, root: Scope, key: &str) -> Result<Option<T>> {
@@ -63,6 +89,11 @@ impl Current<'_> {
     /// The latest restore at which the operator gave up all that came after the backup.
     pub fn went_back(&self) -> Result<Option<Incarnation>> {
         if self.topology.incarnation.is_restored() { self.root_value(WENT_BACK_KEY) } else { Ok(None) }
+    }
+
+    /// Whether an operator has given up the groups that this incarnation's cuts covered, as far as the servers lack them.
+    pub fn has_given_up(&self, incarnation: Incarnation) -> Result<bool> {
+        Ok(given_up(self.state, self.topology.root)?.iter().any(|it| it.contains(&incarnation)))
     }
 
     fn root_value<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {

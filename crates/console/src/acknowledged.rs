@@ -89,7 +89,9 @@ fn set_apart(attention: &mut Attention, seen: &BTreeMap<&str, Acknowledgement>, 
     let Attention { alarms, warnings, alarm_count, acknowledged, .. } = attention;
     let mut stays = |alarm: &Alarm| {
         let counts = |it: &&Acknowledgement| {
-            alarm.kind.is_history() || unix_s.abs_diff(it.unix_s) < RECURRING_LIFE.as_secs()
+            alarm.kind.is_history()
+                || alarm.is_recorded_loss()
+                || unix_s.abs_diff(it.unix_s) < RECURRING_LIFE.as_secs()
         };
         let acknowledgement = seen.get(alarm.id().as_str()).filter(counts);
         acknowledged.extend(

@@ -32,6 +32,7 @@ mod deed;
 mod device;
 mod devices;
 mod lines;
+mod lost_history;
 mod patrol;
 mod recent;
 mod second_scans;

@@ -3,14 +3,18 @@
 //! A device [starts over](super::restore) in the same way whatever the cause. So it learns only at its next greeting that the
 //! operator of a restore chose to go back. It then takes out again the groups that it had put back, before any is uploaded.
 
-use seamline_core::protocol::{Past, ToServer};
-use seamline_core::{Format, Incarnation, Moment};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use seamline_core::protocol::{OwnGroup, Past, ToServer};
+use seamline_core::rights::{Refusal, is_settlement};
+use seamline_core::{Edit, Format, Incarnation, Moment, Op};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use crate::outbox::Recent;
+use crate::outbox::{Queued, Recent};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
-use crate::{Error, GroupNumber};
+use crate::{Error, GroupNumber, PendingRow, PendingState, Refused};
 
 /// The groups up to `last` went back into the outbox, after cuts of that incarnation had covered them.
 #[derive(Serialize, Deserialize)]
@@ -47,16 +51,20 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Gives up the groups that cuts had covered before a restore, and ends the session.
-    pub(super) fn go_back(&mut self, now: Moment) -> Result<(), Error> {
+    /// Gives up the groups that cuts had covered before a restore, but for those up to `backed_up`, and ends the session.
+    pub(super) fn go_back(&mut self, now: Moment, backed_up: Option<OwnGroup>) -> Result<(), Error> {
         let is_from_before = |requeued: &Requeued| requeued.from < self.topology.incarnation;
         let requeued = self.requeued()?.filter(|it| is_from_before(it) && !self.uplink.is_welcome());
         let Some(Requeued { last, .. }) = requeued else { return Ok(()) };
         if let Err(error) = self.repeat_erasures(now, last) {
             self.io.note_error(error);
         }
+        let given_up = self.outbox.numbers_after(backed_up, GroupNumber(last));
+        if let Err(error) = self.decline_unsettled(now, given_up) {
+            self.io.note_error(error);
+        }
         let mut batch = WriteBatch::default();
-        let rest = self.outbox.give_up_through(self.io.storage(), GroupNumber(last), &mut batch)?;
+        let rest = self.outbox.give_up(self.io.storage(), backed_up, GroupNumber(last), &mut batch)?;
         self.io.hold_writes(true);
         let written = self.io.save(&batch);
         self.io.hold_writes(false);
@@ -66,6 +74,39 @@ impl<S: Storage> Replica<S> {
         self.causes.give_up();
         self.leave(now, "the cluster has gone back in time, and this device has given up its later edits");
         Ok(())
+    }
+
+    /// Declines each sale that is pending in the backup, and was settled by a group that is given up. Nothing else would end it.
+    fn decline_unsettled(&mut self, now: Moment, given_up: Range<u64>) -> Result<(), Error> {
+        let (mut pending, mut groups) = (BTreeMap::new(), Vec::new());
+        let numbers = self.outbox.covered().0 + 1..given_up.end;
+        storage::for_each(self.io.storage(), Table::Outbox, numbers, |number, group: Queued| {
+            let is_sale = group.edits.iter().any(|edit| matches!(edit.op, Op::Spend(..)));
+            for Edit { scope, key, op } in group.edits.iter().filter(|it| it.scope == self.identity.home) {
+                let Op::Write { replaces, value } = op else { continue };
+                // The group that made it pending may have been dropped. Then the settlement must show that it is this device's.
+                let (refused, is_own) = match PendingRow::decode(value).map(|row| row.state) {
+                    Some(PendingState::Pending) => {
+                        pending.insert(key.clone(), (number, group.version()));
+                        continue;
+                    }
+                    _ if !is_settlement(value) => continue,
+                    Some(PendingState::Declined(refused)) => (refused, replaces.is_empty()),
+                    _ => (Refused { need: 0, reason: Refusal::Abandoned }, is_sale),
+                };
+                let replaces = match pending.remove(key) {
+                    Some((made, version)) if made < given_up.start => vec![version],
+                    None if is_own => replaces.clone(),
+                    _ => continue,
+                };
+                if given_up.contains(&number) {
+                    let op =
+                        Op::Write { replaces, value: PendingRow::settled(PendingState::Declined(refused)) };
+                    groups.push(vec![Edit { scope: *scope, key: key.clone(), op }]);
+                }
+            }
+        })?;
+        self.append_all(now, groups).map(drop)
     }
 
     /// None once those groups have left the outbox again.

@@ -9,15 +9,15 @@
 //! | keeps it | the device starts over, as after a [lost cut](super::lost_cuts), and offers it again |
 //! | has dropped it | there is a gap that nobody can fill, which raises the same alarm |
 //!
-//! A device of format 33 names nothing, and drops its covered groups when it hears of a restore. No server can tell whether the
-//! backup had them all, so that raises the alarm too.
+//! A device of format 33 drops its covered groups when it hears of a restore, but offers them again after a lost cut. So it is
+//! first told to start over in its own incarnation. It names nothing, so no server can rule out a gap, and that raises the alarm too.
 
 use seamline_cluster::{Action, Current, SessionId};
-use seamline_core::protocol::{Hello, OwnGroup, Past, ToDevice};
-use seamline_core::{Dot, Format, Identity, Position, WriterId};
+use seamline_core::protocol::{Goodbye, Hello, OwnGroup, Past, ToDevice};
+use seamline_core::{Dot, Format, Identity, Position, Topology, WriterId};
 use seamline_store::disk::Result;
 
-use super::Sessions;
+use super::{Phase, Session, Sessions};
 
 #[derive(Clone, Copy)]
 pub(super) enum Verdict {
@@ -26,15 +26,24 @@ pub(super) enum Verdict {
     Gap,
     /// Groups are missing that the device still keeps.
     Lacking,
-    /// The device is about to offer what an operator has chosen to give up.
-    GivenUp,
+    /// The device is about to offer what an operator has chosen to give up: all after this group.
+    GivenUp(Option<OwnGroup>),
 }
 
 /// The latest cut must include all that the device has seen.
-pub(super) fn judge(past: &Past, hello: &Hello, identity: &Identity, current: &Current) -> Result<Verdict> {
-    let went_back = current.went_back()?;
-    if past.requeued_from.is_some_and(|from| Some(from) < went_back) {
-        return Ok(Verdict::GivenUp);
+pub(super) fn judge(session: &Session, hello: &Hello, current: &Current) -> Result<Verdict> {
+    let (Session { past, identity, .. }, went_back) = (session, current.went_back()?);
+    if let Some(from) = past.requeued_from
+        && current.has_given_up(from)?
+    {
+        if session.link.agreed < Format::V35 {
+            return Ok(Verdict::GivenUp(None));
+        }
+        let backed_up = last_merged(past, hello, identity, current)?;
+        // The next greeting will name the run in which the backup ends. Until then, the device offers only what is merged.
+        let is_beyond =
+            session.has_more_runs && backed_up.is_some() && backed_up == last_of_runs(hello).last();
+        return Ok(if is_beyond { Verdict::Whole } else { Verdict::GivenUp(backed_up) });
     }
     let is_missing = |group: Option<OwnGroup>| -> Result<bool> {
         let Some(OwnGroup { run, sequence }) = group else { return Ok(false) };
@@ -52,23 +61,74 @@ pub(super) fn judge(past: &Past, hello: &Hello, identity: &Identity, current: &C
     })
 }
 
-/// Whether a device that greets under another incarnation is about to drop groups which no operator has given up.
-pub(super) fn will_drop_groups(link: Format, hello: &Hello, current: &Current) -> Result<bool> {
-    Ok(link < Format::V34
-        && current.format() >= Format::V34
-        && hello.shown.is_some()
-        && hello.incarnation < current.topology.incarnation
-        && current.went_back()? <= Some(hello.incarnation))
+/// The last group of each late run that a greeting names.
+fn last_of_runs(hello: &Hello) -> impl Iterator<Item = OwnGroup> {
+    let runs = hello.runs.iter().zip(&hello.late_runs);
+    runs.map(|(&run, late)| OwnGroup { run, sequence: late.end.saturating_sub(1) })
+}
+
+/// The last of a device's groups that its home has, as far as the device has named their runs.
+fn last_merged(
+    past: &Past,
+    hello: &Hello,
+    identity: &Identity,
+    current: &Current,
+) -> Result<Option<OwnGroup>> {
+    let mut last = None;
+    for OwnGroup { run, sequence } in past.last_dropped.into_iter().chain(last_of_runs(hello)) {
+        let merged = current.state.last_merged(identity.home, WriterId::of_run(identity.device, run))?;
+        if merged > 0 {
+            last = Some(OwnGroup { run, sequence: sequence.min(merged) });
+        }
+    }
+    Ok(last)
+}
+
+impl Session {
+    /// Whether a topology might make the device drop its covered groups. Only its greeting can tell.
+    pub(super) fn may_drop_groups(&self, current: &Current) -> bool {
+        matches!(self.phase, Phase::Connected)
+            && self.link.agreed < Format::V34
+            && current.topology.incarnation.is_restored()
+    }
 }
 
 impl Sessions {
+    /// Takes the greeting of a device that [may drop groups](Session::may_drop_groups), and ends its session if it must first put
+    /// them back in its outbox, or has called no host of its home.
+    pub(super) fn save_covered_groups(
+        &mut self,
+        id: SessionId,
+        hello: &Hello,
+        current: &Current,
+    ) -> Result<()> {
+        if !current.state.hosts(current.topology.root) {
+            self.dismiss(id, Goodbye::CatchingUp);
+        } else if hello.shown.is_some()
+            && hello.incarnation < current.topology.incarnation
+            && !current.has_given_up(hello.incarnation)?
+        {
+            // Until then, every link has format 33.
+            if current.format() >= Format::V34 {
+                self.raise_lost_history(id, current);
+            }
+            let own = Topology { incarnation: hello.incarnation, ..current.topology.clone() };
+            self.close_with(id, ToDevice::StartOver(own));
+        } else {
+            self.send_home(id, current);
+        }
+        Ok(())
+    }
+
     /// Acts on a verdict, and returns whether the device may be welcomed.
     pub(super) fn act_on_past(&mut self, id: SessionId, verdict: Verdict, current: &Current) -> bool {
         match verdict {
             Verdict::Whole => {}
             Verdict::Gap => self.raise_lost_history(id, current),
             Verdict::Lacking => self.start_over(id, current),
-            Verdict::GivenUp => self.close_with(id, ToDevice::GoBack),
+            Verdict::GivenUp(after) => {
+                self.close_with(id, after.map_or(ToDevice::GoBack, ToDevice::GoBackTo))
+            }
         }
         matches!(verdict, Verdict::Whole | Verdict::Gap)
     }

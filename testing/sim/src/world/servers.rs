@@ -323,6 +323,9 @@ impl World {
                     Rule::Soundness.broken(format!("server {id} rejected an honest device: {reason}"))
                 );
             }
+            ToDevice::StartOver(topology) if topology.incarnation < self.plan.topology.incarnation => {
+                "upgrade: an old device put its groups back before it heard of a restore"
+            }
             // No run loses both of a cut's disks.
             ToDevice::StartOver(_) => {
                 return Err(
