@@ -1,6 +1,7 @@
 //! After a restore, devices bring back what they had delivered since the backup.
 
 mod false_servers;
+mod last_copies;
 
 use std::time::Duration;
 
@@ -230,8 +231,7 @@ async fn sealed_sales_of_two_lost_incarnations_come_back_with_the_refund_of_one(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_device_of_format_33_cannot_bring_its_groups_back_so_an_alarm_names_it_unless_the_cluster_went_back()
- {
+async fn a_device_of_format_33_must_first_put_its_groups_back_and_is_named_unless_the_cluster_went_back() {
     let mut cluster = Cluster::start(3).await;
     let old = RawDevice::join(&cluster, north()).await.of_format_33();
     back_up(&cluster).await;
@@ -242,16 +242,18 @@ async fn a_device_of_format_33_cannot_bring_its_groups_back_so_an_alarm_names_it
     let greeting = ToServer::Hello(Hello { shown: Some(cut.bookmark), ..hello(vec![RUN]) });
     let hear_of_restore = async |cluster: &Cluster| {
         old.welcomed(cluster, 1).await;
-        old.connect(cluster, 1).await.ask(greeting.clone(), |it| matches!(it, ToDevice::Topology(_))).await;
+        let is_news = |it: &ToDevice| matches!(it, ToDevice::Topology(_) | ToDevice::StartOver(_));
+        old.connect(cluster, 1).await.ask(greeting.clone(), is_news).await
     };
 
     restore(&mut cluster, 3, "first").await;
     found(&mut cluster, &[1, 2, 3]).await;
-    hear_of_restore(&cluster).await;
+    assert!(matches!(hear_of_restore(&cluster).await, ToDevice::Topology(_)));
     assert_no_alarm(&cluster).await;
 
     recover(&mut cluster, "second").await;
-    hear_of_restore(&cluster).await;
+    let answer = hear_of_restore(&cluster).await;
+    assert!(matches!(answer, ToDevice::StartOver(own) if !own.incarnation.is_restored()));
     eventually("the alarm", async || cluster.alarms().await.contains("Lost History: raw")).await;
 }
 

@@ -7,6 +7,7 @@ mod device;
 mod doubt;
 mod driver;
 mod files;
+mod former;
 mod held;
 mod hints;
 mod index;

@@ -44,6 +44,27 @@ fn going_back_gives_up_just_what_cuts_had_covered_before_the_first_restore() {
 }
 
 #[test]
+fn going_back_keeps_what_the_backup_has_and_never_offers_the_rest() {
+    let mut bench = Bench::online();
+    let backed_up = covered(&mut bench, "backed up", Vec::new());
+    bench.restart();
+    bench.accept();
+    let last = bench.past.last_kept.unwrap();
+    bench.receive(ToDevice::Welcome);
+    let given_up = ["one", "two", "three"].map(|key| covered(&mut bench, key, Vec::new()));
+    let unsent = commit(&mut bench, "unsent");
+    hear_of_restore(&mut bench, 1);
+    bench.accept();
+    bench.receive(ToDevice::GoBackTo(last));
+    assert_eq!(deliver(&mut bench), [unsent]);
+    bench.cut(&[unsent], Vec::new());
+
+    hear_of_restore(&mut bench, 2);
+    bench.restart();
+    assert_eq!(deliver(&mut bench), [backed_up, unsent], "{given_up:?} were given up");
+}
+
+#[test]
 fn no_server_can_have_a_device_go_back_that_has_only_lost_a_cut() {
     let mut bench = Bench::online();
     let dot = covered(&mut bench, "old", Vec::new());

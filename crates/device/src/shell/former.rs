@@ -1,0 +1,162 @@
+//! The devices that this one was before it [moved](super::moving), for as long as no backup has their groups.
+//!
+//! After a restore those groups may have no other copy, and only the device that made them can offer them, to its own home. So a
+//! move leaves that device in a folder, with its key and its kept groups and nothing else. It is open whenever its successor
+//! is, and starts over and follows erasures as any device does. It is deleted once a backup has all its groups.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::DeviceId;
+use seamline_core::protocol::Goodbye;
+use seamline_device_store::{Disk, Store};
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::open::{sync, unblocked};
+use super::shared::Shared;
+use super::{Device, Options};
+use crate::outbox::Recent;
+use crate::storage::{self, Table, WriteBatch};
+use crate::{Error, Storage, StorageError};
+
+/// A folder's name, before its device's id.
+const PREFIX: &str = "former-";
+/// In place of that id, while the folder is being deleted.
+const DELETED: &str = "deleted";
+/// All that it takes to offer the kept groups.
+const TABLES: [Table; 16] = [
+    Table::Credentials,
+    Table::SpareCredentials,
+    Table::Certificate,
+    Table::Topology,
+    Table::Whereabouts,
+    Table::Format,
+    Table::Lost,
+    Table::ResumeToken,
+    Table::Erasures,
+    Table::Outbox,
+    Table::Recent,
+    Table::Dropped,
+    Table::LeftOut,
+    Table::LateRuns,
+    Table::Seals,
+    Table::Causes,
+];
+const BATCH_RECORDS: usize = 128;
+const BACKUP_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const DELIVERY_LOOK_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Formers {
+    devices: Vec<Device>,
+    deletions: Mutex<JoinSet<()>>,
+}
+
+/// Makes the folder of a device that is about to be replaced, if it keeps any group.
+pub(super) fn leave_behind(store: &Store, directory: &Path, device: DeviceId) -> Result<(), Error> {
+    if Recent::load(store)?.numbers.is_empty() {
+        return Ok(());
+    }
+    let options = Options::new(directory.join(format!("{PREFIX}{device}")));
+    let (mut copy, disk, _) = Disk::open(&options.directory, &options.witness_path())?;
+    let mut batch = WriteBatch::default();
+    for table in TABLES {
+        storage::for_each_record(store, table.key()..vec![table as u8 + 1], |(key, value)| {
+            batch.changes.push((key, Some(value)));
+            if batch.changes.len() == BATCH_RECORDS {
+                copy.write(&std::mem::take(&mut batch))?;
+            }
+            Ok(())
+        })?;
+    }
+    copy.write(&batch)?;
+    Ok(sync(&disk, None)?)
+}
+
+/// The folders to open. It deletes what an interrupted move or deletion has left.
+fn folders(directory: &Path, own: DeviceId) -> Result<Vec<PathBuf>, StorageError> {
+    let mut folders = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        match entry.file_name().to_str().and_then(|name| name.strip_prefix(PREFIX)) {
+            Some(id) if id == DELETED || id == own.to_string() => fs::remove_dir_all(entry.path())?,
+            Some(id) if id.parse::<DeviceId>().is_ok() => folders.push(entry.path()),
+            _ => {}
+        }
+    }
+    Ok(folders)
+}
+
+impl Formers {
+    /// Opens those of a device that has just been opened. One that is damaged must not keep a till from selling.
+    pub async fn open(successor: &Device, options: &Options) -> Result<Self, Error> {
+        let (own, successor) = (successor.identity().device, successor.shared());
+        let (mut formers, directory) = (Self::default(), options.directory.clone());
+        for folder in unblocked(move || Ok(folders(&directory, own)?)).await? {
+            let Options { proxy, is_offline, .. } = options.clone();
+            match Device::open_alone(Options { proxy, is_offline, ..Options::new(&folder) }).await {
+                Ok(former) => {
+                    formers.devices.push(former.clone());
+                    let deletion = delete_once_backed_up(former, folder, successor.clone());
+                    formers.deletions.get_mut().spawn(async {
+                        deletion
+                            .await
+                            .unwrap_or_else(|error| tracing::warn!(%error, "a former device stays"));
+                    });
+                }
+                Err(error) => tracing::error!(%error, ?folder, "cannot open the edits from before a move"),
+            }
+        }
+        Ok(formers)
+    }
+
+    pub fn set_offline(&self, is_offline: bool) {
+        for former in &self.devices {
+            // One that has been deleted is closed.
+            former.set_offline(is_offline).ok();
+        }
+    }
+
+    /// Waits until each has heard of any restore that its successor has, and has delivered all that it then offers.
+    pub async fn delivered(&self, successor: &Device) {
+        for former in &self.devices {
+            while is_delivering(former, successor).unwrap_or(false) {
+                former.pause(DELIVERY_LOOK_INTERVAL).await;
+            }
+        }
+    }
+
+    pub async fn close(&self) {
+        self.deletions.lock().await.shutdown().await;
+        for former in &self.devices {
+            former.close_alone().await;
+        }
+    }
+}
+
+fn is_delivering(former: &Device, successor: &Device) -> Result<bool, Error> {
+    let has_heard = former.peek_topology()?.incarnation >= successor.peek_topology()?.incarnation;
+    let status = former.status()?;
+    let is_discarded = status.last_error.is_some_and(|it| it.ends_with(&Goodbye::Discarded.to_string()));
+    Ok(!is_discarded && (!has_heard || status.unreceived_groups > 0))
+}
+
+/// The successor asks, since the former device has usually been revoked.
+async fn delete_once_backed_up(former: Device, folder: PathBuf, successor: Arc<Shared>) -> Result<(), Error> {
+    loop {
+        if let Some(cut) = former.shared().call(|replica, _| replica.cut_with_all_groups())?
+            && successor.call(|replica, now| Ok::<_, Error>(replica.is_backed_up(now, cut)))?
+        {
+            break;
+        }
+        sleep(BACKUP_LOOK_INTERVAL).await;
+    }
+    former.close_alone().await;
+    let deleted = folder.with_file_name(format!("{PREFIX}{DELETED}"));
+    let delete = move || fs::rename(folder, &deleted).and_then(|()| fs::remove_dir_all(deleted));
+    unblocked(|| Ok(delete().map_err(StorageError::from)?)).await
+}
