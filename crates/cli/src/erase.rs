@@ -1,8 +1,6 @@
 //! `seamline erase`: takes a person's details out of orders, and keeps the list by which a restore repeats that.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,11 +8,11 @@ use clap::ArgGroup;
 use seamline_core::erasure::{Erasure, RECORD_PREFIX};
 use seamline_core::{Format, ServerId, codec};
 use seamline_device::{Device, Entry, Proxy, Read, Role, Shape};
+use seamline_output::Readers;
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{Finding, Inquiry};
 use seamline_tickets::archive::{Stage, Standing};
 use seamline_tickets::{Books, Customer, Erased, Error, Name, SaleName, Sample, Till, sale_naming};
-use tempfile::NamedTempFile;
 
 use crate::archive::file::{Reader, Writer};
 use crate::cluster::{Operator, ensure_all_decided, shred_decided};
@@ -67,6 +65,7 @@ pub async fn run(
     let token = errand::token(&directory, "eraser", directory.topology()?.root, Role::Operator)?;
     let work = async |device: &Device| {
         ensure!(dry_run || device.format()? >= Format::V34, seamline_device::Error::NotFinalized);
+        errand::hear_all_receipts(device).await?.context("nothing was searched or erased")?;
         let outcome = erase_everywhere(device, &archives, (&sales, &matching), dry_run).await;
         keep_records(device, &directory).await.and(outcome)
     };
@@ -145,7 +144,7 @@ async fn erase_from_archive(
 ) -> Result<Vec<SaleName>> {
     let (label, mut count) = (Reader::open(path)?.label, 0);
     // The draft is locked, so what is read from here on has any other run's erasures.
-    let mut writer = Writer::create(&path.canonicalize()?, &label)?;
+    let mut writer = Writer::create(path, &label)?;
     let mut reader = Reader::open(path)?;
     let is_meant =
         |sale: &SaleName| sales.is_empty() || sales.contains(sale) || sales.contains(&sale.unstamped());
@@ -170,7 +169,7 @@ async fn erase_from_archive(
     }
     errand::sync(device).await?;
     if count > 0 && !is_dry_run {
-        writer.replace()?;
+        writer.finish()?;
     }
     Ok(named)
 }
@@ -204,7 +203,8 @@ async fn erase(
 ) -> Result<()> {
     let (till, mut failures) = (Till::new(device.clone()), 0);
     for sale in sales {
-        let erasing = async { till.erase(&till.open(sale).await?, matching).await };
+        let whom = (!matching.is_empty()).then_some(matching);
+        let erasing = async { till.erase(&till.open(sale).await?, whom).await };
         match erasing.await {
             Ok(erased) => tell(&erased),
             Err(Error::Archived(_)) if archived.contains(sale) => {}
@@ -255,9 +255,5 @@ pub fn add_to_list(directory: &ClusterDirectory<'_>, erasures: Vec<Erasure>) -> 
     if erasures.iter().filter(|erasure| lines.insert(line(erasure))).count() == 0 {
         return Ok(());
     }
-    let mut draft = NamedTempFile::new_in(directory.0)?;
-    draft.write_all(String::from_iter(lines).as_bytes())?;
-    draft.as_file().sync_all()?;
-    draft.persist(directory.0.join(LIST_NAME))?;
-    Ok(File::open(directory.0)?.sync_all()?)
+    Ok(seamline_output::write(&directory.0.join(LIST_NAME), &String::from_iter(lines), Readers::Owner)?)
 }
