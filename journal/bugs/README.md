@@ -2,6 +2,19 @@
 
 `scripts/journal-index` writes this list.
 
+- [K2: a till confirmed sales after a backup had been copied over its files](K2-backup-over-a-running-till.md)
+- [K3: a plain restore lost the sales of a till that had moved](K3-moved-till-loses-its-sales.md)
+- [K4: a till of 0.1.0 threw its sales away at a restore, and the alarm could be lost](K4-old-till-drops-its-sales.md)
+- [K9: damage lost saved sales that no server had](K9-one-copy-of-unsent-sales.md)
+- [K10: a 202 whose sale is on one silent server](K10-a-202-on-one-silent-server.md)
+- [K13: a watch, a `settled` event or a reservation was lost unnoticed](K13-watches-events-and-reservations.md)
+- [K17: a sale was uploaded before its last sync](K17-uploaded-before-its-last-sync.md)
+- [K23: a restore in place after a power cut went unnoticed](K23-restore-after-a-power-cut.md)
+- [K25: a gateway's files were put back unnoticed, and a key sold again (partly fixed)](K25-unlimited-sale-and-the-witness.md)
+- [K26: a retry at another gateway sells again](K26-retry-at-another-gateway.md)
+- [K28: the units of a lost grant sell again until their till is back](K28-lost-grant-sells-again.md)
+- [K30: an item that was created again as the other kind was oversold](K30-item-made-again-as-the-other-kind.md)
+- [K122: a till whose disk takes no change sells rights that it gave up (not fixed)](K122-disk-that-takes-no-change.md)
 - [again4-1: the gateway's record of changes was readable by other users](again4-1-feed-open-to-others.md)
 - [again-1: a closure that returned its edits unmade committed half a group](again-1-lazy-edits.md)
 - [again-2: a stock report could still count a unit as sold that never was](again-2-loan-later-than-head.md)
@@ -29,13 +42,27 @@
 - [bounds-4: a repeated refund of a retired grant leaves a row for good (open)](bounds-4-repeated-refunds.md)
 - [bounds-5: a version's name lost its group's number after 16 million groups](bounds-5-wide-salt.md)
 - [bounds-6: a pending sale that was settled after a restart kept its pending version](bounds-6-pending-row.md)
+- [boxoffice-1: an upgrade to a listed item takes days away](boxoffice-1-upgrade-takes-days.md)
+- [boxoffice-2: a till voids a sale that it has shown as refunded](boxoffice-2-void-of-a-sale-shown-as-refunded.md)
+- [Ending a watch took the till's catalog (boxoffice-5)](boxoffice-5-unwatch-drops-catalog.md)
+- [boxoffice-6: a gateway on a new disk denies a confirmed sale](boxoffice-6-new-gateway-denies-a-sale.md)
+- [boxoffice-7: an expired reservation passes for confirmed](boxoffice-7-expired-passes-for-confirmed.md)
+- [boxoffice-9: an empty `matching` erased everybody](boxoffice-9-empty-matching.md)
 - [churn-1: a till that had restarted kept its share for good](churn-1-demand-outlives-restart.md)
 - [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
+- [clients-3 and operator-13: an archived sale is `ended`](clients-3-archived-sale-is-ended.md)
+- [clients-10: `forget_day` forgets a pending sale](clients-10-forgotten-pending-sells-twice.md)
+- [A watch with an earlier one's id ended its events](clients-11-watch-id-used-again.md)
+- [A rejected watch left a shape watched](clients-14-rejected-watch-stays.md)
 - [clock-1: a wrong clock raised an alarm](clock-1-alarm-for-an-allowed-fault.md)
 - [copies-1: putting covered groups back took many times their size in memory](copies-1-requeued-in-memory.md)
 - [copies-2: a till that held nothing was told that it held too many](copies-2-false-too-many.md)
 - [copies-3: a hold that was still waiting handed its own grant back](copies-3-hold-gives-back-its-own-grant.md)
 - [copies-4: one flipped bit destroyed both copies of a till's key, and stranded its whole outbox](copies-4-key-in-one-record.md)
+- [counter-1: a clean exit confirms pending sales, and tells nobody](counter-1-clean-exit-loses-settlements.md)
+- [counter-6: an upgrade credits a ticket that its desk has shown as refunded](counter-6-upgrade-credits-a-refunded-ticket.md)
+- [counter-7: a `confirm` that ends as `failed` is a sale](counter-7-failed-confirm-is-a-sale.md)
+- [counter-8: an expired till cannot void](counter-8-expired-till-cannot-void.md)
 - [cuts-1: a long catch-up started again, for ever](cuts-1-endless-pass.md)
 - [cuts-2: pieces chased the writers, and never reached a cut](cuts-2-chasing-pieces.md)
 - [cuts-3: a group that touched many spilled rows threw away every watcher's progress](cuts-3-unread-rows.md)
@@ -51,6 +78,13 @@
 - [deletions-2: two backups to one name destroy the last good one](deletions-2-overlapping-backups.md)
 - [deletions-3: a live cluster takes in a restored directory](deletions-3-restored-directory.md)
 - [deletions-4: the last host deletes the last copy as it starts](deletions-4-last-host.md)
+- [An unlimited item that was given stock was oversold](design-1-unlimited-then-stock.md)
+- [design-2: the `release` request freed a seat whose sale waited in quarantine](design-2-release-request-skipped-quarantine.md)
+- [design-3: commands destroyed an archive](design-3-outputs-destroy-an-archive.md)
+- [design-4: a restored till pays twice, and sells a retry again](design-4-restored-till-repeats.md)
+- [design-5: `restore --config` took an unreadable `cluster.toml` for none](design-5-unreadable-file-is-none.md)
+- [A line with a price skipped another site's listing](design-8-price-skips-listing.md)
+- [design-17: `restore --config` wrote a `cluster.toml` with no roles](design-17-restored-file-has-no-roles.md)
 - [device-1: the 17th write of a create-only key blocked the outbox](device-1-seventeenth-creation.md)
 - [device-2: a sale over many scattered seat maps blocked the outbox](device-2-scattered-seat-maps.md)
 - [device-3: one lost page made a salvage lose everything](device-3-lost-page.md)
@@ -73,6 +107,13 @@
 - [disk-2: a salvaged till could wait for ever for its first cut](disk-2-cut-waits-for-a-covered-group.md)
 - [disk-3: a spare key that came from a backup stayed readable by other users](disk-3-spare-key-open-to-others.md)
 - [disk-4: a till on a full disk gave up its rights, and sold them after a restart (partly fixed)](disk-4-given-up-only-in-memory.md)
+- [disks-1: a salvage destroyed the sales that a read had failed to return](disks-1-salvage-after-failed-reads.md)
+- [disks-2 and K24: a power cut was taken for a restore](disks-2-power-cut-taken-for-a-restore.md)
+- [disks-3: a till that was upgraded on a full disk missed a restore](disks-3-upgrade-on-a-full-disk.md)
+- [disks-4: after a failed sync, the next open trusted the cache](disks-4-open-trusts-the-cache.md)
+- [disks-5: a failed `password` left an empty one](disks-5-empty-password.md)
+- [disks-7: a power cut took `cluster.toml` back](disks-7-cluster-toml-goes-back.md)
+- [disks-9: a repeated `add-server` kept an empty identity](disks-9-empty-identity.md)
 - [erasing-1: a revoked till's uploads keep a customer's name](erasing-1-quarantine.md)
 - [erasing-2: the stored tail of the log kept erased names](erasing-2-stored-tail.md)
 - [erasing-3: erasing an archived customer left copies behind](erasing-3-after-an-archive.md)
@@ -80,6 +121,8 @@
 - [escrow-2: a till that delivered a sale on a lost grant was said to be tampered with](escrow-2-honest-till-accused.md)
 - [escrow-3: a stolen till could still put frozen units on sale, or make units vanish](escrow-3-lost-grant-that-is-then-made.md)
 - [escrow-4: a seam that decided at a lost cut waits for a force (partly fixed)](escrow-4-seam-waits-for-a-force.md)
+- [F1: the example till charged twice after Back](f1-stale-step.md)
+- [F4: a reload brought back a cleared basket](f4-stale-basket.md)
 - [famine-1: under heavy slowness, doomed pending sales queued for another line's last unit](famine-1-doomed-sales-queue.md)
 - [forcing-1: "the log cannot be pruned" was raised for logs that were pruned seconds later](forcing-1-hasty-pruning-alarm.md)
 - [forcing-2: a force could give one dot to two decisions](forcing-2-replaced-proposal.md)
@@ -103,11 +146,16 @@
 - [guards-4: the tests passed a store that said "sold out" falsely](guards-4-false-sold-out.md)
 - [guards-5: the seeds can turn sound work away](guards-5-seeds-that-turn-work-away.md)
 - [guards-6: the test of the scrub could wait for damage that it had not done](guards-6-missed-flip.md)
+- [Ending a watch took the till's catalog (handheld-1)](handheld-1-unwatch-drops-catalog.md)
+- [handheld-3 and handheld-2: requests take effect out of order](handheld-3-requests-out-of-order.md)
+- [Narrowing a watch offline lost its rows](handheld-8-narrowed-watch.md)
+- [A second watch slowed the first](handheld-9-second-watch-slows-first.md)
 - [hostile-1: a hand-back that no lender was told of](hostile-1-lone-hand-back.md)
 - [hostile-2: `remove-server` shut out the last copy of edits with receipts](hostile-2-shut-out-too-soon.md)
 - [hostile-3: three more ways to take stock off sale with no alarm](hostile-3-off-sale-unnoticed.md)
 - [hostile-4: one connection could make a server remember runs without end](hostile-4-greetings-without-end.md)
 - [hostile-5: stock that is sold to nobody, with no alarm](hostile-5-sold-to-nobody.md)
+- [K6: only a batch's own site had a second copy](k6-one-site-had-the-copies.md)
 - [keeping-1: two sets of hosts could each drop a scope because the other has it](keeping-1-mutual-drop.md)
 - [keeping-2: a seam that is restored from old rows is not heard by the other scopes](keeping-2-old-rows-seam.md)
 - [keeping-3: `init` and `up` overwrite a cluster whose authority is kept elsewhere](keeping-3-init-over-identities.md)
@@ -169,6 +217,16 @@
 - [numbers-2: one sale on a lost grant froze a whole item, if that was newer than a restore](numbers-2-whole-item-frozen.md)
 - [opened-1: a cut that was shown while the witness failed could be taken back](opened-1-cut-shown-while-the-witness-fails.md)
 - [opened-2: an open on a full disk called a sale saved before it was witnessed](opened-2-noted-before-witnessed.md)
+- [operator-1: a server claimed batches that it had given up](operator-1-given-up-batches.md)
+- [operator-2: `discard` gave up quarantined sales with no flag](operator-2-discard-missed-a-quarantine.md)
+- [operator-3: `release` and `release-frozen` freed a seat whose sale had a receipt](operator-3-release-went-by-one-host.md)
+- [operator-4: `erase --matching` succeeded and missed a received order](operator-4-erase-missed-a-received-order.md)
+- [operator-5: an archive kept a buyer who had been erased](operator-5-archive-of-a-stale-host.md)
+- [An import made a stocked item unlimited](operator-6-import-makes-stock-unlimited.md)
+- [operator-7: `backup` replaced a backup that it did not cover](operator-7-backup-replaces-a-fuller-one.md)
+- [An old price beat a later import](operator-9-old-price-beats-import.md)
+- [operator-10: a sale stayed pending for good after going back](operator-10-pending-after-going-back.md)
+- [operator-12: a failed export left files of two cuts](operator-12-export-of-two-cuts.md)
 - [ops-1: after every disk was rolled back, the cluster took no order again](ops-1-rollback-locks-operator-out.md)
 - [ops-2: `/readyz` said 200 of servers that sent their devices away](ops-2-ready-without-its-sites.md)
 - [ops-3: a backup passed for whole while removed servers held receipts](ops-3-backup-forgets-removed-servers.md)
@@ -187,6 +245,7 @@
 - [orders-1: a release of units that their till has handed back raises a false `DoubleSpend`](orders-1-release-and-hand-back.md)
 - [orders-2: a lost revocation went unnoticed if its device had been reinstated before](orders-2-revoked-again.md)
 - [orders-3: a reinstatement lifted a revocation that it had not seen](orders-3-crossed-revocations.md)
+- [outside-16: `backup` replaced a named pipe](outside-16-backup-replaces-a-pipe.md)
 - [pages-1: a stock report sends all its keys again with every page](pages-1-keys-sent-with-every-page.md)
 - [party-1: every party's claim named all that its till held](party-1-claims-too-large.md)
 - [party-2: one claim for parties could hold up a server for a third of a second](party-2-claim-holds-up-a-server.md)
@@ -208,6 +267,8 @@
 - [reach-1: customers waited out `wait_ms` for a seam that had no leader in reach](reach-1-one-voter-heard.md)
 - [recheck-1: four more lies of a stolen server key kept a till's sales from the members for good](recheck-1-a-stolen-server-key-strands-a-till.md)
 - [recheck-2: refunds overtook their sales, and old devices lost groups in silence](recheck-2-offering-again.md)
+- [record-1: adding lost stock again after a restore oversold it](record-1-restock-oversells.md)
+- [record-5: after a restore, `sync` succeeded with sales on no server](record-5-sync-ends-on-a-lost-clusters-word.md)
 - [recovery-1: one death during a move left a seam with no leader](recovery-1-death-in-a-handover.md)
 - [recovery-2: a scope that is added after a restore did not know of it](recovery-2-scope-added-after-a-restore.md)
 - [recovery-3: a forced keeper went on selling twice after it had healed](recovery-3-forced-keeper-sells-twice.md)
@@ -224,6 +285,14 @@
 - [recovery-14: a removed server forgets the cluster in a crash](recovery-14-removed-server.md)
 - [reread-1: the steps that a seam log carries along multiplied with each crash](reread-1-waiting-steps-multiply.md)
 - [resales-1: a best-seller said "none now" for a minute after it had sold out](resales-1-never-sold-out.md)
+- [restore-2: a counted item that was imported again ignored its sales](restore-2-counted-item-sold-again.md)
+- [restore-4: after a restore, the stream called an archived sale lost](restore-4-stream-deletes-archived-sale.md)
+- [restore-5: after going back, a till no longer kept what the backup had](restore-5-going-back-hides-a-gap.md)
+- [restore-6: going back gave up sales from before its backup](restore-6-going-back-drops-earlier-sales.md)
+- [restore-7: the transfer of a lost sale was called a forgery](restore-7-transfer-of-lost-sale.md)
+- [restore-8: a second `archive` emptied the finished file](restore-8-second-run-empties-the-archive.md)
+- [restore-9: `release-frozen` freed units whose sales were in the books](restore-9-release-of-delivered-sales.md)
+- [restore-9: the keeper missed sales whose word waited at a site with no leader](restore-9-word-waits-at-a-site.md)
 - [restore-under-1: a database that was put back under a running device passed for the original](restore-under-1-database-replaced-while-open.md)
 - [restoring-1: a forced seam's recall hid that a right was retired](restoring-1-recall-hides-retirement.md)
 - [restoring-2: late sales that two epochs had booked cancelled each other](restoring-2-late-sales-in-two-epochs.md)
@@ -238,6 +307,9 @@
 - [rests-5: a salvaged till's sold seat stayed on sale if its outbox went through quarantine](rests-5-salvaged-sale-in-quarantine.md)
 - [rings-1: a ring that was lost together with the note dropped saved edits in silence](rings-1-ring-lost-with-the-note.md)
 - [room-1: a late sale that came just after its item was created again never reached a stock scope](room-1-sale-just-after-a-creation.md)
+- [runbook-5: a restore discarded a reinstated till again](runbook-5-restore-discards-again.md)
+- [runbook-7: `discard` gave up a gate's scans with no flag](runbook-7-discard-dropped-scans.md)
+- [`import` blamed the cluster for its own expired device](runbook-9-importer-expires.md)
 - [rush-1: a rush sold almost nothing once commits outlasted its customers](rush-1-every-grant-is-late.md)
 - [rush-2: refunded seats were kept from a crowd that was all slow](rush-2-refunds-kept-from-everybody.md)
 - [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
@@ -250,6 +322,8 @@
 - [seals-5: a new cluster moved a site's lead, and its tills, after two seconds](seals-5-first-election.md)
 - [seals-6: a device stayed offline for 20 s after its site came back to its only host](seals-6-twenty-seconds-between-asking.md)
 - [seals-7: a device can fail edits for up to a second after its disk has room again](seals-7-stale-full-disk.md)
+- [seam-1: a reinstated till sold a seat that had been released](seam-1-reinstated-till-sells-released-seat.md)
+- [seam-5: a released seat stayed on sale after servers had its sale](seam-5-released-seat-stays-on-sale.md)
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
 - [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
 - [second-1: under steady writes, a forged row stayed at hosts and gates until a lull](second-1-forgery-under-load.md)
@@ -328,6 +402,7 @@
 - [stock-23: after a force and then a restore, a sold unit could be frozen, and so be released](stock-23-frozen-although-sold.md)
 - [stranded-1: a till that sold a unit once was said to have used it twice](stranded-1-honest-till-spent-twice.md)
 - [stranded-2: after a power cut and a salvage, a view went back in time](stranded-2-salvage-forgets-a-shown-cut.md)
+- [stress-1: two rows made servers abort at each request for takings](stress-1-takings-abort-servers.md)
 - [struck-1: a copy waited for ever while other bulk kept arriving](struck-1-copy-amid-other-bulk.md)
 - [taps-1: each repeated tap waited its whole time again](taps-1-each-repeat-waits-again.md)
 - [thief-1: a till could grow a row without limit, which every host rewrote at each use](thief-1-unbounded-notes.md)
@@ -404,6 +479,7 @@
 - [unread-4: a copy waited for ever for a source that did not hear it, while other bulk kept arriving](unread-4-copy-from-a-deaf-source.md)
 - [unseen-1: a blind write replaced a value that its device had never shown](unseen-1-blind-write-replaces-unshown-value.md)
 - [unseen-2: three answers did not fit a disk that had yet to sync](unseen-2-answers-and-an-unsynced-disk.md)
+- [upgrade-1: a till whose servers were all replaced could never deliver](upgrade-1-stranded-till.md)
 - [uploads-1: a restore lost the edition that a device had saved under](uploads-1-lost-edition.md)
 - [uploads-2: a group was refused if no one edition of its role allowed it all](uploads-2-mixed-editions.md)
 - [uploads-3: one small upload held the store's thread for over a second](uploads-3-dear-groups.md)

@@ -3,6 +3,7 @@
 `scripts/journal-index` writes this list.
 
 - [A busy server, and how it stayed busy](a-busy-server.md)
+- [The witness's marker is synced with each sale](a-durable-marker.md)
 - [A hot site: the cost of each sale](a-hot-site.md)
 - [A tampered till, and the rights that it can lie about](a-tampered-till.md)
 - [Acknowledging alarms](acknowledging-alarms.md)
@@ -43,6 +44,8 @@
 - [After a disk error, start afresh in the same process](disk-errors.md)
 - [Faults in pairs: three planted bugs that the lab missed](double-faults.md)
 - [Every pending sale must be able to end](ending-pending-sales.md)
+- [Knowing that one has every receipt](every-receipt.md)
+- [Every server copies every batch](every-server-copies.md)
 - [An exit follows its entry, whatever the clocks say](exits-and-clocks.md)
 - [Fail points and scenes, in place of mutants and kept seeds](fail-points.md)
 - [A thousand devices fail over at once](failing-over-together.md)
@@ -64,6 +67,7 @@
 - [Rows that devices make large](large-rows.md)
 - [The last units, traced one by one](last-units.md)
 - [A late leader, and a host of last resort](late-leaders.md)
+- [One rule for late sales, and debts](late-sales.md)
 - [A register in which the later write wins](later-write-wins.md)
 - [One lead host for a site, and one rule for health](lead-host.md)
 - [An exported ledger is cut as the takings are](ledger-by-payment.md)
@@ -80,6 +84,7 @@
 - [One floor, by a majority of all members](one-floor.md)
 - [One sync for a sale](one-sync-for-a-sale.md)
 - [One way to start over](one-way-to-start-over.md)
+- [One way to write a file](one-way-to-write-a-file.md)
 - [Own disks in the lab](own-disks.md)
 - [A detached read that has the device's own edits](own-edits-in-detached-reads.md)
 - [Packages, and one RocksDB for a clone](packages.md)
@@ -90,6 +95,7 @@
 - [Rationing the root's stock to the end, and how much offline fill can be had](rations.md)
 - [Servers that waited for a core while they had one](real-time.md)
 - [A new leader counts loans within a budget](recounting-loans.md)
+- [Recovering from a restore: take everything, show nothing, call the roll](recovering-from-a-restore.md)
 - [Releasing stranded and frozen units](releasing-units.md)
 - [Reservations](reservations.md)
 - [The restart rule](restart-rule.md)
@@ -115,6 +121,7 @@
 - [The simulator: how it knows what a view shows, and what it found](simulator.md)
 - [A decision's size follows what it changes](size-of-a-decision.md)
 - [When every machine is slow](slow-everywhere.md)
+- [One standing for a sale, which may be in doubt](standing-of-a-sale.md)
 - [Stock scopes](stock-scopes.md)
 - [Telling the store from the machine](store-or-machine.md)
 - [Reports that do not pay for history](summaries.md)
@@ -128,6 +135,7 @@
 - [Transfers and voids](transfers.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
 - [Two Unicode spellings are one name](unicode-spellings.md)
+- [A name is unlimited or stocked, for good](unlimited-or-stocked.md)
 - [Which commands need a flag](unsafe-commands.md)
 - [A seam row that makes no sense](unsound-rows.md)
 - [An upgrade asks, and does not guess](upgrades-ask.md)

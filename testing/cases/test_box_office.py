@@ -141,7 +141,7 @@ def test_events_end_a_transfer_that_a_refund_has_made_void():
     expect(eventually(lambda: not any(valid_lines(*watch) for watch in watches), 5), "the events add up to a valid ticket")
 
 
-@mark.bug("counter-6", race=True)
+@mark.fixed("counter-6", race=True)
 def test_an_upgrade_that_waited_does_not_credit_a_ticket_that_was_refunded_meanwhile():
     cluster = Cluster(south=[4, 5, 6])
     cluster.office("south", vip=5)
@@ -162,7 +162,7 @@ def test_an_upgrade_that_waited_does_not_credit_a_ticket_that_was_refunded_meanw
     expect(not until(upgrader.sync().books)[sale]["ledger"]["overpaid"], "a desk credited a ticket that it had shown as refunded")
 
 
-@mark.bug("counter-7", race=True)
+@mark.fixed("counter-7", race=True)
 def test_a_confirm_whose_error_says_to_reverse_the_charge_leaves_no_sale():
     cluster = Cluster()
     office, till = cluster.office(arena=["14C"]), cluster.device("till")
@@ -177,7 +177,7 @@ def test_a_confirm_whose_error_says_to_reverse_the_charge_leaves_no_sale():
         expect(office.order(sale).get("state") != "confirmed", f"the sale stands after {error}")
 
 
-@mark.bug("counter-8")
+@mark.fixed("counter-8")
 def test_a_till_whose_certificate_has_expired_can_void_what_it_sells():
     cluster = Cluster()
     till = cluster.device("cashier").sync().close()

@@ -9,7 +9,7 @@ from cases.rig import CONTROL, ENTRY, NEW, OLD, Cluster, Refused, code_of, event
 from cases.rig.disks import files_with, flip, noise, small_disk
 
 
-@mark.bug("handheld-2", race=True)
+@mark.fixed("handheld-2", race=True)
 def test_a_pipelined_watch_and_read_miss_no_change():
     cluster = Cluster()
     van, office = cluster.device("member"), cluster.office()
@@ -80,7 +80,7 @@ def test_edits_replace_the_devices_own_greatest_write_from_before_a_restart():
     expect(rows == {"job/2": ["1 open"]}, f"the rows are {rows}")
 
 
-@mark.bug("handheld-8")
+@mark.fixed("handheld-8")
 def test_a_watch_that_is_narrowed_offline_stays_held():
     cluster = Cluster()
     till, office, gate, van = cluster.device("till"), cluster.office(), cluster.device("gate"), cluster.device("member")
@@ -104,7 +104,7 @@ def test_a_watch_that_is_narrowed_offline_stays_held():
     expect(not office.ask("fetch", keys=["job/today/1"])["rows"], "a removal in the shape removed nothing")
 
 
-@mark.bug("clients-11")
+@mark.fixed("clients-11")
 def test_a_watch_with_an_earlier_ones_id_does_not_silence_it():
     cluster = Cluster()
     van, office = cluster.device("member"), cluster.office()
@@ -117,7 +117,7 @@ def test_a_watch_with_an_earlier_ones_id_does_not_silence_it():
     expect(eventually(lambda: van.heard("watch_failed") or "jobs/1" in str(van.events), 5), "the first watch ended in silence")
 
 
-@mark.bug("clients-14")
+@mark.fixed("clients-14")
 def test_a_rejected_watch_leaves_nothing_watched():
     till = Cluster().device("till")
     assert CONTROL or "error" in till.attempt("watch_audit", day="fri", stall="main")
@@ -192,7 +192,7 @@ def test_salvage_leaves_a_sound_folder_to_an_app_of_the_old_release():
         expect(False, str(refusal))
 
 
-@mark.bug("K9")
+@mark.fixed("K9")
 def test_one_flipped_bit_loses_no_sale_that_is_still_in_the_outbox():
     cluster = Cluster()
     till = cluster.device("till").sync().offline()

@@ -72,7 +72,7 @@ def test_an_entry_on_a_code_that_a_transfer_had_voided_is_flagged():
     expect(scans["old"]["flagged"], "the entry on the old code is not flagged")
 
 
-@mark.bug("handheld-9", race=True)
+@mark.fixed("handheld-9", race=True)
 def test_a_slow_watch_that_has_ended_does_not_delay_a_gates_list():
     cluster = Cluster()
     desk, gate = cluster.device("supervisor"), cluster.gate()

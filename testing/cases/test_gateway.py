@@ -58,7 +58,7 @@ def test_a_follower_that_was_away_over_an_archive_gets_what_it_missed_or_is_told
     expect(is_told or (len(sales) == 5 and cash(sales.values()) == 2000), "the stream skipped three sales and a refund in silence")
 
 
-@mark.bug("restore-4", race=True)
+@mark.fixed("restore-4", race=True)
 def test_a_restore_that_loses_a_late_scan_does_not_delete_its_archived_sale():
     cluster = Cluster()
     gateway, till, gate = cluster.gateway(), cluster.device("till"), cluster.gate()

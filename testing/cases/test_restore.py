@@ -56,7 +56,7 @@ def test_a_received_sale_outlives_restores_of_both_cluster_and_till():
         expect(cluster.alarm_names(till.name, sale), f"the alarm went with the disk of server {number}")
 
 
-@mark.bug("K3")
+@mark.fixed("K3")
 def test_a_moved_till_brings_its_sales_back():
     cluster = Cluster(south=[1, 2, 3])
     office, till = cluster.office(arena=ARENA), cluster.device("till")
@@ -71,7 +71,7 @@ def test_a_moved_till_brings_its_sales_back():
     expect(eventually(lambda: sales <= cluster.confirmed(), 25, 1), "received sales are lost, although their till has synced")
 
 
-@mark.bug("K4")
+@mark.fixed("K4")
 def test_a_till_of_the_old_release_brings_its_sales_back():
     cluster = Cluster()
     cluster.office(arena=ARENA)
@@ -98,7 +98,7 @@ def test_an_item_comes_back_with_the_device_that_created_it():
         expect(cluster.alarm_names("camping"), "no alarm names the lost item")
 
 
-@mark.bug("restore-6")
+@mark.fixed("restore-6")
 def test_going_back_keeps_earlier_sales_that_only_their_till_has():
     cluster = Cluster()
     cluster.office(arena=ARENA)
@@ -115,7 +115,7 @@ def test_going_back_keeps_earlier_sales_that_only_their_till_has():
     expect(eventually(lambda: sales <= cluster.confirmed(), 10, 1), "the till gave up sales from before the backup")
 
 
-@mark.bug("restore-5")
+@mark.fixed("restore-5")
 def test_going_back_hides_no_gap_from_a_later_restore():
     """The sales must come back, or the cluster must name their till and wait for the operator."""
     cluster = Cluster()
@@ -133,7 +133,7 @@ def test_going_back_hides_no_gap_from_a_later_restore():
         expect(eventually(lambda: sales <= cluster.confirmed(), 10, 1), "received sales are gone, and nobody was asked to accept that")
 
 
-@mark.bug("restore-2")
+@mark.fixed("restore-2")
 def test_an_item_that_is_imported_again_counts_the_sales_that_came_back():
     cluster = Cluster()
     till = cluster.device("till")
@@ -157,7 +157,7 @@ def test_an_item_that_is_imported_again_counts_the_sales_that_came_back():
     expect(sold <= 10, f"{sold} of 10 are sold")
 
 
-@mark.bug("record-1")
+@mark.fixed("record-1")
 def test_a_restock_that_is_repeated_counts_the_sales_that_came_back():
     cluster = Cluster()
     office, till = cluster.office(camping=10), cluster.device("till")
@@ -182,7 +182,7 @@ def test_a_restock_that_is_repeated_counts_the_sales_that_came_back():
     expect(sold <= 20, f"{sold} of 20 are sold")
 
 
-@mark.bug("K30")
+@mark.fixed("K30")
 def test_a_counted_item_that_is_made_again_with_seats_counts_its_sales():
     cluster = Cluster()
     office, till = cluster.office(), cluster.device("till")
@@ -201,7 +201,7 @@ def test_a_counted_item_that_is_made_again_with_seats_counts_its_sales():
     expect(sold <= 2, f"{sold} of 2 are sold")
 
 
-@mark.bug("restore-9")
+@mark.fixed("restore-9")
 def test_release_frozen_spares_delivered_sales_whose_seam_has_no_leader():
     cluster = Cluster(south=[2, 3, 4])
     office, south, north = cluster.office("tour", camping=1000), cluster.device("till", "south", "south"), cluster.device("till")
@@ -382,7 +382,7 @@ def test_a_resale_never_shows_before_the_refund_that_freed_its_seat():
     expect(eventually(lambda: valid() == [resale], 30), "in the end the resale is not the one valid ticket")
 
 
-@mark.bug("operator-9")
+@mark.fixed("operator-9")
 def test_a_price_from_before_a_restore_does_not_beat_a_later_import():
     catalog = "scope,item,stock,price\nnorth,shirt,unlimited,45.00\n"
     cluster = Cluster()
@@ -407,7 +407,7 @@ def test_a_price_from_before_a_restore_does_not_beat_a_later_import():
     expect(total == 4500 or not imported.worked, f"the till charges {total}")
 
 
-@mark.bug("operator-10")
+@mark.fixed("operator-10")
 def test_a_sale_that_was_pending_in_the_backup_ends_after_going_back():
     cluster = Cluster()
     office, till = cluster.office(arena=ARENA), cluster.device("till")
@@ -429,7 +429,7 @@ def test_a_sale_that_was_pending_in_the_backup_ends_after_going_back():
     expect(eventually(lambda: office.order(sale).get("state") in ("confirmed", "declined"), 45), "the order stays pending")
 
 
-@mark.bug("restore-7")
+@mark.fixed("restore-7")
 def test_no_alarm_accuses_the_desk_that_transferred_a_lost_sale():
     cluster = Cluster()
     cluster.office(arena=ARENA)
@@ -448,7 +448,7 @@ def test_no_alarm_accuses_the_desk_that_transferred_a_lost_sale():
     expect(not cluster.alarm_names("another device's units"), "an alarm says to revoke the honest desk")
 
 
-@mark.bug("design-17")
+@mark.fixed("design-17")
 def test_a_restore_with_the_founding_file_can_make_tokens():
     cluster = Cluster()
     till = cluster.device("till").close()

@@ -11,7 +11,7 @@ from cases.rig.disks import noise
 ARENA = ["14A", "14B", "14C"]
 
 
-@mark.bug("clients-10")
+@mark.fixed("clients-10")
 def test_forget_day_keeps_the_name_of_a_pending_sale():
     cluster = Cluster()
     office, till = cluster.office(shirt=100), cluster.device("till")
@@ -369,7 +369,7 @@ def test_a_sale_with_no_price_of_a_far_sites_item_keeps_to_its_wait():
         expect(took_s <= 2.5, f"a sale that may wait 0.3 s took {took_s:.1f} s")
 
 
-@mark.bug("counter-1", race=True)
+@mark.fixed("counter-1", race=True)
 def test_a_till_that_is_closed_while_it_settles_tells_of_every_settlement():
     cluster = Cluster()
     cluster.office(camping=100_000)

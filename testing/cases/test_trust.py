@@ -32,7 +32,7 @@ def test_a_revocation_reaches_both_sides_of_a_split_that_the_operator_reaches():
     expect(result(stolen.offer(2, seat("14C"), wait_ms=4000)) != "confirmed", "the revoked till claims and sells 14C")
 
 
-@mark.bug("runbook-5")
+@mark.fixed("runbook-5")
 def test_a_restore_does_not_silently_discard_a_till_that_was_reinstated():
     cluster = Cluster()
     till = cluster.device("till", "mislaid").sync().close()
@@ -76,7 +76,7 @@ def test_an_earlier_erasure_does_not_destroy_what_is_discarded_later():
     expect(*cluster.command("erase", "--matching", "name=Bo"))
 
 
-@mark.bug("runbook-7")
+@mark.fixed("runbook-7")
 def test_discard_gives_up_no_scan_without_its_flag():
     cluster = Cluster()
     till, lost, gate = cluster.device("till"), cluster.gate("lost"), cluster.gate()
