@@ -94,7 +94,7 @@ def test_an_archive_keeps_a_note_with_its_sale():
         expect(note not in rows and note.encode().hex() not in rows, "the erased buyer's note is still in the archive")
 
 
-@mark.bug("operator-5")
+@mark.fixed("operator-5")
 def test_an_archive_has_all_that_was_received_before_it_began():
     cluster = Cluster(is_proxied=True, north=[2, 3, 4], spares=[5])
     desk = cluster.device("operator", "desk")
@@ -164,7 +164,7 @@ def test_payments_with_very_long_cashiers_do_not_hide_the_takings():
         expect(any(it["till"] == "desk" and it["total"] == 500 for it in answer["takings"]), "the takings lack the honest sale")
 
 
-@mark.bug("operator-12")
+@mark.fixed("operator-12")
 @mark.needs("namespaces")
 def test_an_export_that_meets_a_full_disk_leaves_files_of_one_cut():
     cluster, disk = Cluster(), small_disk(1)

@@ -9,7 +9,7 @@ from cases.rig import CONTROL, ENTRY, NEW, OLD, Cluster, Refused, code_of, event
 from cases.rig.disks import files_with, flip, noise, small_disk
 
 
-@mark.bug("handheld-2", race=True)
+@mark.fixed("handheld-2", race=True)
 def test_a_pipelined_watch_and_read_miss_no_change():
     cluster = Cluster()
     van, office = cluster.device("member"), cluster.office()
@@ -192,7 +192,7 @@ def test_salvage_leaves_a_sound_folder_to_an_app_of_the_old_release():
         expect(False, str(refusal))
 
 
-@mark.bug("K9")
+@mark.fixed("K9")
 def test_one_flipped_bit_loses_no_sale_that_is_still_in_the_outbox():
     cluster = Cluster()
     till = cluster.device("till").sync().offline()
@@ -200,7 +200,7 @@ def test_one_flipped_bit_loses_no_sale_that_is_still_in_the_outbox():
     till.kill()
     name = sales[1].split("/")[-1]
     journals = [file for file in files_with(name, till.folder) if "journal" in file]
-    if journals != files_with(name, till.folder):
+    if not journals:
         skip("the till had already filed the sale")
     if not CONTROL:
         flip(till.folder / journals[0], (till.folder / journals[0]).read_bytes().index(name.encode()))

@@ -96,7 +96,7 @@ def test_erasing_names_an_archive_that_was_made_after_the_restored_backup():
     expect_gone_or_named(cluster, cluster.command(*ERASE_HER))
 
 
-@mark.bug("operator-4")
+@mark.fixed("operator-4")
 def test_erasing_finds_a_received_order_of_a_site_that_is_cut_off_or_fails():
     cluster = Cluster(is_proxied=True, north=[3, 4, 5], south=[1, 2, 3])
     till = cluster.device("till").sync()

@@ -44,7 +44,7 @@ def test_revoking_on_site_does_not_pick_the_replacement_of_a_till_of_the_same_na
         expect(stolen.id in said, "the code revokes the honest till")
 
 
-@mark.bug("disks-5")
+@mark.fixed("disks-5")
 @mark.needs("namespaces")
 def test_a_password_that_met_a_full_disk_does_not_open_a_restored_console():
     cluster = Cluster()
@@ -70,7 +70,7 @@ def test_a_password_that_met_a_full_disk_does_not_open_a_restored_console():
     expect(not logs_in(""), "the console takes an empty password")
 
 
-@mark.bug("disks-7")
+@mark.fixed("disks-7")
 def test_a_narrowed_role_outlives_a_power_cut_at_the_operators_machine():
     """A power cut may take back a rename that no sync has followed."""
     cluster = Cluster(roles='[role.kiosk]\nread = ["@home:order/", "@home:gate/"]\n')
@@ -92,7 +92,7 @@ def test_a_narrowed_role_outlives_a_power_cut_at_the_operators_machine():
     expect(not eventually(lambda: reads("order/"), 5), "after a restore the kiosk reads orders again")
 
 
-@mark.bug("disks-9")
+@mark.fixed("disks-9")
 def test_add_server_can_be_repeated_after_a_full_disk():
     cluster = Cluster()
     words = ["cluster", "add-server", 4, "--address", cluster.address(4), "--no-wait"]

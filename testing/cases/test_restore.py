@@ -133,7 +133,7 @@ def test_going_back_hides_no_gap_from_a_later_restore():
         expect(eventually(lambda: sales <= cluster.confirmed(), 10, 1), "received sales are gone, and nobody was asked to accept that")
 
 
-@mark.bug("restore-2")
+@mark.fixed("restore-2")
 def test_an_item_that_is_imported_again_counts_the_sales_that_came_back():
     cluster = Cluster()
     till = cluster.device("till")
@@ -157,7 +157,7 @@ def test_an_item_that_is_imported_again_counts_the_sales_that_came_back():
     expect(sold <= 10, f"{sold} of 10 are sold")
 
 
-@mark.bug("record-1")
+@mark.fixed("record-1")
 def test_a_restock_that_is_repeated_counts_the_sales_that_came_back():
     cluster = Cluster()
     office, till = cluster.office(camping=10), cluster.device("till")
@@ -182,7 +182,7 @@ def test_a_restock_that_is_repeated_counts_the_sales_that_came_back():
     expect(sold <= 20, f"{sold} of 20 are sold")
 
 
-@mark.bug("K30")
+@mark.fixed("K30")
 def test_a_counted_item_that_is_made_again_with_seats_counts_its_sales():
     cluster = Cluster()
     office, till = cluster.office(), cluster.device("till")
@@ -201,7 +201,7 @@ def test_a_counted_item_that_is_made_again_with_seats_counts_its_sales():
     expect(sold <= 2, f"{sold} of 2 are sold")
 
 
-@mark.bug("restore-9")
+@mark.fixed("restore-9")
 def test_release_frozen_spares_delivered_sales_whose_seam_has_no_leader():
     cluster = Cluster(south=[2, 3, 4])
     office, south, north = cluster.office("tour", camping=1000), cluster.device("till", "south", "south"), cluster.device("till")

@@ -11,7 +11,7 @@ from cases.rig.disks import noise
 ARENA = ["14A", "14B", "14C"]
 
 
-@mark.bug("clients-10")
+@mark.fixed("clients-10")
 def test_forget_day_keeps_the_name_of_a_pending_sale():
     cluster = Cluster()
     office, till = cluster.office(shirt=100), cluster.device("till")
