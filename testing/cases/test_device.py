@@ -200,7 +200,7 @@ def test_one_flipped_bit_loses_no_sale_that_is_still_in_the_outbox():
     till.kill()
     name = sales[1].split("/")[-1]
     journals = [file for file in files_with(name, till.folder) if "journal" in file]
-    if journals != files_with(name, till.folder):
+    if not journals:
         skip("the till had already filed the sale")
     if not CONTROL:
         flip(till.folder / journals[0], (till.folder / journals[0]).read_bytes().index(name.encode()))
