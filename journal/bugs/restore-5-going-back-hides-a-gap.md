@@ -8,6 +8,8 @@
 
 **Fix.** From format 35, `GoBackTo` names the last group that the servers have. The device keeps all up to there, and puts stand-ins in place of the rest. Renumbering the kept groups would have rewritten them all, and a list of holes would have had to be taught to every reader of the outbox.
 
+The first version named the last group that was merged at all. The simulator's twins caught that: another copy's outbox made a device keep, and then offer, what was given up. So late groups count only up to the first hole.
+
 **What is left.** A device of format 34 still gives up all. A stand-in that ends a run is uploaded after the next restore, and first waits for every host of the home, as after a salvage. A backup that ends beyond a device's first 1,024 kept runs is found over several greetings, which no test covers.
 
 **Tests.** The case `restore-5`, and `going_back_keeps_what_the_backup_has_and_never_offers_the_rest`.

@@ -74,11 +74,22 @@ fn last_merged(
     identity: &Identity,
     current: &Current,
 ) -> Result<Option<OwnGroup>> {
-    let mut last = None;
-    for OwnGroup { run, sequence } in past.last_dropped.into_iter().chain(last_of_runs(hello)) {
-        let merged = current.state.last_merged(identity.home, WriterId::of_run(identity.device, run))?;
-        if merged > 0 {
-            last = Some(OwnGroup { run, sequence: sequence.min(merged) });
+    let (mut last, mut has_hole) = (None, false);
+    let dropped = past.last_dropped.map(|it| (it.run, it.sequence..it.sequence.saturating_add(1)));
+    let late = hello.runs.iter().copied().zip(hello.late_runs.iter().cloned());
+    for (run, sequences) in dropped.into_iter().chain(late) {
+        let (writer, end) = (WriterId::of_run(identity.device, run), sequences.end.saturating_sub(1));
+        let mut sequence = current.state.mark(identity.home, writer)?.min(end);
+        // Late groups leave no mark. Those beyond a hole are another copy's outbox, which came after the restore.
+        for next in sequences.start.max(sequence + 1)..sequences.end {
+            has_hole = has_hole || !current.state.is_merged(identity.home, Dot { writer, sequence: next })?;
+            if has_hole {
+                break;
+            }
+            sequence = next;
+        }
+        if sequence > 0 {
+            last = Some(OwnGroup { run, sequence });
         }
     }
     Ok(last)
