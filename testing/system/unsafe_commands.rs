@@ -222,10 +222,14 @@ async fn shop_with_a_snapshot() -> (Cluster, Staff) {
     cluster.order("replace-after 1000").await;
     let office = Staff::open_shop(&cluster, "office", north()).await;
     until_all_are_repaired(&cluster).await;
-    cluster.signal(2, Signal::SIGSTOP);
-    shell(&cluster, "cp -r data-2 copy").await;
-    cluster.signal(2, Signal::SIGCONT);
+    take_snapshot(&cluster).await;
     (cluster, office)
+}
+
+async fn take_snapshot(cluster: &Cluster) {
+    cluster.signal(2, Signal::SIGSTOP);
+    shell(cluster, "rm -rf copy && cp -r data-2 copy").await;
+    cluster.signal(2, Signal::SIGCONT);
 }
 
 /// Puts the old bytes into the same files, and leaves the marker alone. Times and inodes then tell nothing, as when a file
@@ -286,9 +290,7 @@ async fn a_vouch_for_a_rollback_that_another_server_can_tell_needs_its_flag_unti
 async fn a_vouch_for_a_rollback_that_only_a_device_can_tell_needs_its_flag() {
     let (mut cluster, mut office) = shop_with_a_snapshot().await;
     cluster.set_linked(&[3], &[1, 2], false);
-    cluster.signal(2, Signal::SIGSTOP);
-    shell(&cluster, "rm -r copy && cp -r data-2 copy").await;
-    cluster.signal(2, Signal::SIGCONT);
+    take_snapshot(&cluster).await;
     office.hold("1A").await;
     cluster.kill(1).await;
     cluster.kill(2).await;
@@ -303,6 +305,27 @@ async fn a_vouch_for_a_rollback_that_only_a_device_can_tell_needs_its_flag() {
     })
     .await;
     assert_fails(&mut order(&cluster, "vouch 2"), "device \"office\" was shown").await;
+}
+
+#[tokio::test]
+async fn a_vouch_for_a_rollback_that_only_the_kernel_can_tell_needs_its_flag() {
+    let mut cluster = with_a_grant_that_nobody_in_reach_knows().await;
+    shell(&cluster, ROLL_BACK).await;
+    assert_vouch_is_doubted(&mut cluster, "file system has been rolled back").await;
+}
+
+/// Servers 1 and 2 grant a seat after the snapshot, and stop. So does the device.
+async fn with_a_grant_that_nobody_in_reach_knows() -> Cluster {
+    let (mut cluster, mut office) = shop_with_a_snapshot().await;
+    cluster.set_linked(&[3], &[1, 2], false);
+    cluster.let_name_reach("office", &[1, 2]);
+    take_snapshot(&cluster).await;
+    office.hold("1A").await;
+    office.stop().await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.set_linked(&[3], &[1, 2], true);
+    cluster
 }
 
 #[tokio::test]
