@@ -3,6 +3,7 @@
 use std::fs;
 
 use nix::sys::signal::Signal;
+use seamline_server::shell::kernel_note_path;
 use serde_json::json;
 use tokio::process::Command;
 
@@ -229,7 +230,14 @@ async fn shop_with_a_snapshot() -> (Cluster, Staff) {
 async fn take_snapshot(cluster: &Cluster) {
     cluster.signal(2, Signal::SIGSTOP);
     shell(cluster, "rm -rf copy && cp -r data-2 copy").await;
+    fs::copy(kernel_note_path(&cluster.path("data-2")).unwrap(), cluster.path("memory")).unwrap();
     cluster.signal(2, Signal::SIGCONT);
+}
+
+/// As when a virtual machine goes back to a snapshot that has its memory too.
+async fn roll_back_with_memory(cluster: &Cluster) {
+    shell(cluster, ROLL_BACK).await;
+    fs::copy(cluster.path("memory"), kernel_note_path(&cluster.path("data-2")).unwrap()).unwrap();
 }
 
 /// Puts the old bytes into the same files, and leaves the marker alone. Times and inodes then tell nothing, as when a file
@@ -272,7 +280,7 @@ async fn a_vouch_for_a_rollback_that_another_server_can_tell_needs_its_flag_unti
         office.sync().await;
     }
     cluster.kill(2).await;
-    shell(&cluster, ROLL_BACK).await;
+    roll_back_with_memory(&cluster).await;
     assert_vouch_is_doubted(&mut cluster, "had told server 3").await;
 
     cluster.restart(1);
@@ -295,7 +303,7 @@ async fn a_vouch_for_a_rollback_that_only_a_device_can_tell_needs_its_flag() {
     cluster.kill(1).await;
     cluster.kill(2).await;
     cluster.set_linked(&[3], &[1, 2], true);
-    shell(&cluster, ROLL_BACK).await;
+    roll_back_with_memory(&cluster).await;
     cluster.restart(2);
     cluster.until_all_serve().await;
     until_vouch_is_advised(&cluster, "2").await;
@@ -312,6 +320,18 @@ async fn a_vouch_for_a_rollback_that_only_the_kernel_can_tell_needs_its_flag() {
     let mut cluster = with_a_grant_that_nobody_in_reach_knows().await;
     shell(&cluster, ROLL_BACK).await;
     assert_vouch_is_doubted(&mut cluster, "file system has been rolled back").await;
+}
+
+/// K27 in the known issues.
+#[tokio::test]
+#[should_panic(expected = "the vouch was taken")]
+async fn a_vouch_for_a_machine_that_went_back_with_its_memory_needs_its_flag() {
+    let mut cluster = with_a_grant_that_nobody_in_reach_knows().await;
+    roll_back_with_memory(&cluster).await;
+    cluster.restart(2);
+    cluster.until_all_serve().await;
+    until_vouch_is_advised(&cluster, "2").await;
+    assert!(!order(&cluster, "vouch 2").output().await.unwrap().status.success(), "the vouch was taken");
 }
 
 /// Servers 1 and 2 grant a seat after the snapshot, and stop. So does the device.

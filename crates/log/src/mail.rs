@@ -37,6 +37,8 @@ pub enum FromLog {
     },
     /// The log's last batches, to be stored before the next step or checkpoint.
     Tail(Vec<Arc<Batch>>),
+    /// What the log has synced.
+    Durable(Frontier),
     Replayed(Scope, Replayed),
     Scrubbed {
         is_done: bool,

@@ -13,11 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_cluster::{Charter, Current, Epoch};
-use seamline_core::{Moment, Position, Scope, ServerId, codec, fail_point};
+use seamline_core::{Moment, Position, Scope, ServerId, fail_point};
 use seamline_store::Frontier;
 use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
+use super::causes::origin;
 use super::message::Body;
 use super::raft::{Entry, Memory};
 use super::voter::emit;
@@ -63,7 +64,7 @@ pub(super) struct Legacy {
     ask_interval: Duration,
     /// The last decision that it has handed to this server's lane.
     emitted: u64,
-    /// Since when it has waited for decisions that the voters have dropped from their logs.
+    /// Since when it has waited for decisions that the voters have dropped from their logs, or for the causes of others.
     behind_since: Option<Moment>,
     /// What was in reach some time after that.
     awaited: Option<Frontier>,
@@ -92,7 +93,7 @@ impl Legacy {
         }
     }
 
-    /// Whether the decisions that the voters have dropped from their logs may yet come. Some cut had them, but may be lost.
+    /// Whether the decisions or causes that the cut lacks may yet come. Some cut had them, but may be lost.
     fn may_catch_up(&mut self, reach: &Reach, post: &mut Post, current: &Current) -> bool {
         if current.now - *self.behind_since.get_or_insert(current.now) < NEWS_TIME {
             return true;
@@ -130,37 +131,31 @@ impl Legacy {
             return Ok(done);
         }
         let mark = current.state.mark(scope, charter.writer)?;
-        let is_behind = self.memories.values().flatten().any(|memory| memory.log.base.sequence > mark);
-        if is_behind && self.may_catch_up(reach, post, current) && !fail_point!("force-outruns-its-cut") {
-            return Ok(Gathering::UnderWay);
-        }
         let memories: Vec<_> = self.memories.values().flatten().collect();
         let entries = decided(&memories, charter.voters.len());
         self.emitted = emit(entries.iter().copied(), self.emitted.max(mark), post, current)?;
-        let mut rest = entries.into_iter().filter_map(origin);
-        let can_go_on =
-            rest.any(|(sequence, made_at)| sequence == self.emitted + 1 && (reach.includes)(made_at));
+        let next = entries.into_iter().filter_map(origin).find(|&(sequence, _)| sequence == self.emitted + 1);
+        let is_behind = next.is_some() || memories.iter().any(|it| it.log.base.sequence > self.emitted);
+        let can_go_on = next.is_some_and(|(_, made_at)| (reach.includes)(made_at))
+            || (is_behind && self.may_catch_up(reach, post, current) && !fail_point!("force-outruns-its-cut"));
         Ok(if mark >= self.emitted && !can_go_on { done } else { Gathering::UnderWay })
     }
 }
 
-/// A decision's sequence number, and the cut that it was made at, which is in its author's lane.
-fn origin(entry: &Entry) -> Option<(u64, Position)> {
-    let (sequence, decision) = entry.decision()?;
-    Some((sequence, codec::decode_front::<Position>(decision).ok()?.0))
-}
-
-/// The entries of the most recent log that may have been committed, and that nothing else can have replaced.
+/// The entries of the most recent log that may have been committed, and that nothing else can have replaced. Before them
+/// come the decisions which that log has dropped, and another still has.
 pub(super) fn decided<'a>(memories: &[&'a Memory], voters: usize) -> Vec<&'a Entry> {
     let Some(log) = memories.iter().map(|memory| &memory.log).max_by_key(|log| log.recency()) else {
         return Vec::new();
     };
+    let dropped = memories.iter().flat_map(|memory| memory.log.within(log.base));
+    let dropped = BTreeMap::from_iter(dropped.filter_map(|entry| Some((entry.decision()?.0, entry))));
     // With fewer voters, nothing is decided without each of them.
     if voters < 3 || fail_point!("force-keeps-a-failed-proposal") {
-        return log.entries.iter().collect();
+        return dropped.into_values().chain(&log.entries).collect();
     }
     let shared = memories.iter().map(|memory| memory.shared.min(log.common_index(&memory.log)));
-    log.through(shared.max().unwrap_or(0)).collect()
+    dropped.into_values().chain(log.through(shared.max().unwrap_or(0))).collect()
 }
 
 #[cfg(test)]
@@ -187,6 +182,19 @@ mod tests {
         assert_eq!(kept(&[&follower, &memory(&[], 0)]), [1, 1]);
         assert_eq!(kept(&[&follower, &memory(&[1, 1, 1], 0)]), [1, 1]);
         assert_eq!(kept(&[&follower]), [1, 1]);
+    }
+
+    #[test]
+    fn what_the_most_recent_log_has_dropped_is_taken_from_another() {
+        let mut slow = memory(&[1, 2], 0);
+        for (entry, sequence) in slow.log.entries.iter_mut().zip(1_u64..) {
+            entry.data = seamline_core::codec::encode(&sequence).into();
+        }
+        for (terms, expected) in [([1, 2, 2], &[1, 2][..]), ([1, 3, 3], &[])] {
+            let mut recent = memory(&terms, 3);
+            recent.log.compact(3, 0);
+            assert_eq!(kept(&[&recent, &slow]), expected);
+        }
     }
 
     #[test]

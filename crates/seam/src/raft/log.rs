@@ -1,4 +1,4 @@
-//! What a voter must remember: a term, and the decisions that no cut is yet known to include.
+//! What a voter must remember: a term, and the decisions that its cut does not yet include.
 //!
 //! There is no state machine to snapshot, because a decision's effects are rows in the cuts. Once a cut
 //! includes a decision, all that Raft still needs of it is its place: the [`Base`].
@@ -106,6 +106,12 @@ impl Log {
     /// The entries up to an index.
     pub fn through(&self, index: u64) -> impl DoubleEndedIterator<Item = &Entry> {
         self.entries.iter().take(index.saturating_sub(self.base.index) as usize)
+    }
+
+    /// The entries that another log's base is seen to stand in for. Two entries of one term are from one leader's log.
+    pub fn within(&self, base: Base) -> impl Iterator<Item = &Entry> {
+        let both = self.base.index..=self.last_index().min(base.index);
+        self.through(both.rev().find(|&index| self.term_at(index) == Some(base.term)).unwrap_or(0))
     }
 
     /// The sequence number of the last decision at or before an index.

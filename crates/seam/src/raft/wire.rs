@@ -88,6 +88,24 @@ impl RaftMessage {
         self.kind == Kind::Append
     }
 
+    /// Whether it changes a follower's log, or must follow what does.
+    pub fn is_in_log_order(&self) -> bool {
+        matches!(self.kind, Kind::Append | Kind::Snapshot | Kind::TakeOver)
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    /// If it is a snapshot, the last decision that it stands in for.
+    pub fn skips_to(&self) -> Option<u64> {
+        (self.kind == Kind::Snapshot).then_some(self.base.sequence)
+    }
+
     pub(super) fn from_library(message: eraftpb::Message, start: StartId, base: Base) -> Option<Self> {
         let &(kind, _) = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type)?;
         let base = message.snapshot.as_ref().map_or(base, base_from_library);

@@ -5,8 +5,9 @@
 //! | `found` | how far each of the server's own lanes went, when a start first found that lane | nothing alone |
 //! | `milestones` | how far the other servers have announced their own lanes | another server's rollback, if its `found` is shorter |
 //! | `milestones` | where the seams' log ended at its last sync | that log put back without the rest |
+//! | a [note in memory](super::kernel_note) | the same | the whole file system rolled back |
 //!
-//! A server announces a batch only once its own disk has it, so no crash can make a true disk look old. Neither file is synced:
+//! A server announces a batch only once its own disk has it, so no crash can make a true disk look old. No file is synced:
 //! a power cut puts the directory [in doubt](super::provenance) anyway, and otherwise leaves an earlier milestone or none.
 
 use std::fs::{self, File};
@@ -19,17 +20,20 @@ use seamline_core::{Position, ServerId, codec};
 use seamline_store::Frontier;
 use seamline_store::storage::Syncer;
 
+use super::kernel_note;
+
 const FOUND_FILE: &str = "found";
 const MILESTONES_FILE: &str = "milestones";
 
 /// The name of a log's last file, and that file's length.
-type LogEnd = Option<(PathBuf, u64)>;
+pub(super) type LogEnd = Option<(PathBuf, u64)>;
 
 pub(super) struct Milestones {
     directory: PathBuf,
     found: Frontier,
     announced: Announced,
-    pub is_seam_log_cut_short: bool,
+    /// Why the seams' log may be shorter than it was.
+    pub doubt: Option<&'static str>,
 }
 
 #[derive(Clone)]
@@ -52,7 +56,7 @@ impl Milestones {
             directory: directory.to_owned(),
             found: codec::decode(&bytes(FOUND_FILE)).unwrap_or_default(),
             announced: Announced(Arc::new(Mutex::new(announced))),
-            is_seam_log_cut_short: seam_log_end(directory).unwrap_or_default() < synced_end,
+            doubt: doubt_about_seam_log(directory, &synced_end),
         }
     }
 
@@ -86,9 +90,11 @@ impl Milestones {
         let path = directory.join(MILESTONES_FILE);
         let write = move || {
             let end = seam_log_end(&directory)?;
+            let noted = kernel_note::write(&directory, &end);
             let bytes = codec::encode(&(end, &*announced.lock()));
             // Truncating a file makes some file systems write it out at once.
-            File::options().write(true).create(true).truncate(false).open(&path)?.write_all_at(&bytes, 0)
+            File::options().write(true).create(true).truncate(false).open(&path)?.write_all_at(&bytes, 0)?;
+            noted
         };
         Box::new(move || sync().inspect(|()| drop(write())))
     }
@@ -98,6 +104,15 @@ impl Milestones {
         if let Err(error) = fs::write(self.directory.join(FOUND_FILE), codec::encode(&self.found)) {
             tracing::info!(%error, "cannot note how far the server's lanes went");
         }
+    }
+}
+
+fn doubt_about_seam_log(directory: &Path, synced_end: &LogEnd) -> Option<&'static str> {
+    let end = seam_log_end(directory).unwrap_or_default();
+    match kernel_note::read(directory) {
+        _ if end < *synced_end => Some("its folder `seams` is older than the rest"),
+        Ok(noted_end) => (end < noted_end).then_some("its file system has been rolled back"),
+        Err(_) => Some("its note in /dev/shm is gone, so a rollback of its file system would not show"),
     }
 }
 

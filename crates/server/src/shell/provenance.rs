@@ -37,10 +37,11 @@ pub(super) struct Provenance {
 impl Provenance {
     /// Call it before anything is written to the directory.
     pub fn examine(directory: &Path) -> Self {
+        super::kernel_note::sweep();
         let milestones = Milestones::read(directory);
         let doubt = find_doubt(directory)
             .unwrap_or(Some("its data directory has not been whole since it was made or changed"))
-            .or(milestones.is_seam_log_cut_short.then_some("its folder `seams` is older than the rest"));
+            .or(milestones.doubt);
         if doubt.is_some() {
             fs::remove_file(directory.join(NOTE_FILE)).ok();
         }

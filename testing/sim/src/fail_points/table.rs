@@ -3,7 +3,7 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks, goodput, hints,
-    last_copies, last_units, latecomers, leads, legacies, lost_cuts, orders, outboxes, patience, plenty,
+    last_copies, last_units, latecomers, leads, legacies, lost_cuts, lost_regions, orders, outboxes, patience, plenty,
     pruning, rates, rebuilding, restocks, schisms, shifts, slow_sites, slowness, standstills, thin_links,
     voters,
 };
@@ -396,6 +396,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("answer-outlives-its-start", legacies::a_starting_voter_copies_no_proposal_that_its_leader_has_since_lost, &[Convergence]),
     // A force waits for its cut to have the decisions that the logs have dropped.
     Guard::scene("force-outruns-its-cut", legacies::a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs, &[NoOversell]),
+    // A voter takes a decision from its leader only once it has the causes.
+    Guard::scene("entry-overtakes-its-causes", lost_regions::a_seam_goes_on_without_a_region_whose_uplink_was_behind, &[Progress]),
+    // So does one that starts.
+    Guard::scene("copied-log-overtakes-its-causes", lost_regions::a_starting_voter_takes_no_decision_ahead_of_its_causes, &[NoOversell]),
     // A takeover raises no alarm while a member is away, which may have what it waits for.
     Guard::scene("takeover-alarm-ignores-the-absent", legacies::a_takeover_that_waits_for_an_absent_site_raises_no_alarm, &[Alarm]),
     // Nor while that is on its way.

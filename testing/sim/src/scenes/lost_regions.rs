@@ -36,13 +36,16 @@ fn three_regions() -> Verdict<World> {
     come_to_rest(&mut world).map(|()| world)
 }
 
-/// The first till claims a unit, behind a backlog that is slow to reach these servers.
-fn claim_behind_a_backlog(world: &mut World, slow: &[u16]) -> Verdict {
+/// The first till claims a unit, behind a backlog that is slow to leave its region.
+fn claim_behind_a_backlog(world: &mut World) -> Verdict {
     let entries = seam(world, LEADER, scope("north")).entries;
-    ids(slow).into_iter().for_each(|server| world.links.throttle(server, 100));
+    let slow = ids(&[4, 5, 6, 7, 8, 9]);
+    slow.iter().for_each(|&server| world.links.throttle(server, 100));
+    // They miss its batch, and must then fetch it as bulk.
+    world.links.divide(&ids(&[1, 2, 3]), &slow, true, world.now + ms(200));
     let backlog = (0..100_000).map(|_| world.dice.number() as u8).collect();
     put_value(world, 0, "backlog", backlog)?;
-    world.run_for(ms(100))?;
+    world.run_for(ms(300))?;
     world.with_app(0, |app| app.insist(0, 1))?;
     world.run_for(ms(1000))?;
     assert!(seam(world, LEADER, scope("north")).entries > entries, "the leader has decided nothing");
@@ -82,14 +85,14 @@ fn restart_a_voter_and_force(world: &mut World) -> Verdict {
 #[cfg_attr(test, test)]
 pub(crate) fn a_seam_goes_on_without_a_region_whose_uplink_was_behind() -> Verdict {
     let mut world = three_regions()?;
-    claim_behind_a_backlog(&mut world, &[4, 5, 6, 7, 8, 9])?;
+    claim_behind_a_backlog(&mut world)?;
     lose_the_region(world, |_| Ok(()))
 }
 
 #[test]
 fn a_force_sells_nothing_twice_without_a_region_whose_uplink_was_behind() -> Verdict {
     let mut world = three_regions()?;
-    claim_behind_a_backlog(&mut world, &[4, 5, 6, 7, 8, 9])?;
+    claim_behind_a_backlog(&mut world)?;
     lose_the_region(world, restart_a_voter_and_force)
 }
 
@@ -97,7 +100,7 @@ fn a_force_sells_nothing_twice_without_a_region_whose_uplink_was_behind() -> Ver
 #[cfg_attr(test, test)]
 pub(crate) fn a_starting_voter_takes_no_decision_ahead_of_its_causes() -> Verdict {
     let mut world = three_regions()?;
-    claim_behind_a_backlog(&mut world, &[4, 5, 6, 7, 8, 9])?;
+    claim_behind_a_backlog(&mut world)?;
     world.stop_server(SECOND, Duration::ZERO);
     world.run_for(ms(2000))?;
     lose_the_region(world, restart_a_voter_and_force)
