@@ -11,7 +11,9 @@ use seamline_core::*;
 use super::tests::{DECISIONS_KEY, decided_by_others, note_decision};
 use super::*;
 
+mod debts;
 mod lost_seats;
+mod releases;
 mod withdrawn_seats;
 
 const ITEM: &str = "cap";
@@ -171,7 +173,9 @@ impl Side {
     fn settle(&mut self) {
         for _ in 0..6 {
             self.now = self.now + Duration::from_millis(100);
-            Vec::from_iter(self.books.keys().copied()).into_iter().for_each(|scope| drop(self.item(scope)));
+            for scope in Vec::from_iter(self.books.keys().copied()) {
+                self.decide(scope, |draft| _ = draft.item(&name_at(scope)));
+            }
         }
     }
 
@@ -505,14 +509,14 @@ fn a_refund_that_comes_before_its_late_sale_waits_for_it() {
 }
 
 #[test]
-fn counted_units_that_are_added_after_a_restore_are_not_taken_by_a_late_sale_of_lost_ones() {
+fn counted_units_that_are_added_after_a_restore_pay_for_a_late_sale_of_lost_ones() {
     let mut side = Side::with(Supply::Count(4));
     let grant = side.claim(root(), Want::Count(1)).unwrap().grant;
     side.restore();
     assert!(side.change(StockChange::Add(Supply::Count(4))));
     let new = side.item(root()).free;
-    side.upload(side.late_sale(&grant, new.clone()));
-    assert_eq!(side.item(root()).free, new);
+    side.upload(side.late_sale(&grant, new.lowest(3)));
+    assert_eq!((side.item(root()).free.len(), out_twice(&side)), (1, vec![]));
 }
 
 #[test]
@@ -526,9 +530,8 @@ fn a_late_sale_of_a_counted_item_that_is_created_again_with_seats_puts_no_seat_o
     assert_eq!(out_twice(&side), [], "A has only one buyer");
 }
 
-/// The audit names its ticket instead.
 #[test]
-fn a_late_sale_of_a_seat_takes_no_unit_of_an_item_that_is_created_again_as_counted_stock() {
+fn a_late_sale_of_a_seat_takes_a_free_unit_of_an_item_that_is_created_again_as_counted_stock() {
     for is_restored in [false, true] {
         let (mut lost, mut side) = (Side::with(row("A B")), Side::empty(None));
         let sold = lost.claim(root(), Want::Seats(seats("A"))).unwrap();
@@ -539,7 +542,7 @@ fn a_late_sale_of_a_seat_takes_no_unit_of_an_item_that_is_created_again_as_count
         assert!(side.change(StockChange::Create(Supply::Count(2))));
         side.claim(root(), Want::Count(1)).unwrap();
         side.upload(word_of(&sold));
-        assert_eq!((side.item(root()).free.len(), out_twice(&side)), (1, vec![]), "{is_restored}");
+        assert_eq!((side.item(root()).free.len(), out_twice(&side)), (0, vec![]), "{is_restored}");
     }
 }
 
@@ -1190,9 +1193,12 @@ fn a_unit_of_a_lost_grant_that_was_lent_again_is_recalled_and_stays_off_sale_unt
     let mut side = Side::with(Supply::Count(4));
     side.top_up(root(), 1);
     let (right, left) = side.rights().remove(0);
+    // A free unit would take its place.
+    let rest = side.sell(root(), Want::Count(4 - left.len())).unwrap();
     let lost = sell_on_lost_grant(&mut side, root(), left.clone());
     assert!(side.rights()[0].0.recalled && side.rows[&root()].scan(TWICE_PREFIX).len() == 1);
     side.use_up(&right.grant, left.clone(), false);
+    side.refund(&rest.grant, rest.units);
     assert_eq!(side.item(root()).free, &Units::from(0..4) - &left);
     side.refund(&lost, left);
     assert_eq!(side.item(root()).free, (0..4).into());
@@ -1295,7 +1301,7 @@ fn a_sites_lost_grant_is_booked_wherever_its_units_are() {
     let free =
         |side: &mut Side| scopes().iter().fold(Units::default(), |all, &it| &all | &side.item(it).free);
     side.settle();
-    assert_eq!(free(&mut side), &Units::from(0..400) - &sold);
+    assert_eq!(free(&mut side).len(), 400 - sold.len());
     side.refund(&lost, sold);
     assert_eq!(free(&mut side), (0..400).into());
 }
@@ -1409,7 +1415,8 @@ fn a_grant_that_was_taken_for_lost_and_comes_after_all_is_one_loan() {
 #[test]
 fn made_up_lost_grants_cannot_scatter_an_item_without_end() {
     let (mut side, runs) = (Side::with(Supply::Count(1 << 20)), crate::scatter::FREE_RUNS_MAX as u64);
-    for first in [0, runs] {
+    let undealt = side.item(root()).free.iter().next().unwrap() / 2;
+    for first in [undealt, undealt + runs] {
         sell_on_lost_grant(&mut side, root(), (first..first + runs).map(|it| 2 * it..2 * it + 1).collect());
     }
     assert_eq!(side.item(root()).free.ranges().len() as u64, runs);

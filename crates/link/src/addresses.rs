@@ -5,8 +5,8 @@
 //! at which a name last answered.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::fs::{self, Permissions};
+use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use seamline_core::{ServerId, Topology};
+use seamline_output::Readers;
 use tokio::net::{TcpStream, lookup_host};
 
 use crate::race::{connect_to_any, race};
@@ -35,6 +36,8 @@ struct Shared {
 #[derive(Default)]
 struct Entries {
     suggested: BTreeMap<ServerId, String>,
+    /// The hosts of the last token that had news.
+    introduced: Vec<(ServerId, String)>,
     /// Where each server last answered to a name.
     resolved: BTreeMap<ServerId, SocketAddr>,
     /// The address at which each last answered, which is tried first. It is not saved.
@@ -59,22 +62,27 @@ impl AddressBook {
 
     /// Takes the addresses in a token. Returns whether any is news, so that the book should be [saved](Self::save).
     pub fn suggest(&self, hosts: &[(ServerId, String)]) -> bool {
-        let suggested = &mut self.entries().suggested;
-        let is_news = hosts.iter().any(|(server, address)| suggested.get(server) != Some(address));
-        suggested.extend(hosts.iter().cloned());
-        is_news
+        let mut entries = self.entries();
+        let is_news = hosts.iter().any(|(server, address)| entries.suggested.get(server) != Some(address));
+        entries.suggested.extend(hosts.iter().cloned());
+        if is_news || entries.introduced.is_empty() {
+            entries.introduced = hosts.to_vec();
+            return true;
+        }
+        false
+    }
+
+    /// The hosts of the last token that had news. A device may know none of them, not even by id.
+    pub fn introduced(&self) -> Vec<(ServerId, String)> {
+        self.entries().introduced.clone()
     }
 
     /// Writes the book to its directory, if it has one, and waits for the disk.
     pub fn save(&self) -> io::Result<()> {
         let Some(path) = &self.0.path else { return Ok(()) };
         let path = path.lock().unwrap_or_else(PoisonError::into_inner);
-        let (text, draft) = (self.entries().text(), path.with_extension("new"));
-        let mut file = File::create(&draft)?;
-        keep_private(&draft);
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, &*path)
+        let text = self.entries().text();
+        seamline_output::write(&path, &text, Readers::Owner)
     }
 
     /// The first connection whose handshake succeeds. `shake` must check that `server` is who answers.
@@ -151,7 +159,9 @@ impl Entries {
         let suggested =
             self.suggested.iter().map(|(server, address)| format!("suggested {server} {address}\n"));
         let resolved = self.resolved.iter().map(|(server, address)| format!("resolved {server} {address}\n"));
-        suggested.chain(resolved).collect()
+        let introduced =
+            self.introduced.iter().map(|(server, address)| format!("introduced {server} {address}\n"));
+        suggested.chain(introduced).chain(resolved).collect()
     }
 
     fn parse(text: &str) -> Self {
@@ -161,6 +171,7 @@ impl Entries {
             let Ok(server) = server.parse().map(ServerId) else { continue };
             match kind {
                 "suggested" => entries.suggested.extend([(server, address.to_owned())]),
+                "introduced" => entries.introduced.push((server, address.to_owned())),
                 "resolved" => entries.resolved.extend(address.parse().map(|address| (server, address))),
                 _ => {}
             }

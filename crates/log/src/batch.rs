@@ -71,6 +71,15 @@ fn mask_of(shares: &[Share], is_chosen: impl Fn(Scope) -> bool) -> ScopeMask {
 }
 
 impl Batch {
+    /// Its groups that touch a scope, and perhaps some others. None, if it cannot be read without its [chain](super::chain).
+    pub fn open_alone(&self, scope: Scope) -> Vec<Group> {
+        let is_wanted = |other| other == scope;
+        if super::chain::Piece::of(self).is_some() || !self.contents.touches(is_wanted) {
+            return Vec::new();
+        }
+        Packer::default().unpack(&self.contents, None, is_wanted).unwrap_or_default()
+    }
+
     /// Whether this is the next batch of its lane for someone who holds `held`, and they hold all its causes.
     pub fn follows(&self, held: &Frontier) -> bool {
         !held.includes(self.position) && self.missing_cause(held).is_none()

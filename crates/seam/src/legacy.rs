@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::causes::origin;
 use super::message::Body;
+use super::orphans::Orphans;
 use super::raft::{Entry, Memory};
 use super::voter::emit;
 use super::{Post, Promise};
@@ -102,7 +103,7 @@ impl Legacy {
         awaited.any(|batch| (reach.includes)(batch) && !post.outbox.await_position(batch, current.state))
     }
 
-    /// Asks and emits what is due. A decision whose causes are out of reach must be left out.
+    /// Asks and emits what is due. A decision that took a return which is out of reach must be left out.
     pub fn poll(
         &mut self,
         (scope, charter): (Scope, &Charter),
@@ -137,8 +138,17 @@ impl Legacy {
         let next = entries.into_iter().filter_map(origin).find(|&(sequence, _)| sequence == self.emitted + 1);
         let is_behind = next.is_some() || memories.iter().any(|it| it.log.base.sequence > self.emitted);
         let can_go_on = next.is_some_and(|(_, made_at)| (reach.includes)(made_at))
-            || (is_behind && self.may_catch_up(reach, post, current) && !fail_point!("force-outruns-its-cut"));
-        Ok(if mark >= self.emitted && !can_go_on { done } else { Gathering::UnderWay })
+            || (is_behind
+                && self.may_catch_up(reach, post, current)
+                && !fail_point!("force-outruns-its-cut"));
+        if mark < self.emitted || can_go_on {
+            return Ok(Gathering::UnderWay);
+        }
+        let memories: Vec<_> = self.memories.values().flatten().collect();
+        let entries = decided(&memories, charter.voters.len()).into_iter();
+        let orphans = Orphans::find((scope, charter.writer), entries, &post.orphaned)?;
+        self.emitted = orphans.emit(self.emitted, post, current.state)?;
+        Ok(if mark >= self.emitted { done } else { Gathering::UnderWay })
     }
 }
 

@@ -72,6 +72,7 @@ export class Till {
   /**
    * Makes a reservation a sale, with no network. A repeat gives the same receipt. Reverse the charge if it throws
    * `conflict` with the state `ended` or `lost`, or `rejected` because the till is revoked.
+   * Keep it if the state is `confirmed`, and for now after `unavailable`, which says that the till cannot tell.
    */
   confirm(sale: string, options?: tickets.ConfirmOptions): Promise<tickets.Receipt> {
     return this.#native.ask({ op: "confirm", sale, ...options });
@@ -127,10 +128,13 @@ export class Till {
 
   /**
    * Erases for good an order's notes, and its buyer and holders, or just those who have all the `matching` fields.
-   * The sale stays whole and refundable.
+   * A `matching` with no field, or with one that is blank or undefined, is an error. The sale stays whole and refundable.
    */
   erase(sale: string, options?: { matching?: Record<string, string> }): Promise<tickets.Erased> {
-    return this.#native.ask({ op: "erase", sale, ...options });
+    if (!options || !("matching" in options)) return this.#native.ask({ op: "erase", sale, ...options });
+    // JSON drops what is undefined, and fewer fields match more people.
+    const fields = Object.entries<string | undefined>(options.matching ?? {}).map(([field, text]) => [field, text ?? ""]);
+    return this.#native.ask({ op: "erase", sale, ...options, matching: Object.fromEntries(fields) });
   }
 
   /** Finds orders by parts of a customer's name or address. Those that are not watched are read from a server. */

@@ -3,9 +3,9 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks, goodput, hints,
-    last_copies, last_units, latecomers, leads, legacies, lost_cuts, lost_regions, orders, outboxes, patience, plenty,
-    pruning, rates, rebuilding, restocks, schisms, shifts, slow_sites, slowness, standstills, thin_links,
-    voters,
+    last_copies, last_units, latecomers, leads, legacies, lost_cuts, lost_regions, orders, outboxes,
+    patience, plenty, pruning, rates, rebuilding, restocks, schisms, shifts, slow_sites, slowness,
+    standstills, thin_links, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -54,8 +54,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("copies-go-without-their-links", chains::each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted, &[Progress, Durability]),
     // A log that has skipped to the floor takes the next link back with the copies of its chain.
     Guard::scene("copied-link-is-given-no-head", chains::each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted, &[Progress, Durability]),
-    // A site's seam logs soon have the batches of which no other site keeps a copy.
-    Guard::scene("idle-seams-put-copies-off", chains::a_batch_that_is_left_in_a_far_state_comes_back_from_its_own_sites_seam_logs, &[Progress, Durability]),
+    // A log gives up a batch above the floor only if every peer lacks it.
+    Guard::scene("batch-is-given-up-unasked", chains::a_server_with_no_copies_waits_for_the_peer_that_has_its_lost_batches, &[Progress, Durability]),
     // A server gives its scopes up only for a peer that had them at the cut that it names.
     Guard::scene("gossip-vouches-for-scopes", disks::two_hosts_do_not_give_a_scope_up_for_a_third_that_has_just_done_so, &[Durability]),
     // Timeouts stretch when every server is slow.
@@ -400,6 +400,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("entry-overtakes-its-causes", lost_regions::a_seam_goes_on_without_a_region_whose_uplink_was_behind, &[Progress]),
     // So does one that starts.
     Guard::scene("copied-log-overtakes-its-causes", lost_regions::a_starting_voter_takes_no_decision_ahead_of_its_causes, &[NoOversell]),
+    // A decision outlives a cause that it did not use.
+    Guard::scene("orphaned-decision-is-dropped", voters::a_seam_goes_on_by_itself_although_its_own_logs_have_lost_the_batch_too, &[Progress]),
     // A takeover raises no alarm while a member is away, which may have what it waits for.
     Guard::scene("takeover-alarm-ignores-the-absent", legacies::a_takeover_that_waits_for_an_absent_site_raises_no_alarm, &[Alarm]),
     // Nor while that is on its way.

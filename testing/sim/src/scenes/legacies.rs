@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use seamline_core::ServerId;
-use seamline_device::Error;
 use seamline_server::{Epoch, Order, SeamCondition};
 
 use super::last_copies::status;
 use super::leads::gather;
-use super::voters::{force, seam, site_with_stock};
-use super::{all_but, catch_moment, ids, machine, ms, one_site, put, put_value, server_of, show, stage};
+use super::voters::{Lost, force, seam, site_with_stock, with_last_decision_in_no_log};
+use super::{all_but, catch_moment, ids, machine, ms, one_site, put_value, server_of, show, stage};
 use crate::oracle::Stock;
 use crate::ousting::insist;
 use crate::plan::{Plan, scope};
@@ -326,38 +325,23 @@ pub(crate) fn a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_
     require_nothing_overruled(&mut world)
 }
 
-/// North's leader decides after a batch that only south can supply, and dies. South is away for long, and then its link is thin.
+/// After damage, only the fourth server has the cause of a decision. It is away for long, and then its link is thin.
 #[cfg_attr(test, test)]
 pub(crate) fn a_takeover_that_waits_for_an_absent_site_raises_no_alarm() -> Verdict {
-    let (site, heirs, far) = (scope("north"), ids(&[2, 3]), ids(&[4, 5, 6]));
-    let mut world = stage(Plan { stock: vec![Stock::new(0, site, false, 4)], ..Plan::calm(2) }, 0)?;
-    catch_moment(&mut world, "the site is at its first host", |world| {
-        show(world, FIRST).leader(site) == Some(FIRST) && server_of(world, 0) == Some(FIRST)
-    })?;
+    let (site, heirs) = (scope("north"), ids(&[1, 2, 3]));
+    let mut world = stage(Plan { stock: vec![Stock::new(0, site, false, 4)], ..one_site(4, 2) }, 0)?;
+    gather(&mut world)?;
     come_to_rest(&mut world)?;
-    let (entries, log_bytes) = (seam(&world, FIRST, site).entries, status(&world, 1).log_bytes);
-    world.links.divide(&far, &heirs, false, FOR_GOOD);
-    heirs.iter().for_each(|&heir| world.links.throttle(heir, 100));
-    world.with_app(1, |app| {
-        let value = (0..100_000_u64).map(|place| (place.pow(3) % 1_000_003) as u8).collect::<Vec<_>>();
-        let outcome =
-            app.run.replica.commit::<_, Error>(app.now, |tx| tx.put_greatest(scope("south"), "row", value));
-        outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
-    })?;
-    catch_moment(&mut world, "the leader has it", |world| status(world, 1).log_bytes > log_bytes + 2000)?;
-    let cut = status(&world, 1).cut;
-    put(&mut world, 0, "row", 1)?;
-    catch_moment(&mut world, "its cut has it", |world| status(world, 1).cut != cut)?;
-    world.with_app(0, |app| app.insist(0, 1))?;
-    catch_moment(&mut world, "both have the decision", |world| {
-        heirs.iter().all(|&heir| seam(world, heir, site).entries > entries)
-    })?;
-    world.links.divide(&[FIRST], &heirs, false, FOR_GOOD);
+    let mut world = with_last_decision_in_no_log(world, Lost::Cause)?;
 
     let watch = |world: &mut World, seconds| {
         (0..10 * seconds).try_for_each(|_| {
             world.run_for(ms(100))?;
-            let is_calm = heirs.iter().all(|heir| world.hosts[heir].is_whole(world.now));
+            // One that counts as stuck goes on without the cause.
+            let leader =
+                heirs.iter().find(|&&heir| seam(world, heir, site).condition == SeamCondition::Leading);
+            let Some(&leader) = leader else { return Ok(()) };
+            let is_calm = world.inspect(leader, site)?.contains_key("marker");
             Rule::Alarm.require(is_calm, || "a takeover that will end counts as stuck".into())
         })
     };
@@ -367,8 +351,8 @@ pub(crate) fn a_takeover_that_waits_for_an_absent_site_raises_no_alarm() -> Verd
         seam.condition == SeamCondition::TakingOver && seam.stalled_ms > 10_000
     };
     assert!(heirs.iter().any(is_waiting));
-    world.links.rejoin();
-    heirs.iter().for_each(|&heir| world.links.throttle(heir, 50_000));
+    world.stop_server(ServerId(4), Duration::ZERO);
+    heirs.iter().for_each(|&heir| world.links.throttle(heir, 10_000));
     watch(&mut world, 20)?;
     heal(&mut world)?;
     audit(&mut world, false)

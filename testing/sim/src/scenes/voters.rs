@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use seamline_core::{Scope, ServerId};
-use seamline_device::Transaction;
 use seamline_server::{Epoch, Order, Overview, SeamCondition, SeamStatus};
 
 use super::disks::rot_log;
@@ -597,28 +596,41 @@ pub(crate) fn one_bad_bit_among_the_batches_of_each_quiet_seam_log_stops_nothing
     Ok(())
 }
 
-/// The cluster crashes, and the batches since its checkpoints are then bad in every log. The voters remember a decision
+/// What the seams' logs lose.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Lost {
+    Nothing,
+    /// A batch from before the last decision.
+    Cause,
+    /// The same, and the first till has refunded the first sale since that batch.
+    CauseOfRefund,
+}
+
+/// The cluster crashes, and the batches since its checkpoints are then bad in every voter's log. They remember a decision
 /// that was among them. One of its causes may be bad in the seams' logs too, which have since had their memories written again.
-fn with_last_decision_in_no_log(mut world: World, is_bad_in_seam_logs: bool) -> Verdict<World> {
+/// Any other server keeps its log, and stays away.
+pub(super) fn with_last_decision_in_no_log(mut world: World, lost: Lost) -> Verdict<World> {
     world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))?;
-    let states: Vec<_> =
-        world.servers().into_iter().map(|server| (server, world.snapshot(server).state)).collect();
-    // It does not compress, so it shows in the logs.
-    let marker = Vec::from_iter((0..1000).filter(|_| is_bad_in_seam_logs).map(|_| world.dice.number() as u8));
-    if is_bad_in_seam_logs {
-        world.with_app(0, |app| {
-            let put = |tx: &mut Transaction<'_>| tx.put_greatest(scope("north"), "marker", marker.clone());
-            let outcome = app.run.replica.commit(app.now, put);
-            outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
-        })?;
+    let states = [FIRST, SECOND, THIRD].map(|server| (server, world.snapshot(server).state));
+    let others = Vec::from_iter(world.servers().into_iter().filter(|&server| server > THIRD));
+    // It does not compress, so it shows in the logs. If others can supply it, it comes as bulk.
+    let marker_bytes = if others.is_empty() { 1000 } else { 100_000 };
+    let marker = (lost != Lost::Nothing).then(|| noise(&mut world, marker_bytes));
+    if let Some(marker) = &marker {
+        put_value(&mut world, 0, "marker", marker.clone())?;
+        world.run_for(ms(200))?;
+    }
+    if lost == Lost::CauseOfRefund {
+        world.with_app(0, |app| app.refund_sale(0))?;
         world.run_for(ms(200))?;
     }
     world.with_app(0, |app| app.insist(0, 1))?;
     world.run_for(ms(1000))?;
     (0..2).for_each(|device| world.take_offline(device, FOR_GOOD));
+    others.into_iter().for_each(|server| world.stop_server(server, FOR_GOOD));
     for (server, state) in states {
         rot_log(&mut world, server);
-        if is_bad_in_seam_logs {
+        if let Some(marker) = &marker {
             let mut log = world.hosts[&server].volumes.seams.borrow_mut();
             let bytes = log.contents().collect::<Vec<_>>().concat();
             let offset = bytes.windows(16).position(|window| *window == marker[500..516]);
@@ -707,31 +719,55 @@ pub(crate) fn a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself() -> Ver
         let mut world = stage(plan, 0)?;
         gather(&mut world)?;
         come_to_rest(&mut world)?;
-        let mut world = with_last_decision_in_no_log(world, false)?;
-        Rule::Progress.require(is_led(&world), || "the seam waits for an operator".into())?;
-        world.take_offline(1, Duration::ZERO);
-        for _ in 0..STOCK {
-            world.run_for(ms(5000))?;
-            world.with_app(1, |app| app.insist(0, 1))?;
-        }
-        world.run_for(ms(5000))?;
-        heal(&mut world)?;
-        audit(&mut world, false)?;
+        sell_the_rest(with_last_decision_in_no_log(world, Lost::Nothing)?)?;
     }
     Ok(())
 }
 
-/// escrow-4 in the README.
+fn sell_the_rest(mut world: World) -> Verdict {
+    Rule::Progress.require(is_led(&world), || "the seam waits for an operator".into())?;
+    world.take_offline(1, Duration::ZERO);
+    for _ in 0..STOCK {
+        world.run_for(ms(5000))?;
+        world.with_app(1, |app| app.insist(0, 1))?;
+    }
+    world.run_for(ms(5000))?;
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_seam_goes_on_by_itself_although_its_own_logs_have_lost_the_batch_too() -> Verdict {
+    sell_the_rest(with_last_decision_in_no_log(site_with_stock(0)?, Lost::Cause)?)
+}
+
+/// A decision has taken a refund that is now only at its till, which is away.
+fn with_a_lost_refund() -> Verdict<World> {
+    let mut world = site_with_stock(0)?;
+    world.with_app(0, |app| app.insist(0, 1))?;
+    come_to_rest(&mut world)?;
+    with_last_decision_in_no_log(world, Lost::CauseOfRefund)
+}
+
 #[test]
-#[should_panic(expected = "the seam waits for an operator")]
-fn a_seam_goes_on_by_itself_although_its_own_logs_have_lost_the_batch_too() {
-    let world = site_with_stock(0).and_then(|world| with_last_decision_in_no_log(world, true));
-    assert!(is_led(&world.unwrap()), "the seam waits for an operator");
+fn a_seam_whose_decision_took_a_lost_refund_goes_on_once_that_till_is_back() -> Verdict {
+    let mut world = with_a_lost_refund()?;
+    assert!(!is_led(&world), "a unit is on sale while its first sale stands");
+    world.take_offline(0, Duration::ZERO);
+    world.run_for(ms(40_000))?;
+    sell_the_rest(world)
+}
+
+/// escrow-4 in the known issues.
+#[test]
+#[should_panic(expected = "the seam waits for a till or an operator")]
+fn a_seam_whose_decision_took_a_lost_refund_goes_on_without_that_till() {
+    assert!(is_led(&with_a_lost_refund().unwrap()), "the seam waits for a till or an operator");
 }
 
 #[cfg_attr(test, test)]
 pub(crate) fn a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced() -> Verdict {
-    let (mut world, site) = (with_last_decision_in_no_log(site_with_stock(0)?, true)?, scope("north"));
+    let (mut world, site) = (with_a_lost_refund()?, scope("north"));
     let is_alarmed =
         |server| seam(&world, server, site).stalled_ms > 10_000 && !world.hosts[&server].is_whole(world.now);
     assert!(
