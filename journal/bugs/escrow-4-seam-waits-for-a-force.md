@@ -41,4 +41,4 @@ The seams' log holds up to a checkpoint's worth of batches beyond its 8 MiB, and
 **Test.** `a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself` was an expected failure. It now also has another till buy all that it can, and guards the fail points `seam-log-keeps-no-batches` and `rewrite-drops-the-past`.
 `seams_go_on_and_sell_nothing_twice_after_every_lane_log_has_rotted` plays random sales, refunds and hand-backs, cuts the power in the middle of a claim, ruins every lane log once or twice, and sells while the tills are away.
 On real processes, `a_seam_goes_on_and_keeps_a_seat_sold_although_every_lane_log_is_lost_in_a_crash`.
-`a_seam_goes_on_by_itself_although_its_own_logs_have_lost_the_batch_too` is expected to fail. The scene beside it shows the alarm and the force, and now damages the seam logs too in order to get there.
+`a_seam_goes_on_by_itself_although_its_own_logs_have_lost_the_batch_too` was expected to fail, until [K7](K7-decision-outlives-its-cut.md). The scene beside it shows the alarm and the force, and now damages the seam logs too in order to get there.

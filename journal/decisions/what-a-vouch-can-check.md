@@ -13,7 +13,7 @@ The voter then went on without its promises, with no flag. Three tests in `unsaf
 
 Any of the three makes the command ask for `--accept-selling-twice`, and name its witness. The first two outlast restarts, until the server is repaired.
 
-**What is left is impossible to know.** Take two histories that are alike until the snapshot, with 3 cut off from then on. In one nothing more happens. In the other 1 and 2 grant a seat to a till, which goes offline, and all of 2's file system goes back.
+**What is left is impossible to know.** (This overlooked the running kernel: see [K27](../bugs/K27-vouch-after-a-rollback.md).) Take two histories that are alike until the snapshot, with 3 cut off from then on. In one nothing more happens. In the other 1 and 2 grant a seat to a till, which goes offline, and all of 2's file system goes back.
 Every byte that a running server or a calling device has is the same in both. Promise 78 says that the first must go on, so no check can stop the second. The command prints just this, whenever it goes ahead with no flag.
 
 Two edges are coarser than that. A server notes the others' gossip ten times a second, and keeps it across its own restart only as of its seams' last sync. A decision that it has in its Raft log or its cut is not lost with 2's memory of it, however.

@@ -3,12 +3,13 @@
 //! Such a decision cannot follow its cut, and to drop it would put its units on sale again. But of that cut it has used only the
 //! decisions before it, and the returns that it took, each of which it names as it removes it. So it is emitted once the cut has
 //! those. A return that was lost comes back when its till uploads again. Without that wait, a seat could go on sale while the
-//! order that was refunded still stood.
+//! order that was refunded still stood. A return that only closed a loan has freed nothing, and is not waited for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use seamline_core::{Group, Position, Scope, WriterId, codec, fail_point};
+use seamline_core::rights::{CLOSED_PREFIX, Loan, Return};
+use seamline_core::{Edit, Group, Op, Position, Scope, Units, WriterId, codec, fail_point};
 use seamline_log::Batch;
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Frontier, State};
@@ -59,7 +60,8 @@ impl Orphans {
 }
 
 fn has_all_that_it_replaces(state: &State, group: &Group) -> Result<bool> {
-    for edit in &group.edits {
+    let closings: BTreeSet<_> = group.edits.iter().filter_map(key_of_closing).collect();
+    for edit in group.edits.iter().filter(|edit| !closings.contains(&edit.key)) {
         for dot in edit.replaces().iter().filter(|dot| dot.writer != group.dot.writer) {
             if state.mark(edit.scope, dot.writer)? < dot.sequence {
                 return Ok(false);
@@ -67,4 +69,13 @@ fn has_all_that_it_replaces(state: &State, group: &Group) -> Result<bool> {
         }
     }
     Ok(true)
+}
+
+/// If an edit closes a loan that has sold in full, the key of the return that asked for that. A return's key is a hash of it.
+fn key_of_closing(edit: &Edit) -> Option<String> {
+    let loan: Loan = match &edit.op {
+        Op::Write { value, .. } if edit.key.starts_with(CLOSED_PREFIX) => codec::decode(value).ok()?,
+        _ => return None,
+    };
+    Some(Return::new(loan.grant, Units::default(), true).key())
 }

@@ -719,26 +719,35 @@ pub(crate) fn a_seam_whose_last_decision_is_in_no_log_goes_on_by_itself() -> Ver
         let mut world = stage(plan, 0)?;
         gather(&mut world)?;
         come_to_rest(&mut world)?;
-        sell_the_rest(with_last_decision_in_no_log(world, Lost::Nothing)?)?;
+        let mut world = with_last_decision_in_no_log(world, Lost::Nothing)?;
+        Rule::Progress.require(is_led(&world), || "the seam waits for an operator".into())?;
+        world.take_offline(1, Duration::ZERO);
+        for _ in 0..STOCK {
+            world.run_for(ms(5000))?;
+            world.with_app(1, |app| app.insist(0, 1))?;
+        }
+        world.run_for(ms(5000))?;
+        heal(&mut world)?;
+        audit(&mut world, false)?;
     }
     Ok(())
 }
 
-fn sell_the_rest(mut world: World) -> Verdict {
-    Rule::Progress.require(is_led(&world), || "the seam waits for an operator".into())?;
-    world.take_offline(1, Duration::ZERO);
-    for _ in 0..STOCK {
-        world.run_for(ms(5000))?;
-        world.with_app(1, |app| app.insist(0, 1))?;
-    }
-    world.run_for(ms(5000))?;
-    heal(&mut world)?;
-    audit(&mut world, false)
-}
-
 #[cfg_attr(test, test)]
 pub(crate) fn a_seam_goes_on_by_itself_although_its_own_logs_have_lost_the_batch_too() -> Verdict {
-    sell_the_rest(with_last_decision_in_no_log(site_with_stock(0)?, Lost::Cause)?)
+    let mut world = with_last_decision_in_no_log(site_with_stock(0)?, Lost::Cause)?;
+    Rule::Progress.require(is_led(&world), || "the seam waits for an operator".into())?;
+    // The first till has sold one unit, and stays away.
+    let till = world.add_device(scope("north"));
+    for (count, is_free) in [(STOCK, false), (STOCK - 1, true)] {
+        world.run_for(ms(10_000))?;
+        world.with_app(till, |app| app.insist(0, count))?;
+        world.run_for(ms(5000))?;
+        let answer = world.handhelds[till].run.as_ref().and_then(|run| run.insistent?.1);
+        Rule::NoOversell
+            .require((answer == Some(Ok(()))) == is_free, || format!("{count} units are {answer:?}"))?;
+    }
+    Ok(())
 }
 
 /// A decision has taken a refund that is now only at its till, which is away.
@@ -747,15 +756,6 @@ fn with_a_lost_refund() -> Verdict<World> {
     world.with_app(0, |app| app.insist(0, 1))?;
     come_to_rest(&mut world)?;
     with_last_decision_in_no_log(world, Lost::CauseOfRefund)
-}
-
-#[test]
-fn a_seam_whose_decision_took_a_lost_refund_goes_on_once_that_till_is_back() -> Verdict {
-    let mut world = with_a_lost_refund()?;
-    assert!(!is_led(&world), "a unit is on sale while its first sale stands");
-    world.take_offline(0, Duration::ZERO);
-    world.run_for(ms(40_000))?;
-    sell_the_rest(world)
 }
 
 /// escrow-4 in the known issues.

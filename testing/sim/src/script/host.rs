@@ -14,7 +14,7 @@ pub(super) struct Host {
     id: ServerId,
     tuning: Tuning,
     server: Option<Server>,
-    volumes: Volumes,
+    pub volumes: Volumes,
     backup: Option<Volumes>,
     starts: usize,
     pub wake_at: Option<Moment>,

@@ -396,6 +396,41 @@ fn seams_go_on_and_sell_nothing_twice_after_every_lane_log_has_rotted() {
     assert_eq!(Vec::from_iter(failures), [""; 0]);
 }
 
+/// The refund's batch is bad in every log, and a decision that is intact has freed its seat.
+#[test]
+fn a_seam_whose_decision_took_a_lost_refund_goes_on_once_that_till_is_back() -> Result {
+    let mut play = Play::new(0)?;
+    let servers = play.servers.clone();
+    assert!(play.sell("a", "arena", "A")?);
+    play.cluster.run_for(2 * seamline_server::Tuning::default().checkpoint_interval)?;
+    let disks: Vec<_> = servers.iter().map(|&it| play.cluster.host(it).unwrap().volumes.copy()).collect();
+    let (customer, spends) = play.unrefunded.pop_first().unwrap();
+    play.rows.clear();
+    play.cluster.sales.insert(customer.clone(), Sale::Confirmed(spends));
+    play.cluster.with_app("a", |app| app.refund(&customer))?;
+    play.cluster.run_for(Duration::from_secs(1))?;
+    assert!(play.sell("b", "arena", "B")?);
+    play.cluster.run_for(Duration::from_secs(1))?;
+    TILLS.into_iter().try_for_each(|till| play.connect(till, false))?;
+    for (&server, disk) in servers.iter().zip(disks) {
+        play.cluster.crash(&Node::Server(server))?;
+        let host = play.cluster.host(server)?;
+        host.rot_log(&mut play.dice);
+        let next_record: usize = disk.seams.borrow().contents().map(<[u8]>::len).sum();
+        host.volumes.seams.borrow_mut().flip_bit_at(next_record + 40);
+        host.volumes.state = disk.state;
+    }
+    servers.iter().try_for_each(|&server| play.cluster.start(&Node::Server(server)))?;
+    play.cluster.route("judge", servers)?;
+    play.cluster.run_for(Duration::from_secs(30))?;
+    assert!(!play.sell("judge", "arena", "A")?, "the seat sells while its first order stands");
+    play.connect("a", true)?;
+    play.cluster.run_for(Duration::from_secs(40))?;
+    assert!(play.sell("judge", "arena", "A")?, "the seam is still stuck");
+    assert!(!play.sell("judge", "arena", "B")?);
+    play.judge()
+}
+
 fn play_all(has_salvages: bool, damage: Damage) {
     let failure = |seed| play(seed, has_salvages, damage).err().map(|error| format!("seed {seed}: {error}"));
     let failures = Vec::from_iter((0..48).filter_map(failure));
