@@ -63,7 +63,7 @@ fn has_all_that_it_replaces(state: &State, group: &Group) -> Result<bool> {
     let closings: BTreeSet<_> = group.edits.iter().filter_map(key_of_closing).collect();
     for edit in group.edits.iter().filter(|edit| !closings.contains(&edit.key)) {
         for dot in edit.replaces().iter().filter(|dot| dot.writer != group.dot.writer) {
-            if state.mark(edit.scope, dot.writer)? < dot.sequence {
+            if !state.is_merged(edit.scope, *dot)? {
                 return Ok(false);
             }
         }
