@@ -4,34 +4,51 @@
 //! A run that finds such a memo cannot know whether the app has had the event. So it says `settled_earlier`, and `settled`
 //! never comes twice.
 
+use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_core::codec;
 use seamline_device::Error;
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::Dialogue;
 use crate::failure::Failure;
 use crate::show;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A full disk must not keep the process from ending.
+const LAST_SETTLEMENTS_TIME: Duration = Duration::from_secs(5);
 const UNTOLD_PREFIX: &str = "$settled/";
 
 impl Dialogue {
-    pub(super) async fn settle_for_ever(self: Rc<Self>) {
+    pub(super) async fn settle_until(self: Rc<Self>, mut stopping: watch::Receiver<()>) {
         let device = &self.commands.device;
         if let Err(error) = self.tell_of_earlier_runs().await {
             tracing::warn!(%error, "could not read which pending sales an earlier run has settled");
         }
         loop {
-            let settling = device.settle_ready(|transaction, pending, answer| {
+            let has_begun = Cell::new(false);
+            let mut settling = pin!(device.settle_ready(|transaction, pending, answer| {
+                has_begun.set(true);
                 let outcome = self.commands.settle(transaction, pending, answer)?;
                 transaction.memo_with(&format!("{UNTOLD_PREFIX}{}", pending.key), &outcome.to_string());
                 Ok(outcome)
-            });
-            for settled in settling.await {
+            }));
+            let batch = tokio::select! {
+                biased;
+                _ = stopping.changed() => {
+                    if !has_begun.get() {
+                        return;
+                    }
+                    timeout(LAST_SETTLEMENTS_TIME, settling).await.unwrap_or_default()
+                }
+                batch = &mut settling => batch,
+            };
+            for settled in batch {
                 match settled {
                     Ok(commit) => {
                         self.output.send(show::merged(json!({ "event": "settled" }), commit.value)).await
