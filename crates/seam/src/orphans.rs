@@ -2,7 +2,7 @@
 //!
 //! Such a decision cannot follow its cut, and to drop it would put its units on sale again. But of that cut it has used only the
 //! decisions before it, and the returns that it took, each of which it names as it removes it. So it is emitted once the cut has
-//! those. A return that was lost comes back when its till uploads again. Without that wait, a seat could go on sale while the
+//! those. Without that wait, a seat could go on sale while the
 //! order that was refunded still stood. A return that only closed a loan has freed nothing, and is not waited for.
 
 use std::collections::{BTreeMap, BTreeSet};
