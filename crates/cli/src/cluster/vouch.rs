@@ -9,7 +9,7 @@ use super::operator::Operator;
 
 const LEFT_TO_THE_OPERATOR: &str = "Checked: the files of these servers, what the other servers in reach have heard from \
 them, and what devices that called in the last 10 minutes have seen. One thing cannot be checked, and rests on your word: \
-that no whole file system was rolled back past writes which only silent servers and absent devices know of. If one was, a \
+that no machine was rolled back with its memory, past writes which only silent servers and absent devices know of. If one was, a \
 unit may be sold twice.";
 
 /// Vouches for the starts that are running as the command begins, and no later ones.
