@@ -5,6 +5,7 @@
 - [K2: a till confirmed sales after a backup had been copied over its files](K2-backup-over-a-running-till.md)
 - [K3: a plain restore lost the sales of a till that had moved](K3-moved-till-loses-its-sales.md)
 - [K4: a till of 0.1.0 threw its sales away at a restore, and the alarm could be lost](K4-old-till-drops-its-sales.md)
+- [K7: an intact decision waited for a cause that no log had (partly fixed)](K7-decision-outlives-its-cut.md)
 - [K9: damage lost saved sales that no server had](K9-one-copy-of-unsent-sales.md)
 - [K10: a 202 whose sale is on one silent server](K10-a-202-on-one-silent-server.md)
 - [K13: a watch, a `settled` event or a reservation was lost unnoticed](K13-watches-events-and-reservations.md)
@@ -12,6 +13,7 @@
 - [K23: a restore in place after a power cut went unnoticed](K23-restore-after-a-power-cut.md)
 - [K25: a gateway's files were put back unnoticed, and a key sold again (partly fixed)](K25-unlimited-sale-and-the-witness.md)
 - [K26: a retry at another gateway sells again](K26-retry-at-another-gateway.md)
+- [K27: a vouch took a file system that had been rolled back](K27-vouch-after-a-rollback.md)
 - [K28: the units of a lost grant sell again until their till is back](K28-lost-grant-sells-again.md)
 - [K30: an item that was created again as the other kind was oversold](K30-item-made-again-as-the-other-kind.md)
 - [K122: a till whose disk takes no change sells rights that it gave up (not fixed)](K122-disk-that-takes-no-change.md)
@@ -185,6 +187,8 @@
 - [late-1: a postponed sale that could never be booked froze its seat, and nothing showed why](late-1-postponed-sale-freezes-a-seat.md)
 - [late-2: each small made-up sale could have 64 MB of postponed ones read again](late-2-large-sales-read-again.md)
 - [late-3: just after an election, a seat whose sale is postponed can be put on sale](late-3-postponed-sale-after-an-election.md)
+- [ledger-6: losing the leader's region stopped a seam that had two voters left](ledger-6-lost-region-stops-a-seam.md)
+- [ledger-7: a force with one voter missing sold a seat twice](ledger-7-force-drops-a-decision.md)
 - [limits-1: a refund or an upgrade showed without its lost sale (partly fixed)](limits-1-refund-without-its-sale.md)
 - [limits-2: a restored copy declined a pending sale that was confirmed](limits-2-pending-declined-unread.md)
 - [limits-3: a gateway with a new disk sold again under a key](limits-3-gateway-sells-again.md)

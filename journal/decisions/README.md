@@ -34,6 +34,7 @@
 - [Crossed transfers at old gates](crossed-transfers-at-old-gates.md)
 - [A bad bit in every log](damaged-logs.md)
 - [Dealing the root's stock out to sites](dealing-stock.md)
+- [A decision follows its causes to each voter](decisions-follow-their-causes.md)
 - [Checking dependencies](dependencies.md)
 - [A budget for each device](device-budgets.md)
 - [Damage on a device must not read as absence](device-damage.md)

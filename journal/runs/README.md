@@ -13,6 +13,7 @@
 - [Against the first version, and against PostgreSQL](against-the-first-version.md)
 - [Against release 0.1.0](against-the-release.md)
 - [Gates and the box office, tried as a festival would use them](attacking-hints-and-the-box-office.md)
+- [Attacking the recovery design on paper](attacking-the-recovery-design.md)
 - [Attacking the rings, and syncing only for a reason](attacking-the-rings.md)
 - [The audit's runs](audit-runs.md)
 - [The baseline: 0.1.0 on own disks](baseline-on-own-disks.md)
