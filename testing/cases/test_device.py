@@ -6,7 +6,8 @@ import time
 from pytest import mark, skip
 
 from cases.rig import CONTROL, ENTRY, NEW, OLD, Cluster, Refused, code_of, eventually, expect, line, result, run, sync
-from cases.rig.disks import files_with, flip, noise, small_disk
+from cases.rig.disks import files_with, flip, full, noise, small_disk
+from cases.rig.processes import shifted_clock
 
 
 @mark.fixed("handheld-2", race=True)
@@ -192,18 +193,76 @@ def test_salvage_leaves_a_sound_folder_to_an_app_of_the_old_release():
         expect(False, str(refusal))
 
 
+def damage_and_salvage(till, sale):
+    """Kills the till, flips a bit in its journal's record of the sale, except in the control, and returns what `salvage` says."""
+    till.kill()
+    name = sale.split("/")[-1]
+    journals = [till.folder / file for file in files_with(name, till.folder) if "journal" in file]
+    if not journals:
+        skip("the till had already filed the sale")
+    if not CONTROL:
+        flip(journals[0], journals[0].read_bytes().index(name.encode()))
+    return run(NEW, "salvage", "--data", till.folder).said
+
+
 @mark.fixed("K9")
 def test_one_flipped_bit_loses_no_sale_that_is_still_in_the_outbox():
     cluster = Cluster()
     till = cluster.device("till").sync().offline()
     sales = [till.sell(id, ENTRY)["sale"] for id in range(3)]
-    till.kill()
-    name = sales[1].split("/")[-1]
-    journals = [file for file in files_with(name, till.folder) if "journal" in file]
-    if not journals:
-        skip("the till had already filed the sale")
-    if not CONTROL:
-        flip(till.folder / journals[0], (till.folder / journals[0]).read_bytes().index(name.encode()))
-    said = run(NEW, "salvage", "--data", till.folder).said
+    said = damage_and_salvage(till, sales[1])
     till.open().sync()
     expect(eventually(lambda: cluster.confirmed() == set(sales), 10, 1), said)
+
+
+@mark.bug("files-1")
+def test_a_pending_sale_ends_after_a_salvage():
+    cluster = Cluster()
+    office, till = cluster.office(cap=50), cluster.device("till").sync().offline()
+    till.sell("before", ENTRY)
+    sale = till.pend("waiting", line("cap"))
+    till.sell("after", ENTRY)
+    damage_and_salvage(till, sale)
+    sync(till.open(), office)
+    expect(eventually(lambda: office.order(sale).get("state") not in (None, "pending"), 30), "the sale stays pending")
+
+
+@mark.bug("files-2")
+@mark.needs("namespaces")
+def test_an_upgraded_till_sells_although_its_witnesss_disk_is_full():
+    disk = small_disk(1)
+    till = Cluster(binary=OLD).device("member", options=["--witness", str(disk / "witness")])
+    till.offline().sell(1, ENTRY)
+    till.close().binary = NEW
+    with full(disk):
+        try:
+            till.open()
+        except Refused as refusal:
+            expect(False, str(refusal))
+        answer = till.offer(2, ENTRY)
+        expect(result(answer) == "confirmed", str(answer))
+        expect(till.syncs(), "the till does not sync")
+
+
+@mark.bug("K14")
+def test_a_blind_write_beats_one_that_every_host_had_before_it():
+    cluster = Cluster()
+    office, van = cluster.office(), cluster.device("member", "van")
+    fast = cluster.device("member", "fast", under=[] if CONTROL else shifted_clock("+30d"))
+    for device, state in (fast, "open"), (van, "done"):
+        device.put("job/1", state)
+        sync(device, van, office)
+    [row] = office.ask("fetch", keys=["job/1"])["rows"]
+    expect(row["value"] == "done", f"the earlier write wins: {row}")
+
+
+@mark.bug("K98")
+def test_an_app_can_be_rolled_back_until_its_cluster_is_upgraded():
+    van = Cluster(binary=OLD).device("member").close()
+    van.binary = OLD if CONTROL else NEW
+    van.open().put("job/1")
+    van.sync().close().binary = OLD
+    try:
+        van.open().sync()
+    except Refused as refusal:
+        expect(False, str(refusal))

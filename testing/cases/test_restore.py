@@ -500,3 +500,71 @@ def test_a_sync_that_is_under_way_when_its_device_hears_of_going_back_ends():
         answer = till.attempt("sync", every_host=True, timeout_ms=30_000)
         till.sync()
         expect(answer == {}, "with every server well the first sync times out, and the next succeeds")
+
+
+@mark.bug("census-1", race=True)
+def test_a_till_that_restarts_during_a_restore_delivers_after_an_earlier_going_back():
+    cluster = Cluster()
+    tills = [cluster.device("till", f"till-{number}") for number in range(4)]
+
+    def trade(*ids):
+        sales = {till.sell(id, BEER)["sale"] for till in tills for id in ids}
+        sync(*tills)
+        return sales
+
+    kept = trade(1, 2)
+    thursday = cluster.backup()
+    trade(3, 4)
+    cluster.restore(thursday, "--go-back")
+    sync(*tills)
+    kept |= trade(5, 6)
+    friday = cluster.backup()
+    kept |= trade(7, 8)
+    holders = [till.offline().status("holder") for till in tills]
+    cluster.restore(friday)
+    for till, holder in zip(tills, holders):
+        till.online()
+        until(lambda: till.status("holder") != holder, 0)  # It has heard of the restore, and has yet to deliver.
+        if not CONTROL:
+            till.offline().close().open()
+        kept.add(till.sell(9, BEER)["sale"])
+    expect(all(till.syncs(60) for till in tills), "a till no longer delivers")
+    expect(eventually(lambda: cluster.confirmed() == kept, 25, 1), "the books differ from what the tills sold")
+
+
+@mark.bug("census-4")
+def test_a_moved_till_syncs_after_a_restore_without_its_old_site():
+    """If it must wait for that site, its status must say so."""
+    cluster = Cluster(is_proxied=True, north=[4, 5, 6], south=[1, 2, 3])
+    till = cluster.device("till")
+    backup = cluster.backup()
+    till.sell(1, BEER)
+    run(NEW, "move", "--data", till.sync().close().folder, "--token", cluster.token("moved", "till", "south")).must()
+    till.open().sync()
+    cluster.must("cluster", "revoke", "north/till")
+    if not CONTROL:
+        cluster.network.allow(lambda caller, server: caller != till.name or server in cluster.hosts["south"])
+    cluster.restore(backup)
+    till.sell(2, BEER)
+    until(till.delivers)
+    expect(till.syncs(60) or till.status("waiting_for"), "`sync` does not end, and the till says that it waits for nothing")
+
+
+@mark.bug("census-6")
+def test_what_going_back_gave_up_is_no_lost_history_at_the_next_restore():
+    cluster = Cluster()
+    tills = [cluster.device("till", f"till-{number}") for number in range(3)]
+    kept = {till.sell("early", BEER)["sale"] for till in tills}
+    sync(*tills)
+    backup = cluster.backup()
+    for number, till in enumerate(tills):
+        till.sell_beers(range(number + 1))
+    sync(*tills)
+    for id, options in ("between", [] if CONTROL else ["--go-back"]), ("late", []):
+        for till in tills:
+            till.offline()
+        cluster.restore(backup, *options)
+        kept |= {till.sell(id, BEER)["sale"] for till in tills}
+        sync(*[till.online() for till in tills])
+    assert kept <= cluster.confirmed()
+    expect(not eventually(lambda: "Lost History" in cluster.command("status", "alarms").said, 20, 1), "an alarm says that history is lost")

@@ -171,14 +171,14 @@ def sells(till, label):
     return result(till.offer(label, seat(label, scope="tour"), wait_ms=4000)) == "confirmed"
 
 
-@mark.bug("ledger-6", race=True)
+@mark.fixed("ledger-6", race=True)
 def test_the_roots_seam_goes_on_when_its_leaders_region_is_lost_with_a_backlog():
     cluster, lost, till = region_with_a_backlog()
     cluster.network.split(lost, cluster.servers.keys() - lost)
     expect(eventually(lambda: sells(till, "14D"), 60), "two of the three voters are in touch, and grant nothing")
 
 
-@mark.bug("ledger-7", race=True)
+@mark.fixed("ledger-7", race=True)
 def test_a_force_with_one_voter_missing_and_stopped_sells_nothing_twice():
     cluster, lost, till = region_with_a_backlog()
     cluster.kill(*lost)

@@ -1,0 +1,51 @@
+"""What an item's listing, and the importer that writes it, hold up."""
+
+from pytest import mark
+
+from cases.rig import CONTROL, NEW, OLD, Cluster, eventually, expect, line, result, seat, until
+
+
+@mark.bug("census-2")
+def test_a_reinstated_importer_imports_again():
+    cluster, catalog = Cluster(), "scope,item,stock,price\nnorth,shirt,5,45.00\n"
+    cluster.load(catalog).must()
+    cluster.must("cluster", "revoke", "tour/importer")
+    if not CONTROL:
+        until(lambda: "revoked" in cluster.load(catalog).said)
+    cluster.must("cluster", "reinstate", "tour/importer")
+    expect(eventually(lambda: cluster.load(catalog).worked, 15, 5), "the importer is still refused")
+
+
+@mark.bug("census-3")
+def test_a_till_that_is_upgraded_offline_sells_what_it_holds():
+    cluster = Cluster()
+    cluster.load("scope,item,stock\nnorth,cap,200\n").must()
+    till = cluster.device("till", binary=OLD)
+    till.hold("cap", count=20)
+    till.sync().offline().sell(1, line("cap"))
+    till.close().binary = NEW
+    if CONTROL:
+        till.open().sync().close()
+    cluster.kill()
+    answer = till.open().offer(2, line("cap"), wait_ms=1000)
+    expect(result(answer) == "confirmed", str(answer))
+
+
+@mark.bug("census-5")
+def test_an_unlimited_item_gets_a_new_price_while_its_seam_is_paused():
+    cluster, catalog = Cluster(), "scope,item,stock,price\nnorth,ale,unlimited,{}\n"
+    cluster.load(catalog.format("4.00")).must()
+    if not CONTROL:  # The seam pauses as in K64.
+        cluster.kill(2, 3)
+        cluster.start(2)
+        until(lambda: cluster.serves(1, 2) and "north" not in cluster.leaders(1, 2))
+    ran = cluster.load(catalog.format("5.00"))
+    expect(ran.worked, ran.said)
+
+
+@mark.bug("K35")
+def test_a_till_of_the_old_release_sells_a_seat_in_either_spelling():
+    cluster = Cluster()
+    cluster.office(arena=["\u00c41"])
+    answer = cluster.device("till", binary=OLD).offer(1, seat("\u00c41" if CONTROL else "A\u03081"))
+    expect(result(answer) == "confirmed", str(answer))
