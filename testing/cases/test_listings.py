@@ -5,7 +5,7 @@ from pytest import mark
 from cases.rig import CONTROL, NEW, OLD, Cluster, eventually, expect, line, result, seat, until
 
 
-@mark.bug("census-2")
+@mark.bug("census-2", race=True)
 def test_a_reinstated_importer_imports_again():
     cluster, catalog = Cluster(), "scope,item,stock,price\nnorth,shirt,5,45.00\n"
     cluster.load(catalog).must()

@@ -522,9 +522,9 @@ def test_a_till_that_restarts_during_a_restore_delivers_after_an_earlier_going_b
     kept |= trade(7, 8)
     holders = [till.offline().status("holder") for till in tills]
     cluster.restore(friday)
-    for till, holder in zip(tills, holders):
+    for till, holder in zip(tills, holders, strict=True):
         till.online()
-        until(lambda: till.status("holder") != holder, 0)  # It has heard of the restore, and has yet to deliver.
+        until(lambda till=till, holder=holder: till.status("holder") != holder, 0)  # It has heard of the restore, and has yet to deliver.
         if not CONTROL:
             till.offline().close().open()
         kept.add(till.sell(9, BEER)["sale"])

@@ -31,7 +31,7 @@ def test_a_till_voids_no_sale_that_a_watch_has_shown_as_refunded(op):
     expect(not until(desk.books)[sale]["ledger"]["overpaid"], f"the sale is paid back twice: {answer}")
 
 
-@mark.bug("sales-5")
+@mark.bug("sales-5", race=True)
 def test_a_void_on_a_silent_link_does_not_hold_up_the_next_sale():
     """The void waits 3 s for a server."""
     cluster = Cluster()
@@ -46,7 +46,7 @@ def test_a_void_on_a_silent_link_does_not_hold_up_the_next_sale():
         till.send("void", sale=sale)
     till.sell(2, BEER, wait_ms=0)
     took_s = time.monotonic() - began
-    expect(took_s < 2.5, f"a sale with no stock limit took {took_s:.1f} s")
+    expect(took_s < 2, f"a sale with no stock limit took {took_s:.1f} s")
 
 
 @mark.bug("files-3")
