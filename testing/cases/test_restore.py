@@ -550,7 +550,7 @@ def test_a_moved_till_syncs_after_a_restore_without_its_old_site():
     expect(till.syncs(60) or till.status("waiting_for"), "`sync` does not end, and the till says that it waits for nothing")
 
 
-@mark.bug("census-6")
+@mark.bug("census-6", race=True)
 def test_what_going_back_gave_up_is_no_lost_history_at_the_next_restore():
     cluster = Cluster()
     tills = [cluster.device("till", f"till-{number}") for number in range(3)]
