@@ -4,7 +4,7 @@ import random
 import time
 from pathlib import Path
 
-from pytest import mark, skip
+from pytest import mark
 
 from cases.rig import CONTROL, Cluster, Refused, eventually, expect, line, result, seat, until
 from cases.rig.disks import noise
@@ -160,8 +160,10 @@ def region_with_a_backlog():
     if not CONTROL:
         cluster.network.throttle(lambda sender, receiver: sender in behind and receiver in cluster.servers.keys() - behind, 250_000)
     write_rows(till, 1600, 1000)
-    if result(till.offer(1, seat("14C", scope="tour"))) != "confirmed" or not till.syncs():
-        skip("the backlog moved the lead")
+    if not eventually(lambda: sells(till, "14C"), 30):  # The grant waits for the backlog, so let that through.
+        cluster.network.is_thin = lambda sender, receiver: False
+        until(lambda: sells(till, "14C"))
+    assert till.syncs()
     if CONTROL:
         time.sleep(5)
     return cluster, behind, other
@@ -171,20 +173,20 @@ def sells(till, label):
     return result(till.offer(label, seat(label, scope="tour"), wait_ms=4000)) == "confirmed"
 
 
-@mark.fixed("ledger-6", race=True)
+@mark.fixed("ledger-6")
 def test_the_roots_seam_goes_on_when_its_leaders_region_is_lost_with_a_backlog():
     cluster, lost, till = region_with_a_backlog()
     cluster.network.split(lost, cluster.servers.keys() - lost)
     expect(eventually(lambda: sells(till, "14D"), 60), "two of the three voters are in touch, and grant nothing")
 
 
-@mark.fixed("ledger-7", race=True)
+@mark.fixed("ledger-7")
 def test_a_force_with_one_voter_missing_and_stopped_sells_nothing_twice():
     cluster, lost, till = region_with_a_backlog()
     cluster.kill(*lost)
     cluster.network.split(lost, cluster.servers.keys() - lost)  # Nothing that the proxy still holds may arrive.
-    if not eventually(lambda: "tour" in cluster.leaders(), 20):
-        cluster.command("cluster", "force-seam", "tour", "--accept-selling-twice")
+    eventually(lambda: "tour" in cluster.leaders(), 20)
+    cluster.command("cluster", "force-seam", "tour", "--accept-selling-twice")  # A seam that has gone on by itself may refuse it.
     expect(not eventually(lambda: sells(till, "14C"), 20), "14C is sold twice")
 
 
