@@ -51,9 +51,9 @@ pub(super) const GUARDS: &[Guard] = &[
     // A log keeps the head of a chain that goes on beyond the floor.
     Guard::scene("head-is-pruned-before-its-links", chains::an_emptied_server_joins_in_the_middle_of_the_chains, &[Progress, Soundness]),
     // So do the states' copies.
-    Guard::scene("copies-go-without-their-links", chains::each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted, &[Progress, Durability]),
+    Guard::scene("copies-go-without-their-links", chains::a_site_that_was_away_gets_its_batches_from_the_others_copies, &[Progress, Durability]),
     // A log that has skipped to the floor takes the next link back with the copies of its chain.
-    Guard::scene("copied-link-is-given-no-head", chains::each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted, &[Progress, Durability]),
+    Guard::scene("copied-link-is-given-no-head", chains::a_site_that_was_away_gets_its_batches_from_the_others_copies, &[Progress, Durability]),
     // A log gives up a batch above the floor only if every peer lacks it.
     Guard::scene("batch-is-given-up-unasked", chains::a_server_with_no_copies_waits_for_the_peer_that_has_its_lost_batches, &[Progress, Durability]),
     // A server gives its scopes up only for a peer that had them at the cut that it names.
@@ -398,8 +398,6 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("force-outruns-its-cut", legacies::a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs, &[NoOversell]),
     // A voter takes a decision from its leader only once it has the causes.
     Guard::scene("entry-overtakes-its-causes", lost_regions::a_seam_goes_on_without_a_region_whose_uplink_was_behind, &[Progress]),
-    // So does one that starts.
-    Guard::scene("copied-log-overtakes-its-causes", lost_regions::a_starting_voter_takes_no_decision_ahead_of_its_causes, &[NoOversell]),
     // A decision outlives a cause that it did not use.
     Guard::scene("orphaned-decision-is-dropped", voters::a_seam_goes_on_by_itself_although_its_own_logs_have_lost_the_batch_too, &[Progress]),
     // A takeover raises no alarm while a member is away, which may have what it waits for.

@@ -52,8 +52,8 @@ fn require_nothing_lost(world: &mut World) -> Verdict {
 
 /// The floor lies within a chain of each busy lane, and each site's batches come after the others'. A server may have lost
 /// its whole disk too, and then has nothing to offer but the floor.
-#[cfg_attr(test, test)]
-pub(crate) fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted() -> Verdict {
+#[test]
+fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted() -> Verdict {
     for seed in 0..4 {
         let mut world = stage(three_sites(), seed)?;
         trade_everywhere(&mut world, ms(9000 + 450 * seed))?;
@@ -64,6 +64,23 @@ pub(crate) fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rott
         }
         if seed % 2 == 1 {
             world.replace_disk(ServerId(9), Default::default(), Duration::ZERO);
+        }
+        require_nothing_lost(&mut world)?;
+    }
+    Ok(())
+}
+
+/// West's hosts miss the last batches, which are links of chains that the floor lies within. Then every lane log rots.
+#[cfg_attr(test, test)]
+pub(crate) fn a_site_that_was_away_gets_its_batches_from_the_others_copies() -> Verdict {
+    for seed in 0..2 {
+        let mut world = stage(three_sites(), seed)?;
+        trade_everywhere(&mut world, ms(9000 + 450 * seed))?;
+        ids(&[7, 8, 9]).into_iter().for_each(|server| world.stop_server(server, FOR_GOOD));
+        trade_everywhere(&mut world, ms(5000))?;
+        world.run_for(3 * world.plan.tuning.checkpoint_interval)?;
+        for server in world.servers() {
+            rot_log(&mut world, server);
         }
         require_nothing_lost(&mut world)?;
     }
@@ -132,7 +149,7 @@ pub(crate) fn a_server_with_no_copies_waits_for_the_peer_that_has_its_lost_batch
 /// The logs keep nothing that they need not, so the server begins at the floor, in the middle of its peers' chains.
 #[cfg_attr(test, test)]
 pub(crate) fn an_emptied_server_joins_in_the_middle_of_the_chains() -> Verdict {
-    for seed in 0..3 {
+    for seed in 0..10 {
         let (mut plan, emptied) = (three_sites(), ServerId(6));
         plan.tuning.segment_bytes = 16 << 10;
         plan.tuning.log_bytes_min = 1;

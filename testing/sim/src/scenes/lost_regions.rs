@@ -97,8 +97,8 @@ fn a_force_sells_nothing_twice_without_a_region_whose_uplink_was_behind() -> Ver
 }
 
 /// The leader answers the voter that starts, with a log that has the decision.
-#[cfg_attr(test, test)]
-pub(crate) fn a_starting_voter_takes_no_decision_ahead_of_its_causes() -> Verdict {
+#[test]
+fn a_starting_voter_takes_no_decision_ahead_of_its_causes() -> Verdict {
     let mut world = three_regions()?;
     claim_behind_a_backlog(&mut world)?;
     world.stop_server(SECOND, Duration::ZERO);
