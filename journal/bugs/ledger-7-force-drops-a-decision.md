@@ -9,4 +9,4 @@
 **Fix.** [A voter takes a decision only once its own disk has the causes](../decisions/decisions-follow-their-causes.md), and forgets it only once its own server has it. That holds for entries, for snapshots, and for the log that a starting voter copies.
 A force also takes the decisions that the most recent log has dropped from any other log that still has them. It waits for news of their causes, and failing that [keeps them without](K7-decision-outlives-its-cut.md).
 
-**Tests.** The scenes in `lost_regions.rs`. With the fail point `copied-log-overtakes-its-causes`, a force sells a unit twice. `what_the_most_recent_log_has_dropped_is_taken_from_another`.
+**Tests.** The scenes in `lost_regions.rs`. With neither rule, a force sold a unit twice there. `what_the_most_recent_log_has_dropped_is_taken_from_another`.

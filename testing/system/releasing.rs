@@ -100,7 +100,7 @@ async fn a_release_that_two_hosts_carry_out_raises_no_alarm() {
 }
 
 /// The till's last group is accepted on one side of a partition, and it is then released on both.
-async fn alarms_of_a_release_at_hosts_that_differ(last: impl AsyncFnOnce(&Device), sold: u64) -> String {
+async fn alarms_of_a_release_at_hosts_that_differ(last: impl AsyncFnOnce(&Device)) -> String {
     let cluster = unfinalized_cluster().await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     stock_up(&cluster.operator("stocker", north()).await, north()).await;
@@ -140,7 +140,7 @@ async fn alarms_of_a_release_at_hosts_that_differ(last: impl AsyncFnOnce(&Device
     for witness in &witnesses {
         until_count(witness, north(), "healed", 3).await;
     }
-    office.until_stock("tour", "shirt", json!({ "free": 10 - sold, "held": 0 })).await;
+    office.until_stock("tour", "shirt", json!({ "free": 10, "held": 0 })).await;
     cluster.alarms().await
 }
 
@@ -148,7 +148,7 @@ async fn alarms_of_a_release_at_hosts_that_differ(last: impl AsyncFnOnce(&Device
 #[tokio::test]
 async fn a_release_at_hosts_that_differ_raises_the_alarm_for_no_unit_that_was_only_released() {
     let sell = async |lost: &Device| drop(sell_held_shirt(lost, tour()).await);
-    let alarms = alarms_of_a_release_at_hosts_that_differ(sell, 1).await;
+    let alarms = alarms_of_a_release_at_hosts_that_differ(sell).await;
     assert_eq!(alarms.matches("Double Spend: lost").count(), 1, "{alarms}");
     assert!(alarms.contains(" 1 unit ") && !alarms.contains("north:shirt"), "{alarms}");
 }
@@ -198,7 +198,7 @@ async fn a_hand_back_of_released_units_raises_no_alarm_even_once_the_rest_of_the
 #[tokio::test]
 async fn a_release_of_units_that_their_till_has_handed_back_raises_no_alarm() {
     let hand_back = async |lost: &Device| drop(lost.hand_back(tour(), "shirt").await.unwrap());
-    let alarms = alarms_of_a_release_at_hosts_that_differ(hand_back, 0).await;
+    let alarms = alarms_of_a_release_at_hosts_that_differ(hand_back).await;
     assert!(!alarms.contains("Double Spend"), "it has sold nothing: {alarms}");
 }
 

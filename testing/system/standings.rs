@@ -274,7 +274,7 @@ async fn on_a_restored_till() {
     Lines(&mut till).make("3", "sell").await;
     let mut till = restore(&cluster, till).await;
 
-    let row = "confirmed confirmed unavailable unavailable confirmed confirmed";
+    let row = "confirmed confirmed unavailable - confirmed confirmed";
     Lines(&mut till).check("voided since the copy, offline", &voided, row).await;
     Lines(&mut till)
         .check("sold since, offline", &sold, "unavailable unavailable conflict unavailable - -")
@@ -302,6 +302,20 @@ async fn a_restored_till_that_has_had_no_network_sells_voids_and_refunds_new_sal
     }
     let expired = Lines(&mut till).make("4", "expire").await;
     Lines(&mut till).check("expired", &expired, "ended ok conflict not_found ok confirmed").await;
+}
+
+/// Its view went back with its disk, and a refund of a visible sale may not be refused.
+#[tokio::test]
+#[should_panic(expected = "a second refund before any sync")]
+async fn a_restored_till_that_has_had_no_network_pays_no_refund_again() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut till = desk(&cluster, "till").await;
+    till.ask(json!({ "op": "watch_orders", "day": "fri" })).await;
+    let sold = Lines(&mut till).make("1", "sell").await;
+    let mut till = back_up(&cluster, till).await;
+    Lines(&mut till).make("1", "refund").await;
+    let mut till = restore(&cluster, till).await;
+    Lines(&mut till).check("a second refund before any sync", &sold, "- - - conflict - -").await;
 }
 
 /// It cannot tell the retry from a new sale, which it must not refuse.

@@ -23,8 +23,6 @@ pub struct OpenOrder {
     later: Arc<LaterRows>,
     /// Whether the order has no row of its own, and its day has been archived.
     is_archived: bool,
-    /// Whether the till may have changed the order, and forgotten that in a restore.
-    pub(crate) is_in_doubt: bool,
 }
 
 impl OpenOrder {
@@ -49,7 +47,7 @@ impl OpenOrder {
         let missing = if is_archived { Error::Archived } else { Error::NoSuchSale };
         let sale = sale.ok_or_else(|| missing(name.clone()))?;
         let later = LaterRows::follow(device, Book::Orders.shape(&sale));
-        Ok(Self { sale, detached, later, is_archived, is_in_doubt: false })
+        Ok(Self { sale, detached, later, is_archived })
     }
 
     /// The sale's whole name.
@@ -71,9 +69,6 @@ impl OpenOrder {
 
     /// The order with all that the device has been shown of it, for a transaction that ends some of its places.
     pub(crate) fn read_to_change(&self, view: &View<'_>) -> Result<Order, Error> {
-        if self.is_in_doubt {
-            return Err(seamline_device::Error::Offline.into());
-        }
         self.order_in(&self.later.added_to(self.entries(view)?))
     }
 

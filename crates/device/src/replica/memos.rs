@@ -17,10 +17,4 @@ impl<S: Storage> Replica<S> {
     pub fn pending_keys(&self) -> Result<Vec<String>, Error> {
         Ok(list_pendings(self.io.storage())?.into_iter().map(|pending| pending.key).collect())
     }
-
-    /// Whether a cut has come since the device took its present holder id. Each holder's rights are a shape of their own.
-    pub fn has_synced_as_holder(&self) -> bool {
-        let rights = &self.wallet.holder().rights;
-        self.latest_view().holds(rights.scope, &rights.prefix)
-    }
 }

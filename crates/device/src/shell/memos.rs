@@ -20,12 +20,6 @@ impl Device {
         self.shared().look(|replica| replica.pending_keys())
     }
 
-    /// Whether a server has brought the view up to date since the device took its present [`Self::holder`]. Until then, a
-    /// restored device's view is as old as its copy.
-    pub fn has_synced_as_holder(&self) -> Result<bool, Error> {
-        self.shared().look(|replica| Ok(replica.has_synced_as_holder()))
-    }
-
     /// Whether a request to a server would fail at once with [`Error::Offline`].
     pub fn is_offline(&self) -> Result<bool, Error> {
         let now = self.shared().now();
