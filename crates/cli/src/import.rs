@@ -13,7 +13,7 @@ use seamline_api::failure::{Code, Failure};
 use seamline_api::request::Import;
 use seamline_catalog::{Catalog, Error, Options as ReadOptions};
 use seamline_core::Role;
-use seamline_device::{Bar, Device, Options, SeatMap};
+use seamline_device::{Bar, Device, Options, SeatMap, WaitingFor};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -158,7 +158,9 @@ async fn open_synced(cluster: &Path, path: &Path) -> Result<Result<Device, Bar>>
     let device = Device::open(Options::new(path).token(token)).await?;
     let until_barred = async {
         loop {
-            if let Some(bar) = device.status()?.barred {
+            let status = device.status()?;
+            // Only a server's word counts, since a stored revocation may have been lifted.
+            if let (Some(bar), Some(WaitingFor::Reinstatement)) = (status.barred, status.waiting_for) {
                 return anyhow::Ok(bar);
             }
             sleep(STATUS_INTERVAL).await;

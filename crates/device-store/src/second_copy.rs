@@ -22,8 +22,8 @@ const FILE_BYTES_MAX: usize = 32 << 20;
 /// Every entry has this number, by which a reader finds the next after some damage.
 const ENTRY_NUMBER: u64 = u64::from_le_bytes(*b"unsent..");
 
-/// A group's number, and the records that were written for it. The last of those is the group itself.
-pub type CopiedGroup = (u64, Vec<Record>);
+/// A group's number, and the records that were written for it, or with no value deleted. The last is the group itself.
+pub type CopiedGroup = (u64, Vec<(Vec<u8>, Option<Vec<u8>>)>);
 
 /// The writer of a directory's second copy.
 #[derive(Debug)]
@@ -57,7 +57,7 @@ impl SecondCopy {
                     .last()
                     .and_then(|(number, mut records)| Some((number, records.pop()?)))
                 {
-                    Some((number, group)) if is_own(number, &group)? => {
+                    Some((number, (key, Some(group)))) if is_own(number, &(key.clone(), group.clone()))? => {
                         part.bytes = bytes.len();
                         part.last_group = number;
                     }

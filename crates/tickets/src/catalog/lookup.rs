@@ -2,7 +2,7 @@
 //!
 //! An item that the catalog does not list sells by what its line says. A listing that the device could not get is *unknown*, which
 //! is another matter: the item may be a pass. A counted line must then say whether it admits, so that nobody pays for a ticket
-//! that has no code.
+//! that has no code. But a till whose catalog has yet to arrive, as after an upgrade while offline, sells what it holds by its lines.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -67,7 +67,10 @@ impl Catalog {
             Lookup::Known(listing) => listing,
             Lookup::Unknown(_) if says_its_kind(offer) => Listing::default(),
             Lookup::Unknown(_) if self.holds_some(&offer.need)? => {
-                return Err(Error::ListingUnknown(offer.need.item.clone()));
+                if self.has_arrived()? {
+                    return Err(Error::ListingUnknown(offer.need.item.clone()));
+                }
+                Listing::default()
             }
             Lookup::Unknown(reason) => return Ok(Err(reason)),
         };
@@ -150,6 +153,14 @@ impl Catalog {
         }
         stockless.insert(name, Instant::now() + trust_time);
         Ok(false)
+    }
+
+    fn has_arrived(&self) -> Result<bool, Error> {
+        let shapes = self.watch();
+        let has_all = self
+            .device
+            .peek(|view| Ok::<_, Error>(shapes.iter().all(|it| view.holds(it.scope, &it.prefix))))?;
+        Ok(has_all && !shapes.is_empty())
     }
 
     fn holds_some(&self, Need { scope, item, .. }: &Need) -> Result<bool, Error> {

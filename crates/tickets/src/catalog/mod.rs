@@ -131,7 +131,14 @@ impl Catalog {
     ///
     /// Every field is written, since what looks unchanged here may have been changed unseen.
     pub async fn set_all(&self, scope: Scope, changes: &BTreeMap<String, Listing>) -> Result<Commit, Error> {
-        self.make_unlimited(scope, changes).await?;
+        let mut unsettled = changes.clone();
+        unsettled.retain(|_, change| change.unlimited == Some(true));
+        // The seam already gives no stock to an item that is listed as unlimited, so a new price need not wait for it.
+        let listed = self.fetch(scope, unsettled.keys()).await?;
+        unsettled.retain(|item, _| {
+            listed.get(&*spelling::composed(item)).is_none_or(|it| it.unlimited != Some(true))
+        });
+        self.make_unlimited(scope, &unsettled).await?;
         let mut rows = BTreeMap::new();
         for (item, change) in changes {
             rows.extend(change.rows(item));

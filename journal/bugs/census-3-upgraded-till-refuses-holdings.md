@@ -1,0 +1,13 @@
+# census-3: a till that was upgraded offline refused what it held
+
+**Found by** the check of the fixes.
+
+**How it showed.** A line that 0.1.0 had just sold failed as `unavailable`.
+
+**Cause.** A till of 0.1.0 has no catalog, and a counted line with an unknown listing had to say whether it admits.
+
+**Fix.** A till whose own catalog has yet to arrive sells what it holds by its lines, as 0.1.0 did.
+
+**What is left.** An offline till that has its catalog still needs `admits` or `days` in a line for a counted item of another site. A guess would sell a pass with no code. Saving the listing with each `hold` would end that, and has not been tried.
+
+**Test.** The case `held_item_is_refused_offline.py`.
