@@ -195,7 +195,8 @@ async fn a_late_sale_of_stock_that_was_released_and_dealt_again_is_not_freed_whe
     office.until(json!({ "op": "release", "scope": "tour", "item": "cap", "count": 1000 }), json!({})).await;
     office.sell("early", &[caps(1)]).await;
     away.go_online(&cluster, &[1]).await;
-    office.until_stock("tour", "cap", json!({ "sold": 4, "alarms": [] })).await;
+    let is_counted = async || cluster.report(1).await.unwrap().status.counters.double_spends > 0;
+    eventually("the alarm to be counted", is_counted).await;
 
     office.ask(json!({ "op": "refund", "sale": sale("early") })).await;
     office.sell("rest", &[caps(997)]).await;

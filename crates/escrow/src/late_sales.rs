@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | is free or frozen | the loan takes it |
 //! | is a seat that the map lacks | the sale [waits for that seat](super::lost_seats) |
-//! | is a seat that is out already | it is on both loans, which raises the alarm, and keeps it off sale until both have given it back |
+//! | is out already, and is a seat or was never released | it is on both loans, which raises the alarm, and keeps it off sale until both have given it back |
 //! | is any other | the item has a [debt](super::debts). Until that is paid, a unit that is out already is on both loans too. |
 //!
 //! Word of one sale may come by several ways. So where its loan cannot tell, a row lists the units that a seam has dealt with for good.
@@ -104,7 +104,9 @@ impl Draft<'_> {
         let lacking = if item.is_none() && needs_own_seats { sale.clone() } else { lacking };
 
         let may_owe = self.keeps_debts() && !needs_own_seats;
-        if may_owe {
+        // Moving a sale frees its unit's number for another. Only an operator's release has given that number up.
+        let moves_doubled = may_owe && grant.is_stand_in();
+        if moves_doubled {
             // A debt that is paid at once puts no unit out twice. A site leaves its debts to the item's keeper.
             twice = &twice - &twice.lowest(if passes_on { u64::MAX } else { spare });
         }
@@ -142,7 +144,7 @@ impl Draft<'_> {
             return Some(rest).filter(|rest| !rest.sold.is_empty());
         }
         if may_owe {
-            self.owe(name, grant, &rest.sold, &twice);
+            self.owe(name, grant, &rest.sold, &if moves_doubled { twice } else { Units::default() });
             if !(&loan.granted & &rest.sold).is_empty() {
                 // Their refund must wait for the debt, and not pass for a repeat.
                 loan.granted = &loan.granted - &rest.sold;

@@ -40,6 +40,14 @@ impl Map {
         self.records.retain(|key, _| !key.starts_with(prefix));
     }
 
+    /// Changes the values of the keys with a prefix, for good.
+    pub fn rewrite(&mut self, prefix: &[u8], change: impl Fn(&[u8]) -> Vec<u8>) {
+        self.sync();
+        for (_, value) in self.records.iter_mut().filter(|(key, _)| key.starts_with(prefix)) {
+            *value = change(value);
+        }
+    }
+
     /// A sync covers only what was written before it began.
     pub fn begin_sync(&mut self) {
         self.syncing = self.writes;

@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use seamline_core::{ServerId, ServerInfo};
+use seamline_core::{ServerId, ServerInfo, codec};
+use seamline_log::Batch;
 
 use super::disks::rot_log;
 use super::{all_but, ids, ms, stage};
@@ -52,13 +53,13 @@ fn require_nothing_lost(world: &mut World) -> Verdict {
 
 /// The floor lies within a chain of each busy lane, and each site's batches come after the others'. A server may have lost
 /// its whole disk too, and then has nothing to offer but the floor.
-#[test]
-fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted() -> Verdict {
+fn rot_every_lane_log(alter_state: fn(&mut World, ServerId)) -> Verdict {
     for seed in 0..4 {
         let mut world = stage(three_sites(), seed)?;
         trade_everywhere(&mut world, ms(9000 + 450 * seed))?;
         world.run_for(ms(400))?;
         for server in world.servers() {
+            alter_state(&mut world, server);
             world.cut_server_power(server, Duration::ZERO);
             rot_log(&mut world, server);
         }
@@ -70,14 +71,36 @@ fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted() -> Ver
     Ok(())
 }
 
-/// West's hosts miss the last batches, which are links of chains that the floor lies within. Then every lane log rots.
+#[test]
+fn the_states_give_every_batch_back_after_every_lane_log_has_rotted() -> Verdict {
+    rot_every_lane_log(|_, _| {})
+}
+
+/// The states are as format 34 left them, with copies of only their own site's batches. One host of each site has synced its own.
+#[cfg_attr(test, test)]
+pub(crate) fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted() -> Verdict {
+    rot_every_lane_log(|world, server| {
+        let site_of = |server: ServerId| (server.0 - 1) / 3;
+        if server.0 % 3 != 1 {
+            world.cut_server_power(server, Duration::ZERO);
+        }
+        world.hosts[&server].volumes.state.borrow_mut().rewrite(b"copies/", |step| {
+            let mut batches: Vec<Batch> = codec::decode(step).expect("the state is sound");
+            batches
+                .retain(|it| it.contents.groups == 0 || site_of(it.position.lane.server) == site_of(server));
+            codec::encode(&batches)
+        });
+    })
+}
+
+/// West's states go back to the floor, so they lack the last links of the chains that it lies within. Then every lane log rots.
 #[cfg_attr(test, test)]
 pub(crate) fn a_site_that_was_away_gets_its_batches_from_the_others_copies() -> Verdict {
-    for seed in 0..2 {
+    for seed in 0..4 {
         let mut world = stage(three_sites(), seed)?;
         trade_everywhere(&mut world, ms(9000 + 450 * seed))?;
-        ids(&[7, 8, 9]).into_iter().for_each(|server| world.stop_server(server, FOR_GOOD));
-        trade_everywhere(&mut world, ms(5000))?;
+        ids(&[7, 8, 9]).into_iter().for_each(|server| world.cut_server_power(server, FOR_GOOD));
+        trade_everywhere(&mut world, ms(3000))?;
         world.run_for(3 * world.plan.tuning.checkpoint_interval)?;
         for server in world.servers() {
             rot_log(&mut world, server);

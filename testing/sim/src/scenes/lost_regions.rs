@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seamline_core::{ServerId, ServerInfo};
 
-use super::voters::{force, seam};
+use super::voters::seam;
 use super::{catch_moment, ids, ms, one_site, put_value, show, stage};
 use crate::oracle::Stock;
 use crate::plan::{Plan, scope};
@@ -76,10 +76,11 @@ fn lose_the_region(mut world: World, cure: fn(&mut World) -> Verdict) -> Verdict
     audit(&mut world, false)
 }
 
+#[cfg(test)]
 fn restart_a_voter_and_force(world: &mut World) -> Verdict {
     world.cut_server_power(SECOND, Duration::ZERO);
     world.run_for(ms(3000))?;
-    force(world, THIRD)
+    super::voters::force(world, THIRD)
 }
 
 #[cfg_attr(test, test)]
