@@ -6,7 +6,7 @@
 
 **Cause.** A till of 0.1.0 has no catalog, and a counted line with an unknown listing had to say whether it admits.
 
-**Fix.** A till whose own catalog has yet to arrive sells what it holds by its lines, as 0.1.0 did.
+**Fix.** A till whose own catalog has yet to arrive sells what it holds by its lines, as 0.1.0 did. While offline it saves a pending sale likewise.
 
 **What is left.** An offline till that has its catalog still needs `admits` or `days` in a line for a counted item of another site. A guess would sell a pass with no code. Saving the listing with each `hold` would end that, and has not been tried.
 

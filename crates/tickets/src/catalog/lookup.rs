@@ -72,6 +72,8 @@ impl Catalog {
                 }
                 Listing::default()
             }
+            // The sale may be saved as pending.
+            Lookup::Unknown(Refusal::Offline) if !self.has_arrived()? => Listing::default(),
             Lookup::Unknown(reason) => return Ok(Err(reason)),
         };
         if (offer.is_unlimited || listing.unlimited == Some(true))
