@@ -50,6 +50,10 @@
 - [boxoffice-6: a gateway on a new disk denies a confirmed sale](boxoffice-6-new-gateway-denies-a-sale.md)
 - [boxoffice-7: an expired reservation passes for confirmed](boxoffice-7-expired-passes-for-confirmed.md)
 - [boxoffice-9: an empty `matching` erased everybody](boxoffice-9-empty-matching.md)
+- [census-1: after going back and a later restore, a restarted till never delivered again](census-1-till-stuck-at-a-stand-in.md)
+- [census-2: a reinstated importer was refused for good](census-2-reinstated-importer-refused.md)
+- [census-3: a till that was upgraded offline refused what it held](census-3-upgraded-till-refuses-holdings.md)
+- [census-5: a new price for an unlimited item needed its seam](census-5-unlimited-price-needs-seam.md)
 - [churn-1: a till that had restarted kept its share for good](churn-1-demand-outlives-restart.md)
 - [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
 - [clients-3 and operator-13: an archived sale is `ended`](clients-3-archived-sale-is-ended.md)
@@ -76,6 +80,7 @@
 - [cuts-9: a stolen till could keep a seam busy for hours, also once it was revoked (partly fixed)](cuts-9-made-up-loans.md)
 - [cuts-10: held cuts piled up a layer each, and every read went through them all](cuts-10-layers-pile-up.md)
 - [cuts-11: the removal of a whole crowd took one turn of about 100 ms](cuts-11-dearest-removal.md)
+- [debts-1: moving a late sale put its unit's number on sale again](debts-1-moved-sale-frees-its-number.md)
 - [deletions-1: one edited file makes another site's hosts delete their scope](deletions-1-edited-file.md)
 - [deletions-2: two backups to one name destroy the last good one](deletions-2-overlapping-backups.md)
 - [deletions-3: a live cluster takes in a restored directory](deletions-3-restored-directory.md)
@@ -126,6 +131,8 @@
 - [F1: the example till charged twice after Back](f1-stale-step.md)
 - [F4: a reload brought back a cleared basket](f4-stale-basket.md)
 - [famine-1: under heavy slowness, doomed pending sales queued for another line's last unit](famine-1-doomed-sales-queue.md)
+- [files-1: after a salvage, a sale stayed pending](files-1-salvaged-sale-stays-pending.md)
+- [files-3: after a salvage, `void` took back an old sale](files-3-second-copy-out-of-order.md)
 - [forcing-1: "the log cannot be pruned" was raised for logs that were pruned seconds later](forcing-1-hasty-pruning-alarm.md)
 - [forcing-2: a force could give one dot to two decisions](forcing-2-replaced-proposal.md)
 - [forcing-3: a partition raised the alarm of a lost decision](forcing-3-takeover-alarm.md)
@@ -316,6 +323,9 @@
 - [`import` blamed the cluster for its own expired device](runbook-9-importer-expires.md)
 - [rush-1: a rush sold almost nothing once commits outlasted its customers](rush-1-every-grant-is-late.md)
 - [rush-2: refunded seats were kept from a crowd that was all slow](rush-2-refunds-kept-from-everybody.md)
+- [sales-1: a restored till took a new sale for a retry](sales-1-new-sale-taken-for-a-retry.md)
+- [sales-2: a restored till refused offline sales and refunds](sales-2-restored-till-refuses-offline.md)
+- [sales-8: a restored till sold a retried reservation again](sales-8-retried-reservation.md)
 - [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
 - [screens-2: a hung console looked healthy](screens-2-a-hung-console-looked-healthy.md)
 - [screens-3: the console's search box lost keystrokes](screens-3-a-search-box-lost-keystrokes.md)

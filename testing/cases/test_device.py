@@ -215,7 +215,7 @@ def test_one_flipped_bit_loses_no_sale_that_is_still_in_the_outbox():
     expect(eventually(lambda: cluster.confirmed() == set(sales), 10, 1), said)
 
 
-@mark.bug("files-1", race=True)
+@mark.fixed("files-1", race=True)
 def test_a_pending_sale_ends_after_a_salvage():
     cluster = Cluster()
     office, till = cluster.office(cap=50), cluster.device("till").sync().offline()

@@ -5,7 +5,7 @@ from pytest import mark
 from cases.rig import CONTROL, NEW, OLD, Cluster, eventually, expect, line, result, seat, until
 
 
-@mark.bug("census-2", race=True)
+@mark.fixed("census-2", race=True)
 def test_a_reinstated_importer_imports_again():
     cluster, catalog = Cluster(), "scope,item,stock,price\nnorth,shirt,5,45.00\n"
     cluster.load(catalog).must()
@@ -16,7 +16,7 @@ def test_a_reinstated_importer_imports_again():
     expect(eventually(lambda: cluster.load(catalog).worked, 15, 5), "the importer is still refused")
 
 
-@mark.bug("census-3")
+@mark.fixed("census-3")
 def test_a_till_that_is_upgraded_offline_sells_what_it_holds():
     cluster = Cluster()
     cluster.load("scope,item,stock\nnorth,cap,200\n").must()
@@ -31,7 +31,7 @@ def test_a_till_that_is_upgraded_offline_sells_what_it_holds():
     expect(result(answer) == "confirmed", str(answer))
 
 
-@mark.bug("census-5")
+@mark.fixed("census-5")
 def test_an_unlimited_item_gets_a_new_price_while_its_seam_is_paused():
     cluster, catalog = Cluster(), "scope,item,stock,price\nnorth,ale,unlimited,{}\n"
     cluster.load(catalog.format("4.00")).must()

@@ -502,7 +502,7 @@ def test_a_sync_that_is_under_way_when_its_device_hears_of_going_back_ends():
         expect(answer == {}, "with every server well the first sync times out, and the next succeeds")
 
 
-@mark.bug("census-1", race=True)
+@mark.fixed("census-1", race=True)
 def test_a_till_that_restarts_during_a_restore_delivers_after_an_earlier_going_back():
     cluster = Cluster()
     tills = [cluster.device("till", f"till-{number}") for number in range(4)]

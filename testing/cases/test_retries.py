@@ -20,7 +20,7 @@ def forgotten_by(till):
     assert till.open().sync().events[0]["restored"]
 
 
-@mark.bug("sales-1")
+@mark.fixed("sales-1")
 def test_a_restored_till_takes_no_other_sale_for_a_retry():
     till = Cluster().device("cashier")
     saturday, cash = {**ENTRY, "days": ["sat"]}, {"tender": "cash", "cashier": "ann"}
@@ -37,7 +37,7 @@ def test_a_restored_till_takes_no_other_sale_for_a_retry():
         expect(answer.get("error", {}).get("state") != "confirmed", f"a sale with another {id} is said to be made already")
 
 
-@mark.bug("sales-2")
+@mark.fixed("sales-2")
 def test_a_restored_till_sells_another_basket_offline_under_a_forgotten_id():
     till, chips = Cluster().device("till"), line("chips", unlimited=True)
     with forgotten_by(till):
@@ -61,7 +61,7 @@ def test_a_restored_till_that_has_synced_sells_no_retry_again_offline():
     expect({it for it in cluster.confirmed() if "/retried~" in it} == {sale}, "the retry is sold again")
 
 
-@mark.bug("sales-8")
+@mark.fixed("sales-8")
 def test_a_restored_till_knows_a_reservation_whose_confirmation_added_to_its_customer():
     cluster = Cluster()
     till, name, ann = cluster.device("till"), "north/fri/main/1", {"name": "Ann"}

@@ -102,6 +102,7 @@ def test_accept_merges_all_that_has_arrived_after_going_back():
     until(lambda: till.syncs(5))
     till.sell_beers(range(0 if CONTROL else 10))
     last = till.sync().offline().sell("last", BEER)["sale"]
+    cluster.must("cluster", "revoke", till.id)
     cluster.restore(backup, "--go-back")
     till.online()
     until(lambda: last in cluster.must("cluster", "quarantine", till.id), 1)

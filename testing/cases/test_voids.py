@@ -49,7 +49,7 @@ def test_a_void_on_a_silent_link_does_not_hold_up_the_next_sale():
     expect(took_s < 2, f"a sale with no stock limit took {took_s:.1f} s")
 
 
-@mark.bug("files-3")
+@mark.fixed("files-3")
 def test_a_salvaged_till_voids_only_its_last_sale():
     till = Cluster().device("supervisor").sync().offline()
     first, _, last = [till.sell(id, BEER)["sale"] for id in range(3)]

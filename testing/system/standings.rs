@@ -287,7 +287,6 @@ async fn on_a_restored_till() {
     // The app's counter went back too, and this is another customer.
     till.sell("3", &[json!({ "item": "wine", "price": 7, "unlimited": true })]).await;
     till.go_offline(&cluster).await;
-    Lines(&mut till).check("recalled, offline", &sold, "- - - - unavailable unavailable").await;
     Lines(&mut till).make("4", "sell void").await;
 }
 

@@ -3,6 +3,7 @@
 //! Its memos and its view went back with its disk, so neither shows what it sold or paid back afterwards. Servers have that.
 //! Once the till has heard every receipt, whatever it reads of the books has all of its past that was ever received.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seamline_core::Shape;
@@ -75,11 +76,8 @@ impl Till {
         }
         let Shape { scope, prefix } = Book::Orders.shape(name);
         let Some(fetched) = self.ask_briefly(self.device.fetch(scope, &[], &[&prefix])).await? else {
-            return Ok(if is_used {
-                Standing::InDoubt(DeviceError::Offline.into())
-            } else {
-                Standing::Unsold
-            });
+            // It may be a new sale, which a till never refuses for want of a network.
+            return Ok(Standing::Unsold);
         };
         let mut orders = Order::read_all(&fetched.entries).flatten();
         let first_try = orders.find(|order| self.has_stamped(&order.sale) && may_repeat(sale, order));
@@ -123,19 +121,24 @@ impl Till {
     }
 }
 
-/// Whether a sale asks for just what an order has. One that is not confirmed has no lines to compare.
+/// Whether a sale asks for just what an order has.
 fn may_repeat(sale: &Sale, order: &Order) -> bool {
-    let is_same = |(Offer { need, .. }, line): (&Offer, &Line<Purchase>)| {
+    let is_same = |(Offer { need, price, admits, days, .. }, line): (&Offer, &Line<Purchase>)| {
         let sold = line.detail.seats();
         let is_sold = |seat: &String| sold.iter().any(|it| composed(it) == composed(seat));
-        line.detail.item().is_some_and(|(_, item)| composed(item) == composed(&need.item))
+        line.detail
+            .item()
+            .is_some_and(|(scope, item)| scope == need.scope && composed(item) == composed(&need.item))
+            && price.is_none_or(|price| price == line.detail.price)
+            && admits.is_none_or(|admits| admits == line.detail.admits)
+            && (days.is_empty()
+                || BTreeSet::from_iter(days) == BTreeSet::from_iter(line.detail.days_at(&order.gate)))
             && line.detail.count() == need.want.count()
             && !matches!(&need.want, Want::Seats(seats) if !seats.iter().all(is_sold))
     };
     let basket = Vec::from_iter(order.lines.iter().filter(|line| line.id.is_of_basket()));
-    // A customer may have been erased, or named only as a reservation was confirmed.
-    let may_be_same_customer =
-        order.customer == sale.customer || order.customer.is_empty() || sale.customer.is_empty();
+    // A confirmation may have added to its reservation's customer.
+    let is_same_customer = sale.customer.iter().all(|(field, text)| order.customer.get(field) == Some(text));
     let has_same_lines = basket.len() == sale.lines.len() && sale.lines.iter().zip(basket).all(is_same);
-    may_be_same_customer && (order.state != State::Confirmed || has_same_lines)
+    order.state == State::Confirmed && order.gate == sale.gate && is_same_customer && has_same_lines
 }

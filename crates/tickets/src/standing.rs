@@ -48,8 +48,8 @@ pub enum Doubt {
 /// What a request would do with the answer.
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose<'a> {
-    /// It sells unless the name is used. A till sells what it holds whatever the network does, so only a name that is known
-    /// to be used can be in doubt.
+    /// It sells unless the name is used. A till sells what it holds whatever the network does, so no name is
+    /// in doubt.
     Selling(&'a Sale),
     /// It tells the app whether to keep the charge for a reservation that is gone.
     Settling,

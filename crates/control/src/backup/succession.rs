@@ -56,7 +56,7 @@ impl Label {
             Err(Irreplaceable::OldRows)
         } else if !has_its_scopes {
             Err(Irreplaceable::Partial)
-        } else if !self.extent.frontier.includes(other.cut) && !is_inherited {
+        } else if self.cut != other.cut && !self.extent.frontier.includes(other.cut) && !is_inherited {
             Err(Irreplaceable::Fuller)
         } else {
             Ok(())
