@@ -76,18 +76,20 @@ fn the_states_give_every_batch_back_after_every_lane_log_has_rotted() -> Verdict
     rot_every_lane_log(|_, _| {})
 }
 
-/// The states are as format 34 left them, with copies of only their own site's batches. One host of each site has synced its own.
+/// North and south have no copies of each other's batches, as format 34 left them. West's states go back to their checkpoints.
 #[cfg_attr(test, test)]
 pub(crate) fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted() -> Verdict {
     rot_every_lane_log(|world, server| {
         let site_of = |server: ServerId| (server.0 - 1) / 3;
-        if server.0 % 3 != 1 {
+        let west = site_of(ServerId(9));
+        if site_of(server) == west {
             world.cut_server_power(server, Duration::ZERO);
         }
         world.hosts[&server].volumes.state.borrow_mut().rewrite(b"copies/", |step| {
             let mut batches: Vec<Batch> = codec::decode(step).expect("the state is sound");
-            batches
-                .retain(|it| it.contents.groups == 0 || site_of(it.position.lane.server) == site_of(server));
+            batches.retain(|it| {
+                it.contents.groups == 0 || [site_of(server), west].contains(&site_of(it.position.lane.server))
+            });
             codec::encode(&batches)
         });
     })
