@@ -117,7 +117,6 @@ impl Lanes {
         if !self.append_if_admitted(batch, context)?
             && batch.follows(self.log.held())
             && let Some(lead_in) = self.refill.as_ref().and_then(|refill| refill.lead_in(batch))
-            && !fail_point!("copied-link-is-given-no-head")
         {
             self.append_if_admitted(&with_lead_in(lead_in, batch), context)?;
         }

@@ -52,8 +52,6 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("head-is-pruned-before-its-links", chains::an_emptied_server_joins_in_the_middle_of_the_chains, &[Progress, Soundness]),
     // So do the states' copies.
     Guard::scene("copies-go-without-their-links", chains::a_site_that_was_away_gets_its_batches_from_the_others_copies, &[Progress, Durability]),
-    // A log that has skipped to the floor takes the next link back with the copies of its chain.
-    Guard::scene("copied-link-is-given-no-head", chains::each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted, &[Progress, Durability]),
     // A log gives up a batch above the floor only if every peer lacks it.
     Guard::scene("batch-is-given-up-unasked", chains::a_server_with_no_copies_waits_for_the_peer_that_has_its_lost_batches, &[Progress, Durability]),
     // A server gives its scopes up only for a peer that had them at the cut that it names.

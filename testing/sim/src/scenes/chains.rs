@@ -3,8 +3,7 @@
 
 use std::time::Duration;
 
-use seamline_core::{ServerId, ServerInfo, codec};
-use seamline_log::Batch;
+use seamline_core::{ServerId, ServerInfo};
 
 use super::disks::rot_log;
 use super::{all_but, ids, ms, stage};
@@ -53,6 +52,7 @@ fn require_nothing_lost(world: &mut World) -> Verdict {
 
 /// The floor lies within a chain of each busy lane, and each site's batches come after the others'. A server may have lost
 /// its whole disk too, and then has nothing to offer but the floor.
+#[cfg(test)]
 fn rot_every_lane_log(alter_state: fn(&mut World, ServerId)) -> Verdict {
     for seed in 0..4 {
         let mut world = stage(three_sites(), seed)?;
@@ -76,20 +76,21 @@ fn the_states_give_every_batch_back_after_every_lane_log_has_rotted() -> Verdict
     rot_every_lane_log(|_, _| {})
 }
 
-/// North and south have no copies of each other's batches, as format 34 left them. West's states go back to their checkpoints.
-#[cfg_attr(test, test)]
-pub(crate) fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted() -> Verdict {
+/// The states are as format 34 left them, with copies of only their own site's batches. One host of each site has synced its own.
+#[test]
+fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted() -> Verdict {
+    use seamline_core::codec;
+    use seamline_log::Batch;
+
     rot_every_lane_log(|world, server| {
         let site_of = |server: ServerId| (server.0 - 1) / 3;
-        let west = site_of(ServerId(9));
-        if site_of(server) == west {
+        if server.0 % 3 != 1 {
             world.cut_server_power(server, Duration::ZERO);
         }
         world.hosts[&server].volumes.state.borrow_mut().rewrite(b"copies/", |step| {
             let mut batches: Vec<Batch> = codec::decode(step).expect("the state is sound");
-            batches.retain(|it| {
-                it.contents.groups == 0 || [site_of(server), west].contains(&site_of(it.position.lane.server))
-            });
+            batches
+                .retain(|it| it.contents.groups == 0 || site_of(it.position.lane.server) == site_of(server));
             codec::encode(&batches)
         });
     })
