@@ -6,8 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use seamline_console::{Standing, Terms};
-use seamline_core::protocol::ReadError;
-use seamline_core::receipts::{Shortfall, Whose};
+use seamline_core::receipts::Whose;
 use seamline_core::{DeviceId, Format, Identity, Permissions, Role};
 use seamline_link::unix_seconds;
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
@@ -167,15 +166,11 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
         |it: &&Identity| it.device.to_string() == name || format!("{}/{}", it.home, it.name) == name;
     let (mut all, mut homes) = roster(operator).await?;
     let mut completeness = Ok(());
-    // Otherwise nothing is in doubt, and a revocation should wait for nobody.
-    if !is_id && !all.iter().any(|it| is_exact(&it)) {
+    // The revocation of a device that is known here waits for nobody.
+    if !is_id && !all.iter().any(|it| is_exact(&it) || it.name == name) {
         completeness = operator.hear_all_receipts(Whose::Anyone).await?;
         (all, homes) = roster(operator).await?;
     }
-    // A revocation by name must work with one server dead and another restarted. A namesake is then missed only if
-    // that restart lost data too.
-    let may_lack_namesake =
-        !matches!(completeness, Ok(()) | Err(ReadError::Unheard(Shortfall::Unrepaired(..))));
     let found = Vec::from_iter(all.iter().filter(|it| is_exact(it) || it.name == name));
     match (&found[..], name.parse::<DeviceId>()) {
         ([identity @ Identity { device, home, .. }], _) => {
@@ -184,12 +179,6 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
                 bail!(
                     "{unheard} may have a device named {name:?} too. If you mean {home}/{name}, say that or give its id, \
                      {device}, and run this again"
-                );
-            }
-            if may_lack_namesake && !is_exact(identity) {
-                bail!(
-                    "servers that are out of touch may have enrolled a device named {name:?} too. If you mean {home}/{name}, say \
-                     that or give its id, {device}, and run this again"
                 );
             }
             Ok((*device, Homes { served: vec![*home], unserved: Vec::new() }))
