@@ -10,3 +10,5 @@
 A force also takes the decisions that the most recent log has dropped from any other log that still has them. It waits for news of their causes, and failing that [keeps them without](K7-decision-outlives-its-cut.md).
 
 **Tests.** The scenes in `lost_regions.rs`. With neither rule, a force sold a unit twice there. `what_the_most_recent_log_has_dropped_is_taken_from_another`.
+
+**What the simulator no longer sees.** A new leader now has a decision's causes in its log, so 890 seeds no longer caught the fail point `decision-before-its-causes`. Nor did an assertion of its rule, in 75 seeds of five themes. The fail point was removed, and the rule stays. It needs a scene in which a voter takes over with a backlog that it has yet to merge.

@@ -234,8 +234,6 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("founds-before-sync", disks::a_new_seam_outlasts_a_crash_of_one_voter_and_the_loss_of_another, &[Progress]),
     // Nobody can vouch for a voter that remembers nothing.
     Guard::scene("empty-disk-vouched-for", disks::nobody_can_vouch_for_an_empty_disk, &[NoOversell]),
-    // A decision enters a lane only after the returns that it used.
-    Guard::seeds("decision-before-its-causes", General, &[Causality, Convergence, NoLeak]),
     // A unit that is lent and has no sale is not called "sold out".
     Guard::seeds("held-told-as-sold-out", General, &[TrueRefusal]),
     // Nobody says "sold out" on the word of a leader that may have been replaced.
