@@ -13,3 +13,5 @@
 **Cost.** A gateway with a sibling keeps that one's keys too. Each new key takes a round of questions to the servers, and up to 5 s while they cannot all be heard.
 
 **What is left.** A first try with no receipt, or a second gateway that is cut off. Having a seam decide each key would close both, but a gateway that is cut off could then sell nothing, and it promises to. `so_does_one_whose_first_gateway_is_cut_off` is expected to fail.
+
+**Measured cost.** The check of the fixes, on a busy machine, saw the median sale go from 0.01 to 0.2 s once a second gateway had started, and sixteen clients from 696 to 64 sales a second. That lasts after the second gateway has gone.

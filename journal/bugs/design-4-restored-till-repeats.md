@@ -6,7 +6,7 @@
 
 **Cause.** `sell` and `void` trusted memos that had gone back with the disk. `refund`, `upgrade` and `transfer` trusted a view that had.
 
-**Fix.** A restored till hears every receipt once, and recalls the names that it used in each stall. It voids a sale from before the restore only by the order as servers have it. It ends no line of such a sale before its first sync. [The decision](../decisions/standing-of-a-sale.md) has what that refuses.
+**Fix.** A restored till hears every receipt once, and recalls the names that it used in each stall. It voids a sale from before the restore only by the order as servers have it. [The decision](../decisions/standing-of-a-sale.md) also had it refuse some refunds and sales, which was [undone](sales-2-restored-till-refuses-offline.md).
 
 **Test.** `standings::on_a_restored_till`.
 

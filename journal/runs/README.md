@@ -18,6 +18,7 @@
 - [The audit's runs](audit-runs.md)
 - [The baseline: 0.1.0 on own disks](baseline-on-own-disks.md)
 - [Benchmarks up to 0.1.0](benchmarks-before-0.1.0.md)
+- [The check of the first fixes](check-of-the-first-fixes.md)
 - [The checks before 0.1.0](checks-before-0.1.0.md)
 - [Comparing with PostgreSQL](comparing-with-postgres.md)
 - [What a device costs](cost-of-a-device.md)
