@@ -32,7 +32,7 @@ def test_a_second_refund_that_arrives_after_the_archive_raises_an_alarm():
     expect(cluster.alarm_names(sale, late.name), "a ticket was paid back twice, and no alarm tells")
 
 
-@mark.bug("design-10")
+@mark.fixed("design-10")
 def test_a_search_finds_todays_order_of_somebody_who_has_an_archived_one():
     cluster = Cluster()
     desk, gateway = cluster.device("supervisor"), cluster.gateway()
@@ -52,7 +52,7 @@ def test_a_search_finds_todays_order_of_somebody_who_has_an_archived_one():
     expect(eventually(lambda: both_find(saturday), 5), "Saturday's order cannot be found")
 
 
-@mark.bug("design-11", race=True)
+@mark.fixed("design-11", race=True)
 def test_an_archive_that_was_given_up_deletes_nothing_from_the_stream():
     cluster = Cluster()
     till, gateway = cluster.device("till"), cluster.gateway()
@@ -182,7 +182,7 @@ def test_an_export_that_meets_a_full_disk_leaves_files_of_one_cut():
     expect(len(set(counts)) <= 1, f"the orders and the ledger have {counts} sales")
 
 
-@mark.bug("stress-6")
+@mark.fixed("stress-6")
 def test_no_text_starts_a_formula_in_a_spreadsheet_that_splits_at_semicolons_or_tabs():
     cluster = Cluster()
     till = cluster.device("till")
@@ -193,7 +193,7 @@ def test_no_text_starts_a_formula_in_a_spreadsheet_that_splits_at_semicolons_or_
     expect(not any(cell.startswith("=") for record in records for cell in record), "a cell starts a formula")
 
 
-@mark.bug("stress-7")
+@mark.fixed("stress-7")
 def test_an_export_sends_no_control_characters_of_a_till_to_a_terminal():
     cluster, clear_screen = Cluster(), "\x1b[2J\x1b[H"
     till = cluster.device("till")

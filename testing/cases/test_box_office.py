@@ -24,7 +24,7 @@ def test_a_note_with_a_mistyped_stamp_does_not_hide_its_sale():
         expect("error" not in answer, str(answer))
 
 
-@mark.bug("boxoffice-8", "outside-12", "stress-10")
+@mark.fixed("boxoffice-8", "outside-12", "stress-10")
 def test_a_search_ignores_case_and_accents():
     typed_for = {"Zoë Müller": "ZOE MULLER", "ИВАНОВ": "Иванов"} if CONTROL else {
         "Παππάς": "ΠΑΠΠΑΣ", "ΠΑΠΑΔΟΠΟΥΛΟΣ": "Παπαδόπουλος", "Yıldız": "YILDIZ", "AYDIN": "Aydın",

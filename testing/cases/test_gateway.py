@@ -35,7 +35,7 @@ def cash(sales):
     return sum((sale["ledger"] or {}).get("balance", 0) for sale in sales)
 
 
-@mark.bug("restore-1")
+@mark.fixed("restore-1")
 def test_a_follower_that_was_away_over_an_archive_gets_what_it_missed_or_is_told():
     cluster = Cluster()
     gateway, desk = cluster.gateway(), cluster.device("supervisor")
@@ -82,7 +82,28 @@ def test_a_restore_that_loses_a_late_scan_does_not_delete_its_archived_sale():
     expect(follower.sales[ticket["sale"]]["order"], "the stream sent an archived sale as lost, and never sent it again")
 
 
-@mark.bug("disks-8")
+@mark.fixed("restore-1")
+def test_a_follower_is_told_of_an_archived_day_just_if_it_or_its_gateway_missed_some():
+    cluster = Cluster()
+    gateway, desk = cluster.gateway(), cluster.device("supervisor")
+    follower = Follower(gateway)
+    for day in ("fri", "sat"):
+        desk.sell(1, BEER, day=day)
+    until(lambda: cash(gateway.sales()) == 1000)
+    follower.catch_up()
+    gateway.stop()
+    if not CONTROL:
+        desk.sell(2, BEER, day="sat")
+    desk.sync()
+    for day in ("fri", "sat"):
+        cluster.must("archive", f"{day}.archive", "--site", "north", "--day", day, "--past", day)
+    gateway.start()
+    until(lambda: not gateway.sales())
+    missed = {day for event in follower.catch_up() for day in event.get("missed", [])}
+    expect(missed == (set() if CONTROL else {"sat"}), f"the follower is told that it missed {missed}")
+
+
+@mark.fixed("disks-8")
 def test_a_flipped_bit_in_the_streams_file_skips_no_sale_in_silence():
     gateway = Cluster().gateway()
     gateway.sell(1, BEER)
@@ -248,7 +269,7 @@ def test_an_order_with_a_long_chain_of_upgrades_stops_nothing():
     expect(time.monotonic() - began < 20, "six lookups of the order hold a sale up")
 
 
-@mark.bug("runbook-4")
+@mark.fixed("runbook-4")
 def test_an_archive_deletes_nothing_from_the_stream_of_an_old_gateway_that_was_stopped():
     cluster = Cluster(binary=OLD)
     gateway = cluster.gateway("member")
@@ -271,7 +292,7 @@ def test_an_archive_deletes_nothing_from_the_stream_of_an_old_gateway_that_was_s
     expect(not is_deleted, "the stream reports archived sales as gone")
 
 
-@mark.bug("runbook-8")
+@mark.fixed("runbook-8")
 def test_the_stream_of_a_gateway_that_moved_site_invents_no_lost_sale():
     cluster = Cluster(south=[1, 2, 3])
     gateway = cluster.gateway()

@@ -29,14 +29,14 @@ def import_workbook(cluster, rows, formats=None, merged=None):
     return cluster.command("import", "catalog.xlsx", "--decimals", 2)
 
 
-@mark.bug("outside-1")
+@mark.fixed("outside-1")
 def test_a_stock_with_three_decimals_is_not_multiplied():
     cluster = Cluster()
     if is_taken(cluster.load(f"scope;item;stock;price\nnorth;hoodie;{'250' if CONTROL else '250.000'};39.50\n")):
         expect(result(cluster.device("till").offer(1, {"item": "hoodie", "count": 300})) != "confirmed", "300 of 250 are sold")
 
 
-@mark.bug("outside-2")
+@mark.fixed("outside-2")
 @mark.parametrize(("written", "meant"), [("fri-sun", "fri sat sun"), ("30 Jul 2027", "2027-07-30"), ("30.07.2027", "2027-07-30")])
 def test_a_range_of_days_or_a_date_admits_on_its_day(written, meant):
     cluster = Cluster()
@@ -47,7 +47,7 @@ def test_a_range_of_days_or_a_date_admits_on_its_day(written, meant):
             expect(gate.scan(ticket, day) == "admitted", f"the days became {ticket['codes'][0]['days']}")
 
 
-@mark.bug("outside-3")
+@mark.fixed("outside-3")
 def test_a_line_with_more_cells_than_the_header_shifts_nothing():
     cluster, stock = Cluster(), '"5,000"' if CONTROL else "5,000"
     if is_taken(cluster.load(f"scope,item,stock,price,notes\nnorth,cap,200,9.00,one size\nnorth,shirt,{stock},12.50,\n")):
@@ -55,7 +55,7 @@ def test_a_line_with_more_cells_than_the_header_shifts_nothing():
         expect(total == 1250, f"a shirt of 12.50 costs {total}")
 
 
-@mark.bug("outside-4")
+@mark.fixed("outside-4")
 def test_a_merged_cell_holds_for_each_of_its_rows():
     cluster = Cluster()
     rows = [["scope", "item", "stock", "price", "days"], ["north", "adult", 90, "60.00", "fri"], ["north", "child", 40, "25.00", "fri"]]
@@ -63,7 +63,7 @@ def test_a_merged_cell_holds_for_each_of_its_rows():
         expect(cluster.device("till").sell(1, {"item": "child"}, codes=True).get("codes"), "the child's pass has no code")
 
 
-@mark.bug("outside-5")
+@mark.fixed("outside-5")
 def test_a_workbooks_numbers_are_read_as_they_are_shown():
     cluster = Cluster()
     till = cluster.device("till")
@@ -78,14 +78,14 @@ def test_a_workbooks_numbers_are_read_as_they_are_shown():
     expect(imports("cup", 20, None, "3.30" if CONTROL else 3.3, E2="0.00"), "a price that a formula made is refused")
 
 
-@mark.bug("outside-6")
+@mark.fixed("outside-6")
 def test_a_range_of_seats_that_a_spreadsheet_made_a_date_is_refused():
     cluster = Cluster()
     if is_taken(cluster.load(f"scope,item,seats,price\nnorth,balcony,{'1..20' if CONTROL else '20-Jan'},30.00\n")):
         expect(cluster.device("till").sell(1, {"item": "balcony"})["lines"][0]["seats"] != ["20-Jan"], "the seat 20-Jan is sold")
 
 
-@mark.bug("outside-7")
+@mark.fixed("outside-7")
 def test_a_currency_sign_in_place_of_the_decimal_mark_is_not_dropped():
     cluster = Cluster()
     if is_taken(cluster.load(f"scope;item;stock;price\nnorth;poster;80;{'12,50 €' if CONTROL else '12€50'}\n", "--decimals", 2)):
@@ -93,7 +93,7 @@ def test_a_currency_sign_in_place_of_the_decimal_mark_is_not_dropped():
         expect(total == 1250, f"a poster of 12.50 costs {total}")
 
 
-@mark.bug("disks-11")
+@mark.fixed("disks-11")
 def test_a_catalog_that_the_old_release_imported_can_be_imported_again():
     cluster = Cluster(binary=OLD)
 

@@ -36,7 +36,7 @@ def typescript(cluster, role, body):
     return run("node", "--input-type=module", "--eval", app).must()
 
 
-@mark.bug("clients-4", race=True)
+@mark.fixed("clients-4", race=True)
 @mark.needs(KOTLIN)
 def test_kotlin_settle_under_a_timeout_loses_no_answer(kotlin):
     told, confirmed = kotlin(Cluster(), "settleImpatiently")
@@ -44,14 +44,14 @@ def test_kotlin_settle_under_a_timeout_loses_no_answer(kotlin):
     expect(told == confirmed, f"{confirmed} pending sales were confirmed, and `settle` returned {told}")
 
 
-@mark.bug("clients-8", race=True)
+@mark.fixed("clients-8", race=True)
 @mark.needs(KOTLIN)
 def test_kotlin_forget_day_that_is_cancelled_does_all_or_nothing(kotlin):
     takings = kotlin(Cluster(), "cancelForgetDay")
     expect(takings == 0, f"the takings are {takings}: neither 8000 nor 0")
 
 
-@mark.bug("clients-9")
+@mark.fixed("clients-9")
 @mark.needs(KOTLIN)
 def test_kotlin_sells_nothing_for_an_empty_list_of_seats(kotlin):
     cluster = Cluster()
@@ -63,13 +63,13 @@ def test_kotlin_sells_nothing_for_an_empty_list_of_seats(kotlin):
     expect(not eventually(lambda: office.sync().ask("takings", day="fri", site="north")["total"], 10), "a seat that nobody chose is sold")
 
 
-@mark.bug("clients-2", race=True)
+@mark.fixed("clients-2", race=True)
 @mark.needs(KOTLIN)
 def test_kotlin_open_that_is_cancelled_leaves_the_device_free(kotlin):
     expect(kotlin(Cluster(), "reopensAfterCancels"), "the device cannot be opened for 20 s, with garbage collected")
 
 
-@mark.bug("clients-7")
+@mark.fixed("clients-7")
 @mark.needs(TYPESCRIPT)
 def test_typescript_set_item_changes_the_item_that_it_names():
     cluster = Cluster()

@@ -1,28 +1,39 @@
 //! Finding a catalog's header, and reading an item from each line below it.
 
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::{Scope, spelling};
 use seamline_device::Supply;
 
-use crate::{Catalog, Error, Listing, count, seats, terms};
+use crate::{Catalog, Error, Listing, count, mangled, seats, terms};
 
 /// How far down a header may be, below a title or the like.
 pub const HEADER_LINES_MAX: u64 = 100;
 const NAMES: [&str; 8] = ["scope", "item", "stock", "seats", "title", "price", "admits", "days"];
+/// The columns in which a number means the same, however it is formatted.
+const AMOUNTS: [&str; 3] = ["stock", "price", "admits"];
 const NO_HEADER: &str = "there is no header that names the columns scope and item, and stock or seats";
 
 #[derive(Debug, Clone, Copy)]
 pub enum Cell<'a> {
     Text(&'a str),
+    /// The digits of a number that its spreadsheet shows in another way, such as `00417` or `101,102,103`.
+    Formatted(&'a str),
     /// Why the cell has no text. That matters only in a column that is read.
     Unusable(&'static str),
 }
 
 /// Takes a file's lines in order.
+#[derive(Default)]
 pub struct Reader {
-    decimal_mark: char,
+    /// None for a workbook.
+    delimiter: Option<char>,
     decimals: Option<u32>,
+    /// Those of the prices so far.
+    decimal_marks: BTreeSet<char>,
+    /// For each mark, the first stock in which it may be a decimal mark, with its line.
+    doubtful_stocks: BTreeMap<char, (u64, String)>,
     header: Option<Header>,
     /// The first line above the header that is not blank.
     title_line: Option<u64>,
@@ -34,11 +45,13 @@ struct Header {
     columns: [Option<usize>; NAMES.len()],
     /// How many columns there are, up to the last with a name.
     width: usize,
+    /// How many cells its line has, blank ones too.
+    cells: usize,
 }
 
 impl Reader {
-    pub fn new(decimal_mark: char, decimals: Option<u32>) -> Self {
-        Self { decimal_mark, decimals, header: None, title_line: None, catalog: Catalog::default() }
+    pub fn new(delimiter: Option<char>, decimals: Option<u32>) -> Self {
+        Self { delimiter, decimals, ..Self::default() }
     }
 
     pub fn has_header(&self) -> bool {
@@ -56,7 +69,8 @@ impl Reader {
         let outcome = if is_header(cells.iter().map(Cell::text)) {
             self.take_header(line, cells)
         } else if let Some(header) = &self.header {
-            header.pick(cells).and_then(|texts| self.take_item(line, texts))
+            let unshifted = self.delimiter.map_or(Ok(()), |it| header.check_unshifted(cells, it));
+            unshifted.and_then(|()| header.pick(cells)).and_then(|texts| self.take_item(line, texts))
         } else {
             self.title_line.get_or_insert(line);
             Ok(())
@@ -65,6 +79,18 @@ impl Reader {
     }
 
     pub fn finish(self) -> Result<Catalog, Error> {
+        for (mark, (line, stock)) in self.doubtful_stocks {
+            // No spreadsheet parts cells with its decimal mark. Any other delimiter is used with either mark.
+            let is_separator = !self.decimal_marks.contains(&mark)
+                && (!self.decimal_marks.is_empty() || self.delimiter == Some(mark));
+            if !is_separator {
+                let (many, few) = (stock.replace(mark, ""), &stock[..stock.len() - 4]);
+                let reason = format!(
+                    "the stock {stock:?} has a decimal mark or a thousands separator: write {many} or {few}"
+                );
+                return Err(Error::Line { line, reason });
+            }
+        }
         match (self.header, self.title_line) {
             (Some(_), _) => Ok(self.catalog),
             (None, Some(line)) => Err(Error::Line { line, reason: NO_HEADER.into() }),
@@ -73,7 +99,8 @@ impl Reader {
     }
 
     fn take_header(&mut self, line: u64, cells: &[Cell<'_>]) -> Result<(), String> {
-        let (mut header, mut ignored) = (Header { columns: [None; NAMES.len()], width: 0 }, Vec::new());
+        let (mut header, mut ignored) =
+            (Header { columns: [None; NAMES.len()], width: 0, cells: cells.len() }, Vec::new());
         for (column, cell) in cells.iter().enumerate().filter(|(_, cell)| !cell.is_blank()) {
             header.width = column + 1;
             match name_index(cell.text()) {
@@ -109,10 +136,17 @@ impl Reader {
         let supply = match (stock, seats) {
             ("", "") => return Err("give the item a stock or seats".into()),
             (_, "") if stock.eq_ignore_ascii_case("unlimited") => None,
-            (_, "") => Some(Supply::Count(count::read(stock, self.decimal_mark)?)),
+            (_, "") => Some(Supply::Count(count::read(stock)?)),
             ("", _) => Some(Supply::Seats(seats::read(&spelling::composed(seats))?)),
             _ => return Err(format!("give the item a stock or seats, not both: its stock is {stock:?}")),
         };
+        if let Some(mark) = count::doubtful_mark(stock) {
+            self.doubtful_stocks.entry(mark).or_insert((line, stock.to_owned()));
+        }
+        let [_, price, ..] = terms;
+        self.decimal_marks.extend(terms::decimal_mark(price));
+        let unbroken = seats.contains('\n').then(|| spelling::composed(seats).replace(['\r', '\n'], " "));
+        let unbroken = unbroken.and_then(|seats| seats::read(&seats).ok());
         let mut terms = terms::read(terms, self.decimals)?;
         if supply.is_none() || terms != seamline_tickets::Listing::default() {
             terms.unlimited = Some(supply.is_none());
@@ -121,7 +155,7 @@ impl Reader {
         match self.catalog.items.entry(scope).or_default().entry(spelling::composed(item).into_owned()) {
             Entry::Occupied(earlier) => Err(format!("{item:?} is already on line {}", earlier.get().line)),
             Entry::Vacant(place) => {
-                place.insert(Listing { line, supply, terms });
+                place.insert(Listing { line, supply, unbroken, terms });
                 Ok(())
             }
         }
@@ -129,6 +163,22 @@ impl Reader {
 }
 
 impl Header {
+    /// A delimiter inside a cell that is not quoted moves the later cells of its line to the right.
+    fn check_unshifted(&self, cells: &[Cell<'_>], delimiter: char) -> Result<(), String> {
+        let [_, _, stock, ..] = self.columns;
+        let after_stock = stock.and_then(|column| cells.get(column + 1));
+        if cells.len() > self.cells {
+            Err(format!(
+                "it goes past the header's last column: quote a cell that has {delimiter:?} in it, or remove the \
+                 {delimiter:?} that is too many"
+            ))
+        } else if delimiter == ',' && after_stock.is_some_and(|cell| cell.text() == "000") {
+            Err("the stock is followed by \",000\": write it without a thousands separator".into())
+        } else {
+            Ok(())
+        }
+    }
+
     /// A line's text under each of [`NAMES`].
     fn pick<'a>(&self, cells: &[Cell<'a>]) -> Result<[&'a str; NAMES.len()], String> {
         if let Some(extra) = cells.iter().skip(self.width).find(|cell| !cell.is_blank()) {
@@ -137,10 +187,8 @@ impl Header {
         }
         let mut texts = [""; NAMES.len()];
         for (index, column) in self.columns.iter().enumerate() {
-            match column.and_then(|column| cells.get(column)) {
-                Some(Cell::Unusable(why)) => return Err(format!("the cell under {} {why}", NAMES[index])),
-                Some(cell) => texts[index] = cell.text(),
-                None => {}
+            if let Some(cell) = column.and_then(|column| cells.get(column)) {
+                texts[index] = cell.text_under(NAMES[index])?;
             }
         }
         Ok(texts)
@@ -148,9 +196,23 @@ impl Header {
 }
 
 impl<'a> Cell<'a> {
+    fn text_under(&self, column: &str) -> Result<&'a str, String> {
+        let why = match *self {
+            Self::Unusable(why) => Some(why.to_owned()),
+            Self::Formatted(number) => (!AMOUNTS.contains(&column)).then(|| {
+                format!(
+                    "is the number {number}, shown in another way: format the cell as text, and type it again"
+                )
+            }),
+            Self::Text(text) => mangled::cause(column, text.trim())
+                .map(|why| format!("{why}. If {0} is meant, write =\"{0}\"", text.trim())),
+        };
+        why.map_or(Ok(self.text()), |why| Err(format!("the cell under {column} {why}")))
+    }
+
     fn text(&self) -> &'a str {
         match self {
-            Self::Text(text) => trim(text),
+            Self::Text(text) | Self::Formatted(text) => trim(text),
             Self::Unusable(_) => "",
         }
     }

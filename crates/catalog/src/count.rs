@@ -1,24 +1,18 @@
 //! Reading a stock: a whole number, as a spreadsheet of any country formats it.
 
-/// `decimal_mark` is the one that the file's delimiter suggests. It matters only for the likes of `5.000`.
-pub fn read(text: &str, decimal_mark: char) -> Result<u64, String> {
+/// The mark in the likes of `5.000`, which may be five or five thousand. [`read`] takes it for a thousands separator.
+pub fn doubtful_mark(text: &str) -> Option<char> {
+    let (before, after) = text.split_once(['.', ','])?;
+    let is_doubtful = after.len() == 3 && before.len() <= 3 && is_digits(before) && is_digits(after);
+    text[before.len()..].chars().next().filter(|_| is_doubtful)
+}
+
+pub fn read(text: &str) -> Result<u64, String> {
     if let Ok(count) = text.parse() {
         return Ok(count);
     }
-    if text.contains("E+") {
-        return Err(format!("the stock {text:?} may have been rounded: format the cell as a plain number"));
-    }
     let whole = match text.rsplit_once(['.', ',']) {
-        Some((before, after))
-            if after.len() == 3 && before.len() <= 3 && is_digits(before) && is_digits(after) =>
-        {
-            if text.contains(decimal_mark) {
-                return Err(format!(
-                    "the stock {text:?} has a decimal mark or a thousands separator: write {before}{after} or {before}"
-                ));
-            }
-            text
-        }
+        _ if doubtful_mark(text).is_some() => text,
         // Three zeros after a mark that also comes earlier are the last group of thousands.
         Some((before, after))
             if after.bytes().all(|digit| digit == b'0')

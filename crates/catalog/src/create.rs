@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use seamline_core::Scope;
-use seamline_device::{Device, Error as DeviceError, StockChange, StockError};
+use seamline_core::{Scope, codec, spelling};
+use seamline_device::{Device, Error as DeviceError, SeatMap, StockChange, StockError, Supply};
 use tokio::time::{sleep, timeout};
 
 use crate::{Catalog, Error, Listing};
@@ -85,8 +85,8 @@ async fn send_to_seam(
     dry_run: bool,
     advance: impl Fn(usize),
 ) -> Result<(), Error> {
-    let stocked =
-        Vec::from_iter(items.iter().filter_map(|(item, it)| Some((item, it.supply.as_ref()?, it.line))));
+    let mut stocked =
+        Vec::from_iter(items.iter().filter_map(|(item, it)| Some((item, it.supply.as_ref()?, it))));
     advance(items.len() - stocked.len());
     let (mut done, mut answered_at) = (0, Instant::now());
     loop {
@@ -103,10 +103,30 @@ async fn send_to_seam(
                 sleep(RETRY_INTERVAL).await;
             }
             Err(DeviceError::Stock(StockError::Change { index, reason })) => {
-                let line = stocked.get(first + index).map_or(0, |&(.., line)| line);
-                return Err(Error::Line { line, reason });
+                let Some(&(item, _, listing)) = stocked.get(first + index) else {
+                    return Err(Error::File(reason));
+                };
+                if !has_its_seats(device, scope, item, listing).await? {
+                    return Err(Error::Line { line: listing.line, reason });
+                }
+                stocked.remove(first + index);
+                advance(1);
             }
             outcome => return Ok(outcome?),
         }
     }
+}
+
+/// Whether release 0.1.0 created the item from this very line. It kept empty rows and each label's spelling, and took a line
+/// break for a space.
+async fn has_its_seats(device: &Device, scope: Scope, item: &str, listing: &Listing) -> Result<bool, Error> {
+    let Some(Supply::Seats(seats)) = &listing.supply else { return Ok(false) };
+    let entries = device.fetch(scope, &[&SeatMap::key(item)], &[]).await?.entries;
+    let Some(Ok(SeatMap(rows))) = entries.first().and_then(|it| it.value()).map(codec::decode) else {
+        return Ok(false);
+    };
+    let composed =
+        |row: &Vec<String>| row.iter().map(|label| spelling::composed(label).into_owned()).collect();
+    let stored = SeatMap(rows.iter().filter(|row| !row.is_empty()).map(composed).collect());
+    Ok(*seats == stored || listing.unbroken == Some(stored))
 }

@@ -9,8 +9,11 @@
 mod columns;
 mod count;
 mod create;
-mod extent;
+mod days;
+mod mangled;
 mod seats;
+mod sheet;
+mod survey;
 mod terms;
 #[cfg(test)]
 mod tests;
@@ -35,6 +38,8 @@ struct Listing {
     line: u64,
     /// None if the item has no stock limit.
     supply: Option<Supply>,
+    /// The seats, if a line break in their cell ends no row. Release 0.1.0 created them so.
+    unbroken: Option<SeatMap>,
     terms: seamline_tickets::Listing,
 }
 
@@ -84,11 +89,23 @@ impl Catalog {
 
     /// Each item that has seats, in order of scope and name.
     pub fn seat_maps(&self) -> impl Iterator<Item = (Scope, &str, &SeatMap)> {
+        self.supplies().filter_map(|(scope, item, supply)| match supply {
+            Supply::Seats(map) => Some((scope, item, map)),
+            Supply::Count(_) => None,
+        })
+    }
+
+    /// Each item that has a counted stock, in order of scope and name.
+    pub fn counts(&self) -> impl Iterator<Item = (Scope, &str, u64)> {
+        self.supplies().filter_map(|(scope, item, supply)| match supply {
+            Supply::Count(count) => Some((scope, item, *count)),
+            Supply::Seats(_) => None,
+        })
+    }
+
+    fn supplies(&self) -> impl Iterator<Item = (Scope, &str, &Supply)> {
         self.items.iter().flat_map(|(&scope, items)| {
-            items.iter().filter_map(move |(item, listing)| match &listing.supply {
-                Some(Supply::Seats(map)) => Some((scope, item.as_str(), map)),
-                _ => None,
-            })
+            items.iter().filter_map(move |(item, it)| Some((scope, item.as_str(), it.supply.as_ref()?)))
         })
     }
 

@@ -1,8 +1,9 @@
 //! Reading the columns that say how an item is sold: its title, its price, and whether and when it admits.
 
-use seamline_tickets::{Listing, Money, Name};
+use seamline_tickets::{Listing, Money};
 
 use crate::count::ungrouped;
+use crate::days;
 
 /// Those of pounds, euros and dollars.
 const USUAL_DECIMALS: u32 = 2;
@@ -14,7 +15,7 @@ pub fn read([title, price, admits, days]: [&str; 4], decimals: Option<u32>) -> R
         title: Some(title).filter(filled).map(str::to_owned),
         price: Some(price).filter(filled).map(|text| read_price(text, decimals)).transpose()?,
         admits: Some(admits).filter(filled).map(read_admits).transpose()?,
-        days: Some(days).filter(filled).map(read_days).transpose()?,
+        days: Some(days).filter(filled).map(days::read).transpose()?,
         ..Listing::default()
     })
 }
@@ -22,9 +23,14 @@ pub fn read([title, price, admits, days]: [&str; 4], decimals: Option<u32>) -> R
 /// `45` may be pounds or pence, and a workbook keeps `45.00` as `45`. So only the operator can say what that is.
 fn read_price(text: &str, decimals: Option<u32>) -> Result<Money, String> {
     let unreadable = || format!("the price {text:?} is not an amount: write it as in 45.00");
-    let number = text.replace(['£', '€', '$', '¥'], "");
-    let (sign, number) = number.trim().strip_prefix('-').map_or((1, number.trim()), |rest| (-1, rest.trim()));
+    let is_around = |c: char| c.is_whitespace() || matches!(c, '£' | '€' | '$' | '¥');
+    let number = text.trim_matches(is_around);
+    let (sign, number) =
+        number.strip_prefix('-').map_or((1, number), |rest| (-1, rest.trim_matches(is_around)));
     let (whole, fraction) = number.rsplit_once(['.', ',']).unwrap_or((number, ""));
+    if decimal_mark(number).is_some_and(|mark| whole.contains(mark)) {
+        return Err(unreadable());
+    }
     let digits = ungrouped(whole).ok_or_else(unreadable)? + fraction;
     let amount: i64 =
         sign * digits.parse::<u64>().ok().and_then(|it| i64::try_from(it).ok()).ok_or_else(unreadable)?;
@@ -45,18 +51,17 @@ fn read_price(text: &str, decimals: Option<u32>) -> Result<Money, String> {
     10_i64.checked_pow(missing).and_then(|scale| amount.checked_mul(scale)).map(Money).ok_or_else(unreadable)
 }
 
+/// The one that a price is written with.
+pub fn decimal_mark(price: &str) -> Option<char> {
+    price.chars().rfind(|c| matches!(c, '.' | ','))
+}
+
 fn read_admits(text: &str) -> Result<bool, String> {
     match text.to_ascii_lowercase().as_str() {
         "yes" | "y" | "true" | "1" => Ok(true),
         "no" | "n" | "false" | "0" => Ok(false),
         _ => Err(format!("write yes or no under admits, not {text:?}")),
     }
-}
-
-fn read_days(text: &str) -> Result<Vec<Name>, String> {
-    let days =
-        text.split(|c: char| c.is_whitespace() || matches!(c, ',' | ';' | '|')).filter(|day| !day.is_empty());
-    days.map(|day| day.parse().map_err(|error| format!("under days, {error}"))).collect()
 }
 
 #[cfg(test)]
@@ -73,7 +78,9 @@ mod tests {
         }
         assert_eq!([None, Some(0), Some(2)].map(|it| read("45", it)), [None, Some(45), Some(4500)]);
         assert_eq!([None, Some(0), Some(2)].map(|it| read("3.5", it)), [None, None, Some(350)]);
-        for text in ["1,250", "free", "1.2.3", "--2.00", "-", "1e3", "99999999999999999.99"] {
+        for text in
+            ["1,250", "12€50", "1.250.50", "free", "1.2.3", "--2.00", "-", "1e3", "99999999999999999.99"]
+        {
             assert_eq!((read(text, None), read(text, Some(2))), (None, None), "{text}");
         }
     }

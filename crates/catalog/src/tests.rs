@@ -34,7 +34,7 @@ fn a_catalog_is_the_same_however_it_was_saved() {
         CLEAN.replace(',', " , "),
         CLEAN.replace('é', "e\u{301}"),
         CLEAN.replace("5000,", "\"5,000\""),
-        format!("sep=;\n{}", CLEAN.replace(',', ";").replace("5000", "5.000")),
+        format!("sep=;\n{}", CLEAN.replace(',', ";")),
         format!("Stock for 2027,,,\n\n{CLEAN},,,\n# more to come\nscope,item,stock,seats\n"),
         ",Item,SEATS,Cost,Stock,Scope,\n0,café,,3.50,5000.0,Tour,\n1,arena,\"1A-1B\r\n2A, 2B\",45,,leeds,"
             .into(),
@@ -120,6 +120,7 @@ fn a_bad_line_is_named_with_its_cause() {
 
 #[test]
 fn a_stock_is_a_whole_number_with_one_meaning() {
+    let stock = |text| read(format!("scope,item,stock\ntour,cap,\"{text}\"")).map(only_count);
     for text in [
         "5000",
         "5,000",
@@ -132,10 +133,10 @@ fn a_stock_is_a_whole_number_with_one_meaning() {
         "5.000,00",
         "5000.",
     ] {
-        assert_eq!(count::read(text, '.'), Ok(5000), "{text}");
+        assert_eq!(stock(text), Ok(5000), "{text}");
     }
     for text in ["1,000,000", "1.000.000", "10,00,000", "1,000,000.000"] {
-        assert_eq!(count::read(text, '.'), Ok(1_000_000), "{text}");
+        assert_eq!(stock(text), Ok(1_000_000), "{text}");
     }
     for text in [
         "5.000",
@@ -150,9 +151,8 @@ fn a_stock_is_a_whole_number_with_one_meaning() {
         ".0",
         "18446744073709551616",
     ] {
-        assert!(count::read(text, '.').is_err(), "{text}");
+        assert!(stock(text).is_err(), "{text}");
     }
-    assert!(count::read("5,000", ',').is_err());
 }
 
 #[test]
@@ -202,5 +202,109 @@ fn seats_with_two_meanings_are_refused() {
     for (cell, cause) in cells {
         let outcome = seats::read(cell);
         assert!(outcome.as_ref().is_err_and(|error| error.contains(cause)), "{cell}: {outcome:?}");
+    }
+}
+
+fn only_count(catalog: Catalog) -> u64 {
+    catalog.counts().next().unwrap().2
+}
+
+#[test]
+fn a_mark_in_a_stock_parts_thousands_only_if_the_file_shows_that_it_is_no_decimal_mark() {
+    let stock = |delimiter: &str, stock, price| {
+        let lines = format!("scope/item/stock/price\ntour/cap/\"{stock}\"/\ntour/mug/1/\"{price}\"");
+        read(lines.replace('/', delimiter)).map(only_count).ok()
+    };
+    for delimiter in [",", ";", "\t", "|"] {
+        assert_eq!(stock(delimiter, "250.000", "39,50"), Some(250_000));
+        assert_eq!(stock(delimiter, "250,000", "39.50"), Some(250_000));
+        assert_eq!(stock(delimiter, "250.000", "39.50"), None);
+        assert_eq!(stock(delimiter, "250,000", "39,50"), None);
+        assert_eq!(stock(delimiter, "250.000", ""), None);
+        assert_eq!(stock(delimiter, "250,000", ""), (delimiter == ",").then_some(250_000));
+    }
+}
+
+#[test]
+fn a_cell_that_was_shifted_or_that_a_spreadsheet_rewrote_is_refused() {
+    let line = |line| read(format!("scope,item,seats,stock,price,days,notes\n{line}\n"));
+    for (bad, cause) in [
+        ("tour,shirt,,5,000,12.50,,", "past the header's last column"),
+        ("tour,shirt,,5,000,fri", "thousands separator"),
+        ("tour,pass,,5,12.50,fri,sat,", "past the header's last column"),
+        ("tour,hall,20-Jan", "under seats is a date"),
+        ("tour,hall,20-janv.", "under seats is a date"),
+        ("tour,hall,20/01/2027", "under seats is a date"),
+        ("tour,hall,#REF!", "under seats is a formula that failed"),
+        ("tour,#N/A,,5", "under item is a formula that failed"),
+        ("tour,5.01235E+12,,5", "under item may have been rounded"),
+        ("tour,3-Apr,,5", "under item is a date"),
+        ("tour,cap,,5,,,\"\ntour,mug,,5,,,\"", "ditto mark"),
+        ("tour,cap,,5,,\",\"", "ditto mark"),
+    ] {
+        let error = line(bad).unwrap_err().to_string();
+        assert!(error.starts_with("line 2: ") && error.contains(cause), "{bad}: {error}");
+    }
+    for meant in
+        ["tour,hall,'20-Jan'", "tour,=\"3-Apr\",,5", "tour,set-10,,5", "tour,hall,#1 #2", "tour,hall,1E1"]
+    {
+        assert_eq!(line(meant).map(|catalog| catalog.item_count()), Ok(1), "{meant}");
+    }
+}
+
+#[test]
+fn days_that_may_be_a_range_a_phrase_or_a_date_must_be_quoted() {
+    for (cell, count) in [
+        ("fri sat, sun", 3),
+        ("2027-07-30|2027-07-31", 2),
+        ("1 2 3", 3),
+        ("day-1 d2 w1-fri", 3),
+        ("'fri-night' '30.07'", 2),
+    ] {
+        assert_eq!(days::read(cell).map(|days| days.len()), Ok(count), "{cell}");
+    }
+    let doubtful = "fri-sun/fri - sun/fri..sun/fri to sun/Fri and Sat/all/1-3/day1-day3/day-1-day-3/day 1/30 Jul 2027/\
+                    30 07 2027/30.07.2027/30.07./30-07-2027/30-Jul/Jul-30/46598/2027-07-30-2027-08-01/Friday 30th";
+    for cell in doubtful.split('/') {
+        assert!(days::read(cell).is_err_and(|error| error.contains("may mean")), "{cell}");
+    }
+}
+
+/// Each file is one workbook, as LibreOffice saves it. `Merged` has one scope and one day merged over two passes, and a price of
+/// `=3*1.1`. `Zeros` shows the item 417 as `00417`, and `Seats` shows a number as `101,102,103`.
+#[test]
+fn a_workbook_of_any_kind_is_read_as_it_is_shown_or_refused() {
+    let files: [&[u8]; 3] = [
+        include_bytes!("../samples/as-shown.xlsx"),
+        include_bytes!("../samples/as-shown.xls"),
+        include_bytes!("../samples/as-shown.ods"),
+    ];
+    let meant =
+        read("scope,item,stock,price,days\nnorth,101,5000,60.00,fri\nnorth,child,40,3.30,fri\n").unwrap();
+    for file in files {
+        let sheet = |name: &str| {
+            Catalog::read(file, &Options { sheet: Some(name.into()), decimals: Some(2), encoding: None })
+        };
+        assert_eq!(sheet("Merged").unwrap().items, meant.items);
+        for (name, cause) in
+            [("Zeros", "under item is the number 417"), ("Seats", "under seats is the number 101102103")]
+        {
+            assert!(sheet(name).unwrap_err().to_string().contains(cause));
+        }
+    }
+}
+
+/// As openpyxl and XlsxWriter write a price of `=3*1.1`: with no result, and with 0.
+#[test]
+fn a_formula_that_was_never_calculated_is_refused() {
+    let files: [&[u8]; 2] =
+        [include_bytes!("../samples/no-result.xlsx"), include_bytes!("../samples/result-of-0.xlsx")];
+    for file in files {
+        assert!(
+            read(file)
+                .unwrap_err()
+                .to_string()
+                .contains("under price is a formula that was never calculated")
+        );
     }
 }

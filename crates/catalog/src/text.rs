@@ -15,8 +15,7 @@ pub fn read(file: &[u8], encoding: Option<&str>, decimals: Option<u32>) -> Resul
         first_records.flatten().any(|record| is_header(record.iter()))
     };
     let delimiter = DELIMITERS.into_iter().find(has_header).unwrap_or(b',');
-    // Spreadsheets write semicolons where the comma is the decimal mark.
-    let mut reader = Reader::new(if delimiter == b';' { ',' } else { '.' }, decimals);
+    let mut reader = Reader::new(Some(delimiter.into()), decimals);
     let (mut records, mut record) = (csv_reader(&text, delimiter), csv::StringRecord::new());
     // The csv crate's own line numbers leave out blank lines before a record.
     let (mut line, mut offset) = (1, 0);
@@ -24,7 +23,8 @@ pub fn read(file: &[u8], encoding: Option<&str>, decimals: Option<u32>) -> Resul
         let end = records.position().byte() as usize;
         let written = text[offset..end].trim_start_matches('\n');
         line += (end - offset - written.len()) as u64;
-        check_quotes(written, &record).map_err(|reason| Error::Line { line, reason: reason.into() })?;
+        check_quotes(written, &record, delimiter.into())
+            .map_err(|reason| Error::Line { line, reason: reason.into() })?;
         reader.take(line, &Vec::from_iter(record.iter().map(Cell::Text)))?;
         line += line_breaks(written);
         offset = end;
@@ -58,9 +58,17 @@ fn csv_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
 }
 
 /// The csv crate accepts any quoting, so a stray quote would swallow the lines after it, or become part of a name.
-fn check_quotes(written: &str, record: &csv::StringRecord) -> Result<(), &'static str> {
+fn check_quotes(written: &str, record: &csv::StringRecord, delimiter: char) -> Result<(), &'static str> {
+    let ditto_column = |line: &str| line.split(delimiter).position(|cell| cell.trim() == "\"");
+    let dittos = Vec::from_iter(written.lines().filter_map(ditto_column));
     if record.iter().any(|cell| cell.contains('\n')) && written.matches('"').count() % 2 == 1 {
         Err("a quote (\") is opened and never closed")
+    } else if dittos.windows(2).any(|pair| pair[0] == pair[1])
+        || record.iter().any(|cell| cell.chars().eq([delimiter]))
+    {
+        Err(
+            "a quote (\") alone in a cell takes in all up to the next one: write the value in place of a ditto mark",
+        )
     } else if record.iter().any(|cell| cell.starts_with(' ') && cell.trim_start().starts_with('"')) {
         Err("a cell has a space before its opening quote (\"): remove the space")
     } else {

@@ -1,20 +1,18 @@
 //! Reading a catalog that was saved as a workbook: xlsx, xls or ods. A line is a row of the sheet.
 
-use std::io::Cursor;
+use std::io::{Cursor, Read, read_to_string};
 
-use calamine::{Data, Reader as _, SheetType, SheetVisible, Sheets, open_workbook_auto_from_rs};
+use calamine::{Reader as _, SheetType, SheetVisible, Sheets, open_workbook_auto_from_rs};
 
-use crate::columns::{Cell, Reader};
-use crate::{Catalog, Error, extent};
+use crate::columns::Reader;
+use crate::sheet::Sheet;
+use crate::survey::{self, Survey};
+use crate::{Catalog, Error};
 
 /// How a zip archive (xlsx, ods) and a compound file (xls) begin.
 const SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
-/// As in Excel.
-const COLUMNS_MAX: usize = 16_384;
-
-type Workbook<'a> = Sheets<Cursor<&'a [u8]>>;
-/// A cell's row and column, each from 0, and its value.
-type Filled = (u64, usize, Data);
+/// How much is read of the part of an xlsx file that lists its sheets and settings.
+const SETTINGS_BYTES_MAX: u64 = 1 << 20;
 
 pub fn is_workbook(file: &[u8]) -> bool {
     SIGNATURES.iter().any(|signature| file.starts_with(signature))
@@ -22,7 +20,7 @@ pub fn is_workbook(file: &[u8]) -> bool {
 
 /// Reads the chosen sheet, or else the one visible sheet that has a header.
 pub fn read(file: &[u8], chosen: Option<&str>, decimals: Option<u32>) -> Result<Catalog, Error> {
-    extent::check(file)?;
+    let surveys = survey::all(file)?;
     let mut workbook = open_workbook_auto_from_rs(Cursor::new(file)).map_err(unreadable)?;
     if let Sheets::Xlsb(_) = workbook {
         return Err(Error::File("the file is a binary workbook (xlsb): save it as xlsx or CSV".into()));
@@ -36,10 +34,9 @@ pub fn read(file: &[u8], chosen: Option<&str>, decimals: Option<u32>) -> Result<
     };
     let mut outcomes = Vec::new();
     for sheet in sheets.iter().filter(is_wanted) {
-        let cells = filled_cells(&mut workbook, &sheet.name).map_err(unreadable)?;
-        let mut reader = Reader::new('.', decimals);
-        let outcome =
-            cells.chunk_by(|one, next| one.0 == next.0).try_for_each(|row| take_row(&mut reader, row));
+        let cells = cells_of(&mut workbook, &sheet.name, file, &surveys).map_err(unreadable)?;
+        let mut reader = Reader::new(None, decimals);
+        let outcome = cells.read_into(&mut reader);
         outcomes.push((reader.has_header(), &sheet.name, outcome.and_then(|()| reader.finish())));
     }
     if outcomes.iter().any(|(has_header, ..)| *has_header) {
@@ -64,42 +61,29 @@ pub fn read(file: &[u8], chosen: Option<&str>, decimals: Option<u32>) -> Result<
     Ok(catalog)
 }
 
-fn filled_cells(workbook: &mut Workbook<'_>, sheet: &str) -> Result<Vec<Filled>, calamine::Error> {
-    let mut cells = Vec::new();
-    if let Sheets::Xlsx(xlsx) = workbook {
-        // Cell by cell, since a range is a full rectangle: one stray cell in the far corner would take 500 GB.
-        let mut reader = xlsx.worksheet_cells_reader(sheet)?;
-        while let Some(cell) = reader.next_cell()? {
-            let (row, column) = cell.get_position();
-            cells.push((row.into(), column as usize, cell.get_value().clone().into()));
+fn cells_of(
+    workbook: &mut Sheets<Cursor<&[u8]>>,
+    name: &str,
+    file: &[u8],
+    surveys: &[Survey],
+) -> Result<Sheet, calamine::Error> {
+    let survey = workbook.sheets_metadata().iter().zip(surveys).find(|(sheet, _)| sheet.name == name);
+    let survey = survey.map(|(_, survey)| survey).ok_or(calamine::Error::Msg("a sheet is damaged"));
+    Ok(match workbook {
+        Sheets::Xlsx(xlsx) => Sheet::of_xlsx(xlsx, name, asks_to_be_calculated(file) == Some(true))?,
+        Sheets::Xls(xls) => Sheet::of_range(&xls.worksheet_range(name)?, &survey?.formatted)
+            .merged(&xls.merge_cells_by_sheet_name(name)?),
+        ods => {
+            let Survey { formatted, merged, .. } = survey?;
+            Sheet::of_range(&ods.worksheet_range(name)?, formatted).merged(merged)
         }
-    } else {
-        let range = workbook.worksheet_range(sheet)?;
-        let (top, left) = range.start().unwrap_or_default();
-        let place = |(row, column, value): (usize, usize, &Data)| {
-            (u64::from(top) + row as u64, left as usize + column, value.clone())
-        };
-        cells.extend(range.used_cells().map(place));
-    }
-    cells.retain(|(_, column, value)| *column < COLUMNS_MAX && *value != Data::Empty);
-    cells.sort_by_key(|&(row, column, _)| (row, column));
-    Ok(cells)
+    })
 }
 
-fn take_row(reader: &mut Reader, row: &[Filled]) -> Result<(), Error> {
-    let texts = Vec::from_iter(row.iter().map(|(.., value)| value.to_string()));
-    let mut cells = Vec::new();
-    for ((_, column, value), text) in row.iter().zip(&texts) {
-        cells.resize(*column, Cell::Text(""));
-        cells.push(match value {
-            Data::DateTime(_) | Data::DateTimeIso(_) | Data::DurationIso(_) => {
-                Cell::Unusable("is a date or a time: format the cell as text, and type it again")
-            }
-            Data::Error(_) => Cell::Unusable("is a formula that failed"),
-            _ => Cell::Text(text),
-        });
-    }
-    reader.take(row[0].0 + 1, &cells)
+fn asks_to_be_calculated(xlsx: &[u8]) -> Option<bool> {
+    let mut archive = zip::ZipArchive::new(Cursor::new(xlsx)).ok()?;
+    let settings = read_to_string(archive.by_name("xl/workbook.xml").ok()?.take(SETTINGS_BYTES_MAX)).ok()?;
+    Some(settings.contains(r#"fullCalcOnLoad="1""#))
 }
 
 fn unreadable(error: calamine::Error) -> Error {

@@ -31,7 +31,7 @@ pub struct Arguments {
     ///
     /// A stock may be `unlimited`. The columns title, price, admits and days go into the catalog that tills sell by
     file: PathBuf,
-    /// Check the file against the cluster and show its seat maps and prices, but create nothing
+    /// Check the file against the cluster and show its stocks, seat maps and prices, but create nothing
     #[arg(long)]
     dry_run: bool,
     /// The encoding of a CSV file that is not UTF-8, such as windows-1252
@@ -60,6 +60,7 @@ pub async fn run(Arguments { file, dry_run, encoding, sheet, decimals, cluster }
     let (items, seats) = (catalog.item_count(), catalog.seat_count());
     if *dry_run {
         println!("{items} items would be on sale, with {seats} seats. Nothing was created.");
+        catalog.counts().for_each(|(scope, item, count)| println!("{scope} {item}: a stock of {count}"));
         print_seat_maps(&catalog);
         print_terms(&catalog);
     } else {

@@ -5,6 +5,8 @@
 
 use std::borrow::Cow;
 
+use deunicode::deunicode_char;
+use unicode_normalization::char::is_combining_mark;
 use unicode_normalization::{UnicodeNormalization, is_nfc, is_nfd};
 
 /// The composed form (NFC), which all spellings of a name share.
@@ -32,4 +34,49 @@ pub fn others(name: &str) -> Vec<String> {
     forms.dedup();
     forms.retain(|form| form != name);
     forms
+}
+
+/// What all spellings of a name share, in any case. It goes by way of capitals, so `Weiß` is `WEISS`, and `Yıldız` is `YILDIZ`.
+pub fn caseless(name: &str) -> String {
+    let letters = name.nfd().flat_map(char::to_lowercase).flat_map(char::to_uppercase);
+    // The dot of a Turkish `İ` belongs to its case.
+    String::from_iter(letters.flat_map(char::to_lowercase)).replace("i\u{307}", "i")
+}
+
+/// A text as searches compare it: [caseless], with no accents or strokes, and with the punctuation of any keyboard.
+pub fn searchable(text: &str) -> String {
+    let mut plain = String::with_capacity(text.len());
+    for letter in caseless(&String::from_iter(text.nfkd())).chars().filter(|&it| !is_combining_mark(it)) {
+        let is_latin_or_punctuation = matches!(letter, '\u{80}'..='\u{2ff}' | '\u{2010}'..='\u{201f}');
+        match deunicode_char(letter).filter(|_| is_latin_or_punctuation) {
+            Some(ascii) => plain += &ascii.to_ascii_lowercase(),
+            None => plain.push(letter),
+        }
+    }
+    plain
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn case_is_folded_in_every_alphabet_and_only_a_search_drops_accents() {
+        for (name, capitals) in [
+            ("Weiß", "WEISS"),
+            ("Weiß", "WEIẞ"),
+            ("Yıldız", "YILDIZ"),
+            ("ipek", "İPEK"),
+            ("Παππάς", "ΠΑΠΠΆΣ"),
+        ] {
+            assert_eq!(caseless(name), caseless(capitals));
+        }
+        for (name, typed) in
+            [("Søren", "soren"), ("Michał", "MICHAL"), ("O’Neil", "o'neil"), ("Παππάς", "ΠΑΠΠΑΣ")]
+        {
+            assert_eq!(searchable(name), searchable(typed));
+            assert_ne!(caseless(name), caseless(typed));
+        }
+        assert_ne!(searchable("张"), searchable("章"));
+    }
 }

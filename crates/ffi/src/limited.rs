@@ -22,8 +22,8 @@ pub struct Need {
     #[uniffi(default = None)]
     pub count: Option<i64>,
     /// The labels of the seats, if only those will do.
-    #[uniffi(default = [])]
-    pub seats: Vec<String>,
+    #[uniffi(default = None)]
+    pub seats: Option<Vec<String>>,
     /// Whether the units must be seats side by side in one row.
     #[uniffi(default = false)]
     pub together: bool,
@@ -167,6 +167,10 @@ impl RawDevice {
         Ok(spend.await?.into())
     }
 
+    async fn until_answered(&self) -> Result<()> {
+        Ok(self.device()?.until_answered().await?)
+    }
+
     async fn settle(&self, closure: Box<dyn RawClosure>) -> Result<Arc<RawCommit>> {
         let settle = self.device()?.settle(|transaction, pending, answer| {
             lend(transaction, &*closure, RawGiven::settling(pending, answer))
@@ -298,15 +302,20 @@ impl TryFrom<Need> for device::Need {
     type Error = SeamlineError;
 
     fn try_from(Need { scope, item, count, seats, together }: Need) -> Result<Self> {
-        let want = if seats.is_empty() {
-            let count = unsigned(count.unwrap_or(1))?;
-            if together { Want::Together(count) } else { Want::Count(count) }
-        } else if together || count.is_some_and(|count| count != signed(seats.len())) {
-            return Err(invalid(
-                "a need that names its seats is for just those: leave out count and together",
-            ));
-        } else {
-            Want::Seats(seats)
+        let want = match seats {
+            None if together => Want::Together(unsigned(count.unwrap_or(1))?),
+            None => Want::Count(unsigned(count.unwrap_or(1))?),
+            Some(seats) if seats.is_empty() => {
+                return Err(invalid(
+                    "the list of seats is empty: name a seat, or leave the list out for any",
+                ));
+            }
+            Some(seats) if together || count.is_some_and(|count| count != signed(seats.len())) => {
+                return Err(invalid(
+                    "a need that names its seats is for just those: leave out count and together",
+                ));
+            }
+            Some(seats) => Want::Seats(seats),
         };
         Ok(Self { scope, item, want })
     }
@@ -318,7 +327,7 @@ impl From<&device::Need> for Need {
             scope: *scope,
             item: item.clone(),
             count: Some(signed(want.count())),
-            seats: if let Want::Seats(labels) = want { labels.clone() } else { Vec::new() },
+            seats: if let Want::Seats(labels) = want { Some(labels.clone()) } else { None },
             together: matches!(want, Want::Together(_)),
         }
     }

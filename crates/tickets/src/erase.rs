@@ -132,7 +132,7 @@ fn targets(entries: Vec<Entry>, matching: &Customer) -> Vec<Target> {
 }
 
 fn matches(person: &Customer, matching: &Customer) -> bool {
-    let plain = |text: &str| spelling::composed(text.trim()).to_lowercase();
+    let plain = |text: &str| spelling::caseless(text.trim());
     let has =
         |(name, text): (&String, &String)| person.get(name).is_some_and(|own| plain(own) == plain(text));
     !person.is_empty() && matching.iter().all(has)

@@ -3,8 +3,10 @@
 import asyncio
 import functools
 import itertools
+import signal
 import subprocess
 import sys
+import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -183,3 +185,31 @@ def test_a_lazy_result_that_does_not_use_the_transaction_is_a_value(device: Devi
 
     letters, function, _ = device.transact(whole).value
     assert (list(letters), function()) == ([name.upper()], name)
+
+
+def test_an_empty_list_means_neither_one_nor_all(device: Device, name: str) -> None:
+    with pytest.raises(errors.InvalidArgument, match="seats is empty"):
+        device.hold(Need(scope="north", item=name, seats=[]))
+    with pytest.raises(errors.InvalidArgument, match="items is empty"):
+        tickets.Gate(device, name, DEADLINE, items=[])
+
+
+def test_ctrl_c_loses_no_settlement(device: Device, operator: Device, name: str) -> None:
+    operator.create_item("north", name, stock=1)
+    device.set_offline(True)
+    device.spend_or_defer([Need(scope="north", item=name)], lambda tx, spent: None, key=name)
+    device.set_offline(False)
+    till, caller, has_given_up = Till(device), threading.get_ident(), threading.Event()
+
+    def interrupt(*_: object) -> None:
+        signal.pthread_kill(caller, signal.SIGINT)
+        has_given_up.wait(DEADLINE)
+        raise LookupError("what came of the first call")
+
+    usual = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        till.settle(interrupt)
+    signal.signal(signal.SIGINT, usual)
+    has_given_up.set()
+    with pytest.raises(LookupError):
+        till.settle(lambda tx, pending, answer: None)

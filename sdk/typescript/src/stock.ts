@@ -12,31 +12,31 @@ export class Stock {
 
   /** Creates all the items or none. Creating the same again does nothing. */
   async create(scope: string, items: readonly Supply[], options?: Timeout): Promise<void> {
-    await this.#native.ask({ op: "create_items", scope, items, ...options });
+    await this.#native.ask({ ...options, op: "create_items", scope, items });
   }
 
   /** Adds units to items. */
   async add(scope: string, items: readonly Supply[], options?: Once & Timeout): Promise<void> {
-    await this.#native.ask({ op: "add_stock", scope, items, ...options });
+    await this.#native.ask({ ...options, op: "add_stock", scope, items });
   }
 
   /** Takes free units off sale. Adding a withdrawn seat puts it back. */
   async withdraw(units: Need, options?: Once & Timeout): Promise<void> {
-    await this.#native.ask({ op: "withdraw", ...units, ...options });
+    await this.#native.ask({ ...options, ...units, op: "withdraw" });
   }
 
   /** Puts units that a restore froze back on sale. */
   async release(units: Need, options?: Once & Timeout): Promise<void> {
-    await this.#native.ask({ op: "release", ...units, ...options });
+    await this.#native.ask({ ...options, ...units, op: "release" });
   }
 
   /** Where an item's units are. It throws `not_found` if there is no such item. */
   async item(scope: string, item: string, options?: Timeout): Promise<ItemReport> {
-    return (await this.#native.ask<{ items: [ItemReport] }>({ op: "stock", scope, item, ...options })).items[0];
+    return (await this.#native.ask<{ items: [ItemReport] }>({ ...options, op: "stock", scope, item })).items[0];
   }
 
   /** The same for all of a scope's items, or with `touched` for those that are not wholly free. */
   async report(scope: string, options?: Timeout & { touched?: boolean }): Promise<ItemReport[]> {
-    return (await this.#native.ask<{ items: ItemReport[] }>({ op: "stock", scope, ...options })).items;
+    return (await this.#native.ask<{ items: ItemReport[] }>({ ...options, op: "stock", scope })).items;
   }
 }

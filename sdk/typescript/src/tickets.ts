@@ -36,12 +36,12 @@ export class Till {
 
   /** The listings of the home and the root, which the till keeps and sells by offline. Or those of one `scope`. */
   async catalog(options?: Timeout & { scope?: string }): Promise<tickets.Listing[]> {
-    return (await this.#native.ask<{ items: tickets.Listing[] }>({ op: "catalog", ...options })).items;
+    return (await this.#native.ask<{ items: tickets.Listing[] }>({ ...options, op: "catalog" })).items;
   }
 
   /** Changes some fields of an item's listing, for every till. The item must have stock, or be `unlimited`. */
   async setItem(scope: string, item: string, change: tickets.ListingChange): Promise<void> {
-    await this.#native.ask({ op: "set_item", scope, item, ...change });
+    await this.#native.ask({ ...change, op: "set_item", scope, item });
   }
 
   /** Deletes an item whose units are all free. It can then be created again. */
@@ -51,14 +51,14 @@ export class Till {
 
   /** An item's rows of seats. It needs a server, and a role that may read stock reports. */
   async seatMap(scope: string, item: string, options?: Timeout): Promise<tickets.Seat[][]> {
-    return (await this.#native.ask<{ rows: tickets.Seat[][] }>({ op: "seat_map", scope, item, ...options })).rows;
+    return (await this.#native.ask<{ rows: tickets.Seat[][] }>({ ...options, op: "seat_map", scope, item })).rows;
   }
 
   /** Sells all the offers or none, under a new name. If the name has been used, it throws `conflict` with that sale's `state`, and sells nothing more. */
   sell(sale: string, lines: readonly tickets.Offer[], options?: tickets.SellOptions & { pending?: false }): Promise<tickets.Receipt | Refused>;
   sell(sale: string, lines: readonly tickets.Offer[], options: tickets.SellOptions): Promise<tickets.Receipt | Refused | tickets.PendingSale>;
   sell(sale: string, lines: readonly tickets.Offer[], options?: tickets.SellOptions): Promise<unknown> {
-    return this.#native.ask({ op: "sell", sale, lines, ...options });
+    return this.#native.ask({ ...options, op: "sell", sale, lines });
   }
 
   /**
@@ -66,7 +66,7 @@ export class Till {
    * A repeat gives the same reservation.
    */
   reserve(sale: string, lines: readonly tickets.Offer[], options?: tickets.ReserveOptions): Promise<tickets.Reservation | Refused> {
-    return this.#native.ask({ op: "reserve", sale, lines, ...options });
+    return this.#native.ask({ ...options, op: "reserve", sale, lines });
   }
 
   /**
@@ -75,7 +75,7 @@ export class Till {
    * Keep it if the state is `confirmed`, and for now after `unavailable`, which says that the till cannot tell.
    */
   confirm(sale: string, options?: tickets.ConfirmOptions): Promise<tickets.Receipt> {
-    return this.#native.ask({ op: "confirm", sale, ...options });
+    return this.#native.ask({ ...options, op: "confirm", sale });
   }
 
   /** Ends a reservation with no sale, and says whether there was one. If it was confirmed, it throws `conflict`. */
@@ -90,22 +90,22 @@ export class Till {
 
   /** An order of any site: from the device if it watches it, or else from a server. */
   async order(sale: string, options?: Timeout & { admitted?: boolean }): Promise<tickets.Order> {
-    return (await this.#native.ask<{ order: tickets.Order }>({ op: "order", sale, ...options })).order;
+    return (await this.#native.ask<{ order: tickets.Order }>({ ...options, op: "order", sale })).order;
   }
 
   /** Signs a confirmed sale's codes again: to print it a second time, or once it has settled. Transferred tickets need their `line`. */
   async codes(sale: string, options?: Timeout & { line?: string }): Promise<tickets.Code[]> {
-    return (await this.#native.ask<{ codes: tickets.Code[] }>({ op: "codes", sale, ...options })).codes;
+    return (await this.#native.ask<{ codes: tickets.Code[] }>({ ...options, op: "codes", sale })).codes;
   }
 
   /** This till's own takings on a day, with no network. With `site`, all that site's, from a server. */
   takings(day: string, options?: Timeout & { site?: string }): Promise<tickets.Takings> {
-    return this.#native.ask({ op: "takings", day, ...options });
+    return this.#native.ask({ ...options, op: "takings", day });
   }
 
   /** Refunds some lines or places of an order, or all of it. */
   refund(sale: string, options?: tickets.RefundOptions): Promise<tickets.Refund> {
-    return this.#native.ask({ op: "refund", sale, ...options });
+    return this.#native.ask({ ...options, op: "refund", sale });
   }
 
   /**
@@ -113,12 +113,12 @@ export class Till {
    * `bad_request` rather than take away a ticket or a day that it was not told to: name the `places`, and a pass's `days`.
    */
   upgrade(sale: string, to: tickets.Offer, options?: tickets.UpgradeOptions): Promise<tickets.Receipt | Refused> {
-    return this.#native.ask({ op: "upgrade", sale, to, ...options });
+    return this.#native.ask({ ...options, op: "upgrade", sale, to });
   }
 
   /** Voids some tickets' codes, and moves them to a new line for their new holder. The seats are never on sale. */
   transfer(sale: string, to: Record<string, string>, options?: tickets.TransferOptions): Promise<tickets.Receipt> {
-    return this.#native.ask({ op: "transfer", sale, to, ...options });
+    return this.#native.ask({ ...options, op: "transfer", sale, to });
   }
 
   /** Refunds the whole of this till's last sale, to the tender that took it. It needs no network. */
@@ -131,15 +131,15 @@ export class Till {
    * A `matching` with no field, or with one that is blank or undefined, is an error. The sale stays whole and refundable.
    */
   erase(sale: string, options?: { matching?: Record<string, string> }): Promise<tickets.Erased> {
-    if (!options || !("matching" in options)) return this.#native.ask({ op: "erase", sale, ...options });
+    if (!options || !("matching" in options)) return this.#native.ask({ ...options, op: "erase", sale });
     // JSON drops what is undefined, and fewer fields match more people.
     const fields = Object.entries<string | undefined>(options.matching ?? {}).map(([field, text]) => [field, text ?? ""]);
-    return this.#native.ask({ op: "erase", sale, ...options, matching: Object.fromEntries(fields) });
+    return this.#native.ask({ ...options, op: "erase", sale, matching: Object.fromEntries(fields) });
   }
 
   /** Finds orders by parts of a customer's name or address. Those that are not watched are read from a server. */
   findOrders(text: string, options?: tickets.SearchOptions): Promise<{ orders: tickets.Order[]; more: boolean }> {
-    return this.#native.ask({ op: "find_orders", text, ...options });
+    return this.#native.ask({ ...options, op: "find_orders", text });
   }
 
   /** Declines a sale that a lost till has left pending. */
@@ -149,7 +149,7 @@ export class Till {
 
   /** Adds a note to an order of any site. Given its whole name, it needs neither a network nor the order. */
   async note(sale: string, text: string, options?: { note?: string }): Promise<void> {
-    await this.#native.ask({ op: "note", sale, text, ...options });
+    await this.#native.ask({ ...options, op: "note", sale, text });
   }
 
   /** Indexes watched orders by a field of their customer, such as `email`. */
@@ -189,12 +189,12 @@ export class Gate {
 
   /** Judges one person's signed code and saves the scan. It needs no network, nor to have heard of the sale. */
   scan(code: string, options?: tickets.ScanOptions): Promise<(tickets.Scanned & tickets.Pass) | tickets.BadCode> {
-    return this.#native.ask({ op: "scan", code, day: this.day, ...options });
+    return this.#native.ask({ ...options, op: "scan", code, day: this.day });
   }
 
   /** Lets in `count` of a party that staff have looked up, or all of it. A name proves nothing, so never take one from a barcode. */
   scanSale(sale: string, options?: tickets.ScanOptions & { count?: number }): Promise<tickets.Scanned | { verdict: "unknown" }> {
-    return this.#native.ask({ op: "scan", sale, day: this.day, ...options });
+    return this.#native.ask({ ...options, op: "scan", sale, day: this.day });
   }
 
   /** A sale's entry. It throws `not_found` if that is for another site or day, is not confirmed, or has not reached this gate. */

@@ -47,7 +47,7 @@ export class View<Rows = AnyRows> {
 
   /** The rows whose keys have a prefix, in key order. */
   scan<P extends string>(scope: string, prefix: P, page: { after?: string; limit?: number } = {}): Row<Under<Rows, P>>[] {
-    return rowsOf(this.loan("scan", { scope, prefix, ...page }));
+    return rowsOf(this.loan("scan", { ...page, scope, prefix }));
   }
 
   /** Whether an earlier transaction left this memo. */

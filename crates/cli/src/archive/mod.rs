@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use seamline_core::Format;
 use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
-use seamline_tickets::archive::{Archive, Remover, Stage, Standing, close, lists_in};
+use seamline_tickets::archive::{Archive, Remover, Stage, Standing, close, lists_in, marker_of};
 use seamline_tickets::{Books, GateList, Money, Name, Roster};
 use time::Date;
 use tokio::time::timeout;
@@ -140,8 +140,8 @@ async fn write(
             printable(path)
         );
     }
-    let archive =
-        Archive { site, day, id: Name::random(), earlier: others.into_iter().map(|it| it.id).collect() };
+    let marker = Rows::new(device, marker_of(site, &day)).all().await?;
+    let archive = Archive::after(site, day, others, marker.first());
     let roster = errand::patiently(async || Roster::fetch(device, site).await).await?;
     let tills = roster.devices().map(|(tag, name)| (tag.to_owned(), name.to_owned())).collect();
     let label = Label { cluster, incarnation: device.topology()?.incarnation, archive, tills };

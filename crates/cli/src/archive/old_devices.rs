@@ -15,22 +15,25 @@ use crate::terminal::printable;
 
 pub async fn check_gateways(device: &Device, operator: &Operator<'_>) -> Result<()> {
     let devices = devices_of(device.home(), operator).await?;
-    for old in devices.iter().filter(|it| it.format == Some(Format::V33) && !it.revoked) {
+    for old in devices.iter().filter(|it| may_be_old(it)) {
         let mut answers = Rows::new(device, Shape::new(old.home, format!("gateway/{}/", old.name)));
         ensure!(
             old.role.to_string() != "gateway"
                 && answers.next_page().await?.is_none_or(|rows| rows.is_empty()),
-            "the gateway {} runs release 0.1.0, whose stream would show every archived sale as gone. Upgrade it, or add \
-             --accept-old-gateways",
-            printable(&old.name)
+            "the gateway {} {} release 0.1.0, whose stream would show every archived sale as gone. Upgrade it and let it \
+             connect, or add --accept-old-gateways",
+            printable(&old.name),
+            if old.format.is_some() {
+                "runs"
+            } else {
+                "has not called since its servers started, and may run"
+            }
         );
     }
     Ok(())
 }
 
 /// Fails unless every device that may scan for these lists is known to run a later release.
-///
-/// A server remembers releases only while it runs, so a silent gate may be old. A revoked or expired gate may be reinstated.
 pub async fn check_gates(lists: &BTreeSet<GateList>, operator: &Operator<'_>) -> Result<()> {
     let topology = &operator.overview().placement.topology;
     let mut gates = String::new();
@@ -99,16 +102,22 @@ async fn closed_lists(site: Scope, operator: &mut Operator<'_>) -> Result<Vec<Ga
 /// A line for each device of a site that `scans`, and that may run release 0.1.0.
 async fn name_old(site: Scope, scans: impl Fn(&Identity) -> bool, operator: &Operator<'_>) -> Result<String> {
     let mut gates = String::new();
-    for DeviceRow { id, name, home, role, format, discarded, .. } in devices_of(site, operator).await? {
+    for DeviceRow { id, name, home, role, format, .. } in
+        devices_of(site, operator).await?.into_iter().filter(may_be_old)
+    {
         let identity = Identity { device: id.parse()?, name, home, role };
-        let is_harmless = format >= Some(Format::V34) || discarded || errand::is_errand(&identity);
-        if !is_harmless && scans(&identity) {
+        if !errand::is_errand(&identity) && scans(&identity) {
             let why =
                 if format.is_some() { "runs 0.1.0" } else { "has not called since its servers started" };
             gates += &format!("\n  {id} {site}/{} {why}", printable(&identity.name));
         }
     }
     Ok(gates)
+}
+
+/// A server remembers releases only while it runs, so a silent device may be old. A revoked or expired one may be reinstated.
+fn may_be_old(device: &DeviceRow) -> bool {
+    device.format < Some(Format::V34) && !device.discarded
 }
 
 fn ensure_none(gates: &str) -> Result<()> {

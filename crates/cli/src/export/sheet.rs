@@ -1,6 +1,6 @@
 //! One file of an export. It gets its name only when it is complete, so half an export is never taken for a cut.
 
-use std::io::{BufWriter, Write};
+use std::io::{BufWriter, IsTerminal, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -9,8 +9,11 @@ use seamline_output::OutputFile;
 use serde_json::Value;
 
 use super::destination::Destination;
+use crate::terminal::printable;
 
 const FORMULA_STARTS: [char; 5] = ['=', '+', '-', '@', '\''];
+/// A spreadsheet that is set for another country begins a cell after each of these, and sees no quotes around them.
+const OTHER_DELIMITERS: [char; 4] = [';', '\t', '\n', '\r'];
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Format {
@@ -22,6 +25,7 @@ pub struct Sheet {
     writer: Writer,
     columns: &'static [&'static str],
     is_file: bool,
+    is_terminal: bool,
     /// Counts what is written.
     pub progress: ProgressBar,
 }
@@ -35,6 +39,7 @@ impl Sheet {
     pub fn create(path: &Path, format: Option<Format>, columns: &'static [&'static str]) -> Result<Self> {
         let mut sink = Destination::open(path).with_context(|| format!("cannot write {}", path.display()))?;
         let is_file = matches!(sink, Destination::File(_));
+        let is_terminal = matches!(&sink, Destination::Stream(stream) if stream.is_terminal());
         let is_named_csv = path.extension().is_some_and(|extension| extension == "csv");
         let writer = match format.unwrap_or(if is_named_csv { Format::Csv } else { Format::Jsonl }) {
             Format::Jsonl => Writer::Jsonl(BufWriter::new(sink)),
@@ -48,7 +53,7 @@ impl Sheet {
                 Writer::Csv(Box::new(writer))
             }
         };
-        Ok(Self { writer, columns, is_file, progress: ProgressBar::hidden() })
+        Ok(Self { writer, columns, is_file, is_terminal, progress: ProgressBar::hidden() })
     }
 
     /// Whether it is a file, and not a pipe, which may lead to the terminal.
@@ -63,11 +68,12 @@ impl Sheet {
         flatten: impl FnOnce(Value) -> Records,
     ) -> Result<()> {
         self.progress.inc(1);
+        let shown = |text: String| if self.is_terminal { printable(&text) } else { text };
         match &mut self.writer {
-            Writer::Jsonl(writer) => writeln!(writer, "{object}")?,
+            Writer::Jsonl(writer) => writeln!(writer, "{}", shown(object.to_string()))?,
             Writer::Csv(writer) => {
                 for record in flatten(object) {
-                    writer.write_record(self.columns.iter().map(|&column| cell(&record[column])))?;
+                    writer.write_record(self.columns.iter().map(|&column| shown(cell(&record[column]))))?;
                 }
             }
         }
@@ -89,8 +95,39 @@ impl Sheet {
 fn cell(value: &Value) -> String {
     match value {
         Value::Null => String::new(),
-        Value::String(text) if text.trim_start().starts_with(FORMULA_STARTS) => format!("'{text}"),
-        Value::String(text) => text.clone(),
-        other => other.to_string(),
+        Value::String(text) => {
+            let mut parts = text.split_inclusive(OTHER_DELIMITERS);
+            let first = parts.next().map(|part| marked(part, text.trim_start()));
+            let rest = parts
+                .map(|part| marked(part, part.trim_start_matches(|c: char| c == '"' || c.is_whitespace())));
+            first.into_iter().chain(rest).collect()
+        }
+        other => other.to_string().replace(';', "\\u003b"),
+    }
+}
+
+fn marked(part: &str, start: &str) -> String {
+    if start.starts_with(FORMULA_STARTS) { format!("'{part}") } else { part.to_owned() }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn no_part_of_a_cell_starts_a_formula_wherever_a_spreadsheet_splits_it() {
+        for (text, written) in [
+            ("Ada; Bo", "Ada; Bo"),
+            (" =1", "' =1"),
+            ("Ada;=6*7;", "Ada;'=6*7;"),
+            ("a\t@b\n\"+c;'d", "a\t'@b\n'\"+c;''d"),
+        ] {
+            assert_eq!(cell(&json!(text)), written);
+        }
+        let customer = json!({ "name": "Ada;=6*7;\t=1" });
+        assert!(!cell(&customer).contains(OTHER_DELIMITERS));
+        assert_eq!(serde_json::from_str::<Value>(&cell(&customer)).ok(), Some(customer));
     }
 }

@@ -3,7 +3,8 @@
 //! A live query's delivery leads from one state of the view to another, and is written here in one transaction. So
 //! the rows with numbers above any N are all that differs between state N and now, and hold every group whole.
 //! A removed row is kept, empty, which is why a position never gets too old. But one that goes as its day's
-//! [marker](seamline_tickets::archive) rises was archived, and is just forgotten.
+//! [marker](seamline_tickets::archive) rises was archived, and is forgotten. The latest number among those stays with the
+//! marker, so a follower that is further back is told that it has missed some of that day.
 //!
 //! A position also names the run of the gateway that issued it, and each run's last number is kept. A copy of this
 //! file from a backup will use numbers again, but it lacks that run or that much of it, and so knows not to resume.
@@ -12,19 +13,19 @@
 //! its payments count as changed.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::Result;
-use rusqlite::{Connection, OptionalExtension, Params, params};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Params, params};
 use seamline_core::codec;
 use seamline_device::{Changes, Entry, Row, Scope};
-use seamline_tickets::archive::{day_of_sales, marker_for};
-use seamline_tickets::{Books, Roster, may_be_erased};
+use seamline_tickets::archive::{archived_payments, day_of_sales, marker_for};
+use seamline_tickets::{Books, Name, Roster, may_be_erased};
 
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
@@ -33,7 +34,14 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS rows (key TEXT PRIMARY KEY, row BLOB NOT NULL, number INTEGER NOT NULL);
     CREATE INDEX IF NOT EXISTS rows_by_number ON rows (number);
     CREATE TABLE IF NOT EXISTS tills (tag TEXT NOT NULL, name TEXT NOT NULL);
-    CREATE TABLE IF NOT EXISTS runs (run INTEGER PRIMARY KEY, last_number INTEGER NOT NULL);";
+    CREATE TABLE IF NOT EXISTS runs (run INTEGER PRIMARY KEY, last_number INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS forgotten (marker TEXT PRIMARY KEY, number INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS home (scope TEXT PRIMARY KEY);
+    -- SQLite has no checksums, but its check compares each table with its indexes.
+    CREATE INDEX IF NOT EXISTS tills_again ON tills (tag, name);
+    CREATE INDEX IF NOT EXISTS forgotten_again ON forgotten (number);";
+const NOTE_FORGOTTEN: &str = "
+    INSERT INTO forgotten VALUES (?1, ?2) ON CONFLICT DO UPDATE SET number = max(number, ?2)";
 const PUT_ROW: &str = "
     INSERT INTO rows VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET row = ?2, number = ?3 WHERE row != ?2";
 const EMPTY_ROW: &str = "UPDATE rows SET row = ?2, number = ?3 WHERE key = ?1 AND row != ?2";
@@ -54,12 +62,28 @@ pub struct Position {
     number: i64,
 }
 
+/// What one delivery archives under one marker.
+#[derive(Default)]
+struct Lots {
+    /// How many the ledger's totals gain.
+    payments: u64,
+    /// How many rows the feed had, and the latest of their numbers.
+    rows: u64,
+    last_number: i64,
+}
+
 impl Feed {
     /// Begins a run. It has no position to give out until it has recorded something.
+    ///
+    /// A file that is damaged, or is of another site, is replaced. Its followers then get a reset.
     pub fn open(path: &Path, scope: Scope) -> Result<Self> {
-        make_private(path);
-        let database = Connection::open(std::path::absolute(path)?)?;
-        database.execute_batch(SCHEMA)?;
+        let path = &std::path::absolute(path)?;
+        if let Some(flaw) = flaw_of(path, scope)? {
+            tracing::warn!("{} {flaw}, so streams start over", path.display());
+            files_of(path).iter().rev().filter(|file| file.exists()).try_for_each(fs::remove_file)?;
+        }
+        let database = connect(path)?;
+        database.execute("INSERT OR IGNORE INTO home VALUES (?1)", [scope.to_string()])?;
         if database.pragma_query_value(None, "user_version", |row| row.get::<_, i64>(0))? == 0 {
             // Release 0.1.0 left old rows in the file's free room, and never gave that back. A full disk puts this off.
             database.execute_batch("PRAGMA auto_vacuum = FULL; VACUUM; PRAGMA user_version = 1;").ok();
@@ -103,21 +127,23 @@ impl Feed {
         tills: impl Iterator<Item = (String, String)>,
     ) -> Result<()> {
         let next = Position { number: self.position.number + 1, ..self.position };
-        let mut risen_markers = BTreeSet::new();
-        for marker in entries.iter().filter(|entry| day_of_sales(entry.scope, &entry.key).is_some()) {
-            if marker.row.value() > self.row(&marker.key)?.value() {
-                risen_markers.insert(marker.key.clone());
-            }
-        }
+        let mut archived = self.archived_by(entries)?;
         let transaction = self.database.transaction()?;
         let mut absent = BTreeSet::<String>::new();
         if *reset {
             let mut keys = transaction.prepare("SELECT key FROM rows")?;
             absent = keys.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
         }
-        let put = |key: &str, row: &Row| {
-            if row.is_empty() && marker_for(key).is_some_and(|marker| risen_markers.contains(&marker)) {
-                return transaction.prepare_cached("DELETE FROM rows WHERE key = ?1")?.execute([key]);
+        let mut put = |key: &str, row: &Row| {
+            if row.is_empty()
+                && let Some(lots) = marker_for(key).and_then(|marker| archived.get_mut(&marker))
+            {
+                let mut deletion =
+                    transaction.prepare_cached("DELETE FROM rows WHERE key = ?1 RETURNING number")?;
+                if let Some(number) = deletion.query_row([key], |row| row.get(0)).optional()? {
+                    (lots.rows, lots.last_number) = (lots.rows + 1, lots.last_number.max(number));
+                }
+                return Ok(0);
             }
             // Word may come again that an archived row is gone, as when a late erasure touches it.
             let statement = if row.is_empty() { EMPTY_ROW } else { PUT_ROW };
@@ -129,6 +155,11 @@ impl Feed {
         }
         for key in absent {
             put(&key, &Row::default())?;
+        }
+        for (marker, Lots { payments, rows, last_number }) in archived {
+            // Sales can come and go while the gateway is away.
+            let number = if payments > rows { next.number } else { last_number };
+            transaction.execute(NOTE_FORGOTTEN, params![marker, number])?;
         }
         let mut roster = Cow::Borrowed(&self.roster);
         for (tag, name) in tills {
@@ -156,6 +187,41 @@ impl Feed {
             self.database.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
         }
         Ok(())
+    }
+
+    /// The markers that some changes raise.
+    fn archived_by(&self, entries: &[Entry]) -> Result<BTreeMap<String, Lots>> {
+        let mut archived = BTreeMap::new();
+        for marker in entries.iter().filter(|entry| day_of_sales(entry.scope, &entry.key).is_some()) {
+            if marker.row.value() > self.row(&marker.key)?.value() {
+                archived.insert(marker.key.clone(), Lots::default());
+            }
+        }
+        for (entry, total) in entries.iter().filter_map(|entry| Some((entry, archived_payments(entry)?))) {
+            if let Some(lots) = marker_for(&entry.key).and_then(|marker| archived.get_mut(&marker)) {
+                let before = self.select("key = ?1", [&entry.key])?.first().and_then(archived_payments);
+                let added = total.payments.saturating_sub(before.map_or(0, |total| total.payments));
+                lots.payments = lots.payments.saturating_add(added);
+            }
+        }
+        Ok(archived)
+    }
+
+    /// The days of the site that were archived with changes which a follower at some position has not had. `changes` are
+    /// those after it.
+    pub fn missed_after(&self, position: Position, changes: &Changes) -> Result<BTreeSet<Name>> {
+        let mut missed = BTreeSet::new();
+        let mut has_all =
+            self.database.prepare_cached("SELECT 1 FROM forgotten WHERE marker = ?1 AND number <= ?2")?;
+        for marker in changes.entries.iter().filter(|entry| !entry.is_removed()) {
+            if let Some((site, day)) = day_of_sales(marker.scope, &marker.key)
+                && site == self.scope
+                && (changes.reset || !has_all.exists(params![marker.key, position.number])?)
+            {
+                missed.insert(day);
+            }
+        }
+        Ok(missed)
     }
 
     /// What leads from a position to the present. Without one that this feed has been at, that is a reset.
@@ -220,15 +286,44 @@ impl FromStr for Position {
     }
 }
 
+fn connect(path: &Path) -> rusqlite::Result<Connection> {
+    make_private(path);
+    let database = Connection::open(path)?;
+    database.execute_batch(SCHEMA)?;
+    Ok(database)
+}
+
+fn flaw_of(path: &Path, scope: Scope) -> Result<Option<&'static str>> {
+    const DAMAGED: Option<&str> = Some("is damaged");
+    let check = |database: Connection| {
+        if database.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
+            return Ok(DAMAGED);
+        }
+        let has_moved =
+            database.prepare("SELECT 1 FROM home WHERE scope != ?1")?.exists([scope.to_string()])?;
+        Ok(has_moved.then_some("is of another site"))
+    };
+    connect(path).and_then(check).or_else(|error| match error.sqlite_error_code() {
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Ok(DAMAGED),
+        _ => Err(error.into()),
+    })
+}
+
+fn files_of(database: &Path) -> [PathBuf; 3] {
+    ["", "-wal", "-shm"].map(|suffix| {
+        let mut name = database.as_os_str().to_owned();
+        name.push(suffix);
+        name.into()
+    })
+}
+
 /// SQLite would let anyone read a new database, and leaves the files of a restored one as they are.
 /// It reports for itself a file that cannot be made, and some file systems have no permissions.
 fn make_private(path: &Path) {
     const OWNER_ONLY: u32 = 0o600;
     File::options().write(true).create_new(true).mode(OWNER_ONLY).open(path).ok();
-    for suffix in ["", "-wal", "-shm"] {
-        let mut name = path.as_os_str().to_owned();
-        name.push(suffix);
-        fs::set_permissions(name, Permissions::from_mode(OWNER_ONLY)).ok();
+    for file in files_of(path) {
+        fs::set_permissions(file, Permissions::from_mode(OWNER_ONLY)).ok();
     }
 }
 

@@ -127,6 +127,12 @@ impl Device {
         self.saved(self.settle_unsaved(transaction).await?).await
     }
 
+    /// Waits until [`Self::settle`] has an answer to commit. Give a timeout or `select!` to this, and not to that, which loses
+    /// the closure's result if it is dropped while it waits for the disk.
+    pub async fn until_answered(&self) -> Result<(), Error> {
+        self.shared().until(Signal::Settlement, |replica, _| replica.can_settle().then_some(())).await
+    }
+
     /// Like [`Self::settle`], but goes on to the others that have their answers, and returns what came of each. They share
     /// one wait for the disk, so a backlog of thousands takes seconds. Only the last can be an error of the closure's.
     pub async fn settle_ready<T, E: From<Error>>(

@@ -37,6 +37,8 @@ use crate::{Drawer, Money, Name, SaleName, Sample};
 const MARKER: &str = "~archived";
 /// What the keys of totals and of spends go on with after the day. In the ledger, every release takes those for payments.
 pub const SUMMARY: &str = "~/archived/";
+/// Far more than a day ever has.
+const ARCHIVES_MAX: u64 = 1000;
 
 /// One archive of one site's day. A day has several if it is archived again, for the sales that had to stay.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +49,7 @@ pub struct Archive {
     pub day: Name,
     /// Drawn at random.
     pub id: Name,
-    /// The day's archives that had ended before this one read anything.
+    /// The day's archives that had ended before this one read anything. One that was given up has a made-up id.
     pub earlier: BTreeSet<Name>,
 }
 
@@ -80,6 +82,15 @@ struct Total {
 }
 
 impl Archive {
+    /// The next archive of a day. `marker` is the one in its order book, if any. This archive's lots will raise it.
+    pub fn after(site: Scope, day: Name, ended: Vec<Standing>, marker: Option<&Entry>) -> Self {
+        let mut earlier = BTreeSet::from_iter(ended.into_iter().map(|it| it.id));
+        let before_last = marker.and_then(|it| it.value()?.first_chunk().copied()).map(u64::from_be_bytes);
+        let count = before_last.map_or(0, |count| count.min(ARCHIVES_MAX) + 1);
+        earlier.extend((earlier.len() as u64..count).map(|_| Name::random()));
+        Self { site, day, id: Name::random(), earlier }
+    }
+
     fn sample(&self) -> Sample {
         Sample::day(self.site, self.day.clone())
     }
@@ -179,7 +190,12 @@ pub fn marker_for(key: &str) -> Option<String> {
 
 /// The marker that is in the order book once any of a sale's day has been archived.
 pub fn marker_of_day(sale: &SaleName) -> Shape {
-    Shape::new(sale.site, Sample::day(sale.site, sale.day.clone()).orders().prefix + MARKER)
+    marker_of(sale.site, &sale.day)
+}
+
+/// The marker that is in the order book once any of a site's day has been archived.
+pub fn marker_of(site: Scope, day: &Name) -> Shape {
+    Shape::new(site, Sample::day(site, day.clone()).orders().prefix + MARKER)
 }
 
 /// If a key is a marker's, in any book: the site and the day of the sales that were archived.

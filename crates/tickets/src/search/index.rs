@@ -6,8 +6,7 @@
 use std::collections::BTreeMap;
 
 use memchr::memmem::Finder;
-use unicode_normalization::UnicodeNormalization;
-use unicode_normalization::char::is_combining_mark;
+use seamline_core::spelling;
 
 use crate::{Customer, Name};
 
@@ -94,8 +93,9 @@ pub(super) fn fold(text: &str, folded: &mut String) {
         folded.extend([text, " "]);
         return folded[start..].make_ascii_lowercase();
     }
-    let letters = text.nfkd().flat_map(char::to_lowercase).filter(|&c| !is_combining_mark(c));
-    folded.extend(letters.map(|c| if c.is_control() { ' ' } else { c }).chain([' ']));
+    folded.extend(
+        spelling::searchable(text).chars().map(|c| if c.is_control() { ' ' } else { c }).chain([' ']),
+    );
 }
 
 #[cfg(test)]

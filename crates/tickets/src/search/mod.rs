@@ -162,7 +162,7 @@ impl Gathering<'_> {
             |order: &Order| order.transfers.values().chain([&order.customer]).any(|it| self.words.are_in(it));
         match self.till.order(&sale).await {
             Ok(order) => Ok(matches(&order).then_some((sale, order))),
-            Err(Error::NoSuchSale(_) | Error::Broken(_)) => Ok(None),
+            Err(Error::NoSuchSale(_) | Error::Archived(_) | Error::Broken(_)) => Ok(None),
             Err(error) => Err(error),
         }
     }

@@ -10,7 +10,7 @@ from ._native.seamline import Entry, Fetched, Forecast, Holding, ItemReport, Nee
 from ._native.seamline import Refused, Salvage, Shape, Spent, Status
 from ._queries import Index, LiveQuery
 from ._transaction import Closure, Settlement, Transaction, View, as_bytes, settling
-from ._waiting import duration, wait_for
+from ._waiting import duration, wait_for, wait_until
 
 T = TypeVar("T")
 Path: TypeAlias = str | os.PathLike[str]
@@ -36,7 +36,7 @@ class Commit(Generic[T]):
 
     def received(self, timeout: float | None = None) -> Self:
         """Waits until the group is on two servers. After a `TimeoutError` it is still on its way."""
-        wait_for(self._raw.received(), timeout)
+        wait_until(self._raw.received(), timeout)
         return self
 
 
@@ -155,7 +155,7 @@ class Device:
 
     def held(self, scope: str, prefix: str, timeout: float | None = None) -> None:
         """Waits until a watched prefix can be read. Only the first time needs a server."""
-        wait_for(self._raw.held(scope, prefix), timeout)
+        wait_until(self._raw.held(scope, prefix), timeout)
 
     def unwatch(self, scope: str, prefix: str) -> None:
         """Drops a shape's rows from this device. Nothing is removed anywhere else."""
@@ -199,11 +199,11 @@ class Device:
 
     def received(self, timeout: float | None = None) -> None:
         """Waits until all that has been committed so far is on two servers."""
-        wait_for(self._raw.received(), timeout)
+        wait_until(self._raw.received(), timeout)
 
     def sync(self, timeout: float | None = None) -> None:
         """Waits until it has nothing to send, and has all that its server had when this was called."""
-        wait_for(self._raw.sync(), timeout)
+        wait_until(self._raw.sync(), timeout)
 
     # Limits
 
@@ -240,7 +240,7 @@ class Device:
     def settle(self, settlement: Settlement[T]) -> Commit[T]:
         """Waits for a pending transaction's answer, and commits the closure's edits with it. Call it in a loop."""
         with settling(settlement) as closure:
-            return Commit(wait_for(self._raw.settle(closure)), closure.value)
+            return Commit(wait_until(self._raw.settle(closure)), closure.value)
 
     def abandon(self, scope: str, key: str) -> Commit[None]:
         """Declines a transaction that a lost device has left pending. If that device confirms it after all, that wins."""
@@ -268,7 +268,7 @@ class Device:
 
     def until_worth_offering(self, shortage: Shortage) -> None:
         """Waits until an item, or one seat of it, is not among the `shortages`."""
-        wait_for(self._raw.until_worth_offering(shortage))
+        wait_until(self._raw.until_worth_offering(shortage))
 
     def hand_back(self, scope: str, item: str) -> Commit[None]:
         """Puts its unsold units of an item back on sale."""

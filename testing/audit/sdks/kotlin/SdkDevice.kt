@@ -40,7 +40,7 @@ fun JSONObject.strings(name: String) = optJSONArray(name)?.map { it as String }.
 fun JSONObject.objects(name: String) = getJSONArray(name).map { it as JSONObject }
 
 fun JSONObject.offer() =
-    Offer(Need(getString("scope"), getString("item"), optLongObject("count", null), strings("seats")), getLong("price"), admits = true)
+    Offer(Need(getString("scope"), getString("item"), optLongObject("count", null), strings("seats").ifEmpty { null }), getLong("price"), admits = true)
 
 class Driver(val device: Device, val tasks: CoroutineScope) {
     val till = Till(device)

@@ -1,20 +1,23 @@
 package seamline
 
 import java.io.File
+import java.util.concurrent.ConcurrentHashMap
 import kotlin.time.Duration
 import kotlin.time.toJavaDuration
 import kotlinx.coroutines.CancellationException
+import kotlinx.coroutines.Job
 import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.flow
+import kotlinx.coroutines.launch
 import kotlinx.coroutines.withContext
 
 /**
  * A replica of part of the store, which syncs by itself until it is closed. Any thread may call it.
  *
  * Lambdas run on a background thread with the device locked. Keep them short, and use their receiver, not the
- * device. If one throws, nothing is written and the caller gets its exception. Cancelling a call never undoes it:
- * a transaction whose lambda has run is committed.
+ * device. If one throws, nothing is written and the caller gets its exception. Cancelling a call ends the wait,
+ * and not the work: a transaction that has begun is committed.
  */
 class Device private constructor(internal val raw: RawDevice) {
     /** What people call it. */
@@ -29,6 +32,9 @@ class Device private constructor(internal val raw: RawDevice) {
     companion object {
         /** For `nearby`: any free port, on every network that the device is on. */
         const val EVERY_NETWORK = "0.0.0.0:0"
+
+        /** By directory, the closing of a device whose caller was cancelled as it opened. */
+        private val unwanted = ConcurrentHashMap<File, Job>()
 
         /**
          * Opens the device in a directory. Only the first time needs the [token], and a network.
@@ -46,12 +52,13 @@ class Device private constructor(internal val raw: RawDevice) {
             proxy: String? = null,
             nearby: String? = null,
         ): Device {
-            var opened: Device? = null
+            unwanted[directory]?.join()
+            val opening = begin { Device(rawOpen(directory.path, token, witness?.path, proxy, nearby)) }
             try {
-                return offload { Device(rawOpen(directory.path, token, witness?.path, proxy, nearby)).also { opened = it } }
+                return opening.await()
             } catch (cancelled: CancellationException) {
                 // A cancelled caller never gets the device, which would keep its directory locked.
-                opened?.close()
+                unwanted[directory] = background.launch { runCatching { opening.await().close() } }
                 throw cancelled
             }
         }
@@ -115,7 +122,7 @@ class Device private constructor(internal val raw: RawDevice) {
         offload { raw.watch(scope, prefix, every?.toJavaDuration()) }
 
     /** Waits until a watched prefix can be read. Only the first time needs a server. */
-    suspend fun held(scope: Scope, prefix: String) = offload { raw.held(scope, prefix) }
+    suspend fun held(scope: Scope, prefix: String) = waitFor { raw.held(scope, prefix) }
 
     /** Drops a shape's rows from this device. Nothing is removed anywhere else. */
     suspend fun unwatch(scope: Scope, prefix: String) = offload { raw.unwatch(scope, prefix) }
@@ -133,7 +140,7 @@ class Device private constructor(internal val raw: RawDevice) {
      */
     fun live(vararg shapes: Shape): Flow<Changes> = flow {
         offload { raw.live(shapes.toList()) }.use { query ->
-            while (true) emit(offload { query.next() })
+            while (true) emit(waitFor { query.next() })
         }
     }
 
@@ -157,10 +164,10 @@ class Device private constructor(internal val raw: RawDevice) {
     suspend fun revokeOnSite(code: String): String = offload { raw.revokeOnSite(code) }
 
     /** Waits until all that has been committed so far is on two servers. */
-    suspend fun received() = offload { raw.received() }
+    suspend fun received() = waitFor { raw.received() }
 
     /** Waits until it has nothing to send, and has all that its server had when this was called. */
-    suspend fun sync() = offload { raw.sync() }
+    suspend fun sync() = waitFor { raw.sync() }
 
     // Limits
 
@@ -184,7 +191,7 @@ class Device private constructor(internal val raw: RawDevice) {
 
     /** Waits for a pending transaction's answer, and commits the lambda's edits with it. Call it in a loop. */
     suspend fun <T> settle(edits: Transaction.(Settlement) -> T): Commit<T> =
-        Closure { edits(it.settlement()) }.during { Commit(raw.settle(it), it.value) }
+        waitFor { Closure { edits(it.settlement()) }.passTo { Commit(raw.settle(it), it.value) } }
 
     /** Declines a transaction that a lost device has left pending. If that device confirms it after all, that wins. */
     suspend fun abandon(scope: Scope, key: String): Commit<Unit> = offload { Commit(raw.abandon(scope, key), Unit) }
@@ -205,7 +212,7 @@ class Device private constructor(internal val raw: RawDevice) {
     suspend fun shortages(): List<Shortage> = offload { raw.shortages() }
 
     /** Waits until an item, or one seat of it, is not among the [shortages]. */
-    suspend fun untilWorthOffering(shortage: Shortage): Unit = offload { raw.untilWorthOffering(shortage) }
+    suspend fun untilWorthOffering(shortage: Shortage): Unit = waitFor { raw.untilWorthOffering(shortage) }
 
     /** Puts its unsold units of an item back on sale. */
     suspend fun handBack(scope: Scope, item: String): Commit<Unit> = offload { Commit(raw.handBack(scope, item), Unit) }

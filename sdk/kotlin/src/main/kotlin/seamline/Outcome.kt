@@ -6,10 +6,10 @@ class Commit<out T> internal constructor(private val raw: RawCommit, val value: 
     val dot: String? = raw.dot()
 
     /** Waits until the group is on this device's disk. */
-    suspend fun saved() = offload { raw.saved() }
+    suspend fun saved() = waitFor { raw.saved() }
 
     /** Waits until the group is on two servers, and would survive the loss of this device and either of them. */
-    suspend fun received() = offload { raw.received() }
+    suspend fun received() = waitFor { raw.received() }
 }
 
 /** The answer to a limited transaction. */

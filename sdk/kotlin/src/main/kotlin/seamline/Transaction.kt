@@ -1,10 +1,8 @@
 // What a closure is given, and how its result or its exception gets back to the caller.
 package seamline
 
-import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.Job
 import kotlinx.coroutines.flow.Flow
-import kotlinx.coroutines.withContext
 
 /**
  * One state of all that the device holds. It works only inside the closure that is given it.
@@ -112,19 +110,13 @@ internal class Closure<T>(private val mayEdit: Boolean = true, private val body:
     }
 
     /** Makes the call that runs this, and throws whatever the lambda did. */
-    suspend fun <R> during(call: suspend (Closure<T>) -> R): R =
+    suspend fun <R> during(call: suspend (Closure<T>) -> R): R = offload { passTo(call) }
+
+    /** The same, for a caller that is off its app's thread already. */
+    suspend fun <R> passTo(call: suspend (Closure<T>) -> R): R =
         try {
-            offload { call(this) }
+            call(this)
         } catch (abandoned: SeamlineException.Abandoned) {
             throw result?.exceptionOrNull() ?: abandoned
         }
-}
-
-/**
- * Every call goes through here. Calls take the device's lock and touch its disk, which is no work for a main thread.
- * And Rust wakes a call while it holds that lock, so it must resume on a dispatcher, never in place.
- */
-internal suspend fun <T> offload(call: suspend () -> T): T {
-    rawCheckUnlocked()
-    return withContext(Dispatchers.IO) { call() }
 }

@@ -1,0 +1,132 @@
+//! The cells of one sheet of a workbook, as a spreadsheet shows them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Cursor;
+
+use calamine::{Data, DataRef, Dimensions, Range, Xlsx};
+
+use crate::Error;
+use crate::columns::{Cell, Reader};
+use crate::mangled::{FAILED_FORMULA, MADE_A_DATE};
+
+/// As in Excel.
+const COLUMNS_MAX: u32 = 16_384;
+
+/// The filled cells by row and by column, each from 0.
+#[derive(Default)]
+pub struct Sheet(BTreeMap<u32, BTreeMap<u32, Content>>);
+
+#[derive(Clone)]
+enum Content {
+    Text(String),
+    Formatted(String),
+    Unusable(&'static str),
+}
+
+impl Sheet {
+    /// Cell by cell, since a range is a full rectangle: one stray cell in the far corner would take 500 GB.
+    ///
+    /// A program that writes formulas without calculating them stores no result, or 0 if `is_uncalculated`.
+    pub fn of_xlsx(
+        xlsx: &mut Xlsx<Cursor<&[u8]>>,
+        name: &str,
+        is_uncalculated: bool,
+    ) -> Result<Self, calamine::Error> {
+        let (mut sheet, mut cells) = (Self::default(), xlsx.worksheet_cells_reader(name)?);
+        while let Some((cell, style)) = cells.next_cell_with_style_id()? {
+            let format = cells.styles().get(style).and_then(|style| style.number_format.as_ref());
+            let is_formatted = format.is_some_and(|format| !is_plain(&format.format_code));
+            sheet.put(cell.get_position(), Content::of(&cell.get_value().clone().into(), is_formatted));
+        }
+        drop(cells);
+        let mut cells = xlsx.worksheet_cells_reader(name)?;
+        while let Some(cell) = cells.next_cell_with_formula_metadata()? {
+            let has_no_result =
+                cell.value == DataRef::Empty || (is_uncalculated && cell.value == DataRef::Float(0.0));
+            if cell.formula.is_some() && has_no_result {
+                let why = "is a formula that was never calculated: open the file in a spreadsheet, recalculate and save it";
+                sheet.put(cell.pos, Some(Content::Unusable(why)));
+            }
+        }
+        drop(cells);
+        Ok(sheet.merged(&xlsx.merge_cells_by_sheet_name(name)?))
+    }
+
+    /// `formatted` are the cells that show their numbers in another way than as plain digits.
+    pub fn of_range(range: &Range<Data>, formatted: &[Dimensions]) -> Self {
+        let cells_of = |&Dimensions { start, end }: &Dimensions| {
+            (start.0..=end.0).flat_map(move |row| (start.1..=end.1).map(move |column| (row, column)))
+        };
+        let formatted = BTreeSet::from_iter(formatted.iter().flat_map(cells_of));
+        let (mut sheet, (top, left)) = (Self::default(), range.start().unwrap_or_default());
+        for (row, column, value) in range.used_cells() {
+            let place = (top + row as u32, left + column as u32);
+            sheet.put(place, Content::of(value, formatted.contains(&place)));
+        }
+        sheet
+    }
+
+    /// Gives a merged cell's value to each of its rows that has anything else, and drops what the cell hides.
+    pub fn merged(mut self, areas: &[Dimensions]) -> Self {
+        let areas = || areas.iter().filter(|it| it.start.0 <= it.end.0 && it.start.1 <= it.end.1);
+        for &Dimensions { start, end } in areas() {
+            for (&row, cells) in self.0.range_mut(start.0..=end.0) {
+                cells.retain(|&column, _| (row, column) == start || !(start.1..=end.1).contains(&column));
+            }
+        }
+        self.0.retain(|_, cells| !cells.is_empty());
+        for &Dimensions { start: (top, left), end } in areas() {
+            let Some(content) = self.0.get(&top).and_then(|cells| cells.get(&left)).cloned() else {
+                continue;
+            };
+            for (_, cells) in self.0.range_mut(top..=end.0) {
+                cells.insert(left, content.clone());
+            }
+        }
+        self
+    }
+
+    pub fn read_into(&self, reader: &mut Reader) -> Result<(), Error> {
+        self.0.iter().try_for_each(|(&row, contents)| {
+            let mut cells = Vec::new();
+            for (&column, content) in contents {
+                cells.resize(column as usize, Cell::Text(""));
+                cells.push(match content {
+                    Content::Text(text) => Cell::Text(text),
+                    Content::Formatted(number) => Cell::Formatted(number),
+                    Content::Unusable(why) => Cell::Unusable(why),
+                });
+            }
+            reader.take(u64::from(row) + 1, &cells)
+        })
+    }
+
+    fn put(&mut self, (row, column): (u32, u32), content: Option<Content>) {
+        if let Some(content) = content.filter(|_| column < COLUMNS_MAX) {
+            self.0.entry(row).or_default().insert(column, content);
+        }
+    }
+}
+
+impl Content {
+    fn of(value: &Data, is_formatted: bool) -> Option<Self> {
+        let number = if is_formatted { Self::Formatted } else { Self::Text };
+        Some(match value {
+            Data::Empty => return None,
+            Data::DateTime(_) | Data::DateTimeIso(_) | Data::DurationIso(_) => Self::Unusable(MADE_A_DATE),
+            Data::Error(_) => Self::Unusable(FAILED_FORMULA),
+            Data::Float(float) if float.abs() >= 1e15 => Self::Unusable(
+                "has more digits than a spreadsheet keeps: format the cell as text, and type it again",
+            ),
+            // A spreadsheet shows 15 digits at most. The rest are what its arithmetic has left over.
+            Data::Float(float) => number(format!("{float:.14e}").parse::<f64>().ok()?.to_string()),
+            Data::Int(int) => number(int.to_string()),
+            other => Self::Text(other.to_string()),
+        })
+    }
+}
+
+/// Whether a number's format shows a whole number as just its digits.
+pub fn is_plain(format: &str) -> bool {
+    ["", "general", "0", "@"].iter().any(|plain| plain.eq_ignore_ascii_case(format))
+}
