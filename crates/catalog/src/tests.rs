@@ -99,7 +99,7 @@ fn a_bad_line_is_named_with_its_cause() {
     let bad_lines = [
         ("tour,cap,many,", "not a whole number"),
         ("tour,cap", "a stock or seats"),
-        ("tour,cap,5,000", "not both"),
+        ("tour,cap,5,500", "not both"),
         ("tour,hall,,A1,A2", "past the header's last column"),
         ("tour,Weekend Pass,1,", "write Weekend-Pass"),
         ("tour,cafe\u{301},1,", "already on line 2"),

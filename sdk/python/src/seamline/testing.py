@@ -8,7 +8,7 @@ from tempfile import TemporaryDirectory
 from typing import Self
 
 from ._device import Device
-from ._waiting import wait_for
+from ._waiting import wait_until
 
 PATIENCE = 120
 """Seconds. Only a failing test waits this long."""
@@ -47,7 +47,7 @@ class Cluster:
     def sync(self, *devices: Device) -> None:
         """With up to three servers, each of these devices then has all that the others had committed. They must be online."""
         for device in devices * 2:
-            wait_for(device._raw.sync_with_every_host(), PATIENCE)
+            wait_until(device._raw.sync_with_every_host(), PATIENCE)
 
     def close(self) -> None:
         """Closes its devices, stops its servers, and deletes their data."""
