@@ -16,6 +16,7 @@
 - [K27: a vouch took a file system that had been rolled back](K27-vouch-after-a-rollback.md)
 - [K28: the units of a lost grant sell again until their till is back](K28-lost-grant-sells-again.md)
 - [K30: an item that was created again as the other kind was oversold](K30-item-made-again-as-the-other-kind.md)
+- [K39: alarms past the first 50 were never listed](K39-acknowledged-alarms-keep-places.md)
 - [K122: a till whose disk takes no change sells rights that it gave up (not fixed)](K122-disk-that-takes-no-change.md)
 - [again4-1: the gateway's record of changes was readable by other users](again4-1-feed-open-to-others.md)
 - [again-1: a closure that returned its edits unmade committed half a group](again-1-lazy-edits.md)
@@ -49,6 +50,7 @@
 - [Ending a watch took the till's catalog (boxoffice-5)](boxoffice-5-unwatch-drops-catalog.md)
 - [boxoffice-6: a gateway on a new disk denies a confirmed sale](boxoffice-6-new-gateway-denies-a-sale.md)
 - [boxoffice-7: an expired reservation passes for confirmed](boxoffice-7-expired-passes-for-confirmed.md)
+- [boxoffice-8, outside-12, stress-10: a search missed names in capitals](boxoffice-8-folding-names.md)
 - [boxoffice-9: an empty `matching` erased everybody](boxoffice-9-empty-matching.md)
 - [census-1: after going back and a later restore, a restarted till never delivered again](census-1-till-stuck-at-a-stand-in.md)
 - [census-2: a reinstated importer was refused for good](census-2-reinstated-importer-refused.md)
@@ -57,6 +59,10 @@
 - [churn-1: a till that had restarted kept its share for good](churn-1-demand-outlives-restart.md)
 - [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
 - [clients-3 and operator-13: an archived sale is `ended`](clients-3-archived-sale-is-ended.md)
+- [clients-4: a cancelled `settle` lost its answer](clients-4-cancelled-settle.md)
+- [clients-7: TypeScript's `setItem` changed another item](clients-7-options-replace-arguments.md)
+- [clients-8, clients-2: cancelling ended the work halfway](clients-8-cancel-halves-work.md)
+- [clients-9: an empty list of seats sold a seat](clients-9-empty-list-of-seats.md)
 - [clients-10: `forget_day` forgets a pending sale](clients-10-forgotten-pending-sells-twice.md)
 - [A watch with an earlier one's id ended its events](clients-11-watch-id-used-again.md)
 - [A rejected watch left a shape watched](clients-14-rejected-watch-stays.md)
@@ -91,6 +97,12 @@
 - [design-4: a restored till pays twice, and sells a retry again](design-4-restored-till-repeats.md)
 - [design-5: `restore --config` took an unreadable `cluster.toml` for none](design-5-unreadable-file-is-none.md)
 - [A line with a price skipped another site's listing](design-8-price-skips-listing.md)
+- [design-10: a search failed after an archive](design-10-search-after-archive.md)
+- [design-11: the stream reported archived sales as lost](design-11-archive-given-up.md)
+- [design-12: a search for `shirt` hid `t-shirt`](design-12-search-hides-items.md)
+- [design-13: an alarm wrote 4500 for 45.00](design-13-alarm-in-cents.md)
+- [design-14: a second outage raised no alarm](design-14-second-outage.md)
+- [design-15: the console's tables exceeded its headline](design-15-tables-and-headline.md)
 - [design-17: `restore --config` wrote a `cluster.toml` with no roles](design-17-restored-file-has-no-roles.md)
 - [device-1: the 17th write of a create-only key blocked the outbox](device-1-seventeenth-creation.md)
 - [device-2: a sale over many scattered seat maps blocked the outbox](device-2-scattered-seat-maps.md)
@@ -120,7 +132,9 @@
 - [disks-4: after a failed sync, the next open trusted the cache](disks-4-open-trusts-the-cache.md)
 - [disks-5: a failed `password` left an empty one](disks-5-empty-password.md)
 - [disks-7: a power cut took `cluster.toml` back](disks-7-cluster-toml-goes-back.md)
+- [disks-8: a flipped bit made the stream skip a sale](disks-8-damaged-feed.md)
 - [disks-9: a repeated `add-server` kept an empty identity](disks-9-empty-identity.md)
+- [disks-11: a catalog of 0.1.0 could not be imported again](disks-11-old-catalog-refused.md)
 - [erasing-1: a revoked till's uploads keep a customer's name](erasing-1-quarantine.md)
 - [erasing-2: the stored tail of the log kept erased names](erasing-2-stored-tail.md)
 - [erasing-3: erasing an archived customer left copies behind](erasing-3-after-an-archive.md)
@@ -256,6 +270,15 @@
 - [orders-1: a release of units that their till has handed back raises a false `DoubleSpend`](orders-1-release-and-hand-back.md)
 - [orders-2: a lost revocation went unnoticed if its device had been reinstated before](orders-2-revoked-again.md)
 - [orders-3: a reinstatement lifted a revocation that it had not seen](orders-3-crossed-revocations.md)
+- [outside-1: a stock of 250.000 became 250,000](outside-1-stock-times-a-thousand.md)
+- [outside-2: a pass for `fri-sun` admitted on no day](outside-2-days-misread.md)
+- [outside-3: an unquoted `5,000` made a shirt free](outside-3-comma-shifts-cells.md)
+- [outside-4: a merged cell held only for its first row](outside-4-merged-cells.md)
+- [outside-5: a workbook's numbers were read as stored](outside-5-numbers-as-stored.md)
+- [outside-6: the seats `20-Jan` were sold](outside-6-cell-made-a-date.md)
+- [outside-7: `12€50` sold for 1,250.00](outside-7-sign-as-decimal-mark.md)
+- [outside-14: a second alarm of one kind never paged](outside-14-second-alarm-never-pages.md)
+- [outside-15: a missed scrape paged for an old failure](outside-15-missed-scrape-pages.md)
 - [outside-16: `backup` replaced a named pipe](outside-16-backup-replaces-a-pipe.md)
 - [pages-1: a stock report sends all its keys again with every page](pages-1-keys-sent-with-every-page.md)
 - [party-1: every party's claim named all that its till held](party-1-claims-too-large.md)
@@ -296,6 +319,7 @@
 - [recovery-14: a removed server forgets the cluster in a crash](recovery-14-removed-server.md)
 - [reread-1: the steps that a seam log carries along multiplied with each crash](reread-1-waiting-steps-multiply.md)
 - [resales-1: a best-seller said "none now" for a minute after it had sold out](resales-1-never-sold-out.md)
+- [restore-1: the stream skipped archived changes in silence](restore-1-stream-skips-archived-changes.md)
 - [restore-2: a counted item that was imported again ignored its sales](restore-2-counted-item-sold-again.md)
 - [restore-4: after a restore, the stream called an archived sale lost](restore-4-stream-deletes-archived-sale.md)
 - [restore-5: after going back, a till no longer kept what the backup had](restore-5-going-back-hides-a-gap.md)
@@ -318,8 +342,10 @@
 - [rests-5: a salvaged till's sold seat stayed on sale if its outbox went through quarantine](rests-5-salvaged-sale-in-quarantine.md)
 - [rings-1: a ring that was lost together with the note dropped saved edits in silence](rings-1-ring-lost-with-the-note.md)
 - [room-1: a late sale that came just after its item was created again never reached a stock scope](room-1-sale-just-after-a-creation.md)
+- [runbook-4: `archive` missed a stopped gateway of 0.1.0](runbook-4-stopped-old-gateway.md)
 - [runbook-5: a restore discarded a reinstated till again](runbook-5-restore-discards-again.md)
 - [runbook-7: `discard` gave up a gate's scans with no flag](runbook-7-discard-dropped-scans.md)
+- [runbook-8: a moved gateway invented lost sales](runbook-8-moved-gateway.md)
 - [`import` blamed the cluster for its own expired device](runbook-9-importer-expires.md)
 - [rush-1: a rush sold almost nothing once commits outlasted its customers](rush-1-every-grant-is-late.md)
 - [rush-2: refunded seats were kept from a crowd that was all slow](rush-2-refunds-kept-from-everybody.md)
@@ -417,6 +443,8 @@
 - [stranded-1: a till that sold a unit once was said to have used it twice](stranded-1-honest-till-spent-twice.md)
 - [stranded-2: after a power cut and a salvage, a view went back in time](stranded-2-salvage-forgets-a-shown-cut.md)
 - [stress-1: two rows made servers abort at each request for takings](stress-1-takings-abort-servers.md)
+- [stress-6: a semicolon could start a formula in an export](stress-6-formula-after-a-semicolon.md)
+- [stress-7: a till's text cleared the operator's screen](stress-7-export-to-a-terminal.md)
 - [struck-1: a copy waited for ever while other bulk kept arriving](struck-1-copy-amid-other-bulk.md)
 - [taps-1: each repeated tap waited its whole time again](taps-1-each-repeat-waits-again.md)
 - [thief-1: a till could grow a row without limit, which every host rewrote at each use](thief-1-unbounded-notes.md)

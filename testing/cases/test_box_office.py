@@ -39,7 +39,7 @@ def test_a_search_ignores_case_and_accents():
     expect(not missed, f"{missed} find nobody")
 
 
-@mark.bug("design-12")
+@mark.fixed("design-12")
 def test_a_search_for_items_lists_every_match():
     cluster = Cluster()
     cluster.office(**dict.fromkeys(["t-shirt", "tour-shirt", "tote-bag" if CONTROL else "shirt-bag"], 5))
@@ -56,7 +56,7 @@ def shown(cluster, kind, under="alarms"):
     return [alarm for alarm in cluster.console("/api/attention").get(under, []) if alarm["kind"] == kind]
 
 
-@mark.bug("design-13")
+@mark.fixed("design-13")
 def test_an_alarm_writes_money_as_the_console_does():
     cluster = Cluster()
     desks = [cluster.device("supervisor", name) for name in ("one", "other")]
@@ -72,7 +72,7 @@ def test_an_alarm_writes_money_as_the_console_does():
         expect(not re.search(r"\b4500 too much|paid out 4500(,|\.( |$))", alarm["detail"]), alarm["detail"])
 
 
-@mark.bug("design-14", race=True)
+@mark.fixed("design-14", race=True)
 def test_a_second_outage_is_not_covered_by_the_first_ones_acknowledgement():
     cluster = Cluster()
 
@@ -98,7 +98,7 @@ def test_a_second_outage_is_not_covered_by_the_first_ones_acknowledgement():
     expect(eventually(lambda: shown(cluster, "dead_server"), 10), "the second outage raises no alarm")
 
 
-@mark.bug("design-15", race=True)
+@mark.fixed("design-15", race=True)
 def test_the_consoles_tables_add_up_to_its_headline():
     """The till's clock is 14.5 minutes slow, so that its payments soon leave the console's last 15."""
     cluster = Cluster()

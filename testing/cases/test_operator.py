@@ -174,7 +174,7 @@ def pages(series, from_minute, to_minute):
     return not is_quiet
 
 
-@mark.bug("outside-14")
+@mark.fixed("outside-14")
 @mark.needs("promtool")
 def test_a_second_alarm_of_one_kind_pages():
     first = "_x30" if CONTROL else "1x28 stale"
@@ -182,7 +182,19 @@ def test_a_second_alarm_of_one_kind_pages():
     expect(pages(series, 70, 360), "a new ticket without stock stood for five hours, and nobody was paged")
 
 
-@mark.bug("outside-15")
+@mark.fixed("outside-14")
+@mark.needs("promtool")
+def test_an_old_alarm_that_another_server_finds_anew_does_not_page():
+    series = {
+        'seamline_alarms{kind="double_spend",instance="one"}': "1x200 stale",
+        'seamline_audit_age_seconds{instance="one"}': "30x200 stale",
+        'seamline_alarms{kind="double_spend",instance="two"}': "_x230 1x100",
+        'seamline_audit_age_seconds{instance="two"}': "_x201 30x129",
+    }
+    expect(not pages(series, 100, 320), "an alarm of three hours before paged again")
+
+
+@mark.fixed("outside-15")
 @mark.needs("promtool")
 def test_a_missed_scrape_does_not_page_for_an_old_failure():
     series = {'seamline_disk_failures_total{job="seamline",instance="one"}': f"0x10 1x200 {1 if CONTROL else 'stale'} 1x100"}

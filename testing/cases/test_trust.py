@@ -148,7 +148,7 @@ def test_the_ticket_of_an_honest_till_that_is_offline_raises_no_alarm():
     expect(not cluster.alarm_names("ticket_without_sale"), "honest trade raises an alarm")
 
 
-@mark.bug("K39")
+@mark.fixed("K39")
 def test_acknowledged_alarms_make_room_for_the_rest():
     cluster, count = Cluster(), 40 if CONTROL else 55
     desks = [cluster.device("supervisor", name) for name in ("one", "other")]

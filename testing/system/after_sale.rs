@@ -119,7 +119,7 @@ async fn a_refund_that_crosses_a_transfer_voids_the_new_code_too_before_the_seat
     meet([&mut office]).await;
     assert_eq!(verdict(&mut office, &moved["codes"][0]).await, "void");
     assert_has(&ledger(&mut office).await, json!({ "balance": -43, "overpaid": 50 }));
-    until_alarms(&cluster, 1, "credited 50 too much").await;
+    until_alarms(&cluster, 1, "credited 0.50 too much").await;
 }
 
 #[tokio::test]

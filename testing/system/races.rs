@@ -50,7 +50,7 @@ impl Race {
         })
         .await;
         assert!(shown.contains(&format!("Ended Twice: {}~", sale("s"))), "{shown}");
-        assert!(shown.contains(&format!("credited 100 too much: {payments}.")), "{shown}");
+        assert!(shown.contains(&format!("credited 1.00 too much: {payments}.")), "{shown}");
     }
 
     /// Ends the shift, and checks that just these of the eight seats are not free.
@@ -103,7 +103,7 @@ async fn two_refunds_are_both_in_the_ledger_and_free_the_seat_once() {
     let paid = |till, told: &Value| json!({ "till": till, "amount": -100, "group": told["group"] });
     let payments = json!([{ "till": "ada", "amount": 100 }, paid("ada", &told[0]), paid("ben", &told[1])]);
     assert_has(&parts["ledger"], json!({ "payments": payments, "overpaid": 100 }));
-    race.assert_alarm("ada at north paid out 100, ben at north paid out 100").await;
+    race.assert_alarm("ada at north paid out 1.00, ben at north paid out 1.00").await;
     race.assert_sold(1, json!([[1, 7]])).await;
 }
 
@@ -113,7 +113,7 @@ async fn an_upgrade_outlives_a_refund_that_did_not_see_it() {
     assert_has(&race.ada.ask(upgrade("2A", 250)).await, json!({ "outcome": "confirmed", "total": 150 }));
     assert_has(&race.ben.ask(refund()).await, json!({ "total": 100 }));
     assert_books(&race.outcome().await, &[("1A", true), ("2A", false)], 150);
-    race.assert_alarm("ada at north took 150, ben at north paid out 100").await;
+    race.assert_alarm("ada at north took 1.50, ben at north paid out 1.00").await;
 
     assert_has(&race.ben.ask(refund()).await, json!({ "total": 250 }));
     assert_books(&race.outcome().await, &[("1A", true), ("2A", true)], -100);

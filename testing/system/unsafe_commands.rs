@@ -164,7 +164,12 @@ fn every_alert_on_a_rising_counter_also_fires_for_an_event_before_the_first_scra
     let rises = Vec::from_iter(rules.split("increase(").skip(1).map(|rest| rest.split_once("])").unwrap().0));
     assert!(rises.len() >= 10);
     for (counter, window) in rises.iter().map(|rise| rise.split_once('[').unwrap()) {
-        assert!(rules.contains(&format!("or ({counter} > 0 unless {counter} offset {window})")), "{counter}");
+        assert!(
+            rules.contains(&format!(
+                "or ({counter} > 0 unless last_over_time({counter}[10m] offset {window}))"
+            )),
+            "{counter}"
+        );
     }
 }
 

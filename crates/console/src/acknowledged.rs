@@ -13,10 +13,13 @@ use seamline_stock_report::RowSource;
 use serde::{Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
+use crate::cluster::RollCall;
 use crate::{Alarm, AlarmKind, Attention, Console};
 
 /// Some troubles can end, and come back in the same words. To acknowledge one of those counts for one shift.
 const RECURRING_LIFE: Duration = Duration::from_secs(12 * 60 * 60);
+/// A peer that is up is heard more often than this.
+const SILENCE_MIN_S: u64 = 2;
 
 /// An alarm that still holds, and that an operator has seen.
 #[derive(Debug, Clone, Serialize)]
@@ -33,8 +36,20 @@ impl Alarm {
     /// What `seamline cluster acknowledge` takes. Every console gives the same alarm the same id.
     pub fn id(&self) -> String {
         let Self { kind, subject, device, detail } = self;
+        let detail = match kind {
+            AlarmKind::EndedTwice => &Vec::from_iter(detail.split(' ').map(in_cents)).join(" "),
+            _ => detail,
+        };
         format!("{:.12x}", Sha256::digest(codec::encode(&(kind.to_string(), subject, device, detail))))
     }
+}
+
+/// Makes `4500,` of `45.00,`. Acknowledgements are stored under ids that were made of amounts in that form.
+fn in_cents(word: &str) -> String {
+    let (amount, punctuation) = word.split_at(word.trim_end_matches([',', '.']).len());
+    let cents =
+        amount.split_once('.').and_then(|(whole, cents)| [whole, cents].concat().parse::<i128>().ok());
+    cents.map_or_else(|| word.to_owned(), |cents| format!("{cents}{punctuation}"))
 }
 
 impl Serialize for Alarm {
@@ -70,19 +85,39 @@ impl Console {
     }
 
     /// Sets the acknowledged alarms apart. If the root cannot be read, every alarm stays raised.
-    pub(crate) async fn set_acknowledged_apart(&self, attention: &mut Attention) {
+    pub(crate) async fn set_acknowledged_apart(&self, attention: &mut Attention, roll_call: &RollCall) {
         if attention.alarms.is_empty() && attention.warnings.is_empty() {
             return;
         }
         let entries = self.acknowledgements().await;
-        let seen: BTreeMap<_, Acknowledgement> = entries
+        let mut seen: BTreeMap<_, Acknowledgement> = entries
             .iter()
             .filter_map(|it| {
                 Some((it.key.strip_prefix(Acknowledgement::PREFIX)?, codec::decode(it.row.value()?).ok()?))
             })
             .collect();
-        set_apart(attention, &seen, unix_seconds(SystemTime::now()));
+        let unix_s = unix_seconds(SystemTime::now());
+        for alarm in &attention.alarms {
+            if let Some(silent_s) = length_of_outage(alarm, roll_call) {
+                let id = alarm.id();
+                seen.retain(|seen, it| {
+                    *seen != id || it.unix_s.saturating_add(silent_s + SILENCE_MIN_S) >= unix_s
+                });
+            }
+        }
+        set_apart(attention, &seen, unix_s);
     }
+}
+
+/// For how many seconds no peer has heard the server that an alarm is about. What was acknowledged before that was another outage.
+fn length_of_outage(alarm: &Alarm, roll_call: &RollCall) -> Option<u64> {
+    if !matches!(alarm.kind, AlarmKind::DeadServer | AlarmKind::UnfitServer) {
+        return None;
+    }
+    let peers = roll_call.statuses().flat_map(|status| &status.peers);
+    let silences =
+        peers.filter(|peer| alarm.subject == format!("server {}", peer.id)).filter_map(|peer| peer.silent_ms);
+    Some(silences.min()? / 1000).filter(|&silent_s| silent_s >= SILENCE_MIN_S)
 }
 
 fn set_apart(attention: &mut Attention, seen: &BTreeMap<&str, Acknowledgement>, unix_s: u64) {
@@ -108,6 +143,19 @@ fn set_apart(attention: &mut Attention, seen: &BTreeMap<&str, Acknowledgement>, 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_alarm_keeps_the_id_that_it_had_while_its_amounts_were_in_cents() {
+        let id = |detail: &str| {
+            Alarm { kind: AlarmKind::EndedTwice, subject: "it".into(), device: None, detail: detail.into() }
+                .id()
+        };
+        assert_eq!(
+            id("45.00 too much: 0.50, 0.05, 0.00, 10.00, 100.05. Ask"),
+            id("4500 too much: 50, 5, 0, 1000, 10005. Ask")
+        );
+        assert_ne!(id("45.00 too much"), id("46.00 too much"));
+    }
 
     #[test]
     fn a_trouble_that_can_recur_is_raised_again_after_a_shift_and_any_alarm_once_it_changes() {

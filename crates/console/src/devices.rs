@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::join_all;
 use seamline_core::protocol::Read;
 use seamline_core::rights::{Enrolment, Right};
+use seamline_core::spelling::searchable;
 use seamline_core::{DeviceId, Format, HolderId, Identity, Role, Scope, ServerId, codec};
 use seamline_link::unix_seconds;
 use seamline_server::{Contact, Finding, Inquiry, Placement, Presence, Ruling};
@@ -105,14 +106,21 @@ pub(crate) struct Fleet {
 impl Console {
     /// Lists devices.
     pub async fn devices(self: &Arc<Self>, filter: &DeviceFilter) -> Result<DevicePage, Error> {
-        let (fleet, search) = (self.fleet().await?, filter.search.to_lowercase());
+        let (fleet, search) = (self.fleet().await?, searchable(filter.search.trim()));
         let passes = |device: &&DeviceRow| {
             filter.home.is_none_or(|home| home == device.home)
                 && (!filter.troubled
                     || device.server.is_none()
                     || !device.waiting_for.is_empty()
                     || device.terms.standing == Standing::Expired)
-                && (device.id.contains(&search) || device.name.to_lowercase().contains(&search))
+                && (device.id.contains(&search) || {
+                    let name = if search.contains('/') {
+                        &format!("{}/{}", device.home, device.name)
+                    } else {
+                        &device.name
+                    };
+                    searchable(name).contains(&search)
+                })
         };
         let matching: Vec<_> = fleet.devices.iter().filter(passes).collect();
         let connected = fleet.devices.iter().filter(|device| device.server.is_some()).count();

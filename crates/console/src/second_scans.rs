@@ -9,11 +9,9 @@ use seamline_tickets::{SaleName, Scan, Ticket, Verdict};
 
 use crate::alarms::counted;
 use crate::devices::Fleet;
-use crate::survey::{EXAMPLES_MAX, Examples};
+use crate::survey::Examples;
 use crate::{Alarm, AlarmKind, Console, Error};
 
-/// How many of a scope's are kept during a pass, so that those which are acknowledged can make room for others.
-const KEPT_MAX: usize = 2000;
 /// How many gates, tickets or scans one alarm names.
 const NAMED_MAX: usize = 8;
 
@@ -32,16 +30,13 @@ impl Examples<SecondScan> {
         if scans.iter().any(|scan| scan.repeats) {
             let found = SecondScan { sale, rows, scans, tickets: BTreeSet::new() };
             self.first.insert(if found.has_got_in() { 0 } else { self.first.len() }, found);
-            self.first.truncate(KEPT_MAX);
+            self.first.truncate(self.room);
             self.count += 1;
         }
     }
 
-    /// Keeps as many as can be listed, and reads what their tickets are for.
+    /// Reads what their tickets are for.
     pub async fn with_tickets(mut self, console: &Console) -> Result<Self, Error> {
-        if self.first.len() > EXAMPLES_MAX {
-            self.first.truncate(EXAMPLES_MAX + console.acknowledgements().await.len());
-        }
         for found in &mut self.first {
             let Shape { scope, prefix } = found.rows.clone();
             let (prefixes, keys) = (vec![format!("{prefix}add/")], vec![prefix]);

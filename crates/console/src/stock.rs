@@ -191,9 +191,7 @@ impl Console {
             sieve: Sieve::KeyContains(String::new()),
             rows_max: count,
         };
-        let first = Inquiry::Search(Search { after: None, rows_max: 1, ..search.clone() });
         if filter.search.contains(char::is_alphanumeric)
-            && self.page(filter.scope, first).await?.rows.is_empty()
             && self.roll_call().await?.statuses().all(|status| status.formats.latest >= Format::V34)
         {
             search.prefix = ITEM_PREFIX.to_owned();

@@ -38,8 +38,8 @@ const STEP_PAUSE: Duration = Duration::from_millis(40);
 const REST_MIN: Duration = Duration::from_secs(2);
 /// How long after the last request somebody is taken to be looking.
 const ATTENTION_SPAN: Duration = Duration::from_secs(5);
-/// How many of each kind are kept for a scope. The rest are only counted.
-pub(crate) const EXAMPLES_MAX: usize = 50;
+/// How many of each kind are kept for a scope, beside any that are acknowledged. The rest are only counted.
+const EXAMPLES_MAX: usize = 50;
 /// How many of an item's seats that are out twice are named.
 const SEATS_NAMED_MAX: usize = 10;
 /// How many tickets one step reads in full.
@@ -108,6 +108,8 @@ pub(crate) struct DoubleSpend {
 pub(crate) struct Examples<T> {
     pub count: usize,
     pub first: Vec<T>,
+    /// How many are kept.
+    pub room: usize,
 }
 
 #[derive(Default)]
@@ -196,7 +198,8 @@ impl Console {
     async fn run_pass(self: Arc<Self>, scope: Scope) {
         let _turn = OptionFuture::from(self.surveys.pace.as_ref().map(Pace::survey_turn)).await;
         let began_at = Instant::now();
-        let mut surveyor = Surveyor { console: &self, scope, steps: 0 };
+        let room = EXAMPLES_MAX + self.acknowledgements().await.len();
+        let mut surveyor = Surveyor { console: &self, scope, steps: 0, room };
         let findings = outcome_of(surveyor.run()).await;
         let mut surveys = lock(&self.surveys.scopes);
         surveys.entry(scope).or_default().finish(
@@ -214,7 +217,6 @@ pub(crate) async fn outcome_of<T>(pass: impl Future<Output = Result<T, Error>>) 
 }
 
 /// The tickets whose scans call for a closer look.
-#[derive(Default)]
 struct Suspects {
     second_scans: Examples<SecondScan>,
     /// The prefixes of those that were admitted by a signature alone.
@@ -235,6 +237,8 @@ struct Surveyor<'a> {
     console: &'a Console,
     scope: Scope,
     steps: u32,
+    /// For the examples of each kind of alarm.
+    room: usize,
 }
 
 impl Surveyor<'_> {
@@ -269,7 +273,8 @@ impl Surveyor<'_> {
 
     /// A ticket's scans have neighbouring keys.
     async fn scans(&mut self) -> Result<Suspects, Error> {
-        let (scope, mut suspects) = (self.scope, Suspects::default());
+        let (scope, mut suspects) =
+            (self.scope, Suspects { second_scans: Examples::with_room(self.room), on_trust: Vec::new() });
         let mut run: Option<((SaleName, Shape), Vec<Entry>)> = None;
         self.walk_to(Landmark::Scan, |keyed| {
             let Some(ticket) = Landmark::Scan.at(scope, &keyed.0) else { return };
@@ -324,7 +329,7 @@ impl Surveyor<'_> {
 
     /// The endings of one sale have neighbouring keys.
     async fn ended_twice(&mut self) -> Result<Examples<(SaleName, Option<Account>)>, Error> {
-        let (scope, mut sales) = (self.scope, Examples::default());
+        let (scope, mut sales) = (self.scope, Examples::with_room(self.room));
         let (mut last_sale, mut last_found) = (None, None);
         let mut ended = BTreeMap::<_, Endings>::new();
         self.walk_to(Landmark::Ending, |keyed| {
@@ -348,12 +353,17 @@ impl Surveyor<'_> {
             let account = accounts.remove(&sale).and_then(Result::ok);
             (sale, account)
         };
-        Ok(Examples { count: sales.count, first: sales.first.into_iter().map(with_account).collect() })
+        Ok(Examples {
+            count: sales.count,
+            room: sales.room,
+            first: sales.first.into_iter().map(with_account).collect(),
+        })
     }
 
     /// Returns the sales on trust too, which their rights' rows cannot tell from those.
     async fn double_spends(&mut self) -> Result<(Examples<DoubleSpend>, BTreeMap<String, u64>), Error> {
-        let (scope, mut found, mut sold_on_trust) = (self.scope, Examples::default(), BTreeMap::new());
+        let (scope, mut found, mut sold_on_trust) =
+            (self.scope, Examples::with_room(self.room), BTreeMap::new());
         let (prefix, sieve, rows_max) = (RIGHT_PREFIX.into(), Sieve::UsedTwice, READ_TARGETS_MAX);
         let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max });
         while !walker.is_done() {
@@ -393,7 +403,7 @@ impl Surveyor<'_> {
     }
 
     async fn out_twice(&mut self) -> Result<Examples<OutTwice>, Error> {
-        let (read_scope, mut found, mut can_name) = (self.scope, Examples::default(), true);
+        let (read_scope, mut found, mut can_name) = (self.scope, Examples::with_room(self.room), true);
         let read =
             Read { scope: read_scope, keys: Vec::new(), prefixes: vec![TWICE_PREFIX.into()], after: None };
         for entry in self.console.read_all(read).await? {
@@ -402,7 +412,7 @@ impl Surveyor<'_> {
             {
                 let (scope, item) = Slice::parse_name(name).unwrap_or((read_scope, name));
                 let mut seats = Vec::new();
-                if can_name && found.count < EXAMPLES_MAX {
+                if can_name && found.count < found.room {
                     // The alarm stands although the map is out of reach, and the others do not each wait for theirs.
                     let named = self.labels(name, &units).await;
                     (can_name, seats) = (named.is_ok(), named.unwrap_or_default());
@@ -499,9 +509,13 @@ impl Surveys {
 }
 
 impl<T> Examples<T> {
+    pub fn with_room(room: usize) -> Self {
+        Self { count: 0, first: Vec::new(), room }
+    }
+
     pub fn add(&mut self, example: T) {
         self.count += 1;
-        if self.first.len() < EXAMPLES_MAX {
+        if self.first.len() < self.room {
             self.first.push(example);
         }
     }
@@ -509,13 +523,13 @@ impl<T> Examples<T> {
     pub fn merge(&mut self, other: Self) {
         self.count += other.count;
         self.first.extend(other.first);
-        self.first.truncate(EXAMPLES_MAX);
+        self.first.truncate(self.room);
     }
 }
 
 impl<T> Default for Examples<T> {
     fn default() -> Self {
-        Self { count: 0, first: Vec::new() }
+        Self::with_room(EXAMPLES_MAX)
     }
 }
 

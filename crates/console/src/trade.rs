@@ -138,12 +138,15 @@ struct Tally {
 struct SpanTally {
     /// By when each step began.
     steps: BTreeMap<u64, Turnover>,
-    tags: ByName,
-    tenders: ByName,
+    tags: ByName<ByStep>,
+    tenders: ByName<ByStep>,
 }
 
 #[derive(Default)]
-struct ByName(BTreeMap<String, Turnover>);
+struct ByName<Sum = Turnover>(BTreeMap<String, Sum>);
+
+/// With when each step began, since the first ones leave the chart while a tally is in use.
+type ByStep = Vec<(u64, Turnover)>;
 
 impl Console {
     /// What the last passes found. Ask again while [`Coverage::searching`] has any scope.
@@ -234,8 +237,8 @@ impl Tally {
             if let Some(step) = axis.step_at(paid.clock_ms.min(now_ms)) {
                 let tally = self.spans.entry(span).or_default();
                 tally.steps.entry(axis.time_of(step)).or_default().add(turnover);
-                tally.tags.add(&paid.tag, turnover);
-                tally.tenders.add(&paid.drawer.tender, turnover);
+                tally.tags.add_at(&paid.tag, axis.time_of(step), turnover);
+                tally.tenders.add_at(&paid.drawer.tender, axis.time_of(step), turnover);
             }
         }
         let place = self.latest.partition_point(|line| line.clock_ms >= paid.clock_ms);
@@ -256,8 +259,10 @@ impl Trade {
             days.merge(&tally.days);
             latest.extend_from_slice(&tally.latest);
             let Some(tally) = tally.spans.get(&span) else { continue };
-            tenders.merge(&tally.tenders);
-            tills.extend(tally.tags.largest(LISTED_MAX).into_iter().map(|share| share.of_till(fleet)));
+            tenders.merge(&tally.tenders.within(axis));
+            tills.extend(
+                tally.tags.within(axis).largest(LISTED_MAX).into_iter().map(|share| share.of_till(fleet)),
+            );
             for (&time_ms, &turnover) in &tally.steps {
                 let Some(step) = axis.step_at(time_ms) else { continue };
                 points[step].add(turnover);
@@ -283,13 +288,35 @@ impl Trade {
     }
 }
 
+impl<Sum: Default> ByName<Sum> {
+    fn sum_of(&mut self, name: &str) -> &mut Sum {
+        let name = if self.0.len() < NAMES_MAX || self.0.contains_key(name) { name } else { "" };
+        self.0.entry(name.to_owned()).or_default()
+    }
+}
+
+impl ByName<ByStep> {
+    fn add_at(&mut self, name: &str, time_ms: u64, turnover: Turnover) {
+        let steps = self.sum_of(name);
+        match steps.iter_mut().rfind(|(began_ms, _)| *began_ms == time_ms) {
+            Some((_, sum)) => sum.add(turnover),
+            None => steps.push((time_ms, turnover)),
+        }
+    }
+
+    fn within(&self, axis: Axis) -> ByName {
+        let mut sums: ByName = ByName::default();
+        for (name, steps) in &self.0 {
+            let shown = steps.iter().filter(|(time_ms, _)| axis.step_at(*time_ms).is_some());
+            shown.for_each(|&(_, turnover)| sums.add(name, turnover));
+        }
+        sums
+    }
+}
+
 impl ByName {
     fn add(&mut self, name: &str, turnover: Turnover) {
-        if let Some(sum) = self.0.get_mut(name) {
-            return sum.add(turnover);
-        }
-        let name = if self.0.len() < NAMES_MAX { name } else { "" };
-        self.0.entry(name.to_owned()).or_default().add(turnover);
+        self.sum_of(name).add(turnover);
     }
 
     fn merge(&mut self, other: &Self) {

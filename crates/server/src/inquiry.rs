@@ -124,14 +124,14 @@ pub enum Sieve {
     KeyContains(String),
     /// Rights of which a unit was used twice.
     UsedTwice,
-    /// Those whose keys have these letters and digits together after the prefix, whatever their case and the signs between. Since format 34.
+    /// Those whose keys have these letters and digits together after the prefix, whatever their case, their accents and the signs between. Since format 34.
     NameResembles(String),
 }
 
 type Visit<'a> = &'a mut dyn FnMut(StoredRow) -> Result<ControlFlow<()>>;
 
 fn plain(text: &str) -> String {
-    text.chars().filter(|it| it.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+    seamline_core::spelling::searchable(text).chars().filter(|it| it.is_alphanumeric()).collect()
 }
 
 impl Search {
