@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 CLONE = Path(__file__).resolve().parents[3]
 NEW = os.environ["SEAMLINE"]
 OLD = os.environ["SEAMLINE_OLD"]  # Release 0.1.0.
+V34 = os.environ["SEAMLINE_34"]  # Release 0.2.0.
 # What the running case must undo at its end.
 CLEANUP = contextlib.ExitStack()
 

@@ -44,7 +44,7 @@ pub async fn serve(dialogue: Rc<Dialogue>, mut input: Input, post: Post) -> io::
         }
         let Some(line) = input.line().await? else { return Ok(()) };
         let unbalanced = || Failure::bad_request("a quotation mark is not closed");
-        let request = match line.and_then(|line| shlex::split(&line).ok_or_else(unbalanced)) {
+        let request = match line.and_then(|line| split(&line).ok_or_else(unbalanced)) {
             Ok(words) if words.is_empty() => continue,
             Ok(words) => match Words::try_parse_from(words) {
                 Ok(Words::Quit) => return Ok(()),
@@ -62,6 +62,14 @@ pub async fn serve(dialogue: Rc<Dialogue>, mut input: Input, post: Post) -> io::
             output.print("Still working on that. The answer will follow.\n").await;
         }
     }
+}
+
+/// A line's words, quoted as in a shell. Only a whole line is a comment, since `#` also begins colours and numbers.
+fn split(line: &str) -> Option<Vec<String>> {
+    if line.trim_start().starts_with('#') {
+        return Some(Vec::new());
+    }
+    Some(shlex::split(&line.replace('#', "\0"))?.iter().map(|word| word.replace('\0', "#")).collect())
 }
 
 /// So that the stall's orders can be refunded offline. It also gives a first connection a moment to be made.
