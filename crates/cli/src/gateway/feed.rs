@@ -45,6 +45,8 @@ pub struct Feed {
     scope: Scope,
     position: Position,
     roster: Roster,
+    /// Whether the files may have erased details, until SQLite's log has been copied and emptied.
+    is_purge_due: bool,
 }
 
 /// One state of the feed. As text, it is a resume token.
@@ -71,7 +73,13 @@ impl Feed {
             let (tag, name) = till?;
             roster.add(tag, name);
         }
-        Ok(Self { database, scope, position: Position { run: rand::random(), number }, roster })
+        Ok(Self {
+            database,
+            scope,
+            position: Position { run: rand::random(), number },
+            roster,
+            is_purge_due: false,
+        })
     }
 
     pub fn roster(&self) -> &Roster {
@@ -152,8 +160,19 @@ impl Feed {
         if let Some(grown) = grown {
             self.roster = grown;
         }
-        if *reset || entries.iter().any(may_be_erased) {
-            self.database.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        self.is_purge_due |= *reset || entries.iter().any(may_be_erased);
+        Ok(())
+    }
+
+    /// Takes erased details out of the files. While another program reads those, it leaves that to the next call, and does not wait.
+    pub fn purge(&mut self) -> Result<()> {
+        if self.is_purge_due {
+            let patience_ms: i64 =
+                self.database.pragma_query_value(None, "busy_timeout", |row| row.get(0))?;
+            self.database.pragma_update(None, "busy_timeout", 0)?;
+            let is_blocked = self.database.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0));
+            self.database.pragma_update(None, "busy_timeout", patience_ms)?;
+            self.is_purge_due = is_blocked?;
         }
         Ok(())
     }
