@@ -37,7 +37,7 @@ async fn salvage(Arguments { opening, wait, give_up_unreadable }: Arguments) -> 
         Some(Salvage { groups_kept, groups_lost, damaged_files }) => println!(
             "Groups that could be read: {groups_kept}. Missing between them: {groups_lost}. More may be missing before or after.
 The device has given up its rights, since a missing sale may have used any of them.
-The damaged files are kept in {}.",
+The damaged files are kept in {}, until the device next hears that a customer was erased.",
             damaged_files.display()
         ),
     }

@@ -1,7 +1,7 @@
 //! How a [salvage](super::salvage) treats the damaged files, which may be the only ones with some sales.
 //!
 //! A read that fails says nothing of the bytes, so it ends the salvage unless the caller has given those up. And no original
-//! is deleted: each is renamed into a folder that is kept. While some are there and the new database has yet to leave that
+//! is deleted: each is renamed into a folder that is kept until an erasure. While some are there and the new database has yet to leave that
 //! folder, the device does not open, and the next salvage begins by putting them back.
 
 use std::fs::{self, File};
@@ -26,6 +26,10 @@ const ORIGINALS: [&str; 7] = [
 ];
 /// The folder that is kept, until it has all the originals.
 const KEEPING_NAME: &str = "damaged.partial";
+/// Its name from then on, before its number.
+const KEPT_PREFIX: &str = "damaged-";
+/// The folder in which a salvage works.
+pub(super) const SCRATCH_NAME: &str = "salvaging";
 const NEW_DATABASE_NAME: &str = "salvaged.db";
 const COPY_BYTES: usize = 64 << 10;
 
@@ -120,8 +124,24 @@ pub(super) fn check_none_interrupted(directory: &Path) -> Result<(), StorageErro
     Ok(())
 }
 
+/// Deletes the folders that salvages have left. They may have any erased value, and damaged files cannot be blanked.
+pub(super) fn delete_kept(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let is_left = entry.file_name().to_str().is_some_and(|name| {
+            [KEEPING_NAME, SCRATCH_NAME].contains(&name)
+                || name.strip_prefix(KEPT_PREFIX).is_some_and(|number| number.parse::<u64>().is_ok())
+        });
+        if is_left && entry.file_type()?.is_dir() {
+            fs::remove_dir_all(entry.path())?;
+            sync_directory_of(&entry.path())?;
+        }
+    }
+    Ok(())
+}
+
 fn number_kept_folder(directory: &Path) -> io::Result<PathBuf> {
-    let mut folders = (1..).map(|number| directory.join(format!("damaged-{number}")));
+    let mut folders = (1..).map(|number| directory.join(format!("{KEPT_PREFIX}{number}")));
     let kept = folders.find(|folder| !folder.exists()).expect("the numbers never end");
     move_if_there(&directory.join(KEEPING_NAME), &kept).map(|()| kept)
 }
