@@ -43,6 +43,7 @@ impl Till {
         if self.device.format()? < Format::V34 {
             return Err(seamline_device::Error::NotFinalized.into());
         }
+        let is_dated = self.device.format()? >= Format::V35;
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
             let order = order.read_to_change(transaction)?;
@@ -60,7 +61,8 @@ impl Till {
                 gate: &order.gate,
                 drawer: &Drawer::default(),
             };
-            let receipt = books.transfer(&order, (line, line.heir(id, &places)), &transfer.to, &stamp)?;
+            let receipt =
+                books.transfer(&order, (line, line.heir(id, &places)), (&transfer.to, is_dated), &stamp)?;
             books.check_refundable(&order.lines, &receipt)?;
             tell_gates(&self.device, transaction, &order.sale, &order.gate_lists());
             also(transaction, &receipt)?;

@@ -116,7 +116,7 @@ impl Writer<'_, '_> {
             self.end(endings, &stamp, &lists, is_large)?;
         }
         for line in &receipt.sold {
-            self.add_line(line, &Customer::new(), &lists)?;
+            self.add_line(line, (&Customer::new(), false), &lists)?;
             payment.added.insert(line.id.clone(), line.detail.cost());
         }
         payment.day = day.filter(|day| **day != self.sale.day).cloned();
@@ -147,7 +147,7 @@ impl Writer<'_, '_> {
         &mut self,
         order: &Order,
         (line, heir): (&Line<Purchase>, Line<Purchase>),
-        holder: &Customer,
+        holder: (&Customer, bool),
         stamp: &Name,
     ) -> Result<Receipt, Error> {
         self.rest_on([&line.id].into_iter())?;
@@ -221,7 +221,12 @@ impl Writer<'_, '_> {
         }
     }
 
-    fn add_line(&mut self, line: &Line<Purchase>, holder: &Customer, lists: &[Listing]) -> Result<(), Error> {
+    fn add_line(
+        &mut self,
+        line: &Line<Purchase>,
+        (holder, is_dated): (&Customer, bool),
+        lists: &[Listing],
+    ) -> Result<(), Error> {
         let Line { id, places, detail, .. } = line;
         let slot = Slot::Added(id.clone());
         if let Some(detail) = taken(detail) {
@@ -236,7 +241,11 @@ impl Writer<'_, '_> {
         self.put(
             Book::Orders,
             &slot,
-            &(AddedRow { places: places.clone(), detail, basket_day: None }, holder),
+            &(
+                AddedRow { places: places.clone(), detail, basket_day: None },
+                holder,
+                written_at_ms(self.transaction, is_dated),
+            ),
         )
     }
 
@@ -306,9 +315,15 @@ pub fn write_note(
     sale: &SaleName,
     id: &Name,
     text: &str,
+    is_dated: bool,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Orders.place(sale, &Slot::Note(id.stamped(&stamp(author, transaction))));
-    transaction.put_greatest(scope, &key, row::encode(&text))
+    transaction.put_greatest(scope, &key, row::encode(&(text, written_at_ms(transaction, is_dated))))
+}
+
+/// From format 35, a note or a holder is followed by the clock, which a [lasting erasure](seamline_core::lasting_erasure) goes by.
+fn written_at_ms(transaction: &Transaction<'_>, is_dated: bool) -> u64 {
+    if is_dated { transaction.clock_ms() } else { 0 }
 }
 
 pub fn write_scan(
