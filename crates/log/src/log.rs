@@ -21,6 +21,9 @@ use super::Batch;
 use super::chain::{Piece, continued_by};
 use super::stranded::Stranded;
 
+/// How many more files than its size calls for a log may have because of erasures.
+const SHORT_FILES_MAX: u64 = 64;
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum Entry {
     /// All that came before. Every file opens with one, so that older files can be deleted.
@@ -211,6 +214,23 @@ impl LaneLog {
             .positions()
             .map(|Position { lane, number }| Position { lane, number: number - kept(lane) });
         bases.filter(|position| position.number > 0).collect()
+    }
+
+    /// Whether the log holds a batch, and still has a file that was begun before it.
+    pub fn has_file_from_before(&self, batch: Position) -> bool {
+        self.held().includes(batch)
+            && self.index.files.front().is_some_and(|(_, before)| !before.includes(batch))
+    }
+
+    /// Begins a new file, unless one has been begun since a batch that the log holds.
+    pub fn end_file_after(&mut self, batch: Position) -> Result<()> {
+        let files = &self.index.files;
+        let is_ended = files.back().is_some_and(|(_, before)| before.includes(batch));
+        if is_ended || files.len() as u64 > self.bytes() / self.segment_bytes + SHORT_FILES_MAX {
+            return Ok(());
+        }
+        self.records.start_file()?;
+        self.append_base()
     }
 
     /// Deletes the oldest file if `bound` covers all of it and at least `bytes_min` would be left.

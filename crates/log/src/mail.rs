@@ -20,8 +20,8 @@ pub enum ToLog {
     Summary(Box<StoreSummary>),
     /// Asks for a page of the groups that bring a scope from this frontier to the store's cut.
     Replay(Scope, Frontier),
-    /// Lets it delete what is below both the floor and the store's checkpoint.
-    Prune(Frontier),
+    /// Lets it delete what is below both the floor and the store's checkpoint. With it comes the cut of the last erasure.
+    Prune(Frontier, Option<Position>),
     /// Has it read so many more bytes of itself, looking for damage.
     Scrub(usize),
 }

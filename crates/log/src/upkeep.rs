@@ -1,6 +1,6 @@
 //! The log as history, for retention and backups: replaying and forgetting it.
 
-use seamline_core::{Group, Scope, codec};
+use seamline_core::{Group, Position, Scope, codec};
 use seamline_store::Frontier;
 use seamline_store::disk::{Result, Volume};
 
@@ -38,12 +38,18 @@ impl Lanes {
     }
 
     /// Deletes some of the log below `bound`, which must be at or below both the floor and this server's checkpoint.
-    pub fn prune(&mut self, bound: &Frontier) -> Result<()> {
+    ///
+    /// The log up to `erased_at` may have erased values. So its file is ended, and it goes however little log is left then.
+    pub fn prune(&mut self, bound: &Frontier, erased_at: Option<Position>) -> Result<()> {
         // Until it has caught up, what is stranded in the oldest files may be the only copy.
         if self.log.has_stranded() && self.condition != Condition::Serving {
             return Ok(());
         }
-        self.log.prune(bound, self.tuning.log_bytes_min)
+        let Some(erased_at) = erased_at.filter(|&cut| self.log.has_file_from_before(cut)) else {
+            return self.log.prune(bound, self.tuning.log_bytes_min);
+        };
+        self.log.end_file_after(erased_at)?;
+        self.log.prune(bound, 0)
     }
 
     /// Gives up on history that is below the floor, or lost. Whatever the log does have, it keeps: it may be a second copy.

@@ -103,6 +103,22 @@ impl State {
         Ok(old.1.is_some_and(|cut| floor.includes(cut)))
     }
 
+    /// Notes the present cut as that of the last erasure, if the tally has changed.
+    pub fn note_tally(&mut self, tally: i64) -> Result<()> {
+        let noted: Option<(i64, Position)> = layout::load(&*self.store, layout::LAST_ERASURE)?;
+        let Some(cut) = self.position.filter(|_| noted.is_none_or(|(old, _)| old != tally)) else {
+            return Ok(());
+        };
+        self.store
+            .write([(layout::LAST_ERASURE.into(), Some(codec::encode(&(tally, cut))))].into_iter().collect())
+    }
+
+    /// A cut that has the last erasure which was noted. The log up to there may have erased values.
+    pub fn cut_of_last_erasure(&self) -> Result<Option<Position>> {
+        let noted: Option<(i64, Position)> = layout::load(&*self.store, layout::LAST_ERASURE)?;
+        Ok(noted.map(|(_, cut)| cut))
+    }
+
     /// Turns an erasure into a write of what is left of its version, under the same name. Any other edit stays as it is.
     pub(super) fn as_write(&self, place: &(Scope, String), row: &Row, edit: (Dot, Op)) -> Result<(Dot, Op)> {
         let (_, Op::Erase(version, bytes)) = &edit else { return Ok(edit) };
