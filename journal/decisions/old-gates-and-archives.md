@@ -21,4 +21,4 @@ Servers remember a device's release only while they run. So a gate that has not 
 
 The check asks servers nothing unless the cluster is finalized and an existing role gains a `write` or `create` entry that overlaps `gate/`. If it must ask, and a site has no host serving, it cannot know, so it refuses and names that site.
 
-**What is left.** The command makes the check, and servers do not. It misses an old reader that enrols, or an `archive` that runs, between the check and the change of the role.
+**What is left.** The command makes the check, and servers do not. It misses an old reader that enrols, or an `archive` that runs, between the check and the change of the role. [K21](../bugs/K21-roles-set-during-an-archive.md) added a second check for that.

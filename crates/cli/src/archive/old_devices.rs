@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use seamline_console::{DeviceFilter, DeviceRow};
-use seamline_core::{Format, Identity, Permissions, Role};
+use seamline_core::{Format, Identity, Permissions, Role, Topology};
 use seamline_device::{Device, Read, Scope, Shape};
+use seamline_server::{AccessOrder, Order};
 use seamline_tickets::GateList;
 use seamline_tickets::archive::{closed_list, closing_prefix, may_scan};
 
@@ -45,7 +46,9 @@ pub async fn check_gates(lists: &BTreeSet<GateList>, operator: &Operator<'_>) ->
 
 /// Fails if these roles would newly let a device scan for a closed list, unless that device is known to run a later release.
 ///
-/// It asks servers nothing unless an existing role gains some keys of gate lists.
+/// It does nothing unless an existing role gains some keys of gate lists. It then checks, sets the roles, and checks again. An
+/// archive closes its lists before it reads the roles, so one of the two commands sees the other's work. If the second check
+/// fails, the roles are set back.
 pub async fn check_roles(roles: &[(Role, Permissions)], operator: &mut Operator<'_>) -> Result<()> {
     let before = operator.overview().placement.topology.clone();
     let gains = |(role, new): &(Role, Permissions)| {
@@ -58,11 +61,31 @@ pub async fn check_roles(roles: &[(Role, Permissions)], operator: &mut Operator<
     for (role, permissions) in roles {
         after.roles.define_as(*role, permissions.clone(), before.next_edition())?;
     }
+    check_change(&before, &after, operator).await?;
+    set_roles(roles.to_vec(), operator).await?;
+    let outcome = check_change(&before, &after, operator).await;
+    if outcome.is_err() {
+        let earlier =
+            |&(role, _): &(Role, Permissions)| Some((role, before.roles.editions(role).last()?.clone()));
+        let undoing = set_roles(roles.iter().filter_map(earlier).collect(), operator).await;
+        undoing.context(
+            "the new roles may let a device of 0.1.0 scan for an archived day: set the old ones again",
+        )?;
+    }
+    outcome.context("the roles were set back")
+}
+
+async fn set_roles(roles: Vec<(Role, Permissions)>, operator: &mut Operator<'_>) -> Result<()> {
+    operator.turn_to_host_of(operator.overview().placement.topology.root);
+    operator.until_agreed(&Order::Access(AccessOrder::SetRoles(roles))).await
+}
+
+async fn check_change(before: &Topology, after: &Topology, operator: &mut Operator<'_>) -> Result<()> {
     let mut gates = String::new();
     for &site in before.scopes.keys().filter(|it| !before.stock_scopes.contains(it)) {
         let lists = closed_lists(site, operator).await?;
         let newly_scans = |identity: &Identity| {
-            lists.iter().any(|list| may_scan(&after, identity, list) && !may_scan(&before, identity, list))
+            lists.iter().any(|list| may_scan(after, identity, list) && !may_scan(before, identity, list))
         };
         if !lists.is_empty() {
             gates += &name_old(site, newly_scans, operator).await?;
