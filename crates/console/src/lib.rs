@@ -31,6 +31,7 @@ mod cluster;
 mod deed;
 mod device;
 mod devices;
+mod late_endings;
 mod lines;
 mod lost_history;
 mod patrol;

@@ -26,6 +26,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::audit::{Audit, Schedule, Traces};
+use crate::late_endings::{ended_again, has_archived_endings};
 use crate::lines::lock;
 use crate::patrol::{PASS_REST_MIN, Pace};
 use crate::second_scans::SecondScan;
@@ -341,6 +342,7 @@ impl Surveyor<'_> {
             }
         })
         .await?;
+        self.add_ended_after_archive(&mut sales).await?;
         let prefixes = sales.first.iter().map(|sale| Sample::sale(sale).ledger().prefix).collect();
         let rows = self.console.read_all(Read { scope, keys: Vec::new(), prefixes, after: None }).await?;
         let mut accounts: BTreeMap<_, _> = Account::read_all(&rows).collect();
@@ -349,6 +351,24 @@ impl Surveyor<'_> {
             (sale, account)
         };
         Ok(Examples { count: sales.count, first: sales.first.into_iter().map(with_account).collect() })
+    }
+
+    async fn add_ended_after_archive(&mut self, sales: &mut Examples<SaleName>) -> Result<(), Error> {
+        let (scope, prefix) = (self.scope, Landmark::Ending.book_prefix().to_owned());
+        if !has_archived_endings(self.console, scope).await? {
+            return Ok(());
+        }
+        let sieve = Sieve::KeyContains(Landmark::Ending.key_part().to_owned());
+        let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX });
+        while !walker.is_done() {
+            let endings = self.step(&mut walker).await?;
+            for sale in ended_again(self.console, scope, &endings).await? {
+                if !sales.first.contains(&sale) {
+                    sales.add(sale);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the sales on trust too, which their rights' rows cannot tell from those.

@@ -34,16 +34,32 @@ pub fn erasable(key: &str, value: &[u8], named: &Units) -> Units {
 /// A text is named by its first byte.
 fn named_texts(slot: &str, value: &[u8], named: &Units) -> Option<Units> {
     let row = [value, &PADDING].concat();
-    let texts = match slot {
-        "" => codec::decode_front::<(Basket, Person)>(&row).ok()?.0.1.concat(),
-        "add" => codec::decode_front::<(AddedLine, Person)>(&row).ok()?.0.1.concat(),
-        "note" => vec![codec::decode_front::<&[u8]>(&row).ok()?.0],
-        _ => return None,
-    };
+    let (texts, _) = texts_in(slot, &row)?;
     let place = |text: &[u8]| {
         let start = (text.as_ptr().addr() - row.as_ptr().addr()) as u64;
         start..start + text.len() as u64
     };
     let places = texts.into_iter().filter(|text| !text.is_empty()).map(place);
     Some(places.filter(|place| named.contains(place.start)).collect())
+}
+
+/// The clock of the device that wrote a note or a transfer. It is 0 in a row from before format 35.
+pub(crate) fn written_at_ms(slot: &str, value: &[u8]) -> u64 {
+    let row = [value, &PADDING].concat();
+    let clock = texts_in(slot, &row).and_then(|(_, rest)| codec::decode_front(rest).ok());
+    clock.map_or(0, |(clock_ms, _)| clock_ms)
+}
+
+/// The texts of a padded row's person or note, and what follows them.
+fn texts_in<'a>(slot: &str, row: &'a [u8]) -> Option<(Vec<&'a [u8]>, &'a [u8])> {
+    match slot {
+        "" => {
+            codec::decode_front::<(Basket, Person)>(row).ok().map(|((_, buyer), rest)| (buyer.concat(), rest))
+        }
+        "add" => codec::decode_front::<(AddedLine, Person)>(row)
+            .ok()
+            .map(|((_, holder), rest)| (holder.concat(), rest)),
+        "note" => codec::decode_front::<&[u8]>(row).ok().map(|(text, rest)| (vec![text], rest)),
+        _ => None,
+    }
 }

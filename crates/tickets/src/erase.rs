@@ -1,12 +1,17 @@
 //! Erasing a person from an order. The sale stays whole: its lines, payments, stock and codes do not change.
 
 use seamline_core::erasure::{BLANK, GROUP_ERASURES_MAX};
-use seamline_core::{Dot, Op, spelling};
+use seamline_core::lasting_erasure::LastingErasure;
+use seamline_core::limits::{GROUP_BYTES_MAX, KEY_BYTES_MAX};
+use seamline_core::{Dot, Format, Op, Row, Units, codec, spelling};
 use seamline_device::{Entry, Transaction};
 
-use crate::books::{Details, Landmark, Slot, parse};
+use crate::books::{Book, Details, Landmark, Slot, parse};
 use crate::till::check_customer;
 use crate::{Books, Customer, Error, OpenOrder, Order, SaleName, State, Till};
+
+/// The most that an erasure's three edits take, besides two copies of its offsets.
+const ERASURE_BYTES: usize = 4 * KEY_BYTES_MAX;
 
 /// What an erasure has taken out of an order.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -34,13 +39,20 @@ impl Till {
     /// that is everybody. No fields, or a blank one, is an error. The order's notes go too, since any may name them.
     ///
     /// It needs no network, and a role with `"SCOPE:$erase/order/"` under `sell`. It cannot be undone. A pending sale must
-    /// first settle or be abandoned, since its till would write the buyer again.
+    /// first settle or be abandoned. Hosts also erase what other devices wrote before now, and deliver later.
+    ///
+    /// Of an archived sale it erases the rows that came after the archive, and then fails, since the file has the rest.
     pub async fn erase(&self, order: &OpenOrder, matching: Option<&Customer>) -> Result<Erased, Error> {
         if matching.is_some_and(Customer::is_empty) {
             return Err(Error::MatchesNobody);
         }
         let mut entries = self.device.read_latest(|view| order.entries(view)).await?;
-        self.erase_rows(order.sale(), &mut entries, matching.unwrap_or(&Customer::new())).await
+        let erased =
+            self.erase_rows(order.sale(), &mut entries, matching.unwrap_or(&Customer::new())).await?;
+        match self.device.read(|view| order.read(view)) {
+            Err(archived @ Error::Archived(_)) => Err(archived),
+            _ => Ok(erased),
+        }
     }
 
     /// The same for a sale whose rows are among some that were copied, as to an archive. It blanks those too. Here no fields
@@ -66,7 +78,11 @@ impl Till {
             return Err(Error::NamePending(sale.clone()));
         }
         let mut group = None;
-        for part in targets.chunks(GROUP_ERASURES_MAX) {
+        if matching.is_empty() || !targets.is_empty() {
+            let has_buyer = matching.is_empty() || targets.iter().any(|it| it.slot == Slot::Sale);
+            group = self.bind_later_rows(sale, has_buyer, matching.is_empty()).await?;
+        }
+        for part in in_groups(&targets) {
             let erase = |transaction: &mut Transaction<'_>| {
                 part.iter()
                     .try_for_each(|it| transaction.erase(&it.entry, it.version, it.details.bytes.clone()))
@@ -84,6 +100,68 @@ impl Till {
             group,
         })
     }
+
+    async fn bind_later_rows(
+        &self,
+        sale: &SaleName,
+        has_buyer: bool,
+        has_holders: bool,
+    ) -> Result<Option<Dot>, Error> {
+        if self.device.format()? < Format::V35 {
+            return Ok(None);
+        }
+        let (scope, key) = Book::Orders.place(sale, &Slot::Sale);
+        let bind = |transaction: &mut Transaction<'_>| {
+            let clock_ms = transaction.clock_ms();
+            let version =
+                LastingErasure { scope, key: key.clone(), clock_ms, has_buyer, has_holders }.version();
+            transaction.erase(&Entry { scope, key, row: Row::default() }, version, Units::default())
+        };
+        Ok(self.device.transact(bind).await?.dot())
+    }
+}
+
+/// Splits targets so that each part's erasures fit one group, by number and by size.
+fn in_groups(targets: &[Target]) -> Vec<&[Target]> {
+    let (mut parts, mut first, mut part_bytes) = (Vec::new(), 0, 0);
+    for (index, target) in targets.iter().enumerate() {
+        let bytes = ERASURE_BYTES + 2 * codec::encoded_len(&target.details.bytes);
+        if index - first == GROUP_ERASURES_MAX || part_bytes + bytes > GROUP_BYTES_MAX {
+            parts.push(&targets[first..index]);
+            first = index;
+            part_bytes = 0;
+        }
+        part_bytes += bytes;
+    }
+    parts.push(&targets[first..]);
+    parts.retain(|part| !part.is_empty());
+    parts
+}
+
+/// The sale that a name means, among those of some rows. It is an error if a name without its stamp fits several.
+pub fn sale_meant(name: &SaleName, rows: &[Entry]) -> Result<Option<SaleName>, Error> {
+    crate::open::only_sale(name, rows)
+}
+
+/// Whether some rows of the order book have a sale itself, and not only what happened to it later.
+pub fn has_order(sale: &SaleName, rows: &[Entry]) -> bool {
+    Order::read_all(rows).flatten().any(|order| order.sale == *sale)
+}
+
+/// Whether a row is a note that has not been erased.
+pub fn has_note(entry: &Entry) -> bool {
+    let slot = parse(entry.scope, &entry.key).map(|(_, slot)| slot).filter(|it| matches!(it, Slot::Note(_)));
+    slot.is_some_and(|slot| {
+        entry.row.versions.iter().any(|it| Details::of((&entry.key, &slot), &it.value).is_some())
+    })
+}
+
+/// Whether a row is the one that says that a pending sale was declined.
+pub fn is_declined(entry: &Entry) -> bool {
+    entry.key.ends_with(Landmark::Pending.key_part())
+        && Order::read_all(std::slice::from_ref(entry))
+            .flatten()
+            .any(|it| matches!(it.state, State::Declined(_)))
 }
 
 /// The sale that a row of the order book is of, if the row names somebody who has all the fields in `matching`.

@@ -3,8 +3,11 @@
 //! The file is written first. All that is removed is then read back from that file, once it is durable and has been checked.
 //! So a run that finds the file there just goes on from it. [`seamline_tickets::archive`] says what stays in the books.
 
+pub mod blank;
 pub mod file;
 mod gather;
+pub mod list;
+pub mod notes;
 pub mod old_devices;
 
 use std::collections::BTreeSet;
@@ -14,14 +17,18 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use seamline_core::Format;
 use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
-use seamline_tickets::archive::{Archive, Remover, Stage, Standing, close, lists_in};
+use seamline_tickets::archive::{
+    Archive, Remover, Stage, Standing, close, is_ending, keep_endings, lists_in,
+};
 use seamline_tickets::{Books, GateList, Money, Name, Roster};
 use time::Date;
 use tokio::time::timeout;
 
 use self::file::{Label, Reader, Writer};
+use self::list::Known;
 use crate::cluster::Operator;
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::erase::list::recorded;
 use crate::errand::{self, Meter, PATIENCE, Rows};
 use crate::terminal::printable;
 
@@ -92,7 +99,8 @@ pub async fn run(
             old_devices::check_gateways(device, &operator().await?).await?;
         }
         if !file.try_exists()?
-            && !write(device, &file, (cluster.clone(), day.clone()), is_past, &check_gates).await?
+            && !write(device, (&file, &directory), (cluster.clone(), day.clone()), is_past, &check_gates)
+                .await?
         {
             println!("{site} has no sale of {day} to archive, so no file was written.");
             return Ok(());
@@ -105,7 +113,7 @@ pub async fn run(
             "{} is the archive of another day, site or cluster: name a new file",
             file.display()
         );
-        remove(device, &file, &contents, &check_gates).await?;
+        remove(device, (&file, &directory), &contents, &check_gates).await?;
         println!("Archived {contents}. {} now has the only copy: keep it safe.", file.display());
         Ok(())
     };
@@ -124,7 +132,7 @@ fn has_ended(day: &Name, now: SystemTime) -> bool {
 /// Returns whether there was anything to write.
 async fn write(
     device: &Device,
-    path: &Path,
+    (path, directory): (&Path, &ClusterDirectory<'_>),
     (cluster, day): (String, Name),
     is_past: impl Fn(&Name) -> bool,
     check_gates: impl AsyncFn(&BTreeSet<GateList>) -> Result<()>,
@@ -152,6 +160,7 @@ async fn write(
     if gathered.sales > 0 {
         // A refusal at this point leaves no file to grow stale.
         check_gates(&gathered.lists).await?;
+        Known::note(directory, &label.archive, path, false)?;
         writer.finish().with_context(cannot_write)?;
     }
     Ok(gathered.sales > 0)
@@ -178,15 +187,18 @@ fn sales_in(lot: &[Entry]) -> u64 {
 
 async fn remove(
     device: &Device,
-    path: &Path,
+    (path, directory): (&Path, &ClusterDirectory<'_>),
     Contents { label, sales, lists, .. }: &Contents,
     check_gates: impl AsyncFn(&BTreeSet<GateList>) -> Result<()>,
 ) -> Result<()> {
     let (archive, name) = (&label.archive, std::path::absolute(path)?.display().to_string());
     let reached = begin(device, label, &name).await?;
+    Known::note(directory, archive, path, true)?;
+    // Somebody may have been erased since the file was written.
+    let repeat_erasures = async || blank::blank(path, &recorded(device).await?);
     if reached == Stage::Finished {
         println!("This archive was finished already. Sales that have come since need a new file.");
-        return Ok(());
+        return repeat_erasures().await;
     }
     for list in lists {
         send(device, |it| close(it, list)).await?;
@@ -197,10 +209,15 @@ async fn remove(
     while let Some(lot) = reader.next_lot()? {
         let stage = remover.add(&lot);
         if stage > reached {
+            let mut endings = Vec::from_iter(lot.iter().filter(|entry| is_ending(entry)).cloned());
+            while !endings.is_empty() && device.format()? >= Format::V35 {
+                send(device, |it| keep_endings(it, &mut endings)).await?;
+            }
             send(device, |it| remover.write(it, &lot).and_then(|()| archive.reach(it, stage, &name))).await?;
         }
         meter.add(sales_in(&lot));
     }
+    repeat_erasures().await?;
     send(device, |it| archive.reach(it, Stage::Finished, &name)).await
 }
 

@@ -8,15 +8,14 @@ use seamline_core::protocol::ReadError;
 use seamline_core::receipts::Whose;
 use seamline_core::rights::Grant;
 use seamline_core::{DeviceId, Dot, Group, Identity, Op, Scope};
-use seamline_server::{DeviceAnswer, DeviceCall, Progress, QuarantinedRun, Ruling};
+use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling};
 use serde_json::json;
-use tokio::time::sleep;
 
 use super::devices::{roster, standing};
-use super::operator::{Homes, Operator, POLL_INTERVAL};
+use super::operator::{Homes, Operator};
 use crate::terminal::printable;
 
-const INCOMPLETE: &str = "there may be more in quarantine";
+pub const INCOMPLETE: &str = "there may be more in quarantine";
 
 /// What some homes have in quarantine.
 pub struct Listing {
@@ -103,42 +102,6 @@ pub async fn ensure_no_sale_waits(
             bail!(
                 "device {device} ({name:?}) has a sale of {item:?} of {scope} waiting in quarantine. See `seamline \
                  cluster quarantine {device}`, and `accept` or `discard` it first, or leave the item out with --except"
-            );
-        }
-    }
-    Ok(())
-}
-
-/// Has the hosts remove the contents of all groups that are merged or discarded.
-pub async fn shred_decided(operator: &mut Operator<'_>) -> Result<()> {
-    let (_, homes) = roster(operator).await?;
-    for &home in &homes.served {
-        operator.hear_all_receipts(Whose::DevicesOf(home)).await?.context(INCOMPLETE)?;
-        let mut after = None;
-        loop {
-            match operator.ask_home(home, DeviceCall::Shred(after.clone())).await? {
-                DeviceAnswer::Shred(Progress::Agreed, _) => break,
-                DeviceAnswer::Shred(_, next) if next != after => after = next,
-                _ => sleep(POLL_INTERVAL).await,
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Fails if any group may be waiting for an operator, since no search has looked into it.
-pub async fn ensure_all_decided(operator: &mut Operator<'_>) -> Result<()> {
-    let (_, homes) = &roster(operator).await?;
-    if let Some(home) = homes.unserved.first() {
-        bail!("the quarantine of {home} is out of reach: start one of its hosts, and run this again");
-    }
-    for QuarantinedRun { identity: Identity { device, name, .. }, .. } in
-        runs(operator, homes).await?.whole()?
-    {
-        if operator.overview().placement.rulings.on(device) != Some(Ruling::Discarded) {
-            bail!(
-                "the groups that device {device} ({name:?}) has in quarantine were not searched. Accept or discard them, \
-                 and run this again"
             );
         }
     }
@@ -235,7 +198,7 @@ pub async fn runs_in_reach(operator: &mut Operator<'_>, device: DeviceId, homes:
     Ok(listing)
 }
 
-async fn runs(operator: &mut Operator<'_>, homes: &Homes) -> Result<Listing> {
+pub async fn runs(operator: &mut Operator<'_>, homes: &Homes) -> Result<Listing> {
     let (mut all, mut completeness) = (Vec::new(), Ok(()));
     for &home in &homes.served {
         completeness = completeness.and(operator.hear_all_receipts(Whose::DevicesOf(home)).await?);

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 use seamline_device::{Entry, Shape, View};
 
-use crate::archive::file::Reader;
+use crate::archive::notes::JoinedReader;
 
 const PAGE_ROWS: usize = 1024;
 
@@ -27,8 +27,8 @@ impl Source<'_> {
                 }
             }
             Self::Archive(path) => {
-                let mut reader = Reader::open(path)?;
-                while let Some(lot) = reader.next_lot()? {
+                let mut reader = JoinedReader::open(path)?;
+                while let Some(lot) = reader.next_rows()? {
                     lot.into_iter().filter(|it| shape.covers(it.scope, &it.key)).try_for_each(&mut visit)?;
                 }
             }

@@ -7,9 +7,10 @@ use seamline_core::{Dot, Edit, Format, Group, Identity, Salt, Scope, WriterId, c
 use seamline_store::disk::Result;
 
 use super::{Phase, Sessions};
+use crate::access::is_recorded;
 
 impl Sessions {
-    /// Tells each open session the tally of erasures, once, and again whenever it changes. Also clears the quarantine.
+    /// Tells each open session the tally of erasures, once, and again whenever it changes. Also erases late rows, and clears the quarantine.
     pub(super) fn follow_erasures(&mut self, current: &Current) -> Result<()> {
         let tally = current.state.row(current.topology.root, TALLY_KEY)?.count;
         for (&id, session) in self.sessions.iter_mut().filter(|(_, session)| session.erasures != tally) {
@@ -18,6 +19,10 @@ impl Sessions {
                 self.outbox.tell_device(id, ToDevice::Erasures(tally));
             }
         }
+        if tally == 0 {
+            return Ok(());
+        }
+        self.sweeper.tick(&mut self.uploads.clerk, current)?;
         self.shredder.tick(tally, &mut self.uploads.clerk, current)
     }
 
@@ -72,8 +77,4 @@ pub(super) fn lost_erasures(
         groups.extend((!is_recorded(erasure, current)?).then(|| erasure.group(current.topology.root)));
     }
     Ok(groups)
-}
-
-fn is_recorded(erasure: &Erasure, current: &Current) -> Result<bool> {
-    Ok(!current.state.dots(current.topology.root, &erasure.record_key(), 1)?.is_empty())
 }

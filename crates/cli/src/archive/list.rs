@@ -1,0 +1,65 @@
+//! The cluster directory's list of archives. The cluster's own rows of them do not outlive a restore.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::Result;
+use seamline_device::{Entry, Scope};
+use seamline_tickets::Name;
+use seamline_tickets::archive::{Archive, Stage, Standing};
+use serde::{Deserialize, Serialize};
+
+use super::file::Reader;
+use crate::config::ClusterDirectory;
+use crate::erase::list::List;
+
+pub const ARCHIVES: List<Known> = List::named("archives");
+
+/// An archive that there has been.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Known {
+    pub id: Name,
+    pub site: Scope,
+    pub day: Name,
+    /// Where its file was.
+    pub path: String,
+    /// Whether it may have taken sales out of the cluster.
+    pub has_begun: bool,
+}
+
+impl Known {
+    /// Adds an archive to the directory's list.
+    pub fn note(
+        directory: &ClusterDirectory<'_>,
+        archive: &Archive,
+        path: &Path,
+        has_begun: bool,
+    ) -> Result<()> {
+        let Archive { id, site, day, .. } = archive.clone();
+        let path = std::path::absolute(path)?.display().to_string();
+        ARCHIVES.add(directory, &[Self { id, site, day, path, has_begun }])
+    }
+
+    /// Reads a row of the order book, if it is an archive's.
+    pub fn of_row(entry: &Entry) -> Option<(Self, Stage)> {
+        let Standing { id, stage, path, .. } = Standing::of(entry)?;
+        let day = entry.key.split('/').nth(1)?.parse().ok()?;
+        Some((Self { id, site: entry.scope, day, path, has_begun: stage != Stage::Withdrawn }, stage))
+    }
+
+    /// Whether a file of it must be assumed. Nobody is told to keep one that removed nothing.
+    pub fn may_exist(&self) -> bool {
+        let path = Path::new(&self.path);
+        let is_another = || Reader::open(path).is_ok_and(|reader| reader.label.archive.id != self.id);
+        self.has_begun || (path.exists() && !is_another())
+    }
+
+    /// Words for some archives, each named once although it may have had several paths.
+    pub fn describe<'a>(archives: impl IntoIterator<Item = &'a Self>) -> String {
+        let mut ids = BTreeSet::new();
+        let distinct = archives.into_iter().filter(|known| ids.insert(&known.id));
+        let words =
+            distinct.map(|Self { id, path, .. }| format!("{} (id {id})", crate::terminal::printable(path)));
+        Vec::from_iter(words).join(", ")
+    }
+}

@@ -1,0 +1,19 @@
+# Erasures that bind later rows
+
+**The problem.** An erasure named versions. A note, a transfer or a confirmation that was on an offline till [came afterwards](../bugs/design-9-erase-left-the-buyer.md), whole. Yet the sale lives on, and a ticket that is passed to somebody else next week must keep its holder.
+
+Only the last option was built. The others were weighed on paper.
+
+| option | why not |
+| --- | --- |
+| Bind the sale for ever. | Later notes and holders would vanish in silence. |
+| Blank in the merge. | Every write of an order would look for an erasure, and the till would get no record by which to blank its kept group. |
+| Have the server that takes an upload compare the erasure with the device's last cut. | It misses a server that has not heard, and the quarantine. After a restore, every kept group looks old. |
+| Have the till erase its own rows. | It misses old releases, and a till that is lost after its upload. |
+| **Date notes and transfers, and have hosts erase the earlier ones.** | Chosen. The verdict depends on the row and the erasure alone, so hosts, the quarantine and archives share one function. |
+
+A lasting erasure is stored as an erasure of no bytes, whose version holds the clock. So roles, the directory's list, a restore and `--go-back` needed no change.
+
+Hosts go round those records instead of watching new rows. That adds nothing to a sale and keeps no state, and it reads at most 128 rows a tick. By that budget, a round takes a second for each 300 or so erased sales. It was not measured at scale.
+
+**What it costs.** A late row is visible until the next round. A wrong clock moves the line between earlier and later. A row with no date counts as earlier, so a device of format 34 cannot add a note to an erased sale. A late transfer cannot be matched against a person, since the record would then need a hash of the very details that were erased.
