@@ -10,4 +10,4 @@
 
 **What is left.** A day that was archived earlier has no such copies. A lost sale of an archived day raises no alarm, which would take the name of every archived sale. A late upgrade cannot be refunded or reprinted, like the archived sale that it belongs to. Neither was attempted.
 
-**Test.** `scripts/test-cases K20`.
+**Test.** `scripts/test-cases K20`. `K20-upgrade` is expected to fail.

@@ -10,4 +10,4 @@
 
 **What is left.** Servers still make no such check. The command may be killed between its order and its second check, or the reader may take the role in that moment and go offline.
 
-**Test.** `scripts/test-cases K21`, which holds the command up in the middle of its first check.
+**Test.** `scripts/test-cases K21`, which holds the command up in the middle of its first check. `K21-killed` is expected to fail.

@@ -2,11 +2,12 @@
 
 import re
 import threading
+import time
 from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, ENTRY, FRIDAY, OLD, Cluster, eventually, expect, seat, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, OLD, Cluster, eventually, expect, seat, sync, until
 from cases.rig.disks import files_with, noise
 
 ADA = "ada.lovelace@example.com"
@@ -131,12 +132,53 @@ def test_erasing_by_a_field_clears_the_till_of_a_declined_sale():
     expect(eventually(lambda: not files_with(ADA, till.folder), 60, 1), "the till still has the buyer")
 
 
-@mark.fixed("K21")
-def test_roles_that_are_set_while_a_day_is_archived_let_no_old_reader_scan_for_it():
-    reading = "[role.usher]\nread = ['@home:gate/']\n"
-    cluster = Cluster(roles=reading, south=[4, 5, 6])
+@mark.fixed("K57")
+def test_a_new_backup_frees_the_logs_that_an_earlier_one_held():
+    cluster, name = Cluster(tuning={"checkpoint_interval_ms": 1000}), noise(24)
     till = cluster.device("till")
-    ticket = till.sell(1, ENTRY, codes=True)
+    cluster.backup()
+    sale = till.sell(1, BEER, customer={"name": name})["sale"]
+    till.sync()
+    assert holders(cluster, name)
+    cluster.must("erase", sale)
+    cluster.restart(2)
+    time.sleep(60)  # As the manual says.
+    cluster.backup()
+    expect(eventually(lambda: not holders(cluster, name), 120, 2), f"the name is still in {holders(cluster, name)}")
+
+
+@mark.bug("K57-revoked")
+def test_an_erased_buyer_leaves_a_revoked_till_that_calls():
+    cluster = Cluster()
+    till = cluster.device("till")
+    sale = till.sell(1, BEER, customer=BUYER)["sale"]
+    till.sync().offline()
+    if not CONTROL:
+        cluster.must("cluster", "revoke", till.id)
+    cluster.must("erase", sale)
+    till.online()
+    expect(eventually(lambda: not files_with(ADA, till.folder), 30, 1), "the till still has the buyer")
+
+
+@mark.bug("K20-upgrade")
+def test_an_upgrade_that_arrives_after_the_archive_can_be_refunded():
+    cluster = Cluster()
+    desk = cluster.device("supervisor")
+    desk.ask("watch_orders", day="fri")
+    sale = desk.sell(1, ENTRY)["sale"]
+    desk.sync().offline().ask("upgrade", sale=sale, to={**ENTRY, "price": 9000})
+    if not CONTROL:
+        cluster.must("archive", "fri.archive", *FRIDAY)
+    refund = desk.online().sync().attempt("refund", sale=sale)
+    expect("error" not in refund, str(refund))
+
+
+def begin_roles_around_an_archive(on_second_check):
+    """Holds `set-roles` up once it has checked east and north, and archives north's Friday meanwhile."""
+    reading = "[role.usher]\nread = ['@home:gate/']\n"
+    cluster = Cluster(roles=reading, east=[4, 5, 6], south=[7, 8, 9])
+    till = cluster.device("till")
+    till.sell(1, ENTRY)
     till.sync()
     usher = cluster.device("usher", binary=OLD)
     usher.ask("watch", prefix="gate/fri/")
@@ -144,18 +186,30 @@ def test_roles_that_are_set_while_a_day_is_archived_let_no_old_reader_scan_for_i
     Path("roles.toml").write_text(reading + "create = ['@home:gate/']\n")
     has_checked_north, is_archived = threading.Event(), threading.Event()
 
-    def hold_at_south(_, server):
-        if server >= 4:
+    def hold_up(_, server):
+        if server >= 7:
             has_checked_north.set()
             is_archived.wait()
+        elif server >= 4 and is_archived.is_set():
+            on_second_check(command)
         return True
 
-    cluster.network.allow(hold_at_south)
+    cluster.network.allow(hold_up)
     command = cluster.begin("cluster", *cluster.network.proxy("roles"), "set-roles", "roles.toml")
     until(has_checked_north.is_set)
     cluster.must("archive", "fri.archive", *FRIDAY)
     is_archived.set()
-    expect(command.wait() != 0, "the roles were set")
+    command.wait()
+    cluster.device("member").sync()  # Every host now has the roles.
     assert usher.syncs()
-    scan = usher.attempt("commit", edits=[{"set": f"gate/fri/{ticket['sale']}/scan/x", "value": "x"}])
-    expect("error" in scan, "the old reader may scan")
+    expect("error" in usher.attempt("commit", edits=[{"set": "gate/fri/scan", "value": "x"}]), "the old reader may scan")
+
+
+@mark.fixed("K21")
+def test_roles_that_are_set_while_a_day_is_archived_let_no_old_reader_scan_for_it():
+    begin_roles_around_an_archive(lambda command: None)
+
+
+@mark.bug("K21-killed", race=True)
+def test_nor_do_they_if_the_command_is_killed_before_its_second_check():
+    begin_roles_around_an_archive(lambda command: CONTROL or command.kill())
