@@ -20,7 +20,7 @@ use seamline_api::show;
 use seamline_device::{
     Device, Error, Index, LiveQuery, Options, Outcome, Salvage, Scope, Shape, Transaction,
 };
-use seamline_tickets::{Name, OrdersByCustomer};
+use seamline_tickets::{Gate, Name, OrdersByCustomer, SaleName};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use tokio::sync::{Mutex, Notify};
@@ -59,6 +59,9 @@ enum Call {
     Held { scope: Scope, prefix: String, timeout_ms: Option<u32> },
     Shapes {},
     Fetch { scope: Scope, keys: Vec<String>, prefixes: Vec<String>, timeout_ms: Option<u32> },
+
+    WatchList { day: Name },
+    Ticket { sale: SaleName, day: Name },
 
     Live { shapes: Vec<Shape> },
     Index { shape: Shape },
@@ -99,8 +102,7 @@ impl Calls {
                 | Op::SetOffline { .. }
                 | Op::Unwatch { .. }
                 | Op::Holdings {}
-                | Op::Shortages {}
-                | Op::Ticket { .. } => dialogue.carry_out(&id.into(), request).await,
+                | Op::Shortages {} => dialogue.carry_out(&id.into(), request).await,
                 _ => dialogue.carry_out_in_order(&id.into(), request).await,
             };
         }
@@ -146,6 +148,11 @@ impl Calls {
                 within(patience(timeout_ms), nothing.received()).await.map(done)
             }
 
+            Call::WatchList { day } => Ok(Gate::new(device.clone(), day).watch_list().await.map(done)?),
+            Call::Ticket { sale, day } => {
+                device.block_until_shown();
+                commands.ticket_at_once(&sale, day)
+            }
             Call::Watch { scope, prefix, interval_ms } => {
                 Ok(device.watch_every(scope, &prefix, milliseconds(interval_ms.unwrap_or(0))).map(done)?)
             }

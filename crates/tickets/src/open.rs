@@ -69,7 +69,8 @@ impl OpenOrder {
 
     /// The order with all that the device has been shown of it, for a transaction that ends some of its places.
     pub(crate) fn read_to_change(&self, view: &View<'_>) -> Result<Order, Error> {
-        self.order_in(&self.later.added_to(self.entries(view)?))
+        let entries = self.later.added_to(self.entries(view)?);
+        self.order_in(&crate::memory::with_endings(view, &Book::Orders.shape(&self.sale), entries)?)
     }
 
     /// The order's rows as they stand now.

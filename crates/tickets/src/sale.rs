@@ -194,6 +194,9 @@ impl Receipt {
     }
 }
 
+/// Every unit needs a place, whose number must be exact in JSON, after an upgrade too.
+const PLACES_MAX: u64 = 1_000_000_000_000_000;
+
 /// The rights that some offers need, if they make sense.
 pub(crate) fn basket(device: &Device, offers: &[Offer], wait: Option<Duration>) -> Result<Basket, Error> {
     if !(1..=LINES_MAX).contains(&offers.len()) {
@@ -201,6 +204,12 @@ pub(crate) fn basket(device: &Device, offers: &[Offer], wait: Option<Duration>) 
     }
     if !offers.iter().all(Offer::has_a_possible_price) {
         return Err(Error::Price);
+    }
+    if offers.iter().map(|offer| offer.need.want.count()).fold(0, u64::saturating_add) > PLACES_MAX {
+        return Err(seamline_device::Error::InvalidArgument(format!(
+            "a sale has at most {PLACES_MAX} units"
+        ))
+        .into());
     }
     let days: BTreeSet<_> = offers.iter().flat_map(|offer| &offer.days).collect();
     if days.len() > DAYS_MAX || offers.iter().any(|offer| offer.days.len() > DAYS_MAX) {

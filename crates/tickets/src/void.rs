@@ -158,7 +158,8 @@ impl Till {
 /// Takes rows that the device is shown. Remembers it if they end a place of the till's last sale, and says whether they do.
 pub(crate) fn note_shown(device: &Device, entries: &[Entry]) -> Result<bool, DeviceError> {
     LaterRows::pass_on(device, entries);
-    note_if(device, |last| entries.iter().any(|entry| ends_a_place(entry, last)))
+    let is_news = crate::memory::note_endings(device, entries);
+    Ok(note_if(device, |last| entries.iter().any(|entry| ends_a_place(entry, last)))? || is_news)
 }
 
 /// Remembers it if the till's last sale is one that has left the books.
@@ -187,6 +188,9 @@ fn changed_memo(sale: &SaleName) -> String {
 /// Whether the till has changed a sale, has been shown a change, or has one in any book that it watches.
 fn is_known_changed(view: &View<'_>, last: &Counterfoil) -> Result<bool, DeviceError> {
     for Shape { scope, prefix } in Book::all(&last.gate).map(|book| book.shape(&last.sale)) {
+        if view.remembered(scope, &prefix)?.iter().any(|it| ends_a_place(it, &last.sale)) {
+            return Ok(true);
+        }
         if view.holds(scope, &prefix)
             && view.scan(scope, &prefix)?.iter().any(|it| ends_a_place(it, &last.sale))
         {

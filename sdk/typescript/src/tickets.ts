@@ -181,9 +181,9 @@ export class Gate {
     this.#native = device.native;
   }
 
-  /** Watches the day's list, and resolves once the device holds it. Only the first time needs a server. */
+  /** Watches the day's list, and resolves once the device holds it. A gate that has never had it and has no server goes by signatures. */
   static async open(device: Device<any>, day: string, options?: Timeout): Promise<Gate> {
-    await within(options, device.native.ask({ op: "watch_gate", day, events: false }));
+    await within(options, device.native.ask({ call: "watch_list", day }));
     return new Gate(device, day);
   }
 
@@ -199,7 +199,7 @@ export class Gate {
 
   /** A sale's entry. It throws `not_found` if that is for another site or day, is not confirmed, or has not reached this gate. */
   ticket(sale: string): tickets.Ticket {
-    return this.#native.now<{ ticket: tickets.Ticket }>({ op: "ticket", sale, day: this.day }).ticket;
+    return this.#native.now<{ ticket: tickets.Ticket }>({ call: "ticket", sale, day: this.day }).ticket;
   }
 
   /** The whole list, as this gate has it. */

@@ -99,7 +99,8 @@ test("a gate with no network admits by a signed code, and the takings agree", as
     await Gate.open(device, day);
   }
   await using offline = await Device.open(where, NO_NETWORK);
-  await assert.rejects(Gate.open(offline, `${day}-after`, { timeout_ms: 50 }), { code: "unavailable" });
+  const listless = await Gate.open(offline, `${day}-after`);
+  await assert.rejects(listless.scanSale(`north/${day}/box/1`), { code: "not_held" });
   await using device = await enrol("supervisor", directory(), "box");
   const [till, gate] = [new Till(device), await Gate.open(offline, day)];
   const drawer = { cashier: "Ada", tender: "cash" };

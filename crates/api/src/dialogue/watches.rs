@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_device::{Changes, Entry, LiveQuery, Scope, Shape};
-use seamline_tickets::{GateList, News, Parts, SaleName, Sample, lost_sales};
+use seamline_tickets::{GateList, News, Newsreader, Parts, SaleName, Sample, lost_sales};
 use serde_json::{Value, json};
 use tokio::task::{AbortHandle, spawn_local};
 
@@ -62,11 +62,13 @@ impl Dialogue {
         // So that it starts with the requests before it.
         self.commands.device.all_shown().await.ok();
         let first = query.next().await?;
+        let mut reader = Newsreader::default();
+        let news = subject.news(&mut reader, &first);
         if initial != Some(false) {
-            self.output.send(self.event(id, &subject, &first).await?).await;
+            self.output.send(self.event(id, &subject, &first, news).await?).await;
         }
         if let Some(watch) = self.watches.borrow_mut().get_mut(&asked) {
-            let task = spawn_local(Rc::clone(self).follow(id.clone(), subject, query));
+            let task = spawn_local(Rc::clone(self).follow(id.clone(), subject, query, reader));
             watch.events.replace(task.abort_handle()).iter().for_each(AbortHandle::abort);
         }
         Ok(done(()))
@@ -123,10 +125,16 @@ impl Dialogue {
         Ok(())
     }
 
-    async fn follow(self: Rc<Self>, id: Value, subject: Subject, mut query: LiveQuery) {
+    async fn follow(
+        self: Rc<Self>,
+        id: Value,
+        subject: Subject,
+        mut query: LiveQuery,
+        mut reader: Newsreader,
+    ) {
         loop {
             let event = match query.next().await {
-                Ok(changes) => self.event(&id, &subject, &changes).await,
+                Ok(changes) => self.event(&id, &subject, &changes, subject.news(&mut reader, &changes)).await,
                 Err(error) => Err(error.into()),
             };
             match event {
@@ -139,11 +147,17 @@ impl Dialogue {
         }
     }
 
-    async fn event(&self, id: &Value, subject: &Subject, Changes { reset, entries }: &Changes) -> Reply {
+    async fn event(
+        &self,
+        id: &Value,
+        subject: &Subject,
+        Changes { reset, entries }: &Changes,
+        news: Vec<(SaleName, News)>,
+    ) -> Reply {
         let (name, mut event) = match subject {
             Subject::Rows(..) => ("rows", show::rows(entries, false)),
-            Subject::Gate(_) => ("gate", self.news(entries).await?),
-            Subject::Orders(..) => ("orders", self.news(entries).await?),
+            Subject::Gate(_) => ("gate", self.news(entries, news).await?),
+            Subject::Orders(..) => ("orders", self.news(entries, news).await?),
             Subject::Audit(sample) if *reset => ("audit", audit(sample, entries)),
             Subject::Audit(sample) => {
                 let sales: BTreeSet<_> = entries.iter().filter_map(News::of).map(|(sale, _)| sale).collect();
@@ -161,9 +175,9 @@ impl Dialogue {
         Ok(event)
     }
 
-    async fn news(&self, entries: &[Entry]) -> Reply {
+    async fn news(&self, entries: &[Entry], news: Vec<(SaleName, News)>) -> Reply {
         let mut lists = BTreeMap::new();
-        for (sale, news) in entries.iter().filter_map(News::of) {
+        for (sale, news) in news {
             add_fact(&mut lists, &sale, news);
         }
         for sale in lost_sales(&self.commands.device, entries).await? {
@@ -174,6 +188,10 @@ impl Dialogue {
 }
 
 impl Subject {
+    fn news(&self, reader: &mut Newsreader, changes: &Changes) -> Vec<(SaleName, News)> {
+        if matches!(self, Self::Gate(_) | Self::Orders(..)) { reader.read(changes) } else { Vec::new() }
+    }
+
     fn interval(&self) -> Duration {
         match self {
             Self::Rows(_, interval) | Self::Orders(_, interval) => *interval,

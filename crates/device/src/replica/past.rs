@@ -34,7 +34,7 @@ impl<S: Storage> Replica<S> {
         let past = Past {
             last_kept: recent.last(storage)?,
             last_dropped: recent.last_dropped_before_outbox(storage)?,
-            requeued_from: self.requeued()?.map(|requeued| requeued.from),
+            requeued_from: self.requeued()?.map(|it| it.from).or(self.view.stacks().memory().ended_in()),
         };
         if past != Past::default() {
             self.uplink.send(now, &mut self.io, ToServer::Past(past));
@@ -53,6 +53,7 @@ impl<S: Storage> Replica<S> {
 
     /// Gives up the groups that cuts had covered before a restore, but for those up to `backed_up`, and ends the session.
     pub(super) fn go_back(&mut self, now: Moment, backed_up: Option<OwnGroup>) -> Result<(), Error> {
+        self.forget_undone_rows()?;
         let is_from_before = |requeued: &Requeued| requeued.from < self.topology.incarnation;
         let requeued = self.requeued()?.filter(|it| is_from_before(it) && !self.uplink.is_welcome());
         let Some(Requeued { last, .. }) = requeued else { return Ok(()) };

@@ -124,8 +124,8 @@ impl<S: Storage> Replica<S> {
         let lost = self.store_topology(&topology, &mut batch);
         batch.put(Table::LateRuns.key(), &late_runs);
         self.io.hold_writes(true);
-        let written =
-            self.view.start_over(&mut self.io, &self.wallet.holder().rights, &holder.rights, repeated, batch);
+        let rights = (&self.wallet.holder().rights, &holder.rights);
+        let written = self.view.start_over(&mut self.io, self.topology.incarnation, rights, repeated, batch);
         self.io.hold_writes(false);
         written?;
 

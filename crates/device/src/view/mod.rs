@@ -9,6 +9,7 @@
 mod blank;
 mod detached;
 mod finite;
+mod memory;
 mod overlay;
 mod owners;
 mod queries;
@@ -19,6 +20,7 @@ mod transaction;
 mod unsynced;
 
 pub use detached::DetachedRows;
+pub(crate) use memory::Memory;
 use overlay::Overlay;
 pub(crate) use owners::Owners;
 pub use queries::{Changes, QueryId, QueryStep};

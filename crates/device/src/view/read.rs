@@ -22,7 +22,7 @@ const SCAN_PAGE_ROWS: usize = 1024;
 /// never that the device doesn't know.
 pub struct View<'a> {
     pub(super) storage: &'a dyn Storage,
-    shapes: &'a Shapes,
+    pub(super) shapes: &'a Shapes,
     /// The latest overlay.
     overlay: &'a Overlay,
     /// The older first.
@@ -300,7 +300,7 @@ impl<'a> View<'a> {
     }
 
     /// The first of these that has a row says what the outbox does to it.
-    fn overlays(&self) -> impl Iterator<Item = &Overlay> {
+    pub(super) fn overlays(&self) -> impl Iterator<Item = &Overlay> {
         let before = self.unsynced.into_iter().map(|unsynced| &unsynced.overlay_before);
         before.filter(|_| self.sight == Sight::Shown).chain([self.overlay])
     }

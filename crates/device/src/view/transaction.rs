@@ -30,6 +30,7 @@ pub struct Transaction<'a> {
     version: Dot,
     /// The device's wall clock, since 1970.
     unix_ms: u64,
+    pub(crate) format: seamline_core::Format,
     edits: Vec<Edit>,
     /// Memos, and the record of the device's own writes.
     local: WriteBatch,
@@ -53,7 +54,22 @@ impl<'a> Transaction<'a> {
         unix_ms: u64,
     ) -> Self {
         let (edits, local, causes) = Default::default();
-        Self { view, topology, dot, version, unix_ms, edits, local, causes }
+        Self {
+            view,
+            topology,
+            dot,
+            version,
+            unix_ms,
+            format: seamline_core::Format::OLDEST,
+            edits,
+            local,
+            causes,
+        }
+    }
+
+    /// The latest format that the device's cluster has shown. Write nothing that only a later one has.
+    pub fn format(&self) -> seamline_core::Format {
+        self.format
     }
 
     /// The name that the group will have. If this commits an edit, no other group anywhere ever has it, so

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use seamline_core::byline::Byline;
 use seamline_core::rights::Spend;
-use seamline_core::{DeviceId, InvalidGroup, Units, fail_point};
+use seamline_core::{DeviceId, Format, InvalidGroup, Units, fail_point};
 use seamline_device::{Error, Identity, Transaction};
 use serde::Serialize;
 
@@ -46,6 +46,8 @@ struct Ended<'a> {
     line: &'a Line<Purchase>,
     ending: Ending,
     heir: Option<&'a Name>,
+    /// Whether another line takes these places over.
+    is_replaced: bool,
 }
 
 /// A refund or an upgrade.
@@ -102,7 +104,7 @@ impl Writer<'_, '_> {
             *all = &*all | places;
             let credit = payment.ended.entry(origin.id.clone()).or_default();
             *credit = (credit.0 - part.detail.cost(), Ending::of(origin, all));
-            endings.push(Ended { line, ending, heir: None });
+            endings.push(Ended { line, ending, heir: None, is_replaced: !receipt.sold.is_empty() });
         }
         let is_large = endings.len() > OWN_ROWS_LINES_MAX || endings.len() * lists.len() > OWN_LIST_ROWS_MAX;
         // However many tills do this, the units are freed once.
@@ -152,7 +154,8 @@ impl Writer<'_, '_> {
     ) -> Result<Receipt, Error> {
         self.rest_on([&line.id].into_iter())?;
         let lists = self.lists(order, None);
-        let ended = Ended { line, ending: Ending::of(line, &heir.places), heir: Some(&heir.id) };
+        let ended =
+            Ended { line, ending: Ending::of(line, &heir.places), heir: Some(&heir.id), is_replaced: true };
         self.end(&[ended], stamp, &lists, lists.len() > OWN_LIST_ROWS_MAX)?;
         self.add_line(&heir, holder, &lists)?;
         let part = line.part(&heir.places);
@@ -264,11 +267,14 @@ impl Writer<'_, '_> {
         stamp: &Name,
         basket_day: Option<Name>,
     ) -> Result<(), Error> {
-        let Some(Ended { line, ending, heir }) = endings.next() else { return Ok(()) };
+        let Some(Ended { line, ending, heir, is_replaced }) = endings.next() else { return Ok(()) };
         let others = endings.map(|other| (other.line.id.clone(), other.ending.clone())).collect();
+        let is_timed =
+            *is_replaced && matches!(book, Book::Gate(_)) && self.transaction.format() >= Format::V35;
         let row = EndRowWithHeir {
             row: EndRow { ending: ending.clone(), basket_day, others },
             heir: heir.cloned(),
+            clock_ms: is_timed.then(|| self.transaction.clock_ms()),
         };
         self.put(book, &Slot::Ended { line: line.id.clone(), stamp: stamp.clone() }, &row)
     }
