@@ -7,6 +7,7 @@ from pytest import mark
 
 from cases.rig import CONTROL, ENTRY, NEW, OLD, Cluster, code_of, eventually, expect, result, sync
 from cases.rig.cluster import SHIPPED_ROLES
+from cases.rig.processes import shifted_clock
 
 
 @mark.bug("K18")
@@ -214,3 +215,103 @@ def test_an_offline_gate_admits_a_genuine_code_of_a_day_that_it_first_watches_th
     gate.answer(gate.offline().send("watch_gate", day="sat"), 3)
     answer = gate.attempt("scan", code=code_of(till.sell(1, ENTRY, day="sat", codes=True)), day="sat")
     expect(answer.get("verdict") == "admitted", f"the gate answers {answer}")
+
+
+@mark.fixed("K94")
+def test_a_gate_with_no_list_admits_nobody_twice_and_one_that_dropped_its_list_does_not_guess():
+    cluster = Cluster()
+    till, gate = cluster.device("till"), cluster.gate()
+    friday, saturday = (till.sell(1, ENTRY, day=day, codes=True) for day in ("fri", "sat"))
+    assert gate.scan(friday) == "admitted"
+    gate.answer(gate.sync().offline().send("watch_gate", day="sat"), 1)
+
+    def scan(id):
+        return gate.attempt("scan", code=code_of(saturday), day="sat", scan=id).get("verdict")
+
+    expect([scan(id) for id in "aab"] == ["admitted", "admitted", "duplicate"], "it does not go by its own scans")
+    gate.ask("unwatch", prefix="gate/fri/")
+    gate.answer(gate.send("watch_gate", day="fri"), 1)
+    expect(gate.attempt("scan", code=code_of(friday), day="fri").get("verdict") != "admitted", "a used ticket gets in")
+    gate.online().ask("watch_gate", day="sat")
+    expect(scan("c") == "duplicate", "the list's arrival has undone an entry")
+
+
+@mark.fixed("K18")
+def test_a_second_gate_whose_clock_is_a_little_slow_reads_the_same_exit():
+    cluster = Cluster()
+    till, main, dark = cluster.device("till"), cluster.gate("main"), cluster.gate("dark")
+    side = cluster.gate("side", under=shifted_clock("-2m"))
+    ticket = till.sell(1, ENTRY, codes=True)
+    sync(till, main, side, dark)
+    dark.offline()
+    for gate, is_exit in (main, False), (main, True), (side, True), (dark, False):
+        time.sleep(0.1)  # Scans are ordered by their clocks.
+        sync(main, side)
+        assert gate.scan(ticket, exit=is_exit) in ("admitted", "left")
+    sync(dark.online(), main)
+    expect(main.scan(ticket) == "duplicate", "with the holder inside, a gate admits the ticket")
+
+
+@mark.fixed("clients-6")
+def test_a_former_holder_neither_keeps_the_new_one_out_nor_lets_a_third_in():
+    cluster = Cluster()
+    desk, dark, lit = cluster.device("supervisor"), cluster.gate("dark"), cluster.gate("lit")
+    old = desk.sell(1, ENTRY, codes=True)
+    sync(desk, dark)
+    dark.offline()
+    new = desk.ask("transfer", sale=old["sale"], to={"name": "Bo"}, codes=True)
+    sync(desk, lit)
+    time.sleep(0.1)
+    assert dark.scan(old, scan="old") == "admitted"
+    time.sleep(0.1)
+    assert lit.scan(new, scan="new") == "admitted"
+    time.sleep(0.1)
+    assert dark.scan(old, exit=True) == "left" and lit.scan(old, exit=True) == "void"
+    sync(dark.online(), lit)
+    flags = {scan["scan"]: scan["flagged"] for scan in lit.ask("ticket", sale=old["sale"])["ticket"]["scans"]}
+    expect(flags["old"] and not flags["new"], f"the flags are {flags}")
+    expect(lit.scan(new) == "duplicate", "the old code's exit has ended the new holder's stay")
+
+
+@mark.fixed("K34")
+def test_a_guest_who_upgrades_inside_is_not_flagged_and_leaves_on_the_old_code():
+    cluster = Cluster()
+    desk, gate = cluster.device("supervisor"), cluster.gate()
+    old = desk.sell(1, ENTRY, codes=True)
+    assert gate.scan(old) == "admitted"
+    sync(desk, gate)
+    new = desk.ask("upgrade", sale=old["sale"], to=ENTRY | {"item": "vip"}, codes=True)
+    sync(desk, gate)
+    expect([gate.scan(old, exit=True), gate.scan(new)] == ["left", "admitted"], "the guest is locked out")
+    expect(not any(scan["flagged"] for scan in gate.ask("ticket", sale=old["sale"])["ticket"]["scans"]), "an honest scan is flagged")
+    expect(gate.scan(old) == "void", "the old code admits")
+
+
+@mark.fixed("counter-3")
+def test_a_whole_partys_exit_gives_a_latecomer_no_second_entry():
+    cluster = Cluster()
+    till, lit, dark, darker = cluster.device("till"), cluster.gate("lit"), cluster.gate("dark"), cluster.gate("darker")
+    party = till.sell(1, ENTRY | {"count": 3}, codes=True)
+    seen, unseen, late = ({"codes": [code]} for code in party["codes"])
+    sync(till, lit, dark, darker)
+    darker.offline()
+    assert dark.offline().scan(seen) == lit.scan(unseen) == "admitted"
+    time.sleep(0.1)
+    dark.ask("scan", sale=party["sale"], exit=True)
+    time.sleep(0.1)
+    assert darker.scan(late) == "admitted"
+    sync(dark.online(), darker.online(), lit)
+    verdicts = [lit.scan(ticket) for ticket in (seen, unseen, late)]
+    expect(verdicts == ["admitted", "admitted", "duplicate"], f"they are told {verdicts}")
+
+
+@mark.fixed("design-7")
+def test_a_desk_that_cannot_sign_for_an_item_does_not_void_its_code():
+    roles = '[role.help]\nread = ["@home:"]\nwrite = ["@home:"]\nsell = ["@home:beer"]\nrefund = true\n'
+    cluster = Cluster(roles=roles)
+    till, desk, gate = cluster.device("till"), cluster.device("help"), cluster.gate().offline()
+    sale = till.sell(1, ENTRY)["sale"]
+    sync(till, desk)
+    for op, more in ("codes", {}), ("transfer", {"to": {"name": "Bo"}, "codes": True}):
+        answer = desk.attempt(op, sale=sale, **more)
+        expect("error" in answer or "codes" in answer and gate.scan(answer) == "admitted", f"`{op}` leaves its guest with no good code")

@@ -154,6 +154,10 @@ impl RawGate {
         Ok(self.0.get()?.list().shape())
     }
 
+    async fn watch_list(&self) -> Result<()> {
+        Ok(self.0.get()?.watch_list().await?)
+    }
+
     async fn ticket(&self, sale: SaleName) -> Result<Option<Ticket>> {
         Ok(self.0.get()?.ticket(&sale).await?.map(Into::into))
     }

@@ -8,7 +8,7 @@
 
 use data_encoding::BASE32_NOPAD;
 use seamline_core::{Permit, Scope, Topology};
-use seamline_device::{Device, Signatory, Unproven};
+use seamline_device::{Bar, Device, Signatory, Unproven};
 use serde::{Deserialize, Serialize};
 
 use crate::books::{Book, row};
@@ -16,8 +16,8 @@ use crate::{Error, GateList, Line, Name, Purchase, SaleName, scanners};
 
 const PREFIX: &str = "SL1:";
 const PURPOSE: &str = "ticket";
-/// As many as the largest QR code holds.
-const CODE_CHARACTERS_MAX: usize = 4296;
+/// More than a code has with the most days, and every name at its longest.
+const CODE_CHARACTERS_MAX: usize = 8192;
 /// Bounds the work and the size of one answer.
 pub(crate) const CODES_MAX: u64 = 5000;
 
@@ -83,6 +83,8 @@ pub(crate) struct Verified {
 }
 
 /// A code for each valid place of the lines that admit. The caller knows that they are confirmed and saved.
+///
+/// It fails if a gate that lacks the sale would not take this device's word.
 pub(crate) fn sign(
     device: &Device,
     sale: &SaleName,
@@ -95,25 +97,55 @@ pub(crate) fn sign(
         return Err(Error::TooManyCodes);
     }
     let mut codes = Vec::new();
-    for Line { id, places, detail, .. } in &lines {
-        let Some((scope, item)) = detail.item() else { continue };
-        let mut seats = detail.seats().into_iter();
-        for place in places.iter() {
-            let pass = Pass {
-                sale: sale.clone(),
-                line: id.clone(),
-                place,
-                scope,
-                item: item.to_owned(),
-                seat: seats.next(),
-                site: gate.site,
-                days: detail.days_at(gate).to_vec(),
-            };
-            let text = format!("{PREFIX}{}", BASE32_NOPAD.encode(&device.sign(PURPOSE, &row::encode(&pass))));
-            codes.push(Code { text, pass });
-        }
+    check_signer(device, sale, gate, &lines)?;
+    for pass in lines.iter().flat_map(|line| passes(sale, gate, line)) {
+        let text = format!("{PREFIX}{}", BASE32_NOPAD.encode(&device.sign(PURPOSE, &row::encode(&pass))));
+        codes.push(Code { text, pass });
     }
     Ok(codes)
+}
+
+fn passes(sale: &SaleName, gate: &GateList, line: &Line<Purchase>) -> impl Iterator<Item = Pass> {
+    let mut seats = line.detail.seats().into_iter();
+    line.places.iter().map_while(move |place| {
+        let (scope, item) = line.detail.item()?;
+        Some(Pass {
+            sale: sale.clone(),
+            line: line.id.clone(),
+            place,
+            scope,
+            item: item.to_owned(),
+            seat: seats.next(),
+            site: gate.site,
+            days: line.detail.days_at(gate).to_vec(),
+        })
+    })
+}
+
+/// Judges this device as a gate would judge its codes for some lines.
+pub(crate) fn check_signer(
+    device: &Device,
+    sale: &SaleName,
+    gate: &GateList,
+    lines: &[Line<Purchase>],
+) -> Result<(), Error> {
+    if lines.is_empty() {
+        return Ok(());
+    }
+    let barred = |bar| Error::from(seamline_device::Error::Barred(bar));
+    let (signer, _) =
+        device.verify(PURPOSE, &device.sign(PURPOSE, &[])).map_err(|_| barred(Bar::Unproven))?;
+    let topology = device.peek_topology()?;
+    for pass in lines.iter().filter_map(|line| passes(sale, gate, line).next()) {
+        for day in &pass.days {
+            match judge_signer(&topology, &GateList { site: pass.site, day: day.clone() }, &pass, signer) {
+                Ok(Ok(())) => {}
+                Ok(Err(BadCode::Revoked)) | Err(BadCode::Revoked) => return Err(barred(Bar::Revoked)),
+                _ => return Err(Error::MayNotSell(pass.scope, pass.item)),
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Checks all that can be told of a code without the list.
@@ -168,7 +200,9 @@ fn judge_signer(
     let own_entry = Book::Gate(list).entry_by(&pass.sale, signer.device);
     let sellers: Vec<_> =
         permits.filter(|permit| permit.check_group(std::slice::from_ref(&own_entry)).is_ok()).collect();
-    if sellers.is_empty() {
+    // Nor may it know the role at all. The badge proves that the role is newer than all that the gate has heard.
+    let is_role_new = editions.is_empty() && signer.edition >= topology.next_edition();
+    if sellers.is_empty() && !is_role_new {
         return Err(BadCode::Forbidden);
     }
     if topology.revoked.contains(&signer.device) {
@@ -180,7 +214,11 @@ fn judge_signer(
             Err(BadCode::Revoked)
         };
     }
-    let may_sell = sellers.iter().any(|permit| permit.may_sell(pass.scope, &pass.item));
+    // Gates go by an item's name. So another site's till gains nothing by this, since it could name its own site's item.
+    let own_scope = (pass.sale.site != signer.home).then_some(signer.home);
+    let scopes = || [pass.scope].into_iter().chain(own_scope);
+    let may_sell =
+        is_role_new || sellers.iter().any(|permit| scopes().any(|it| permit.may_sell(it, &pass.item)));
     Ok(if may_sell { Ok(()) } else { Err(BadCode::Forbidden) })
 }
 

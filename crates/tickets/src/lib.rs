@@ -27,10 +27,12 @@ mod error;
 mod gate;
 mod later_rows;
 mod lost;
+mod memory;
 mod money;
 mod name;
 mod open;
 mod order_of_calls;
+mod party;
 mod recall;
 mod reserve;
 mod roster;
@@ -48,8 +50,8 @@ mod void;
 
 pub use books::{
     Account, Admission, Books, Broken, Customer, Ending, Endings, GateList, Landmark, Line, Listed, News,
-    Order, Paid, Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust, Unlimited,
-    Verdict, end_lost_heirs, endings_around, rows_around_line,
+    Newsreader, Order, Paid, Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust,
+    Unlimited, Verdict, end_lost_heirs, endings_around, rows_around_line,
 };
 pub use catalog::{Catalog, Listing, Seat, SeatState, Shelved};
 pub use code::{BadCode, Code, Pass};

@@ -21,9 +21,38 @@ const KEYS_PER_FETCH: usize = 256;
 ///
 /// It asks a server for what the view does not hold. A sale about which none can be asked is left out.
 pub async fn lost_sales(device: &Device, entries: &[Entry]) -> Result<BTreeSet<SaleName>, Error> {
+    let Suspects { mut lost, unheld } = suspects(device, entries)?;
+    let mut is_in_touch = true;
+    for (scope, heads) in &unheld {
+        for heads in heads.chunks(KEYS_PER_FETCH) {
+            let keys = Vec::from_iter(heads.iter().map(|(key, _)| key.as_str()));
+            let mut fetched = None;
+            if is_in_touch {
+                fetched =
+                    timeout(FETCH_TIME, device.fetch(*scope, &keys, &[])).await.ok().and_then(Result::ok);
+            }
+            is_in_touch = fetched.is_some();
+            let found = fetched.iter().flat_map(|fetched| &fetched.entries).filter(|it| !it.is_removed());
+            let found = BTreeSet::from_iter(found.map(|entry| &entry.key));
+            for (_, sale) in heads.iter().filter(|(key, _)| !is_in_touch || found.contains(key)) {
+                lost.remove(sale);
+            }
+        }
+    }
+    Ok(lost)
+}
+
+/// The sales whose own rows the view lacks, and the keys outside the view that may yet have those.
+#[derive(Default)]
+struct Suspects {
+    lost: BTreeSet<SaleName>,
+    unheld: BTreeMap<Scope, Vec<(String, SaleName)>>,
+}
+
+fn suspects(device: &Device, entries: &[Entry]) -> Result<Suspects, Error> {
     let mut missing: BTreeMap<_, _> = entries.iter().filter_map(heads_of).collect();
     if missing.is_empty() {
-        return Ok(BTreeSet::new());
+        return Ok(Suspects::default());
     }
     let given = BTreeSet::from_iter(entries.iter().filter(|it| !it.is_removed()).map(|it| &it.key));
     missing.retain(|_, heads| !heads.keys.iter().any(|key| given.contains(key)));
@@ -47,34 +76,26 @@ pub async fn lost_sales(device: &Device, entries: &[Entry]) -> Result<BTreeSet<S
         }
         Ok::<_, Error>(())
     })?;
-
-    let mut is_in_touch = true;
-    for (scope, heads) in &unheld {
-        for heads in heads.chunks(KEYS_PER_FETCH) {
-            let keys = Vec::from_iter(heads.iter().map(|(key, _)| key.as_str()));
-            let mut fetched = None;
-            if is_in_touch {
-                fetched =
-                    timeout(FETCH_TIME, device.fetch(*scope, &keys, &[])).await.ok().and_then(Result::ok);
-            }
-            is_in_touch = fetched.is_some();
-            let found = fetched.iter().flat_map(|fetched| &fetched.entries).filter(|it| !it.is_removed());
-            let found = BTreeSet::from_iter(found.map(|entry| &entry.key));
-            for (_, sale) in heads.iter().filter(|(key, _)| !is_in_touch || found.contains(key)) {
-                lost.remove(sale);
-            }
-        }
-    }
-    Ok(lost)
+    Ok(Suspects { lost, unheld })
 }
 
 impl Ticket {
     /// As [`Self::read_all`], and also finds [lost](lost_sales) those sales that only an upgrade has put on this list.
     pub async fn check_all(device: &Device, entries: &[Entry]) -> Result<Vec<Result<Self, Broken>>, Error> {
-        let lost = lost_sales(device, entries).await?;
+        Ok(Self::read_unless_lost(entries, &lost_sales(device, entries).await?))
+    }
+
+    /// The same, as far as the view can tell.
+    pub(crate) fn check_held(device: &Device, entries: &[Entry]) -> Result<Vec<Result<Self, Broken>>, Error> {
+        let Suspects { mut lost, unheld } = suspects(device, entries)?;
+        unheld.values().flatten().for_each(|(_, sale)| _ = lost.remove(sale));
+        Ok(Self::read_unless_lost(entries, &lost))
+    }
+
+    fn read_unless_lost(entries: &[Entry], lost: &BTreeSet<SaleName>) -> Vec<Result<Self, Broken>> {
         let check = |ticket: Self| {
             if lost.contains(&ticket.sale) { Err(Broken::lost(ticket.sale)) } else { Ok(ticket) }
         };
-        Ok(Self::read_all(entries).map(|ticket| ticket.and_then(check)).collect())
+        Self::read_all(entries).map(|ticket| ticket.and_then(check)).collect()
     }
 }

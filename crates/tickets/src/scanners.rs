@@ -4,42 +4,39 @@
 //! The scanner may also put something before the code, and control characters after it. All that can be undone, and only the
 //! right undoing has a true signature.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Every character of a code but the colon, whose key differs in nearly every layout.
 const KEYS: &str = "ABCDEFGHIJKLMNOPQRSTUVWXYZ1234567";
 
-/// What those keys type, in lower case. Each layout has a row for every variant that no character confuses with another.
-const LAYOUTS: [&[&str]; 4] = [
-    // QWERTY: English, Spanish, Italian, Nordic and most others; Turkish.
-    &["abcdefghijklmnopqrstuvwxyz1234567", "abcdefghıjklmnopqrstuvwxyz1234567"],
-    // QWERTZ: German, Swiss and Hungarian; Czech.
-    &["abcdefghijklmnopqrstuvwxzy1234567", "abcdefghijklmnopqrstuvwxzy+ěščřžý"],
-    // AZERTY: French; Belgian; either with Caps Lock.
-    &[
-        "qbcdefghijkl?noparstuvzxyw&é\"'(-è",
-        "qbcdefghijkl?noparstuvzxyw&é\"'(§è",
-        "qbcdefghijkl,noparstuvzxyw1234567",
-    ],
-    // Russian; Ukrainian.
-    &["фисвуапршолдьтщзйкыегмцчня1234567", "фисвуапршолдьтщзйкіегмцчня1234567"],
-];
+/// What those keys type, with a line for each layout. `scripts/scanner-layouts` makes it.
+const XKB_LAYOUTS: &str = include_str!("scanner-layouts.txt");
+/// On Windows, Caps Lock shifts every key of AZERTY.
+const AZERTY_WITH_SHIFT_LOCK: &str = "qbcdefghijkl,noparstuvzxyw1234567";
 
 /// What may have followed `prefix` in the code that was scanned, by each layout that can have typed the text.
 pub(crate) fn readings(typed: &str, prefix: &str) -> impl Iterator<Item = String> {
-    let typed = typed.trim_end_matches(|it: char| it.is_control() || it.is_whitespace()).to_lowercase();
-    let mut seen = BTreeSet::new();
-    LAYOUTS.into_iter().filter_map(move |layout| {
-        let pressed: String = typed.chars().map(|character| key(layout, character).unwrap_or(' ')).collect();
+    let typed = typed.trim_end_matches(|it: char| it.is_control() || it.is_whitespace());
+    let (characters, mut seen) = (BTreeSet::from_iter(typed.chars()), BTreeSet::new());
+    layouts().filter_map(move |layout| {
+        let keys = BTreeMap::from_iter(characters.iter().map(|&it| (it, key(layout, it).unwrap_or(' '))));
+        let pressed: String = typed.chars().map(|character| keys[&character]).collect();
         let (_, from_colon) = pressed.split_once(prefix.trim_end_matches(':'))?;
         let body = from_colon.get(1..).filter(|body| !body.contains(' '))?;
         seen.insert(body.to_owned()).then(|| body.to_owned())
     })
 }
 
-fn key(layout: &[&str], character: char) -> Option<char> {
-    let mut keys = layout.iter().flat_map(|row| row.chars().zip(KEYS.chars()));
-    keys.find_map(|(typed, key)| (typed == character).then_some(key))
+/// The plainest first.
+fn layouts() -> impl Iterator<Item = &'static str> {
+    [KEYS, AZERTY_WITH_SHIFT_LOCK].into_iter().chain(XKB_LAYOUTS.lines())
+}
+
+/// The key that types a character, or failing that the same letter in the other case.
+fn key(layout: &str, character: char) -> Option<char> {
+    let keys = || layout.chars().zip(KEYS.chars());
+    let in_any_case = || keys().find(|(typed, _)| typed.to_lowercase().eq(character.to_lowercase()));
+    keys().find(|(typed, _)| *typed == character).or_else(in_any_case).map(|(_, key)| key)
 }
 
 #[cfg(test)]
@@ -52,10 +49,8 @@ mod tests {
 
     #[test]
     fn every_row_has_each_key_and_gives_no_character_two_meanings() {
-        for layout in LAYOUTS {
-            for row in layout {
-                assert_eq!(row.chars().filter_map(|it| key(layout, it)).collect::<String>(), KEYS);
-            }
+        for layout in layouts() {
+            assert_eq!(layout.chars().filter_map(|it| key(layout, it)).collect::<String>(), KEYS);
         }
     }
 
@@ -73,6 +68,9 @@ mod tests {
             "SL&MQ?ZYWé-è",
             "sl1mq,zyw267",
             "ЫД1ЖФЬЦНЯ267",
+            "SL+\"AMWZYľžý",
+            "SL+\"AMWYZěžý",
+            "ЯВ1МѝПУЩЮ267",
         ] {
             assert!(read(typed).contains(&"AMWYZ267".to_owned()), "{typed}");
         }
@@ -80,7 +78,7 @@ mod tests {
 
     #[test]
     fn a_plain_code_is_read_as_itself_first_and_other_text_not_at_all() {
-        assert_eq!(read("SL1:AYZ"), ["AYZ", "AZY", "QYW"]);
+        assert_eq!(read("SL1:AYZ")[0], "AYZ");
         for typed in ["", "SL1", "hello", "SL1:AB CD", "SL1:AB9"] {
             assert_eq!(read(typed), [""; 0], "{typed}");
         }

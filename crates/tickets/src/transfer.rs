@@ -4,6 +4,7 @@ use seamline_core::{Format, Units};
 
 use crate::books::hints::tell_gates;
 use crate::books::write::{Writer, stamp};
+use crate::code::check_signer;
 use crate::open::valid_places;
 use crate::till::{check_customer, check_line_unused};
 use crate::{Customer, Drawer, Error, Line, Name, OpenOrder, Order, Purchase, Receipt, Till};
@@ -42,6 +43,14 @@ impl Till {
         // The audit of format 33 would take the new line for a second sale of its units.
         if self.device.format()? < Format::V34 {
             return Err(seamline_device::Error::NotFinalized.into());
+        }
+        // It must not void a code that it cannot replace. The transaction reports any other fault.
+        if let Ok(order) = self.device.peek(|view| order.read_to_change(view))
+            && let Ok((line, places)) = transfer.chosen(&order)
+            && let Err(error @ Error::MayNotSell(..)) =
+                check_signer(&self.device, &order.sale, &order.gate, &[line.part(&places)])
+        {
+            return Err(error);
         }
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {

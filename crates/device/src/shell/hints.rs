@@ -11,9 +11,10 @@ use seamline_core::limits::KEY_BYTES_MAX;
 use seamline_core::{DeviceId, Edit, Format, Op, codec, key, register};
 use seamline_nearby::shell::{Neighbourhood, Standing};
 use seamline_nearby::{BadRevocation, CHANNELS_MAX, HINT_BYTES_MAX, Heard, Hint, read_revocation_code};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 use super::Device;
+use super::past_hints::TopicOf;
 use crate::{Error, StorageError, Transaction};
 
 /// What the names of the memos start with.
@@ -28,11 +29,12 @@ pub(super) struct Nearby {
     pub poke_publisher: Notify,
     /// Those that the app has joined in this run. They are kept here too, so that no sale waits for the mesh's lock.
     channels: Mutex<BTreeSet<String>>,
+    past_requests: mpsc::Sender<TopicOf>,
     run: u64,
 }
 
 impl Nearby {
-    pub fn new(neighbourhood: Arc<Neighbourhood>) -> Self {
+    pub fn new(neighbourhood: Arc<Neighbourhood>, past_requests: mpsc::Sender<TopicOf>) -> Self {
         let (drafts, poke_publisher, channels) = Default::default();
         Self {
             standing: neighbourhood.standing(),
@@ -40,6 +42,7 @@ impl Nearby {
             drafts,
             poke_publisher,
             channels,
+            past_requests,
             run: rand::random(),
         }
     }
@@ -47,6 +50,19 @@ impl Nearby {
     /// No name is a prefix of another.
     pub fn memo_name(&self, draft: u64) -> String {
         format!("{MEMO_PREFIX}{:016x}/{draft:016x}", self.run)
+    }
+
+    /// Publishes a hint of this device's, unless the mesh has it already.
+    pub fn publish_once(&self, device: DeviceId, hint: &Hint) {
+        self.neighbourhood.call(|mesh, now| {
+            if !mesh
+                .hints(&hint.topic)
+                .iter()
+                .any(|heard| heard.author.device == device && heard.hint == *hint)
+            {
+                mesh.publish(now, hint);
+            }
+        });
     }
 
     fn has_channel(&self, fits: impl Fn(&String) -> bool) -> bool {
@@ -75,6 +91,15 @@ impl Device {
             )));
         }
         nearby.channels.lock().unwrap_or_else(PoisonError::into_inner).insert(prefix.to_owned());
+        Ok(())
+    }
+
+    /// Like [`Self::join_channel`], and tells the neighbours of the registers that earlier runs wrote, with `nearby` or without.
+    /// `topic_of` takes the scope, key and value of each, and gives its topic if it is to be hinted.
+    pub fn join_channel_with_past(&self, prefix: &str, topic_of: TopicOf) -> Result<(), Error> {
+        let joining = self.nearby().filter(|nearby| !nearby.has_channel(|joined| joined == prefix));
+        self.join_channel(prefix)?;
+        joining.inspect(|nearby| _ = nearby.past_requests.try_send(topic_of));
         Ok(())
     }
 

@@ -13,12 +13,14 @@ use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::{EditionId, Format, Moment, Shape, codec};
 use seamline_device_store::Store;
 use seamline_link::{Passport, Proxy};
-use seamline_nearby::Hint;
 use seamline_nearby::shell::{Neighbourhood, Options, SYNC_INTERVAL};
+use seamline_nearby::{CHANNELS_MAX, Hint};
+use tokio::sync::mpsc;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::hints::{MEMO_PREFIX, Nearby};
+use super::past_hints::{TopicOf, publish_past};
 use super::shared::Shared;
 use crate::{ConnectionId, Error, Output, Replica};
 
@@ -34,6 +36,8 @@ const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct Liaison {
     nearby: Arc<Nearby>,
     tasks: JoinSet<()>,
+    /// Its task takes this when it starts.
+    past_requests: Option<mpsc::Receiver<TopicOf>>,
     /// What the mesh was last told: the topology's version and its count of revoked devices, and the shapes.
     topology: Option<(EditionId, usize)>,
     shapes: Vec<Shape>,
@@ -73,9 +77,17 @@ impl Liaison {
         let (neighbourhood, tasks) = Neighbourhood::open(options).await.map_err(|error| {
             Error::InvalidArgument(format!("cannot take neighbours' calls at {address}: {error}"))
         })?;
-        let nearby = Arc::new(Nearby::new(neighbourhood));
-        let mut liaison =
-            Self { nearby, tasks, topology: None, shapes: Vec::new(), session: None, checked_in: None };
+        let (sender, receiver) = mpsc::channel(CHANNELS_MAX);
+        let nearby = Arc::new(Nearby::new(neighbourhood, sender));
+        let mut liaison = Self {
+            nearby,
+            tasks,
+            past_requests: Some(receiver),
+            topology: None,
+            shapes: Vec::new(),
+            session: None,
+            checked_in: None,
+        };
         liaison.follow(replica, &mut Vec::new(), Moment::default());
         Ok(Some(liaison))
     }
@@ -83,6 +95,9 @@ impl Liaison {
     /// Starts to pass on the device's own hints, and to have the driver poll when the mesh has news.
     pub fn start(&mut self, shared: &Arc<Shared>) -> Arc<Nearby> {
         self.tasks.spawn(publish(shared.clone(), self.nearby.clone()));
+        if let Some(requests) = self.past_requests.take() {
+            self.tasks.spawn(publish_past(shared.clone(), self.nearby.clone(), requests));
+        }
         let (shared, mut standing) = (shared.clone(), self.nearby.standing.clone());
         self.tasks.spawn(async move {
             while standing.changed().await.is_ok() {
@@ -202,15 +217,7 @@ fn publish_memos(shared: &Shared, nearby: &Nearby, prefix: &str) -> Vec<String> 
     };
     let Ok((device, memos)) = shared.look(read) else { return Vec::new() };
     for hint in memos.iter().filter_map(|(_, value)| codec::decode::<Hint>(value).ok()) {
-        nearby.neighbourhood.call(|mesh, now| {
-            if !mesh
-                .hints(&hint.topic)
-                .iter()
-                .any(|heard| heard.author.device == device && heard.hint == hint)
-            {
-                mesh.publish(now, &hint);
-            }
-        });
+        nearby.publish_once(device, &hint);
     }
     memos.into_iter().map(|(name, _)| name).collect()
 }

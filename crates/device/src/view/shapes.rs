@@ -13,6 +13,7 @@ use seamline_core::protocol::{Progress, ShapeId, Stage, Watched};
 use seamline_core::{Row, Scope, Shape, codec, fail_point};
 use serde::{Deserialize, Serialize};
 
+use super::Memory;
 use crate::storage::{self, Record, Storage, StorageError, Table, WriteBatch};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -24,6 +25,9 @@ pub(crate) struct Shapes {
     /// The last key that tidying took out of a layer. Starting after it saves passing over all that it has deleted.
     #[serde(skip)]
     tidied: Option<(Layer, String)>,
+    /// It has records of its own.
+    #[serde(skip)]
+    memory: Memory,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -48,7 +52,16 @@ pub(crate) struct Layer(u64);
 
 impl Shapes {
     pub fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
-        Ok(storage::load(storage, &Table::Shapes.key())?.unwrap_or_default())
+        let shapes = storage::load(storage, &Table::Shapes.key())?.unwrap_or_default();
+        Ok(Self { memory: Memory::load(storage)?, ..shapes })
+    }
+
+    pub fn memory(&self) -> &Memory {
+        &self.memory
+    }
+
+    pub(super) fn memory_mut(&mut self) -> &mut Memory {
+        &mut self.memory
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (ShapeId, &Stack)> {
@@ -71,6 +84,21 @@ impl Shapes {
     /// A held shape that covers a key or prefix. Any will do, since all are at the same cut.
     pub fn holding(&self, scope: Scope, key: &str) -> Option<&Stack> {
         self.stacks.values().find(|stack| stack.is_held() && stack.shape.covers(scope, key))
+    }
+
+    /// Visits every stored row of every shape, staged ones too.
+    pub fn for_each_record(
+        &self,
+        storage: &dyn Storage,
+        mut visit: impl FnMut(Scope, Record) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        for stack in self.stacks.values() {
+            for layer in stack.layers.iter().chain(stack.staged.iter().map(|staged| &staged.layer)) {
+                let keys = layer.key("")..Layer(layer.0 + 1).key("");
+                storage::for_each_record(storage, keys, |record| visit(stack.shape.scope, record))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn for_hello(&self) -> Vec<Watched> {
@@ -123,6 +151,7 @@ impl Shapes {
         staged.progress = stage.progress.clone();
         let is_bottom = staged.from_scratch || stack.layers.is_empty();
         for (key, row) in stage.rows.iter().map(|keyed| &**keyed) {
+            self.memory.forget_if_removed(stack.shape.scope, key, row, batch);
             if is_bottom && row.is_empty() {
                 batch.delete(staged.layer.key(key));
             } else {
@@ -153,8 +182,20 @@ impl Shapes {
         self.save(batch);
     }
 
+    /// Ends the first cut after starting over. The layers of `before` that it has replaced go to the [`Memory`].
+    pub fn begin_era(&mut self, before: &Self, batch: &mut WriteBatch) {
+        let layers =
+            before.stacks.values().flat_map(|it| it.layers.iter().map(|&layer| (it.shape.scope, layer)));
+        let former = Vec::from_iter(layers.filter(|(_, layer)| self.discarded.contains(layer)));
+        self.discarded.retain(|layer| former.iter().all(|(_, kept)| kept != layer));
+        self.memory.begin_era(former, batch);
+        self.save(batch);
+    }
+
     pub fn is_tidy(&self) -> bool {
-        self.discarded.is_empty() && self.stacks.values().all(|stack| stack.layers.len() <= 1)
+        self.discarded.is_empty()
+            && self.memory.next_to_file().is_none()
+            && self.stacks.values().all(|stack| stack.layers.len() <= 1)
     }
 
     /// One small step towards a single layer for each shape. It changes nothing that a reader can see.
@@ -188,6 +229,19 @@ impl Shapes {
                 self.discarded.pop();
             }
             records.into_iter().for_each(|(key, _)| batch.delete(key));
+        } else if let Some((scope, layer)) = self.memory.next_to_file() {
+            let records = next_records(layer)?;
+            if records.len() < rows_max {
+                self.memory.note_filed(batch);
+            }
+            for (record, value) in records {
+                let key = Table::split(&record)?.1;
+                let shown = self.holding(scope, key).map(|stack| stack.row(storage, key)).transpose()?;
+                if shown.is_none_or(|row| row.is_empty()) {
+                    Memory::keep(scope, key, codec::decode(&value)?, batch);
+                }
+                batch.delete(record);
+            }
         }
         self.save(batch);
         Ok(())
@@ -232,7 +286,7 @@ impl Stack {
 }
 
 impl Layer {
-    fn key(self, key: &str) -> Vec<u8> {
+    pub(super) fn key(self, key: &str) -> Vec<u8> {
         Table::Rows.key_at(self.0, key)
     }
 

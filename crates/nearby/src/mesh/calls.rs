@@ -1,5 +1,6 @@
 //! What the app, the device's replica and its server tell the mesh, and ask of it.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use seamline_core::nearby::{ADDRESSES_MAX, CheckIn, Directory};
@@ -32,9 +33,13 @@ impl Mesh {
     /// Signs a hint and passes it on. Its group must be saved. One that is too large or in no channel is left out.
     pub fn publish(&mut self, now: Moment, hint: &Hint) {
         let is_fit = codec::encoded_len(hint) <= HINT_BYTES_MAX && !self.is_revoked(self.identity.device);
-        let Some(channel) = self.channel_of(&hint.topic).filter(|_| is_fit).map(str::to_owned) else {
-            return;
-        };
+        for channel in self.channels().into_iter().filter(|channel| is_fit && hint.topic.starts_with(channel))
+        {
+            self.publish_in(now, channel, hint);
+        }
+    }
+
+    fn publish_in(&mut self, now: Moment, channel: String, hint: &Hint) {
         let is_listener = self.links.channels.get(&channel).is_some_and(|routes| routes.is_listener);
         let running_time = self.running_time(now);
         let written =
@@ -57,6 +62,9 @@ impl Mesh {
         let mut hints = self.pages.hints(topic);
         hints
             .retain(|heard| heard.author == self.identity || may_read(&self.topology, &self.identity, topic));
+        // One may have come by a channel and by its branch.
+        let mut seen = BTreeSet::new();
+        hints.retain(|heard| seen.insert((heard.author.device, heard.hint.rows.clone())));
         hints
     }
 

@@ -7,6 +7,7 @@
 //! This file routes time and the neighbours' messages. `calls` has the app's and the server's, and `keeping` the records.
 
 mod calls;
+mod channels;
 mod keeping;
 
 use std::collections::BTreeSet;
@@ -179,8 +180,8 @@ impl Mesh {
                 let lengths = pages.map(|(name, page)| (name, page.length())).collect();
                 link.urgent
                     .retain(|earlier| !matches!(earlier, Message::Summary(other, _) if *other == channel));
-                link.urgent
-                    .extend(self.joined.contains(&channel).then_some(Message::Summary(channel, lengths)));
+                let is_known = self.joined.contains(&channel) || self.links.channels.contains_key(&channel);
+                link.urgent.extend(is_known.then_some(Message::Summary(channel, lengths)));
             }
             Message::Summary(channel, lengths) => link.feed.on_summary(&channel, lengths, &self.pages),
             Message::Holds(name, length) => link.feed.on_holds(name, length, &self.pages),
@@ -331,8 +332,10 @@ impl Mesh {
 
     /// Acts on a change of roles, revocations, channels or shapes.
     fn review_terms(&mut self) {
+        // In the dark, a hint is all that a gate has of an entry or a void. So those from before a revocation stay until the
+        // device has that revocation from a server, and with it a list to go by.
         if !fail_point!("revoked-hints-kept") {
-            self.pages.keep_authors(|author| is_trusted(&self.topology, &self.revocations, author));
+            self.pages.keep_authors(|author| is_trusted(&self.topology, &Revocations::default(), author));
         }
         let is_barred = self.is_revoked(self.identity.device);
         let unwanted = self.links.open.iter().filter(|(_, link)| is_barred || !self.trusts(&link.neighbour));
@@ -345,18 +348,7 @@ impl Mesh {
                 all.retain(|(channel, _)| may_read(&self.topology, &link.neighbour.identity, channel))
             });
         }
-        for channel in &self.joined {
-            let routes = self.links.channels.remove(channel).or(self.links.unread_channels.remove(channel));
-            let mut routes = routes.unwrap_or_default();
-            let may_read = may_read(&self.topology, &self.identity, channel);
-            let overlaps = |prefix: &String| prefix.starts_with(channel) || channel.starts_with(prefix);
-            routes.is_listener = may_read && self.watched.iter().any(overlaps);
-            if may_read {
-                self.links.channels.insert(channel.clone(), routes);
-            } else if self.pages.after(None).any(|(_, page)| page.channel == *channel) {
-                self.links.unread_channels.insert(channel.clone(), routes);
-            }
-        }
+        self.review_channels();
         self.update_at = Some(Moment::default());
     }
 

@@ -29,7 +29,7 @@ pub struct Sold {
     pub gate: Option<GateList>,
     /// The line.
     pub line: Line<Purchase>,
-    /// Whether a transfer added it to a sale whose own row is missing. Its units are then those of a line that is not there.
+    /// Whether a transfer added it, and the sale or the upgrade that sold its units is missing.
     pub is_stray_heir: bool,
     /// The stamps of the refunds and upgrades that ended any of it.
     endings: BTreeSet<Name>,
@@ -76,13 +76,14 @@ impl Sold {
         };
         let basket = basket.into_iter().map(|Nested(purchase)| (purchase.count(), purchase));
         let mut stamps = page.ending_stamps();
-        let parents = gate.is_none().then(|| page.transfers()).flatten().unwrap_or_default().parents;
+        let parents = page.transfers().unwrap_or_default().parents;
         let origin =
             |id: &Name| successors(parents.get(id), |id| parents.get(id)).take(STRAY_DEPTH_MAX).last();
         let sold = |line: Line<Purchase>| {
             let endings = stamps.remove(&line.id).unwrap_or_default();
-            let is_stray_heir =
-                origin(&line.id).is_some_and(|origin| !page.has(&Slot::Added(origin.clone())));
+            let is_stray_heir = origin(&line.id).is_some_and(|origin| {
+                (gate.is_none() || !origin.is_of_basket()) && !page.has(&Slot::Added(origin.clone()))
+            });
             Self { sale: page.sale.clone(), gate: gate.clone(), line, is_stray_heir, endings }
         };
         page.lines(basket).into_iter().map(sold).collect()

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::{Scope, Units, Usage};
-use seamline_device::Entry;
+use seamline_device::{Device, Entry};
 
 use super::line::EndRowWithHeir;
 use super::pages::Page;
@@ -30,22 +30,42 @@ pub fn endings_around(scope: Scope, key: &str) -> Option<&str> {
 
 /// Of one sale's endings in one book, the transfers whose heirs have lost places. Each now ends those too.
 pub fn end_lost_heirs(endings: &[Entry]) -> Vec<Entry> {
-    let transfers = Vec::from_iter(endings.iter().filter_map(|entry| {
-        let EndRowWithHeir { row, heir } = EndRowWithHeir::read(entry.row.value()?);
-        Some((entry, row, heir?))
-    }));
-    let taken = BTreeMap::from_iter(transfers.iter().map(|(_, row, heir)| (heir, &row.ending)));
-    let mut losses = losses(endings, &taken).unwrap_or_default();
-    let restated = transfers.into_iter().filter_map(|(entry, mut row, heir)| {
-        row.others.insert(heir.clone(), losses.remove(&heir)?);
+    let mut losses = lost_places(endings);
+    let restated = endings.iter().filter_map(|entry| {
+        let mut transfer = EndRowWithHeir::read(entry.row.value()?);
+        let heir = transfer.heir.clone()?;
+        transfer.row.others.extend([losses.remove_entry(&heir)?]);
         let mut entry = entry.clone();
-        entry.row.versions[0].value = row::encode(&EndRowWithHeir { row, heir: Some(heir) }).into();
+        entry.row.versions[0].value = row::encode(&transfer).into();
         Some(entry)
     });
     restated.collect()
 }
 
-/// By heir, the places that the rules end and no row does. `taken` has what each heir took of its parent.
+/// Has a device that was once of format 33 put back the rows as their tills wrote them, so that it equals other replicas.
+pub(crate) fn mend_restated(device: &Device) {
+    if let Err(error) = device.mend_rows_of_format_33(as_written) {
+        tracing::warn!(%error, "could not mend the rows that an earlier release was sent");
+    }
+}
+
+/// None unless a value is from [`end_lost_heirs`]. No till has a transfer end its own heir.
+fn as_written(scope: Scope, key: &str, value: &[u8]) -> Option<Vec<u8>> {
+    endings_around(scope, key)?;
+    let mut transfer = EndRowWithHeir::read(value);
+    transfer.row.others.remove(transfer.heir.as_ref()?)?;
+    Some(row::encode(&transfer))
+}
+
+/// By heir, the places that the rules end and none of one sale's endings does.
+pub(super) fn lost_places(endings: &[Entry]) -> BTreeMap<Name, Ending> {
+    let rows =
+        Vec::from_iter(endings.iter().filter_map(|entry| Some(EndRowWithHeir::read(entry.row.value()?))));
+    let taken = rows.iter().filter_map(|it| Some((it.heir.as_ref()?, &it.row.ending)));
+    losses(endings, &taken.collect()).unwrap_or_default()
+}
+
+/// `taken` has what each heir took of its parent.
 fn losses(endings: &[Entry], taken: &BTreeMap<&Name, &Ending>) -> Option<BTreeMap<Name, Ending>> {
     if taken.is_empty() {
         return None;

@@ -6,7 +6,7 @@
 //! moves to just after the next admission, unless that admission's gate had seen it.
 //!
 //! An exit still ends only one stay, so nobody gets in more often than once, and once more for each exit. A code that one
-//! gate reads again within a minute is the same exit.
+//! gate reads again within a minute is the same exit. So is one that another gate reads on the same way out.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,6 +19,8 @@ use crate::Name;
 const RECENT_EXITS_MAX: usize = 64;
 /// Nobody leaves, comes back by another gate and leaves again in less.
 const SECOND_READING_MS_MAX: u64 = 60_000;
+/// The walk from an inner gate to an outer one, with the difference between their clocks.
+const WAY_OUT_MS_MAX: u64 = 30 * 60_000;
 
 /// What an admission's gate had seen of a ticket's exits: by each device's tag, the [`ScanRow::clock_ms`] of its last.
 /// It follows the [`ScanRow`] in the admission's row. An older gate writes none, and may have seen any.
@@ -32,14 +34,24 @@ struct Exit<'a> {
     outside: Units,
     /// Whether its clock is its gate's own, and was not moved on to follow a scan that the gate had seen.
     is_timed: bool,
+    /// Its gate's own clock, if that is known.
+    own_clock_ms: Option<u64>,
+    /// Its places that had come in before it.
+    entered: Units,
+    /// Whether it is a second reading of an earlier one. It then neither moves nor ends a stay.
+    is_repeat: bool,
 }
 
 impl Exit<'_> {
-    fn is_read_again_by(&self, tag: &str, row: &ScanRow) -> bool {
-        self.is_timed
-            && self.tag == tag
-            && row.clock_ms - self.row.clock_ms <= SECOND_READING_MS_MAX
-            && row.places.is_subset(&self.outside)
+    fn is_read_again_by(&self, later: &Self) -> bool {
+        let is_soon = if self.tag == later.tag {
+            self.is_timed && later.row.clock_ms - self.row.clock_ms <= SECOND_READING_MS_MAX
+        } else {
+            self.own_clock_ms
+                .zip(later.own_clock_ms)
+                .is_some_and(|(one, other)| one.abs_diff(other) <= WAY_OUT_MS_MAX)
+        };
+        is_soon && later.row.places.is_subset(&self.outside)
     }
 }
 
@@ -53,24 +65,36 @@ pub(super) fn exits_in(scans: &[(Name, ScanRow)]) -> ExitsSeen {
 pub(super) fn after_their_entries(
     scans: Vec<(Name, ScanRow)>,
     seen_by: impl Fn(&Name) -> Option<ExitsSeen>,
+    own_clock_of: impl Fn(&Name) -> Option<u64>,
 ) -> Vec<(Name, ScanRow)> {
     // For each scan, the index of the one that it is replayed at or just after.
     let mut anchors = Vec::from_iter(0..scans.len());
     let (mut exits, mut admitted) = (VecDeque::new(), rangemap::RangeSet::new());
     for (index, (id, row)) in scans.iter().enumerate() {
+        let entered = || {
+            let runs = row.places.ranges().flat_map(|run| admitted.overlapping(run).cloned());
+            &runs.collect::<Units>() & &row.places
+        };
         if row.verdict == Verdict::Left {
-            let tag = id.device_tag();
-            if exits.iter().any(|exit: &Exit<'_>| exit.is_read_again_by(tag, row)) {
-                continue;
-            }
             let is_timed = scans[..index].last().is_none_or(|(_, last)| row.clock_ms - last.clock_ms > 1);
-            exits.push_front(Exit { index, tag, row, outside: row.places.clone(), is_timed });
+            let own_clock_ms = own_clock_of(id).or(is_timed.then_some(row.clock_ms));
+            let (tag, outside) = (id.device_tag(), row.places.clone());
+            let mut exit = Exit {
+                index,
+                tag,
+                row,
+                outside,
+                is_timed,
+                own_clock_ms,
+                entered: entered(),
+                is_repeat: false,
+            };
+            exit.is_repeat = exits.iter().any(|earlier: &Exit<'_>| earlier.is_read_again_by(&exit));
+            exits.push_front(exit);
             exits.truncate(RECENT_EXITS_MAX);
         } else if row.verdict == Verdict::Admitted {
             let seen = if exits.is_empty() { None } else { seen_by(id) };
-            let returning = row.places.ranges().flat_map(|run| admitted.overlapping(run).cloned());
-            let returning = &returning.collect::<Units>() & &row.places;
-            for exit in pass_admission(&mut exits, &row.places, returning, seen.as_ref()) {
+            for exit in pass_admission(&mut exits, &row.places, entered(), seen.as_ref()) {
                 anchors[exit] = index;
             }
             admitted.extend(row.places.ranges());
@@ -92,14 +116,19 @@ fn pass_admission(
     let must_stay = |exit: &Exit<'_>| {
         let is_seen =
             |seen: &ExitsSeen| seen.get(exit.tag).is_some_and(|&last_ms| exit.row.clock_ms <= last_ms);
-        seen.is_none_or(is_seen) || exit.outside != exit.row.places
+        // A party's exit also names those who had yet to come.
+        let is_of_party =
+            exit.is_timed && !exit.entered.is_subset(places) && (&exit.entered & places).is_empty();
+        seen.is_none_or(is_seen) || exit.outside != exit.row.places || exit.is_repeat || is_of_party
     };
     let theirs = exits.iter_mut().rev().filter(|exit| !(&exit.outside & places).is_empty());
     let (staying, movable): (Vec<_>, Vec<_>) = theirs.partition(|exit| must_stay(exit));
     let (fixed, mut moved) = (staying.len(), Vec::new());
     for (rank, exit) in staying.into_iter().chain(movable).enumerate() {
         if rank < fixed || !(&exit.outside & &returning).is_empty() {
-            returning = &returning - &exit.outside;
+            if !exit.is_repeat {
+                returning = &returning - &exit.outside;
+            }
             exit.outside = &exit.outside - places;
         } else {
             moved.push(exit.index);
@@ -129,7 +158,10 @@ mod tests {
         });
         let seen = |exit| (name(exit).device_tag().to_owned(), u64::MAX);
         let seen_by = |id: &Name| (words[id] != "?").then(|| words[id].chars().map(seen).collect());
-        after_their_entries(scans.collect(), seen_by).iter().map(|(id, _)| &id.as_str()[..1]).collect()
+        after_their_entries(scans.collect(), seen_by, |_| None)
+            .iter()
+            .map(|(id, _)| &id.as_str()[..1])
+            .collect()
     }
 
     #[test]
@@ -157,7 +189,7 @@ mod tests {
         let mut scans = vec![scan("in", "bbbbbb", Verdict::Admitted, 1000)];
         scans.extend(clocks_ms.iter().map(|ms| scan(&ms.to_string(), "cccccc", Verdict::Left, *ms)));
         scans.push(scan("back", "dddddd", Verdict::Admitted, 9_000_000));
-        let replayed = after_their_entries(scans, |_| Some(ExitsSeen::new()));
+        let replayed = after_their_entries(scans, |_| Some(ExitsSeen::new()), |_| None);
         replayed.last().unwrap().1.verdict == Verdict::Admitted
     }
 

@@ -7,10 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::{DeviceId, Dot, Row, Version, WriterId};
+use seamline_core::{DeviceId, Dot, Row, Scope, Version, WriterId};
 use seamline_device::{Device, Entry, Heard, Transaction};
 
-use super::{Book, GateList, Landmark, Slot, parse};
+use super::{Book, GateList, Landmark, ScanRow, Slot, Verdict, parse, row};
 use crate::SaleName;
 
 /// How many devices one scan names.
@@ -18,7 +18,7 @@ pub(super) const HINTERS_MAX: usize = 64;
 
 /// Has a device take part in the hints about its site's gate lists.
 pub(crate) fn join_channel(device: &Device) {
-    if let Err(error) = device.join_channel(Landmark::Scan.book_prefix()) {
+    if let Err(error) = device.join_channel_with_past(Landmark::Scan.book_prefix(), topic_of) {
         tracing::warn!(%error, "gates will hear nothing of this device but through a server");
     }
 }
@@ -35,11 +35,29 @@ pub(crate) fn tell_gates(
     }
 }
 
-/// A sale's rows in one list, with those that are known only by hints.
-pub(crate) fn with_hints(list: &GateList, entries: &[Entry], hints: &[Heard]) -> Vec<Entry> {
-    let mut rows = BTreeMap::from_iter(entries.iter().map(|entry| (entry.key.clone(), entry.row.clone())));
+/// The topic of a row of a gate list that its device tells the gates of.
+fn topic_of(site: Scope, key: &str, value: &[u8]) -> Option<String> {
+    let (_, slot) = parse(site, key).filter(|_| counts(site, key))?;
+    let lets_through = |scan: ScanRow| matches!(scan.verdict, Verdict::Admitted | Verdict::Left);
+    let is_news = !matches!(slot, Slot::Scan(_)) || row::decode(value).is_ok_and(lets_through);
+    key.strip_suffix(&slot.to_string()).filter(|_| is_news).map(str::to_owned)
+}
+
+fn counts(site: Scope, key: &str) -> bool {
+    matches!(parse(site, key), Some((_, Slot::Scan(_) | Slot::Ended { .. } | Slot::Added(_))))
+}
+
+/// A sale's rows in one list, with those that are only [remembered](crate::memory) or known by hints.
+pub(crate) fn with_hints(
+    list: &GateList,
+    entries: &[Entry],
+    remembered: &[Entry],
+    hints: &[Heard],
+) -> Vec<Entry> {
+    let known = remembered.iter().filter(|entry| counts(list.site, &entry.key)).chain(entries);
+    let mut rows = BTreeMap::from_iter(known.map(|entry| (entry.key.clone(), entry.row.clone())));
     for (key, value) in hints.iter().flat_map(|heard| heard.hint.entries()) {
-        if let Some((_, Slot::Scan(_) | Slot::Ended { .. } | Slot::Added(_))) = parse(list.site, &key) {
+        if counts(list.site, &key) {
             // Only a sale's own row is ever judged by its writer.
             let version =
                 Version { dot: Dot { writer: WriterId([0; 10]), sequence: 0 }, value: value.clone() };

@@ -60,6 +60,8 @@ pub(super) struct EndRowWithHeir {
     pub row: EndRow,
     /// Set by a transfer: the line that has these places now, with the same units.
     pub heir: Option<Name>,
+    /// Set by a transfer or an upgrade in a gate list, from format 35 on: its till's clock, since 1970.
+    pub clock_ms: Option<u64>,
 }
 
 /// What several endings of one line have ended between them.
@@ -166,9 +168,12 @@ impl EndRow {
 }
 
 impl EndRowWithHeir {
-    /// The row is read as format 33 reads it, whatever follows it.
+    /// The row is read as formats 33 and 34 read it, whatever follows it.
     pub fn read(value: &[u8]) -> Self {
-        row::decode(value).unwrap_or_else(|_| Self { row: EndRow::read(value), heir: None })
+        row::decode(value).unwrap_or_else(|_| {
+            let (row, heir) = row::decode(value).unwrap_or_else(|_| (EndRow::read(value), None));
+            Self { row, heir, clock_ms: None }
+        })
     }
 }
 

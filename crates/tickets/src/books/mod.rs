@@ -7,7 +7,7 @@
 //! A reader ignores keys that it doesn't know, so a later release can add kinds of rows. `row` says how it can add fields.
 
 mod audit;
-mod crossings;
+pub(crate) mod crossings;
 mod exits;
 mod gate;
 pub(crate) mod hints;
@@ -15,18 +15,20 @@ mod key;
 mod ledger;
 mod line;
 mod news;
+mod newsreader;
 mod order;
 mod pages;
 mod parts;
 mod people;
 pub(crate) mod row;
+mod stays;
 mod transfers;
 pub(crate) mod write;
 
 pub use audit::{Listed, Sold, rows_around_line};
 pub use crossings::{end_lost_heirs, endings_around};
 pub use gate::{Admission, Scan, Ticket, Trust, Verdict};
-pub(crate) use gate::{ScanRow, valid};
+pub(crate) use gate::{Reading, ScanRow, valid};
 pub(crate) use key::{Book, Slot, parse};
 pub use key::{Books, GateList, Landmark, Sample};
 pub use ledger::{Account, Paid, Payment};
@@ -34,6 +36,7 @@ pub(crate) use ledger::{PaymentRow, payment_of_day, writer_of};
 pub use line::{Ending, Endings, Line};
 pub(crate) use line::{heads_of, places_of_upgrade};
 pub use news::News;
+pub use newsreader::Newsreader;
 pub(crate) use order::{CUSTOMER_BYTES_MAX, Intent, OrderRow, Terms};
 pub use order::{Customer, Order, Purchase, State, Unlimited};
 pub use pages::Broken;

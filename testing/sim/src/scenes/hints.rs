@@ -163,6 +163,18 @@ pub(crate) fn a_revocation_reaches_every_role_and_drops_its_devices_hints_for_go
     site.run_for(ms(500))?;
     let unaware = Vec::from_iter(site.all().filter(|&device| !is_revoked_at(&site, device, thief)));
     Rule::Progress.require(unaware.is_empty(), || format!("devices {unaware:?} have not heard"))?;
+    Rule::Hints.require((1..4).all(|gate| site.handhelds[gate].has(&hints[0])), || {
+        "a gate has forgotten an entry, with no list to go by".into()
+    })?;
+    // The uplink returns.
+    for device in site.all() {
+        site.handhelds[device].topology.revoked.insert(thief);
+        let topology = site.handhelds[device].topology.clone();
+        site.call(device, |mesh, _| mesh.set_topology(topology))?;
+    }
+    site.stop(1, false);
+    site.start(1)?;
+    site.run_for(ms(500))?;
     Rule::Hints.require(!site.handhelds.iter().any(|it| it.has(&hints[0])), || {
         "a revoked gate's hint is kept".into()
     })

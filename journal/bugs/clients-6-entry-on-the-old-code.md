@@ -1,0 +1,12 @@
+# An entry on a transferred code was not flagged
+
+**Found by** the test pass on clients.
+
+**How it showed.** An offline gate admitted the old code. The rightful holder was then refused and flagged.
+
+**Cause.** A scan named only places, and a transfer keeps those valid.
+
+**Fix.** From format 35 a scan names its line, and the ending of a transfer or an upgrade has its till's clock in the gate lists. A later entry on that line is flagged, and after a transfer it takes nobody's place.
+No till sees the gate list, so only clocks can order the two. If they are wrong by more than the time between, an honest entry is flagged and the new holder gets in too. Flagging every entry on an ended line would have flagged each guest who upgrades inside.
+
+**Test.** `scripts/test-cases clients-6`.
