@@ -66,6 +66,7 @@ mod pipelining;
 mod placement;
 mod procedures;
 mod races;
+mod recovery;
 mod releasing;
 mod removed_servers;
 mod repeats;

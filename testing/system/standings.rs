@@ -246,7 +246,7 @@ async fn on_a_gateway_that_is_enrolled_again() {
 }
 
 /// Puts back the copy of the till's files, and leaves the till with no network.
-async fn restore(cluster: &Cluster, mut till: Staff) -> Staff {
+pub async fn restore(cluster: &Cluster, mut till: Staff) -> Staff {
     catch_up(&mut till).await;
     cluster.let_name_reach("till", &[]);
     let mut till = till.restart(cluster, || copy_directory(cluster, "copy", "till")).await;
@@ -255,7 +255,7 @@ async fn restore(cluster: &Cluster, mut till: Staff) -> Staff {
     till
 }
 
-async fn back_up(cluster: &Cluster, mut till: Staff) -> Staff {
+pub async fn back_up(cluster: &Cluster, mut till: Staff) -> Staff {
     catch_up(&mut till).await;
     let mut till = till.restart(cluster, || copy_directory(cluster, "till", "copy")).await;
     catch_up(&mut till).await;

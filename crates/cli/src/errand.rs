@@ -5,9 +5,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use seamline_api::failure::{Code, Failure};
-use seamline_core::Identity;
 use seamline_device::{
-    Device, Entry, Error, Options, Proxy, Read, ReadError, Role, Scope, Shape, Token, Whose,
+    Device, Entry, Error, Options, Proxy, Read, ReadError, Role, Scope, Shape, Token, WaitingFor, Whose,
 };
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -18,20 +17,13 @@ use crate::signals::stop_signal;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
 /// How long the cluster may fail to answer. That outlasts the loss of any one server.
 pub const PATIENCE: Duration = Duration::from_secs(30);
+/// A recovery whose devices are all in touch ends within moments.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
 pub fn token(directory: &ClusterDirectory<'_>, name: &str, home: Scope, role: Role) -> Result<Token> {
     directory.token(name, home, role, SystemTime::now() + TOKEN_LIFETIME)
-}
-
-/// Whether a device is one that a command has enrolled, as far as its name and role tell.
-pub fn is_errand(Identity { name, role, .. }: &Identity) -> bool {
-    match name.as_str() {
-        "archiver" | "eraser" | "importer" => *role == Role::Operator,
-        "exporter" => *role == Role::Member,
-        _ => false,
-    }
 }
 
 /// Does some work on a device that has just synced, and whose files are deleted afterwards. A signal ends the work with the
@@ -71,7 +63,18 @@ pub async fn run_with_directory<T>(
 }
 
 pub async fn sync(device: &Device) -> Result<()> {
-    Ok(timeout(PATIENCE, device.sync()).await.context("no server answers: is the cluster up?")??)
+    let until_recovering = async {
+        loop {
+            sleep(RECOVERY_PATIENCE).await;
+            if device.status()?.waiting_for == Some(WaitingFor::Recovery) {
+                bail!(seamline_console::Error::Recovering);
+            }
+        }
+    };
+    tokio::select! {
+        synced = timeout(PATIENCE, device.sync()) => Ok(synced.context("no server answers: is the cluster up?")??),
+        failure = until_recovering => failure,
+    }
 }
 
 /// Has every later read come from a cut with all that has a receipt by now. The inner error says why that cannot be.

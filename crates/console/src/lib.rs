@@ -35,6 +35,7 @@ mod lines;
 mod lost_history;
 mod patrol;
 mod recent;
+mod recovery;
 mod second_scans;
 mod stock;
 mod survey;
@@ -107,6 +108,10 @@ pub enum Error {
     UnknownDevice(String),
     #[error("the role {0} is not for ticketing alone, so what it spends need not have an order")]
     NoTicketSeller(Role),
+    #[error(
+        "the cluster shows nothing until it has recovered from its restore: see `seamline cluster recovery`"
+    )]
+    Recovering,
 }
 
 impl Console {

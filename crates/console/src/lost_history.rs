@@ -17,7 +17,7 @@ const DETAIL: &str = "It once saw edits that the servers had lost, and some may 
 impl Alarm {
     /// Whether it is of that record, and so never ends.
     pub(crate) fn is_recorded_loss(&self) -> bool {
-        self.detail == DETAIL
+        self.detail == DETAIL || self.detail.starts_with(crate::recovery::GIVEN_UP)
     }
 }
 

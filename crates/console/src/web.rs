@@ -122,9 +122,11 @@ impl IntoResponse for Error {
         let code = match self {
             Self::UnknownScope(_) | Self::UnknownItem(..) | Self::UnknownDevice(_) => StatusCode::NOT_FOUND,
             Self::NoTicketSeller(_) => StatusCode::BAD_REQUEST,
-            Self::Unanswered(..) | Self::NoOverview | Self::Unserved(_) | Self::Changing(_) => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::Unanswered(..)
+            | Self::NoOverview
+            | Self::Unserved(_)
+            | Self::Changing(_)
+            | Self::Recovering => StatusCode::SERVICE_UNAVAILABLE,
         };
         (code, Json(Failure { error: self.to_string() })).into_response()
     }

@@ -15,8 +15,8 @@ mod retention;
 
 pub use backup::{
     Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, Extent,
-    GroupsPage, Heritage, Irreplaceable, Label, Partial, Piece, Reach, RowsPage, Shortfall, Stage, genesis,
-    keep_own_scopes, list,
+    GroupsPage, Heritage, Irreplaceable, Label, NotedChange, OperatorChange, Partial, Piece, Reach, Records,
+    RowsPage, Shortfall, Stage, genesis, keep_own_scopes, list,
 };
 #[cfg(feature = "rocksdb")]
 pub use backup::{Packed, Scratch, Writer};

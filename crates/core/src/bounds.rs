@@ -10,6 +10,7 @@ use crate::limits::{
 };
 use crate::nearby::{ADDRESSES_MAX, CHECK_IN_REVOCATIONS_MAX};
 use crate::protocol::{Bookmark, Hello, Read, ToServer};
+use crate::roll::REPORTED_REQUESTS_MAX;
 use crate::summary::QUESTION_BYTES_MAX;
 
 /// A message with too much of something.
@@ -72,6 +73,13 @@ impl ToServer {
             Self::CheckIn(check_in) => {
                 at_most(ADDRESSES_MAX, "addresses of a device", check_in.addresses.len())?;
                 at_most(CHECK_IN_REVOCATIONS_MAX, "revocations in a message", check_in.revocations.len())
+            }
+            Self::Report(report) => {
+                at_most(REPORTED_REQUESTS_MAX, "stock requests in a report", report.stock_requests.len())?;
+                report
+                    .stock_requests
+                    .iter()
+                    .try_for_each(|it| check_key(&it.outcome_key).and(check_key(&it.items)))
             }
             // A seam answers a stock request that is too large.
             Self::Stock(_)

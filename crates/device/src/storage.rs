@@ -16,6 +16,12 @@ pub(crate) enum Table {
     Format = b'F',
     /// Present for good once the database has been restored or salvaged, and so may lack groups that the device made.
     Gap = b'G',
+    /// A cut that has those groups, once the device has been shown one.
+    Healed = b'H',
+    /// The latest stock requests that the device has sent.
+    SentRequests = b'I',
+    /// Present if a move has replaced the device.
+    Moved = b'J',
     /// The key with which a move has applied for its new certificate.
     NextKey = b'K',
     Reservations = b'R',
@@ -23,7 +29,7 @@ pub(crate) enum Table {
     Seals = b'S',
     /// How many of the covered groups a backup has.
     BackedUp = b'T',
-    /// For some of the device's groups, the rows that they rest on.
+    /// The rows that groups rested on in format 34. They are deleted at open.
     Causes = b'U',
     /// The last covered group that is no longer kept.
     Dropped = b'V',

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use seamline_control::Overview;
 use seamline_core::protocol::{KeyedRow, Page, Read};
 use seamline_core::receipts::{Shortfall, Whose};
-use seamline_core::{Position, Row, Scope, Shape};
+use seamline_core::{Position, Row, Scope, Shape, key};
 use seamline_store::disk::Result;
 use seamline_store::{ScopeSnapshot, State, StoredRow};
 use seamline_sync::{Contact, Span, TimingSlot};
@@ -65,6 +65,8 @@ pub enum Finding {
     Changes(Changed),
     /// None if it does not know yet.
     Receipts(Option<std::result::Result<Position, Shortfall>>),
+    /// To one that [reads apps' rows](Inquiry::reads_app_rows), while the cluster recovers from a restore. Since format 35.
+    Recovering,
 }
 
 /// One step of a walk over the rows of a shape that have changed. It reads the latest cut.
@@ -126,6 +128,23 @@ pub enum Sieve {
     UsedTwice,
     /// Those whose keys have these letters and digits together after the prefix, whatever their case and the signs between. Since format 34.
     NameResembles(String),
+}
+
+impl Inquiry {
+    /// Whether its answer can have any row that an app edits.
+    pub fn reads_app_rows(&self) -> bool {
+        match self {
+            Self::Read(read) | Self::ReadHeld(read, _) => read.has_app_rows(),
+            Self::Search(search) | Self::Stride(Stride { search, .. }) => !key::is_system(&search.prefix),
+            Self::Changes(changes) => !key::is_system(&changes.shape.prefix),
+            Self::Overview
+            | Self::Contacts
+            | Self::Timings(_)
+            | Self::Cut(_)
+            | Self::Held
+            | Self::Receipts(..) => false,
+        }
+    }
 }
 
 type Visit<'a> = &'a mut dyn FnMut(StoredRow) -> Result<ControlFlow<()>>;

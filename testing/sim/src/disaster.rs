@@ -1,6 +1,6 @@
 //! The last phase of some runs: every server is destroyed, and the cluster is restored from a backup.
 //!
-//! The devices have mostly seen a future that is now lost, so their views are no longer held to that. What must hold:
+//! The devices have mostly seen a future that is now lost, and their views are held to that until the operator gives it up. What must hold even then:
 //!
 //! - The backup is one cut: exactly the merge of some groups with all their causes.
 //! - Views show groups whole, and with every cause that cannot be lost. If nothing is lost, they are judged as ever.

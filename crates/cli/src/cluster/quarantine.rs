@@ -214,7 +214,9 @@ pub async fn accept(
         runs[place].last = sequence;
     }
     for run in &runs {
-        operator.until_accepted(run.identity.home, Dot { writer: run.writer, sequence: run.last }).await?;
+        let (home, last) = (run.identity.home, Dot { writer: run.writer, sequence: run.last });
+        let change = seamline_server::OperatorChange::Admitted(device);
+        operator.noting(change, async |it| it.until_accepted(home, last).await).await?;
     }
     println!("Merged {} groups.", count_groups(&runs));
     completeness.context(INCOMPLETE)

@@ -1,5 +1,7 @@
 //! The list of the ids that a cluster's directory has given to devices, by which it can name one with no server in reach.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail};
 use seamline_core::{DeviceId, Identity};
 
@@ -13,6 +15,15 @@ impl ClusterDirectory<'_> {
             &self.ids_path(),
             devices.map(|it| format!("{} {}", it.device, name_line(it.home, &it.name))),
         )
+    }
+
+    /// Every device that this directory has made a token for, with its name.
+    pub fn tokens(&self) -> Result<BTreeMap<DeviceId, String>> {
+        let parse = |line: &str| {
+            let (id, named) = line.split_once(' ')?;
+            Some((id.parse().ok()?, named.split_once(' ')?.1.trim_matches('"').to_owned()))
+        };
+        Ok(read_list(&self.ids_path())?.unwrap_or_default().lines().filter_map(parse).collect())
     }
 
     /// The device that an id, `SITE/NAME` or a name means, among those that this directory has made a token for.

@@ -98,7 +98,8 @@ impl<'a, Pieces: Iterator<Item = Result<Piece>>, Open: Fn(usize) -> Result<Piece
                 Ok(())
             })?;
         }
-        Ok(Backup::new(label, state))
+        let frontier = labels.iter().flat_map(|it| it.extent.frontier.positions().chain([it.cut])).collect();
+        Ok(Backup::new(label, state, frontier))
     }
 }
 

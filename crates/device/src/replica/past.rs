@@ -72,7 +72,6 @@ impl<S: Storage> Replica<S> {
         self.outbox.replace_queue(rest);
         self.io.signal(crate::Signal::Covered(self.outbox.covered()));
         self.keeping.is_due = true;
-        self.causes.give_up();
         self.leave(now, "the cluster has gone back in time, and this device has given up its later edits");
         Ok(())
     }

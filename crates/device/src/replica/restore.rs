@@ -16,14 +16,14 @@
 use std::ops::Range;
 
 use rand::Rng;
-use seamline_core::{LifeId, Moment, RunId, Topology};
+use seamline_core::{LifeId, Moment, Position, RunId, Topology};
 
 use super::Replica;
+use crate::Error;
 use crate::outbox::{HolderEpoch, NamedRuns, Outbox};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::view::ViewState;
 use crate::wallet::Holder;
-use crate::{Error, GroupNumber};
 
 /// What restores have left behind.
 pub(super) struct Restores {
@@ -53,11 +53,6 @@ impl Restores {
         self.is_restored_copy
     }
 
-    /// The last late group in the outbox, or else one that has left it.
-    pub fn last_late_group(&self, outbox: &Outbox) -> GroupNumber {
-        outbox.last_of_runs(|run| self.late_runs.contains(&run))
-    }
-
     pub fn late_runs(&self) -> &[RunId] {
         &self.late_runs
     }
@@ -76,13 +71,32 @@ impl<S: Storage> Replica<S> {
         Ok(self.io.storage().get(&Table::Gap.key())?.is_some())
     }
 
+    /// Whether its server has said that the cluster is recovering from a restore. It then counts as offline.
+    pub fn is_recovering(&self) -> bool {
+        self.uplink.is_recovering()
+    }
+
+    /// The name of the last cut that it has taken, unless it has started over since.
+    pub(crate) fn last_cut(&self) -> Option<Position> {
+        self.view.resume_token().map(|bookmark| bookmark.position)
+    }
+
     /// Records the run, and watches this holder's rights in place of any earlier holder's.
     pub(super) fn begin_run(&mut self, stored_epoch: Option<HolderEpoch>) -> Result<(), Error> {
         let mut batch = WriteBatch::default();
         self.outbox.epoch().store(&mut batch);
         if stored_epoch.is_some_and(|stored| self.outbox.epoch().has_found_copy(stored)) {
             batch.put(Table::Gap.key(), &true);
+            batch.delete(Table::Healed.key());
         }
+        storage::for_each_record(
+            self.io.storage(),
+            Table::Causes.key()..vec![Table::Causes as u8 + 1],
+            |(key, _)| {
+                batch.delete(key);
+                Ok(())
+            },
+        )?;
         let rights = &self.wallet.holder().rights;
         if self.view.read(self.io.storage()).shape_id(rights).is_some() {
             return self.io.write(&batch);
@@ -135,8 +149,7 @@ impl<S: Storage> Replica<S> {
         self.dial_by(&topology);
         self.set_topology(topology);
         self.lost = lost;
-        let awaited = self.await_causes().map_err(Error::from);
-        match self.wallet.change_holder(now, holder, &self.view.read(self.io.storage())).and(awaited) {
+        match self.wallet.change_holder(now, holder, &self.view.read(self.io.storage())) {
             Ok(()) => self.leave(now, reason),
             Err(error) => self.stop(now, error.to_string()),
         }

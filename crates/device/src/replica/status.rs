@@ -57,6 +57,8 @@ pub enum WaitingFor {
     CatchUp,
     /// A cut that includes its received groups.
     Cut,
+    /// The end of its cluster's recovery from a restore: the other devices, or an operator.
+    Recovery,
 }
 
 impl Status {
@@ -77,6 +79,7 @@ impl fmt::Display for WaitingFor {
             Self::Receipt => "a receipt",
             Self::CatchUp => "the rows of its shapes",
             Self::Cut => "a cut with its own groups",
+            Self::Recovery => "the cluster's recovery from a restore",
         })
     }
 }
@@ -97,6 +100,7 @@ pub(super) fn waiting_for(
         (!uplink.is_welcome(), WaitingFor::Welcome),
         (outbox.received() < outbox.saved(), WaitingFor::Receipt),
         (outbox.saved() < outbox.committed() || outbox.sync_failure().is_some(), WaitingFor::Disk),
+        (uplink.is_recovering(), WaitingFor::Recovery),
         (!is_caught_up, WaitingFor::CatchUp),
         (!outbox.is_empty(), WaitingFor::Cut),
     ];

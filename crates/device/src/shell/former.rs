@@ -19,7 +19,6 @@ use tokio::time::sleep;
 use super::open::{sync, unblocked};
 use super::shared::Shared;
 use super::{Device, Options};
-use crate::outbox::Recent;
 use crate::storage::{self, Table, WriteBatch};
 use crate::{Error, Storage, StorageError};
 
@@ -27,8 +26,8 @@ use crate::{Error, Storage, StorageError};
 const PREFIX: &str = "former-";
 /// In place of that id, while the folder is being deleted.
 const DELETED: &str = "deleted";
-/// All that it takes to offer the kept groups.
-const TABLES: [Table; 16] = [
+/// All that it takes to offer the kept groups, and to answer a roll.
+const TABLES: [Table; 18] = [
     Table::Credentials,
     Table::SpareCredentials,
     Table::Certificate,
@@ -44,7 +43,9 @@ const TABLES: [Table; 16] = [
     Table::LeftOut,
     Table::LateRuns,
     Table::Seals,
-    Table::Causes,
+    Table::Gap,
+    Table::Healed,
+    Table::SentRequests,
 ];
 const BATCH_RECORDS: usize = 128;
 const BACKUP_LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,14 +57,12 @@ pub(super) struct Formers {
     deletions: Mutex<JoinSet<()>>,
 }
 
-/// Makes the folder of a device that is about to be replaced, if it keeps any group.
+/// Makes the folder of a device that is about to be replaced. One that keeps no group must still answer a roll.
 pub(super) fn leave_behind(store: &Store, directory: &Path, device: DeviceId) -> Result<(), Error> {
-    if Recent::load(store)?.numbers.is_empty() {
-        return Ok(());
-    }
     let options = Options::new(directory.join(format!("{PREFIX}{device}")));
     let (mut copy, disk, _) = Disk::open(&options.directory, &options.witness_path())?;
     let mut batch = WriteBatch::default();
+    batch.put(Table::Moved.key(), &true);
     for table in TABLES {
         storage::for_each_record(store, table.key()..vec![table as u8 + 1], |(key, value)| {
             batch.changes.push((key, Some(value)));

@@ -129,8 +129,9 @@ impl Liaison {
         let standing = standing.borrow();
         replica.set_revoked_on_site(standing.revoked.contains(&replica.identity().device));
 
-        let connection =
-            self.session.filter(|_| replica.format() >= Format::V34 && !replica.is_offline(now))?;
+        let connection = self.session.filter(|_| {
+            replica.format() >= Format::V34 && (replica.is_recovering() || !replica.is_offline(now))
+        })?;
         let check_in = &standing.check_in;
         let due_at = |sent: &Sent| {
             let interval = if sent.check_in != *check_in {

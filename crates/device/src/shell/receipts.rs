@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use seamline_core::protocol::ReadError;
 use seamline_core::receipts::{Turnout, Whose};
-use seamline_core::{Format, ServerId};
+use seamline_core::{Format, Position, ServerId};
 
 use super::Device;
 use crate::Error;
@@ -18,6 +18,11 @@ impl Device {
             return self.consult_every_server(whose).await;
         }
         self.request(|replica, now| replica.request_all_receipts(now, whose)).await.map(drop)
+    }
+
+    /// The name of the last cut that the device has taken. A backup that includes that cut has all that the device has seen.
+    pub fn last_cut(&self) -> Result<Option<Position>, Error> {
+        self.shared().look(|replica| Ok(replica.last_cut()))
     }
 
     /// Before format 35 no server takes a census, and a device can learn only what each member has merged.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use seamline_core::Moment;
 use seamline_core::limits::READS_MAX;
 use seamline_core::protocol::{Page, RequestId, ToServer};
-use seamline_core::rights::StockError;
+use seamline_core::rights::{StockError, StockRequest};
 
 use crate::{Error, Output, Signal};
 
@@ -120,6 +120,13 @@ impl Requests {
             *copies = 0;
         }
         true
+    }
+
+    pub fn unsent_stock_requests(&self) -> impl Iterator<Item = &StockRequest> {
+        self.waiting.values().filter_map(|request| match &request.message {
+            ToServer::Stock(stock) if !request.may_have_acted => Some(stock),
+            _ => None,
+        })
     }
 
     pub fn take_answer(&mut self, id: RequestId) -> Option<Result<Reply, Error>> {

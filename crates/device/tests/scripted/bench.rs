@@ -279,6 +279,7 @@ impl Bench {
         self.poll();
         let past = self.sent.extract_if(.., |message| matches!(message, ToServer::Past(_))).last();
         self.past = if let Some(ToServer::Past(past)) = past { past } else { Past::default() };
+        self.sent.retain(|message| !matches!(message, ToServer::Report(_)));
         let [ToServer::Hello(hello)] = &mem::take(&mut self.sent)[..] else {
             panic!("expected just a hello")
         };

@@ -34,6 +34,8 @@ pub(super) struct Feed {
     pub marks: BTreeMap<WriterId, u64>,
     pub late: LateGroups,
     has_told_marks: bool,
+    /// Whether the cluster is recovering from a restore.
+    pub is_withheld: bool,
     /// Answers that must follow the next cut.
     pub after_cut: Vec<ToDevice>,
     /// Whether a cut is owed even if it is empty.
@@ -81,6 +83,7 @@ impl Feed {
             marks: BTreeMap::new(),
             late,
             has_told_marks: false,
+            is_withheld: false,
             after_cut: Vec::new(),
             is_owed: true,
             window: Window::default(),
@@ -120,9 +123,14 @@ impl Feed {
     }
 
     /// Tells the device the marks that the next cut will have, if it has not been told any in this way.
-    pub fn tell_marks_once(&mut self, outbox: &mut Outbox) {
+    ///
+    /// If that cut `may_be_far_off`, they stop one group short. A device takes a receipt only for a group that it has uploaded.
+    pub fn tell_marks_once(&mut self, may_be_far_off: bool, outbox: &mut Outbox) {
         if !std::mem::replace(&mut self.has_told_marks, true) {
-            let marks = self.marks.iter().map(|(&writer, &sequence)| Dot { writer, sequence });
+            let marks = self
+                .marks
+                .iter()
+                .map(|(&writer, &mark)| Dot { writer, sequence: mark.saturating_sub(may_be_far_off.into()) });
             outbox.tell_device(self.session, ToDevice::Marks(marks.collect()));
         }
     }

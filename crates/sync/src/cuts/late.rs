@@ -3,7 +3,8 @@
 //! A device takes a mark to cover all that its outbox holds before it, and deletes that. But [late](seamline_store::State) groups
 //! merge in any order, and another copy of the device may have brought later ones while this copy has the only earlier
 //! ones. So the device says what it holds, and is given a mark only as far as every one of those groups has been merged.
-//! While a group beyond those marks may have been merged, the device gets no cut, or it would show that group's additions twice.
+//! The device gets no cut until all are. Nor does it while a group beyond its marks may have been merged, or it would show that
+//! group's additions twice.
 //!
 //! That holds for a copy that has not started over too. Its runs are *timely*: it uploads each in order, which raises the
 //! run's mark. But a repeat raises none if a stand-in has taken its place, so an ended run is marked once all of it is merged.
@@ -91,6 +92,11 @@ impl LateGroups {
             finished: 0,
             is_in_order: false,
         }
+    }
+
+    /// As of the last [`Self::advance`].
+    pub fn are_all_merged(&self) -> bool {
+        self.finished == self.runs.len()
     }
 
     pub fn has_run(&self, writer: WriterId) -> bool {

@@ -46,9 +46,8 @@ pub(super) fn judge(session: &Session, hello: &Hello, current: &Current) -> Resu
         return Ok(if is_beyond { Verdict::Whole } else { Verdict::GivenUp(backed_up) });
     }
     let is_missing = |group: Option<OwnGroup>| -> Result<bool> {
-        let Some(OwnGroup { run, sequence }) = group else { return Ok(false) };
-        let dot = Dot { writer: WriterId::of_run(identity.device, run), sequence };
-        Ok(!current.state.is_merged(identity.home, dot)?)
+        let Some(group) = group else { return Ok(false) };
+        Ok(!current.state.is_merged(identity.home, group.dot(identity.device))?)
     };
     let first_late = hello.runs.first().zip(hello.late_runs.first()).filter(|_| went_back.is_none());
     let before_late = first_late.map(|(&run, late)| OwnGroup { run, sequence: late.start.saturating_sub(1) });
@@ -62,7 +61,7 @@ pub(super) fn judge(session: &Session, hello: &Hello, current: &Current) -> Resu
 }
 
 /// The last group of each late run that a greeting names.
-fn last_of_runs(hello: &Hello) -> impl Iterator<Item = OwnGroup> {
+pub(super) fn last_of_runs(hello: &Hello) -> impl Iterator<Item = OwnGroup> {
     let runs = hello.runs.iter().zip(&hello.late_runs);
     runs.map(|(&run, late)| OwnGroup { run, sequence: late.end.saturating_sub(1) })
 }

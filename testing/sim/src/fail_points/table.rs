@@ -4,8 +4,8 @@ use super::Guard;
 use crate::scenes::{
     backups, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks, goodput, hints,
     last_copies, last_units, latecomers, leads, legacies, lost_cuts, lost_regions, orders, outboxes,
-    patience, plenty, pruning, rates, rebuilding, restocks, schisms, shifts, slow_sites, slowness,
-    standstills, thin_links, voters,
+    patience, plenty, pruning, rates, rebuilding, recoveries, restocks, schisms, shifts, slow_sites,
+    slowness, standstills, thin_links, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -520,6 +520,14 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("lost-right-taken-for-retired", General, &[Alarm]),
     // A device is given a late group's mark only once all before it in its outbox are merged.
     Guard::scene("late-mark-passes-unmerged", outboxes::late_groups_stay_in_the_outbox_until_they_are_merged, &[Durability, Convergence]),
+    // A restored cluster sends no cut until its recovery has ended.
+    Guard::scene("cut-during-recovery", recoveries::nothing_is_shown_until_the_last_till_has_delivered, &[Causality, Exactness]),
+    // That waits for every device.
+    Guard::scene("roll-lacks-a-device", recoveries::nothing_is_shown_until_the_last_till_has_delivered, &[Causality, Exactness]),
+    // A device is back only once all its late groups are merged.
+    Guard::scene("back-before-its-groups", recoveries::nothing_is_shown_until_the_last_till_has_delivered, &[Causality, Exactness]),
+    // Until then it gets no cut, even after the recovery.
+    Guard::scene("cut-before-late-groups", recoveries::a_till_that_returns_after_the_flag_gets_no_cut_without_its_own_edits, &[Exactness]),
 
     // == Thin links ==
     // A device repeats no claim while its link is still carrying earlier copies.

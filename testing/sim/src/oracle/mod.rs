@@ -50,8 +50,9 @@ pub(crate) struct Oracle {
     /// The receipts of the clusters that restores have replaced.
     received_before_restores: BTreeSet<Dot>,
     was_restored: bool,
-    /// After a restore that has lost something, groups may show without those causes.
+    /// After a restore that has lost something, groups may show without those causes, once an operator has accepted that.
     loss: Option<Loss>,
+    is_loss_excused: bool,
 }
 
 /// What happened before a device's next group. It goes back in time when the device's disk does.
@@ -76,6 +77,10 @@ impl Oracle {
 
     pub fn had_receipt_before_a_restore(&self, dot: Dot) -> bool {
         self.received_before_restores.contains(&dot)
+    }
+
+    pub fn excuse_losses(&mut self) {
+        self.is_loss_excused = true;
     }
 
     pub fn on_backup_begun(&mut self) {
@@ -112,7 +117,7 @@ impl Oracle {
 
     /// Requires readings to be the merge of exactly these groups.
     pub fn check_readings(&self, readings: &[Reading], past: &Past, reader: &dyn fmt::Display) -> Verdict {
-        if let Some(loss) = &self.loss {
+        if let Some(loss) = self.loss.as_ref().filter(|_| self.is_loss_excused) {
             return self.history.check_tracers(readings, past, loss, reader);
         }
         readings.iter().try_for_each(|reading| self.history.check(reading, past, reader))

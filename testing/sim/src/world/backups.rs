@@ -126,6 +126,7 @@ impl World {
             let pieces = |place: usize| Ok(pieces[place].iter().cloned().map(Ok));
             let mut backup = Backup::assemble(&labels, pieces, super::FINGERPRINT_KEY, open(&scratch))?;
             backup.goes_back = goes_back;
+            backup.records = self.records();
             backup.refound(&topology, &|_, _, _| {})?;
             for &server in topology.servers.keys() {
                 let volumes = Volumes { state: Rc::new((*scratch).clone()), ..Volumes::default() };
@@ -138,6 +139,11 @@ impl World {
         restore().map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
         self.coverage.note("backup: restored");
         self.finalize();
+        if goes_back {
+            self.oracle.excuse_losses();
+        } else {
+            self.agenda.schedule(self.now, Happening::Recovery);
+        }
         self.has_gone_back |= goes_back;
         self.is_restored_by_default = !goes_back;
         (self.plan.topology, self.casualty) = (topology, None);

@@ -329,6 +329,8 @@ impl World {
             Fault::DeviceWiped => {
                 self.cut_device_power(device, time);
                 self.handhelds[device].memory.wipe();
+                // A real one would have lost its key too, so no recovery could end without the flag.
+                self.oracle.excuse_losses();
                 "fault: device wiped"
             }
             Fault::DeviceRestored => return self.restore(device, time / 4),

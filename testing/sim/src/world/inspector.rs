@@ -3,7 +3,7 @@
 use seamline_core::protocol::{Hello, KeyedRow, Page, Read, RequestId, ToDevice, ToServer};
 use seamline_core::rights::{self, Item};
 use seamline_core::{DeviceId, Identity, LifeId, Role, Scope, ServerId, key};
-use seamline_server::{Action, Event, Finding, Inquiry, Presented, SessionId};
+use seamline_server::{Action, Event, Finding, Inquiry, Presented, RecoveryStage, SessionId};
 
 use super::World;
 use crate::oracle::Rows;
@@ -48,6 +48,15 @@ impl World {
     }
 
     fn read_page(&mut self, id: ServerId, read: Read) -> Verdict<Page> {
+        let now = self.hosts[&id].machine.clock.read(self.now);
+        // No device is answered during a recovery.
+        if self.is_restored_by_default
+            && self.recovery_at(id).is_some_and(|(stage, _)| stage == Some(RecoveryStage::Open))
+            && let Some(server) = &mut self.host(id).server
+            && let Ok(Finding::Page(page)) = server.inquire(&Inquiry::Read(read.clone()), now)
+        {
+            return Ok(page);
+        }
         // No time passes, so one device would run out of its budget.
         self.inspections += 1;
         let device = DeviceId(u64::MAX - self.inspections);
@@ -66,13 +75,16 @@ impl World {
             Event::Connected(
                 SESSION,
                 identity,
-                Presented { link: self.negotiate_latest(), ..Presented::default() },
+                Presented {
+                    issuance: super::recovery::issued_in(hello.incarnation),
+                    link: self.negotiate_latest(),
+                    ..Presented::default()
+                },
             ),
             Event::Device(SESSION, ToServer::Insist),
             Event::Device(SESSION, ToServer::Hello(hello)),
             Event::Device(SESSION, ToServer::Read(RequestId(0), read)),
         ];
-        let now = self.hosts[&id].machine.clock.read(self.now);
         let server = self.host(id).server.as_mut().expect("the server is running");
         let polled = events
             .into_iter()
@@ -99,7 +111,10 @@ impl World {
 }
 
 /// All the pages of a read. No time passes between them, so they are of one state.
-fn read_whole(mut read: Read, mut ask: impl FnMut(Read) -> Option<Finding>) -> Option<Vec<KeyedRow>> {
+pub(super) fn read_whole(
+    mut read: Read,
+    mut ask: impl FnMut(Read) -> Option<Finding>,
+) -> Option<Vec<KeyedRow>> {
     let mut rows = Vec::new();
     loop {
         let Finding::Page(page) = ask(read.clone())? else { return None };

@@ -14,6 +14,7 @@ mod links;
 mod operator;
 mod plots;
 mod radio;
+mod recovery;
 mod servers;
 mod sieges;
 mod threads;
@@ -105,6 +106,8 @@ enum Happening {
     Rush(sieges::Rush),
     /// The next round of a backup.
     Backup(Box<backups::Attempt>),
+    /// The operator's next look at a recovery.
+    Recovery,
     Finalize,
     /// Someone uses a device, or something goes wrong. Each schedules the next.
     Action,
@@ -248,6 +251,7 @@ impl World {
             Happening::Amnesia(cast) => self.finish_amnesia(cast),
             Happening::Rush(rush) => self.continue_rush(rush),
             Happening::Backup(attempt) => self.continue_backup(attempt),
+            Happening::Recovery => self.look_at_recovery()?,
             Happening::Finalize => self.finalize(),
             Happening::Action if self.has_traffic => {
                 self.agenda.schedule(self.now + self.dice.up_to(self.plan.action_gap * 2), Happening::Action);

@@ -1,0 +1,54 @@
+//! The directory's list of what commands have done to the cluster, by which a restore names the changes that its backup lacks.
+//!
+//! A command adds one line before it acts, and another afterwards with a cut that has all that it did. The last line on a change counts.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use seamline_core::{Incarnation, Position};
+use seamline_device::Device;
+use seamline_server::{NotedChange, OperatorChange};
+
+use crate::config::{ClusterDirectory, read_list};
+use crate::errand;
+use crate::token::append_lines;
+
+impl ClusterDirectory<'_> {
+    pub fn changes_path(&self) -> PathBuf {
+        self.0.join("changes")
+    }
+
+    pub fn note_change(
+        &self,
+        change: &OperatorChange,
+        incarnation: Incarnation,
+        cut: Option<Position>,
+    ) -> Result<()> {
+        let line = serde_json::to_string(&NotedChange { change: change.clone(), incarnation, cut })?;
+        append_lines(&self.changes_path(), [line].into_iter())
+    }
+
+    /// Does a command's work on a device, between its two lines. Work that fails may have changed something too.
+    pub async fn noting<T>(
+        &self,
+        command: String,
+        device: &Device,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let change = OperatorChange::Made(command);
+        self.note_change(&change, device.topology()?.incarnation, None)?;
+        let outcome = work.await;
+        if errand::sync(device).await.is_ok() {
+            self.note_change(&change, device.topology()?.incarnation, device.last_cut()?)?;
+        }
+        outcome
+    }
+
+    /// A line that a crash cut short is left out. If that was a first line, its command never acted.
+    pub fn changes(&self) -> Result<Vec<NotedChange>> {
+        let list = read_list(&self.changes_path())?.unwrap_or_default();
+        let noted = list.lines().filter_map(|line| serde_json::from_str::<NotedChange>(line).ok());
+        Ok(BTreeMap::from_iter(noted.map(|noted| (noted.change.clone(), noted))).into_values().collect())
+    }
+}

@@ -1,0 +1,107 @@
+//! `seamline cluster recovery`: lists what a restored cluster lacks, and gives that up on the operator's word.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use seamline_core::protocol::Read;
+use seamline_core::receipts::Whose;
+use seamline_core::{ServerId, ServerInfo};
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
+use seamline_server::{DeviceAnswer, DeviceCall, Finding, Inquiry, Missing, Progress, RecoveryStage};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use super::operator::{Operator, POLL_INTERVAL};
+use crate::terminal::printable;
+
+/// How long the command waits for the other servers to hear of the end. They do so without it too.
+const SPREADING_TIME: Duration = Duration::from_secs(5);
+const OPEN: &str = "The cluster is recovering from a restore. It shows no edit and grants no stock until nothing is missing.
+Let every device sync. If the rest will not come back, add --accept-losing-edits. A refund may then show without
+its sale, and a seat may have two tickets.";
+const ACCEPTED: &str = "The recovery has ended, and whatever is missing was given up. A device that returns still delivers its edits.
+Revoke those that will not, and unused tokens, or the next restore will wait for them again.";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// End the recovery now, although edits may then show without the missing ones that they rest on
+    #[arg(long)]
+    accept_losing_edits: bool,
+    /// For programs
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(
+    operator: &mut Operator<'_>,
+    Arguments { accept_losing_edits, json }: Arguments,
+) -> Result<()> {
+    if let Err(doubt) = operator.hear_all_receipts(Whose::Anyone).await? {
+        eprintln!("Some devices may have delivered to servers that are out of touch: {doubt}");
+    }
+    let (mut stage, mut missing) = read(operator).await?;
+    let has_loss =
+        stage == Some(RecoveryStage::Open) || (stage == Some(RecoveryStage::Whole) && !missing.is_empty());
+    if accept_losing_edits && has_loss {
+        let root = operator.overview().placement.topology.root;
+        operator
+            .until_answered(root, &DeviceCall::AcceptLosses, &DeviceAnswer::AcceptLosses(Progress::Agreed))
+            .await?;
+        let overview = operator.overview();
+        let present =
+            overview.placement.topology.servers.iter().filter(|(id, _)| overview.serves(**id, root));
+        timeout(SPREADING_TIME, join_all(present.map(|server| until_heard(operator, server)))).await.ok();
+        (stage, missing) = read(operator).await?;
+    }
+    if json {
+        let entry = |Missing { incarnation, device, subject, reason }: &Missing| {
+            let (device, name) = (device.map(|it| it.to_string()), <&str>::from(reason));
+            json!({ "subject": subject, "device": device, "reason": name, "detail": reason.to_string(), "incarnation": incarnation })
+        };
+        println!("{}", json!({ "stage": stage, "missing": Vec::from_iter(missing.iter().map(entry)) }));
+        return Ok(());
+    }
+    for Missing { incarnation, device, subject, reason } in &missing {
+        let device = device.map(|device| format!(" ({device})")).unwrap_or_default();
+        let is_earlier = *incarnation != operator.overview().placement.topology.incarnation;
+        let when = if is_earlier { ", given up after an earlier restore" } else { "" };
+        println!("{}", printable(&format!("{subject}{device}{when}: {reason}")));
+    }
+    println!(
+        "{}",
+        match stage {
+            None => "No restore has opened a recovery.",
+            Some(RecoveryStage::Open) => OPEN,
+            Some(RecoveryStage::Whole) => "The recovery has ended, with every device on its roll back.",
+            Some(RecoveryStage::Accepted) => ACCEPTED,
+        }
+    );
+    Ok(())
+}
+
+async fn read(operator: &mut Operator<'_>) -> Result<(Option<RecoveryStage>, Vec<Missing>)> {
+    let (mut read, mut rows) = (Missing::read(operator.overview().placement.topology.root), Vec::new());
+    loop {
+        let page = operator.read_page(read.clone()).await?;
+        rows.extend(page.rows);
+        read.go_on(page.stopped_at);
+        if read.after.is_none() {
+            return Ok(Missing::list(rows.iter().map(|keyed| (keyed.0.as_str(), &keyed.1))));
+        }
+    }
+}
+
+async fn until_heard(
+    operator: &Operator<'_>,
+    (&server, ServerInfo { address, .. }): (&ServerId, &ServerInfo),
+) {
+    let read = Read { prefixes: Vec::new(), ..Missing::read(operator.overview().placement.topology.root) };
+    let call = OperatorCall::Inquiry(Inquiry::Read(read));
+    while let Ok(OperatorAnswer::Inquiry(Finding::Page(page))) =
+        operator.ask_once(server, address, &call).await
+        && page.rows.iter().all(|keyed| RecoveryStage::of_row(&keyed.1) != Some(RecoveryStage::Accepted))
+    {
+        sleep(POLL_INTERVAL).await;
+    }
+}

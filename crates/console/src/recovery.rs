@@ -1,0 +1,52 @@
+//! The alarms of a restored cluster: what its recovery waits for, and what an operator has given up.
+
+use seamline_server::{Missing, RecoveryStage};
+use seamline_stock_report::RowSource;
+
+use crate::{Alarm, AlarmKind, Console};
+
+/// A large fleet always has devices away, and they must not crowd out every other alarm.
+const NAMED_MAX: usize = 20;
+const ADVICE: &str = "It was restored, and shows no edit and grants no stock until nothing is missing. Let every device sync. \
+    `seamline cluster recovery` lists what is missing, and with `--accept-losing-edits` gives that up.";
+pub(crate) const GIVEN_UP: &str = "A recovery from a restore has ended without all of its edits.";
+
+impl Console {
+    /// Whether the cluster is recovering, and the alarms for all that is missing. A root that cannot be read has an alarm of its own.
+    pub(crate) async fn recovery_alarms(&self) -> (bool, Vec<Alarm>) {
+        let topology = self.lines.topology();
+        if !topology.incarnation.is_restored() {
+            return (false, Vec::new());
+        }
+        let entries = self.read_all(Missing::read(topology.root)).await.unwrap_or_default();
+        let (stage, missing) = Missing::list(entries.iter().map(|entry| (entry.key.as_str(), &entry.row)));
+        let is_open = stage == Some(RecoveryStage::Open);
+        let (awaited, given_up): (Vec<_>, Vec<_>) =
+            missing.into_iter().partition(|it| is_open && it.incarnation == topology.incarnation);
+        let mut alarms = Vec::from_iter(is_open.then(|| Alarm {
+            kind: AlarmKind::Recovering,
+            subject: "the cluster".into(),
+            device: None,
+            detail: ADVICE.into(),
+        }));
+        alarms.extend(name(awaited, AlarmKind::Recovering, "The recovery waits for it."));
+        alarms.extend(name(given_up, AlarmKind::LostHistory, GIVEN_UP));
+        (is_open, alarms)
+    }
+}
+
+fn name(missing: Vec<Missing>, kind: AlarmKind, opening: &str) -> impl Iterator<Item = Alarm> {
+    let others = (missing.len() > NAMED_MAX).then(|| Alarm {
+        kind,
+        subject: format!("each of {} more", missing.len() - NAMED_MAX),
+        device: None,
+        detail: format!("{opening} `seamline cluster recovery` lists them all."),
+    });
+    let alarm = move |Missing { device, subject, reason, incarnation }| Alarm {
+        kind,
+        subject,
+        device: device.map(|device| device.to_string()),
+        detail: format!("{opening} {reason} That restore began incarnation {incarnation}."),
+    };
+    missing.into_iter().take(NAMED_MAX).map(alarm).chain(others)
+}

@@ -1,0 +1,190 @@
+//! Opening a restored cluster's [recovery](seamline_cluster::Recovery): who is on the roll, and what is known to be lost.
+//!
+//! A device is *due* unless the backup shows that nobody can have seen anything later of it: its role only reads, it had
+//! been revoked, or it had moved. Nothing tells an unused token from an absent till, so a token is due too.
+//!
+//! A backup that was taken during a recovery is no better than the one before it. So it passes on its whole roll.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use seamline_cluster::{MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry};
+use seamline_core::rights::Enrolment;
+use seamline_core::roll::Landmark;
+use seamline_core::{
+    Bytes, DeviceId, Edit, Identity, Incarnation, Op, Position, Scope, Topology, codec, fail_point,
+};
+use seamline_store::disk::{Result, Volume};
+use seamline_store::{Frontier, State};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Backup;
+
+const OUTCOME_PREFIX: &str = "$stocked/";
+const EDITS_PER_GROUP: usize = 1024;
+
+/// What the cluster's directory knows, and a backup may not.
+#[derive(Debug, Clone, Default)]
+pub struct Records {
+    /// Each device that a token was made for, with its name.
+    pub tokens: BTreeMap<DeviceId, String>,
+    pub changes: Vec<NotedChange>,
+}
+
+/// Something that a command did to the cluster, and that no device would bring back.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotedChange {
+    pub change: OperatorChange,
+    pub incarnation: Incarnation,
+    /// A cut that has all of it. None if the command never said.
+    pub cut: Option<Position>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperatorChange {
+    /// Rows or stock were changed, by this command.
+    Made(String),
+    /// A device's groups were let in, although it may be revoked before and after.
+    Admitted(DeviceId),
+}
+
+/// The root's rows to write, or with no value, to remove.
+type Writes = BTreeMap<String, Option<Vec<u8>>>;
+
+impl Backup {
+    /// Opens a recovery, unless the operator goes back to a backup that needs none. `topology` must have every edition of the roles.
+    pub(super) fn open_recovery(&mut self, topology: &Topology) -> Result<()> {
+        if !self.needs_recovery()? {
+            return Ok(());
+        }
+        let (scope, mut edits) = (topology.root, Vec::new());
+        for (key, value) in self.rows_of_recovery(topology)? {
+            let replaces = self.state.row(scope, &key)?.dots();
+            let op = match value {
+                Some(value) => Op::Write { replaces, value: value.into() },
+                None => Op::Remove { replaces },
+            };
+            edits.push(Edit { scope, key, op });
+        }
+        edits.chunks(EDITS_PER_GROUP).try_for_each(|edits| {
+            self.state.replay(scope, vec![Recovery::group(topology, edits.to_vec())], Frontier::default())
+        })
+    }
+
+    /// Whether the restored cluster will wait for its devices.
+    pub fn needs_recovery(&self) -> Result<bool> {
+        Ok(!self.goes_back || self.unfinished_recovery()?.is_some())
+    }
+
+    fn unfinished_recovery(&self) -> Result<Option<Recovery>> {
+        let root = self.label().topology.root;
+        let stage = RecoveryStage::of_row(&self.state.row(root, RecoveryStage::KEY)?);
+        Ok(Recovery::load(&self.state, root)?.filter(|_| stage == Some(RecoveryStage::Open)))
+    }
+
+    fn rows_of_recovery(&self, topology: &Topology) -> Result<Writes> {
+        let (root, incarnation, unfinished) =
+            (topology.root, topology.incarnation, self.unfinished_recovery()?);
+        let settled_before =
+            unfinished.as_ref().map_or(self.label().topology.incarnation, |it| it.settled_before);
+        let earlier = unfinished.iter().flat_map(|it| it.backup.positions());
+        let recovery = Recovery {
+            incarnation,
+            settled_before,
+            backup: self.frontier.positions().chain(earlier).collect(),
+        };
+        let is_lost = |noted: &&NotedChange| match noted.cut {
+            Some(cut) => recovery.has_lost(Landmark { incarnation: noted.incarnation, cut }),
+            None => noted.incarnation >= settled_before,
+        };
+        let lost = BTreeSet::from_iter(self.records.changes.iter().filter(is_lost).map(|it| &it.change));
+        let roll = self.roll(topology, &lost, unfinished.is_some())?;
+
+        let mut writes = Writes::new();
+        for prefix in [RollEntry::PREFIX, Missing::HINDERED_PREFIX] {
+            writes.extend(values(&self.state, root, prefix)?.into_iter().map(|(key, _)| (key, None)));
+        }
+        let mut missing = Vec::new();
+        for earlier in decoded::<Missing>(&self.state, root, Missing::PREFIX)? {
+            let is_awaited = unfinished.as_ref().is_some_and(|it| it.incarnation == earlier.incarnation);
+            let is_called_again = earlier.reason == Reason::Absent
+                && earlier.device.and_then(|device| roll.get(&device)).is_some_and(|entry| entry.is_due);
+            if is_awaited || is_called_again {
+                writes.insert(earlier.key(), None);
+                missing.push((earlier.device, earlier.subject, earlier.reason));
+            }
+        }
+        let due =
+            roll.values().filter(|entry| entry.is_due).skip(usize::from(fail_point!("roll-lacks-a-device")));
+        missing.extend(due.map(|entry| (Some(entry.device), entry.name.clone(), Reason::Absent)));
+        for change in lost.into_iter().filter(|_| !self.goes_back) {
+            if let OperatorChange::Made(command) = change {
+                missing.push((None, command.clone(), Reason::LostChange));
+            }
+        }
+        missing.extend(self.label().extent.has_old_rows.then(|| (None, "the backup".into(), Reason::Torn)));
+
+        for (device, subject, reason) in missing {
+            let missing = Missing { incarnation, device, subject, reason };
+            writes.insert(missing.key(), Some(codec::encode(&missing)));
+        }
+        writes.extend(roll.values().map(|entry| (RollEntry::key(entry.device), Some(codec::encode(entry)))));
+        for scope in self.state.scopes() {
+            let outcomes = values(&self.state, scope, OUTCOME_PREFIX)?;
+            writes
+                .extend(outcomes.iter().map(|(key, _)| (Recovery::kept_outcome_key(key), Some(Vec::new()))));
+        }
+        writes.insert(Recovery::KEY.into(), Some(codec::encode(&recovery)));
+        writes.insert(RecoveryStage::KEY.into(), Some(codec::encode(&RecoveryStage::Open)));
+        Ok(writes)
+    }
+
+    /// Every device that the backup or the directory knows of.
+    fn roll(
+        &self,
+        topology: &Topology,
+        lost: &BTreeSet<&OperatorChange>,
+        is_unfinished: bool,
+    ) -> Result<BTreeMap<DeviceId, RollEntry>> {
+        let tokens = &self.records.tokens;
+        let mut known =
+            BTreeMap::from_iter(tokens.iter().map(|(&device, name)| (device, (name.clone(), true))));
+        let earlier = decoded::<RollEntry>(&self.state, topology.root, RollEntry::PREFIX)?;
+        for RollEntry { device, name, is_due } in &earlier {
+            known.entry(*device).or_insert((name.clone(), *is_due));
+        }
+        for scope in self.state.scopes() {
+            for Enrolment { identity, .. } in decoded(&self.state, scope, Enrolment::PREFIX)? {
+                let is_errand = identity.is_errand() && !tokens.contains_key(&identity.device);
+                let Identity { device, name, role, .. } = identity;
+                known.insert(device, (name, !is_errand && RollEntry::may_act(role, topology)));
+            }
+        }
+        let was_due =
+            BTreeSet::from_iter(earlier.iter().filter(|it| is_unfinished && it.is_due).map(|it| it.device));
+        let entry = |(device, (name, may_act)): (DeviceId, (String, bool))| {
+            let is_revoked = self.label().topology.revoked.contains(&device)
+                && !lost.contains(&OperatorChange::Admitted(device));
+            let has_moved = self.state.row(topology.root, &format!("{MOVED_PREFIX}{device}"))?.is_written();
+            let is_due = !has_moved && (was_due.contains(&device) || (may_act && !is_revoked));
+            Ok((device, RollEntry { device, name, is_due }))
+        };
+        known.into_iter().map(entry).collect()
+    }
+}
+
+fn values(state: &State, scope: Scope, prefix: &str) -> Result<Vec<(String, Bytes)>> {
+    let mut values = Vec::new();
+    state.scan(scope, prefix, None, |stored| {
+        values.extend(stored.decode()?.value().map(|value| (stored.key.to_owned(), value.clone())));
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(values)
+}
+
+fn decoded<T: DeserializeOwned>(state: &State, scope: Scope, prefix: &str) -> Result<Vec<T>> {
+    let decode = |(_, value): (String, Bytes)| codec::decode(&value).map_err(Volume::State.damaged());
+    values(state, scope, prefix)?.into_iter().map(decode).collect()
+}

@@ -1,0 +1,68 @@
+//! What a device answers when a restored cluster calls the roll.
+//!
+//! The groups that a device keeps speak for themselves: it uploads them. Its report is of all else that it has done, which
+//! others may have seen and which it cannot do again.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::RequestId;
+use crate::{Identity, Incarnation, Position, Role};
+
+/// How many stock requests a report has. A backup is one cut, so if it has the latest ones, it has those before.
+pub const REPORTED_REQUESTS_MAX: usize = 64;
+
+/// A device's account of what it cannot bring back. Since format 35.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Whether it may have made groups that it no longer knows of.
+    pub memory: Memory,
+    /// Its latest changes to stock in earlier incarnations, oldest first.
+    pub stock_requests: Vec<SentRequest>,
+    /// Whether it has been replaced by a move, and so will never make another group.
+    pub has_moved: bool,
+}
+
+/// Whether a device knows of all the groups that it has made.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Memory {
+    /// It does.
+    #[default]
+    Whole,
+    /// Its files were put back or salvaged.
+    Broken,
+    /// The same, and this cut has every forgotten group that had a receipt.
+    Healed(Landmark),
+}
+
+/// A cut, named so that any later incarnation can tell whether its backup has it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Landmark {
+    /// The incarnation that showed the cut.
+    pub incarnation: Incarnation,
+    /// The cut.
+    pub cut: Position,
+}
+
+/// A stock request that a device has sent, and that was not refused.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentRequest {
+    /// The request's id.
+    pub id: RequestId,
+    /// The incarnation that it was sent to.
+    pub incarnation: Incarnation,
+    /// Its [outcome's key](crate::rights::StockRequest::outcome_key).
+    pub outcome_key: String,
+    /// Its first items, for an operator to read.
+    pub items: String,
+}
+
+impl Identity {
+    /// Whether a command has enrolled the device for itself, as far as its name and role tell.
+    pub fn is_errand(&self) -> bool {
+        match self.name.as_str() {
+            "archiver" | "eraser" | "importer" => self.role == Role::Operator,
+            "exporter" => self.role == Role::Member,
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The device's record of what it could not bring back after a restore of its cluster, for its [`Report`].
+//!
+//! A device whose files were put back or salvaged has forgotten some groups. Once it has been shown a cut with every receipt
+//! that it can have had, it notes that cut: a backup which has the cut has those groups. A stock request is no group at
+//! all, so the device notes each as it sends it.
+
+use std::time::Duration;
+
+use rand::Rng;
+use seamline_core::protocol::{RequestId, ToServer};
+use seamline_core::receipts::Whose;
+use seamline_core::rights::{StockChange, StockRequest};
+use seamline_core::roll::{Landmark, Memory, REPORTED_REQUESTS_MAX, Report, SentRequest};
+use seamline_core::{Format, Moment};
+
+use super::Replica;
+use crate::Error;
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
+
+/// A census fails while two servers are out of touch, and each try takes seconds.
+const HEALING_INTERVAL: Duration = Duration::from_secs(30);
+const NAMED_ITEMS_MAX: usize = 3;
+/// Of up to four bytes each, so that the text is within a key's limit.
+const ITEMS_CHARS_MAX: usize = 120;
+
+/// The search for a cut that has the groups which the device has forgotten.
+#[derive(Default)]
+pub(super) struct Healing {
+    /// When to ask, if there is anything to look for.
+    ask_at: Option<Moment>,
+    request: Option<RequestId>,
+}
+
+impl<S: Storage> Replica<S> {
+    /// Comes before a connection's first greeting.
+    pub(super) fn send_report(&mut self, now: Moment) -> Result<(), Error> {
+        let (incarnation, has_moved) =
+            (self.topology.incarnation, self.io.storage().get(&Table::Moved.key())?.is_some());
+        if self.uplink.format() < Some(Format::V35) || !(incarnation.is_restored() || has_moved) {
+            return Ok(());
+        }
+        let mut stock_requests = self.sent_requests()?;
+        stock_requests.retain(|request| request.incarnation < incarnation);
+        let report = Report { memory: self.memory()?, stock_requests, has_moved };
+        if report != Report::default() {
+            self.uplink.send(now, &mut self.io, ToServer::Report(report));
+        }
+        Ok(())
+    }
+
+    fn memory(&self) -> Result<Memory, Error> {
+        if !self.may_have_forgotten_groups()? {
+            return Ok(Memory::Whole);
+        }
+        Ok(storage::load(self.io.storage(), &Table::Healed.key())?.map_or(Memory::Broken, Memory::Healed))
+    }
+
+    /// Call it once the run has begun.
+    pub(super) fn begin_healing(&mut self, now: Moment) -> Result<(), Error> {
+        self.healing.ask_at = (self.memory()? == Memory::Broken).then_some(now);
+        Ok(())
+    }
+
+    /// Asks for that cut, or notes it. An answer follows its cut, so the one that the device shows by then will do.
+    pub(super) fn heal(&mut self, now: Moment) -> Result<(), Error> {
+        if let Some(id) = self.healing.request {
+            let Some(reply) = self.uplink.take_reply(id) else { return Ok(()) };
+            self.healing.request = None;
+            if let Some(shown) = self.view.resume_token().filter(|_| reply.is_ok()) {
+                let (mut batch, incarnation) = (WriteBatch::default(), self.topology.incarnation);
+                batch.put(Table::Healed.key(), &Landmark { incarnation, cut: shown.position });
+                self.io.write(&batch)?;
+                self.healing.ask_at = None;
+            }
+        } else if self.healing.ask_at.is_some_and(|at| at <= now)
+            && self.uplink.is_up_to_date()
+            && self.format >= Format::V35
+        {
+            let id = RequestId(self.random.random());
+            let request = ToServer::HearAll(id, Whose::DevicesOf(self.identity.home));
+            self.healing.ask_at = Some(now + HEALING_INTERVAL);
+            self.healing.request = self.uplink.request_for_itself(now, id, request).ok().map(|()| id);
+        }
+        Ok(())
+    }
+
+    /// Notes the stock requests that are about to be sent for the first time. One that cannot be noted fails.
+    pub(super) fn note_stock_requests(&mut self, now: Moment) {
+        let note = |request: &StockRequest| SentRequest {
+            id: request.id,
+            incarnation: self.topology.incarnation,
+            outcome_key: request.outcome_key(self.identity.device),
+            items: first_items(request),
+        };
+        for sent in Vec::from_iter(self.uplink.unsent_stock_requests().filter(|it| can_be_lost(it)).map(note))
+        {
+            let id = sent.id;
+            if let Err(error) = self.change_sent_requests(|all| all.push(sent)) {
+                self.uplink.note_reply(now, &mut self.io, id, Err(error));
+            }
+        }
+    }
+
+    /// Forgets a request that this incarnation has refused. An earlier one may have granted it.
+    pub(super) fn forget_stock_request(&mut self, id: RequestId) -> Result<(), Error> {
+        let incarnation = self.topology.incarnation;
+        self.change_sent_requests(|all| all.retain(|sent| sent.id != id || sent.incarnation != incarnation))
+    }
+
+    fn change_sent_requests(&mut self, change: impl FnOnce(&mut Vec<SentRequest>)) -> Result<(), Error> {
+        let mut all = self.sent_requests()?;
+        let count = all.len();
+        change(&mut all);
+        if all.len() == count {
+            return Ok(());
+        }
+        let mut batch = WriteBatch::default();
+        batch.put(Table::SentRequests.key(), &all.split_off(all.len().saturating_sub(REPORTED_REQUESTS_MAX)));
+        self.io.save(&batch)
+    }
+
+    fn sent_requests(&self) -> Result<Vec<SentRequest>, StorageError> {
+        Ok(storage::load(self.io.storage(), &Table::SentRequests.key())?.unwrap_or_default())
+    }
+}
+
+/// A restore freezes released units again on purpose, so that is no loss.
+fn can_be_lost(request: &StockRequest) -> bool {
+    let is_release = |change| matches!(change, &StockChange::Release(_) | &StockChange::ReleaseAll);
+    !request.dry_run && !request.changes.iter().all(|(_, change)| is_release(change))
+}
+
+fn first_items(StockRequest { scope, changes, .. }: &StockRequest) -> String {
+    let names =
+        Vec::from_iter(changes.iter().take(NAMED_ITEMS_MAX).map(|(item, _)| format!("{scope}:{item}")));
+    let text = match changes.len() - names.len() {
+        0 => names.join(", "),
+        others => format!("{} and {others} more", names.join(", ")),
+    };
+    text.chars().take(ITEMS_CHARS_MAX).collect()
+}

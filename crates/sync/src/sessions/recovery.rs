@@ -1,0 +1,266 @@
+//! A host's part in a [recovery](seamline_cluster::Recovery): it hears each device's answer to the roll, and shows it nothing.
+//!
+//! What a device lacks goes into the lane at its greeting. The removal of its `Absent` row goes in later, behind its last
+//! late group. So no cut shows a device as back without those groups, or without the rows that say what it has lost. And unless it has
+//! lost something, the removal shares a batch with that group, so a device that has its receipts may be switched off.
+//!
+//! A device's word only ever adds to a recovery that a restore has opened, under its own name. It can open none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_cluster::{
+    Current, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry, SessionId,
+};
+use seamline_core::protocol::{Goodbye, Hello, ReadError, ToDevice, ToServer};
+use seamline_core::roll::{Memory, Report};
+use seamline_core::{Dot, Edit, Format, Group, Identity, Op, codec, fail_point};
+use seamline_store::disk::Result;
+
+use super::past::{Verdict, last_of_runs};
+use super::{Phase, Session, Sessions};
+
+/// A row names the items of so many lost stock requests.
+const NAMED_REQUESTS_MAX: usize = 8;
+
+#[derive(Default)]
+pub(super) struct RollCall {
+    /// The sessions that are shown nothing until the recovery ends.
+    withheld: BTreeSet<SessionId>,
+    /// The sessions whose device will be back once its late groups are merged, each with the group that says so.
+    due: BTreeMap<SessionId, Group>,
+    /// The sessions that are in custody, since their device was on no roll.
+    strangers: BTreeSet<SessionId>,
+    /// The key of something that the recovery was last found to wait for.
+    awaited: Option<String>,
+}
+
+impl RollCall {
+    pub fn close(&mut self, id: SessionId) {
+        self.withheld.remove(&id);
+        self.due.remove(&id);
+        self.strangers.remove(&id);
+    }
+}
+
+impl Sessions {
+    /// Takes a greeting as its device's answer to the latest roll.
+    pub(super) fn take_answer(&mut self, id: SessionId, verdict: Verdict, current: &Current) -> Result<()> {
+        self.note_move(id, verdict, current)?;
+        let Some(stage) = current.recovery_stage()? else { return Ok(()) };
+        let Some(recovery) = Recovery::load(current.state, current.topology.root)? else { return Ok(()) };
+        let Session { identity, entitlement, link, report, .. } = &self.sessions[&id];
+        let has_row = |key: &str| current.state.row(current.topology.root, key).map(|row| row.is_written());
+        let key = missing(&recovery, identity, Reason::Absent).key();
+        let is_absent = has_row(&key)?;
+        let has_past = entitlement.enrolled_in() < recovery.incarnation
+            && RollEntry::may_act(identity.role, current.topology);
+        let is_unlisted = has_past
+            && recovery.incarnation == current.topology.incarnation
+            && !identity.is_errand()
+            && !has_row(&RollEntry::key(identity.device))?;
+
+        let mut reasons = Vec::from_iter(is_unlisted.then_some(Reason::Unlisted));
+        // A second copy of a device may call after the first is back.
+        if has_past && (is_absent || (stage == RecoveryStage::Open && entitlement.bar.is_none())) {
+            let has_gap =
+                matches!(verdict, Verdict::Gap) || (is_absent && matches!(verdict, Verdict::GivenUp(_)));
+            reasons.extend(has_gap.then_some(Reason::Gap));
+            reasons.extend(losses(report, &recovery, current)?);
+        }
+        if is_absent && entitlement.bar.is_some() {
+            reasons.push(Reason::Barred);
+        } else if is_absent && has_past && link.agreed < Format::V35 {
+            reasons.push(Reason::OldLibrary);
+        } else if is_absent {
+            let op = Op::Remove { replaces: current.state.row(current.topology.root, &key)?.dots() };
+            let back = root_group(key, op, current);
+            if let Some(last) = self.last_late_group(id).filter(|_| reasons.is_empty()) {
+                self.uploads.follow_with(id, last, back.clone());
+            }
+            self.roll_call.due.insert(id, back);
+        }
+        reasons.into_iter().try_for_each(|reason| self.note_missing(id, &recovery, reason, current))?;
+        if is_unlisted && stage == RecoveryStage::Whole { self.detain(id, current) } else { Ok(()) }
+    }
+
+    /// Sends a stranger's late groups into quarantine. They may rest on those of another, and nobody has accepted that.
+    fn detain(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        let home = self.sessions[&id].identity.home;
+        let (Identity { device, .. }, hello) = self.greeting(id);
+        if let Some(last) = last_of_runs(hello).last().map(|group| group.dot(*device))
+            && !current.state.is_merged(home, last)?
+        {
+            self.uploads.doubt(id, home, last);
+            self.roll_call.strangers.insert(id);
+        }
+        Ok(())
+    }
+
+    /// Records that a moved device's former self has nothing left to deliver, so that no later roll waits for it.
+    fn note_move(&mut self, id: SessionId, verdict: Verdict, current: &Current) -> Result<()> {
+        let (Identity { device, .. }, hello) = self.greeting(id);
+        let has_empty_outbox = hello.runs.len() == 1;
+        if self.sessions[&id].report.has_moved && has_empty_outbox && matches!(verdict, Verdict::Whole) {
+            let op = Op::Write { replaces: Vec::new(), value: Default::default() };
+            self.submit_once(root_group(format!("{MOVED_PREFIX}{device}"), op, current), current)?;
+        }
+        Ok(())
+    }
+
+    /// None if the greeting names no late group, or may have left some out.
+    fn last_late_group(&self, id: SessionId) -> Option<Dot> {
+        let (Identity { device, .. }, hello) = self.greeting(id);
+        let last = last_of_runs(hello).last().filter(|_| hello.runs.len() > hello.late_runs.len());
+        last.map(|group| group.dot(*device))
+    }
+
+    fn greeting(&self, id: SessionId) -> (&Identity, &Hello) {
+        let Session { identity, phase: Phase::Waiting(hello), .. } = &self.sessions[&id] else {
+            unreachable!("the session is waiting")
+        };
+        (identity, hello)
+    }
+
+    /// Keeps cuts from a session that has just opened, if the cluster is recovering.
+    pub(super) fn withhold_if_recovering(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        if current.is_recovering()? && !fail_point!("cut-during-recovery") {
+            self.roll_call.withheld.insert(id);
+            self.cuts.set_withheld(id, true, current.now);
+            self.answer(id, (self.sessions[&id].link.agreed >= Format::V35).then_some(ToDevice::Recovering));
+        }
+        Ok(())
+    }
+
+    /// Refuses a withheld session's message if its answer would tell of the cut, or change stock. Returns any other.
+    pub(super) fn screen_in_recovery(&mut self, id: SessionId, message: ToServer) -> Option<ToServer> {
+        if !self.roll_call.withheld.contains(&id) {
+            return Some(message);
+        }
+        let unavailable = Err(ReadError::Unavailable(self.sessions[&id].identity.home));
+        let answer = match message {
+            ToServer::Read(request, _)
+            | ToServer::ReadHeld(request, ..)
+            | ToServer::Summarize(request, ..)
+            | ToServer::Consult(request, _)
+            | ToServer::ReadSettlement(request, _)
+            | ToServer::HearAll(request, _) => Some(ToDevice::Read(request, unavailable)),
+            // They are as if lost, so the device sends them again. A refusal could be false, since the backup may have the change.
+            ToServer::Claims(_) | ToServer::TopUps(_) | ToServer::Stock(_) => None,
+            other => return Some(other),
+        };
+        self.answer(id, answer);
+        None
+    }
+
+    /// Ends the recovery if nothing is missing. Call it at every tick.
+    pub(super) fn call_the_roll(&mut self, current: &Current) -> Result<()> {
+        if !current.state.hosts(current.topology.root) {
+            return Ok(());
+        }
+        if current.is_recovering()? && self.is_nothing_missing(current)? {
+            self.uploads.clerk.submit(current.end_of_recovery(RecoveryStage::Whole)?);
+        }
+        self.follow_recovery(current)
+    }
+
+    /// Lets the sessions go on that waited for the recovery's end.
+    pub(super) fn follow_recovery(&mut self, current: &Current) -> Result<()> {
+        if self.roll_call.withheld.is_empty() && self.roll_call.strangers.is_empty() {
+            return Ok(());
+        }
+        let stage = current.recovery_stage()?;
+        if stage > Some(RecoveryStage::Open) {
+            for id in std::mem::take(&mut self.roll_call.withheld) {
+                self.cuts.set_withheld(id, false, current.now);
+            }
+        }
+        if stage == Some(RecoveryStage::Accepted) {
+            for id in std::mem::take(&mut self.roll_call.strangers) {
+                self.dismiss(id, Goodbye::TermsChanged);
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes who is back. Call it after each poll of the cuts.
+    pub(super) fn note_returns(&mut self, current: &Current) -> Result<()> {
+        let is_decided = |&id: &SessionId, _: &mut Group| {
+            self.uploads.is_doubted(id)
+                || self.cuts.has_all_late_groups(id)
+                || fail_point!("back-before-its-groups")
+        };
+        for (id, back) in Vec::from_iter(self.roll_call.due.extract_if(.., is_decided)) {
+            if !self.uploads.is_doubted(id) {
+                self.submit_once(back, current)?;
+            } else if let Some(recovery) = Recovery::load(current.state, current.topology.root)? {
+                self.note_missing(id, &recovery, Reason::Quarantined, current)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The rows of the devices that are back have been removed, and a scan must pass them. So it goes on from the last find.
+    fn is_nothing_missing(&mut self, current: &Current) -> Result<bool> {
+        let awaited = &mut self.roll_call.awaited;
+        if let Some(key) = awaited
+            && !current.state.row(current.topology.root, key)?.is_written()
+        {
+            *awaited = current.first_missing(Some(key))?;
+        }
+        if awaited.is_none() {
+            *awaited = current.first_missing(None)?;
+        }
+        Ok(awaited.is_none())
+    }
+
+    /// Writes a row unless there is one, so that no device can make more than one for each reason.
+    fn note_missing(
+        &mut self,
+        id: SessionId,
+        recovery: &Recovery,
+        reason: Reason,
+        current: &Current,
+    ) -> Result<()> {
+        let missing = missing(recovery, &self.sessions[&id].identity, reason);
+        if current.state.row(current.topology.root, &missing.key())?.is_written() {
+            return Ok(());
+        }
+        let op = Op::Write { replaces: Vec::new(), value: codec::encode(&missing).into() };
+        self.submit_once(root_group(missing.key(), op, current), current)
+    }
+
+    fn submit_once(&mut self, group: Group, current: &Current) -> Result<()> {
+        if current.format() >= Format::V35 && !current.state.is_merged(group.home, group.dot)? {
+            self.uploads.clerk.submit(group);
+        }
+        Ok(())
+    }
+}
+
+fn root_group(key: String, op: Op, current: &Current) -> Group {
+    Recovery::group(current.topology, vec![Edit { scope: current.topology.root, key, op }])
+}
+
+fn missing(recovery: &Recovery, Identity { device, name, .. }: &Identity, reason: Reason) -> Missing {
+    Missing { incarnation: recovery.incarnation, device: Some(*device), subject: name.clone(), reason }
+}
+
+/// What a report shows to be neither in the backup nor on its device.
+fn losses(report: &Report, recovery: &Recovery, current: &Current) -> Result<Vec<Reason>> {
+    let has_forgotten = match report.memory {
+        Memory::Whole => false,
+        Memory::Broken => true,
+        Memory::Healed(landmark) => recovery.has_lost(landmark),
+    };
+    let mut lost_items = BTreeSet::new();
+    for request in report.stock_requests.iter().filter(|it| it.incarnation >= recovery.settled_before) {
+        let key = Recovery::kept_outcome_key(&request.outcome_key);
+        if !current.state.row(current.topology.root, &key)?.is_written() {
+            lost_items.insert(request.items.as_str());
+        }
+    }
+    let others = (lost_items.len() > NAMED_REQUESTS_MAX).then_some("and others");
+    let named = Vec::from_iter(lost_items.into_iter().take(NAMED_REQUESTS_MAX).chain(others));
+    let lost_stock = (!named.is_empty()).then(|| Reason::LostStock(named.join(", ")));
+    Ok(has_forgotten.then_some(Reason::PutBack).into_iter().chain(lost_stock).collect())
+}

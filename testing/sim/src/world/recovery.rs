@@ -1,0 +1,85 @@
+//! An operator who watches a restored cluster's recovery, and gives the flag only once waiting can bring nothing more back.
+
+use std::time::Duration;
+
+use seamline_core::{EditionId, Incarnation, Issuance, ServerId};
+use seamline_server::{
+    DeviceCall, Inquiry, Missing, NotedChange, OperatorChange, Reason, Records, RecoveryStage,
+};
+
+use super::inspector::read_whole;
+use super::{Fate, Happening, World};
+use crate::violation::{Rule, Verdict};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What the certificate of a device says that enrolled in some incarnation.
+pub(super) fn issued_in(incarnation: Incarnation) -> Issuance {
+    Issuance { next_edition: EditionId { incarnation, ..EditionId::default() }, ..Issuance::default() }
+}
+
+impl World {
+    /// The cluster's directory. Its operator may have let in any device's groups.
+    pub(super) fn records(&self) -> Records {
+        let (identities, incarnation) =
+            (self.handhelds.iter().map(|it| &it.identity), self.plan.topology.incarnation);
+        let admitted = identities.clone().map(|it| OperatorChange::Admitted(it.device));
+        Records {
+            tokens: identities.map(|it| (it.device, it.name.clone())).collect(),
+            changes: admitted.map(|change| NotedChange { change, incarnation, cut: None }).collect(),
+        }
+    }
+
+    /// How the recovery stands at a server, if that serves.
+    pub fn recovery_at(&mut self, id: ServerId) -> Option<(Option<RecoveryStage>, Vec<Missing>)> {
+        let (now, root) = (self.hosts[&id].machine.clock.read(self.now), self.plan.topology.root);
+        let server = self.host(id).server.as_mut()?;
+        let rows = read_whole(Missing::read(root), |read| server.inquire(&Inquiry::Read(read), now).ok())?;
+        Some(Missing::list(rows.iter().map(|keyed| (keyed.0.as_str(), &keyed.1))))
+    }
+
+    pub fn accept_losses(&mut self, server: ServerId) {
+        self.oracle.excuse_losses();
+        self.call(server, self.plan.topology.root, DeviceCall::AcceptLosses);
+    }
+
+    pub(super) fn look_at_recovery(&mut self) -> Verdict {
+        let views =
+            Vec::from_iter(self.servers().into_iter().filter_map(|id| Some((id, self.recovery_at(id)?))));
+        if views.iter().any(|(_, (stage, _))| *stage == Some(RecoveryStage::Whole)) {
+            self.coverage.note("recovery: ended by itself");
+        }
+        if views.iter().any(|(_, (stage, _))| *stage != Some(RecoveryStage::Open)) {
+            return Ok(());
+        }
+        for (server, (_, missing)) in views {
+            let verdicts = missing.iter().map(|it| self.is_hopeless(it)).collect::<Verdict<Vec<_>>>()?;
+            if !missing.is_empty() && !verdicts.contains(&false) {
+                tracing::warn!(%server, ?missing, "the operator gives up what is missing");
+                self.coverage.note("recovery: ended by the flag");
+                self.accept_losses(server);
+                break;
+            }
+        }
+        self.agenda.schedule(self.now + LOOK_INTERVAL, Happening::Recovery);
+        Ok(())
+    }
+
+    /// It fails if a device is said to be short for a reason that is false.
+    fn is_hopeless(&self, missing: &Missing) -> Verdict<bool> {
+        let untrue = || Rule::Alarm.broken(format!("the recovery waits for {missing:?}, which is untrue"));
+        let device = self
+            .handhelds
+            .iter()
+            .position(|it| Some(it.identity.device) == missing.device)
+            .ok_or_else(untrue)?;
+        let handheld = &self.handhelds[device];
+        match missing.reason {
+            Reason::Absent => Ok(handheld.is_gone || handheld.fate != Fate::InUse),
+            Reason::PutBack if !handheld.memory.was_restored => Err(untrue()),
+            Reason::OldLibrary if !self.has_outdated_devices => Err(untrue()),
+            Reason::Unlisted => Err(untrue()),
+            _ => Ok(true),
+        }
+    }
+}
