@@ -16,12 +16,11 @@ use seamline_core::Role;
 use seamline_device::{Bar, Device, Options, SeatMap, WaitingFor};
 use serde_json::json;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
-const CONNECT_TIME: Duration = Duration::from_secs(30);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -54,7 +53,13 @@ pub async fn run(Arguments { file, dry_run, encoding, sheet, decimals, cluster }
     let catalog =
         read(file, &ReadOptions { encoding: encoding.clone(), sheet: sheet.clone(), decimals: *decimals })?;
     let device = open_operator(cluster).await?;
-    let outcome = create(&catalog, &device, *dry_run).await;
+    let (creation, command) =
+        (create(&catalog, &device, *dry_run), format!("seamline import {}", file.display()));
+    let outcome = if *dry_run {
+        creation.await
+    } else {
+        ClusterDirectory(cluster).noting(command, &device, creation).await
+    };
     device.close().await;
     outcome?;
     let (items, seats) = (catalog.item_count(), catalog.seat_count());
@@ -168,8 +173,8 @@ async fn open_synced(cluster: &Path, path: &Path) -> Result<Result<Device, Bar>>
     };
     let bar = tokio::select! {
         bar = until_barred => bar?,
-        synced = timeout(CONNECT_TIME, device.sync()) => {
-            synced.context("no server answers: is the cluster up?")??;
+        synced = crate::errand::sync(&device) => {
+            synced?;
             return Ok(Ok(device.clone()));
         }
     };

@@ -105,7 +105,8 @@ pub async fn run(
             "{} is the archive of another day, site or cluster: name a new file",
             file.display()
         );
-        remove(device, &file, &contents, &check_gates).await?;
+        let removal = remove(device, &file, &contents, &check_gates);
+        directory.noting(format!("seamline archive --site {site} --day {day}"), device, removal).await?;
         println!("Archived {contents}. {} now has the only copy: keep it safe.", file.display());
         Ok(())
     };

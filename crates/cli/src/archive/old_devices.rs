@@ -10,7 +10,7 @@ use seamline_tickets::GateList;
 use seamline_tickets::archive::{closed_list, closing_prefix, may_scan};
 
 use crate::cluster::Operator;
-use crate::errand::{self, Rows};
+use crate::errand::Rows;
 use crate::terminal::printable;
 
 pub async fn check_gateways(device: &Device, operator: &Operator<'_>) -> Result<()> {
@@ -101,7 +101,7 @@ async fn name_old(site: Scope, scans: impl Fn(&Identity) -> bool, operator: &Ope
     let mut gates = String::new();
     for DeviceRow { id, name, home, role, format, discarded, .. } in devices_of(site, operator).await? {
         let identity = Identity { device: id.parse()?, name, home, role };
-        let is_harmless = format >= Some(Format::V34) || discarded || errand::is_errand(&identity);
+        let is_harmless = format >= Some(Format::V34) || discarded || identity.is_errand();
         if !is_harmless && scans(&identity) {
             let why =
                 if format.is_some() { "runs 0.1.0" } else { "has not called since its servers started" };
