@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::recovery::accept_losing;
 use crate::restoring::{back_up, found, restore_with};
 
 /// Neither has four bytes twice, so LZ4 stores them as they are.
@@ -144,11 +145,13 @@ async fn a_till_that_offers_blanked_groups_again_is_no_forger_and_brings_their_e
     desk.stop().await;
 
     restore_and_clear_up(&mut cluster, "").await;
+    accept_losing(&cluster, &["desk: absent"]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     for id in ["later", "backed-up"] {
         assert_eq!(office.until(order(id), json!({})).await["order"]["customer"], json!({}));
     }
     until_in_no_file(&cluster, ADA).await;
+    Staff::reopen(&cluster, "desk").await.ask(json!({ "op": "sync", "every_host": true })).await;
     assert_no_alarm(&cluster).await;
 }
 
@@ -170,6 +173,7 @@ async fn a_restore_repeats_the_operators_erasures_also_for_a_sale_that_a_till_br
     .await;
 
     restore_and_clear_up(&mut cluster, "").await;
+    accept_losing(&cluster, &["till: absent"]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     assert_eq!(office.ask(order("backed-up")).await["order"]["customer"], json!({}));
     assert_eq!(office.error(order("later")).await, "not_found");
@@ -261,6 +265,7 @@ async fn any_command_keeps_a_devices_erasure_for_a_restore() {
     .await;
 
     restore_and_clear_up(&mut cluster, "").await;
+    accept_losing(&cluster, &["till: absent"]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     assert_eq!(office.ask(order("ada")).await["order"]["customer"], json!({}));
 }

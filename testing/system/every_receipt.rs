@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tokio::process::Command;
 
 use crate::harness::*;
+use crate::recovery::accept_losing;
 use crate::restoring::{back_up, found, restore_with};
 
 const OFFICE: [u16; 3] = [1, 2, 3];
@@ -169,6 +170,7 @@ async fn restored_with_late_sale(is_revoked: bool) -> (Cluster, Staff, Staff) {
     restore_with(&mut cluster, 5, "old", "").await;
     found(&mut cluster, &ALL).await;
     until_repaired(&cluster).await;
+    accept_losing(&cluster, &["till: absent"]).await;
     office.sync().await;
     (cluster, office, till)
 }

@@ -11,6 +11,7 @@ use tokio::process::Command;
 
 use crate::harness::handheld::Handheld;
 use crate::harness::*;
+use crate::recovery::accept_losing;
 use crate::restoring::{back_up, found, restore};
 
 const OTHER_RELEASE: &str = "the other end is another release";
@@ -204,6 +205,7 @@ async fn a_backup_that_is_rescued_under_another_authority_serves_and_can_be_rest
         fs::rename(other.path("rescued").join(&name), other.path(&name)).unwrap();
     }
     found(&mut other, &[1, 2, 3]).await;
+    accept_losing(&other, &["till: absent"]).await;
     let till = other.device("till", north()).await;
     bump(&till, north(), "sold").await;
     until_count(&other.device("office", north()).await, north(), "sold", 2).await;

@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::lost_disks::copy_all_disks;
+use crate::recovery::accept_losing;
 use crate::restoring::{back_up, found, restore_with};
 
 fn passes(count: u64) -> Value {
@@ -61,6 +62,7 @@ async fn counted_stock_that_is_added_again_after_a_restore_pays_for_the_sales_th
 
     restore_with(&mut cluster, 3, "old", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
+    accept_losing(&cluster, &["till: lost_stock"]).await;
     till.until_stock("tour", "pass", json!({ "stock": 10, "sold": 10 })).await;
     till.ask(supply("add_stock", 10)).await;
     till.until_stock("tour", "pass", json!({ "stock": 20, "sold": 15, "frozen": 0 })).await;

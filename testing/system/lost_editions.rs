@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::delivery::{deliver, set_clerk, write};
 use crate::harness::*;
+use crate::recovery::accept_losing;
 use crate::restoring::{back_up, found};
 
 const CLERK: &str = "[role.clerk]\nwrite = [\"@home:a\"]\n[role.other]\n";
@@ -141,8 +142,10 @@ async fn outboxes_that_need_a_lost_scope_are_delivered_with_no_operator() {
     let mut session = RawDevice::join(&cluster, north()).await.connect(&cluster, 1).await;
     session.sender.send(&ToServer::Lost(Lost { editions: Vec::new(), scopes: vec![forged] })).await.unwrap();
 
+    cluster.let_reach(&resident, &[1, 2, 3]);
+    crate::recovery::until_recovery(&cluster, "open", &["visitor: absent"]).await;
+    cluster.let_reach(&visitor, &[1, 2, 3]);
     for (device, scope, key) in [(resident, east, "a"), (visitor, west, "b")] {
-        cluster.let_reach(&device, &[1, 2, 3]);
         eventually("the outbox to be delivered", async || device.status().unwrap().is_synced()).await;
         until_stored(&cluster, scope, key).await;
     }
@@ -165,6 +168,8 @@ async fn a_sale_from_a_lost_stock_scope_is_delivered_with_no_operator() {
     restore_with(&mut cluster, &config).await;
 
     till.go_online(&cluster, &[1, 2, 3]).await;
+    // The till is no longer absent, so it has delivered.
+    accept_losing(&cluster, &["till: lost_stock"]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     office
         .until(json!({ "op": "order", "sale": sale("dark") }), json!({ "order": { "state": "confirmed" } }))

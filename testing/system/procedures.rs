@@ -10,6 +10,7 @@ use seamline_server::{Overview, Ruling};
 use crate::harness::*;
 use crate::last_copies::{SHORT_LOGS, back_up_regardless, write_past_floor};
 use crate::lost_disks::copy_all_disks;
+use crate::recovery::accept_losing;
 use crate::restoring::{back_up, found, restore_with};
 use crate::revocation::until_quarantined;
 
@@ -144,6 +145,7 @@ async fn what_was_accepted_before_a_discard_can_be_accepted_again_after_a_restor
     restore_with(&mut cluster, 3, "old", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
     cluster.order(&acceptance).await;
+    accept_losing(&cluster, &["stolen: absent"]).await;
     until_count(&cluster.device("watcher", north()).await, north(), "sold", 1).await;
     assert!(said.contains(&format!("Device {device} was discarded after the backup")), "{said}");
     assert_eq!(overview(&cluster).await.placement.rulings.on(device), Some(Ruling::Revoked));

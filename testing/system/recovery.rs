@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use seamline_device::{Device, Options};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -167,6 +168,7 @@ async fn a_till_that_was_put_back_is_short_unless_the_backup_is_later() {
     accept_losing(&cluster, &["till: put_back"]).await;
 
     till.sync().await;
+    // Its own census began before this one, so it has noted that cut by now.
     cluster.order("recovery").await;
     till.sync().await;
     back_up(&cluster).await;
@@ -190,4 +192,41 @@ async fn a_device_that_no_list_has_shows_nothing_without_the_operators_word() {
     assert_eq!(office.ask(fetch_orders()).await["rows"], json!([]));
     cluster.order("recovery --accept-losing-edits").await;
     desk.sync().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_desk_that_has_heard_of_a_till_which_no_list_has_keeps_the_recovery_open() {
+    let mut cluster = Cluster::start(3).await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    back_up(&cluster).await;
+    let ids = fs::read(cluster.path("ids")).unwrap();
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    till.sell("s", &[beer()]).await;
+    desk.until(json!({ "op": "refund", "sale": sale("s") }), json!({})).await;
+    till.stop().await;
+    fs::write(cluster.path("ids"), ids).unwrap();
+    restore(&mut cluster, "old").await;
+    until_recovery(&cluster, "open", &["desk: unlisted"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_moved_device_answers_for_its_former_self_until_a_backup_has_the_move() {
+    let mut cluster = Cluster::start(3).await;
+    let options = Options::new(cluster.path("handheld"));
+    let first = Device::open(options.clone().token(cluster.token("first", north()).await)).await.unwrap();
+    back_up(&cluster).await;
+    first.close().await;
+    Device::move_to(&options.clone().token(cluster.token("second", south()).await)).await.unwrap();
+    let _second = Device::open(options.clone()).await.unwrap();
+    restore(&mut cluster, "older").await;
+    until_recovery(&cluster, "whole", &[]).await;
+
+    let folder = options.directory.join(format!("former-{}", first.identity().device));
+    eventually("the former device to be deleted", async || {
+        back_up(&cluster).await;
+        !folder.exists()
+    })
+    .await;
+    restore(&mut cluster, "old").await;
+    until_recovery(&cluster, "whole", &[]).await;
 }

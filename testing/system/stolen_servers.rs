@@ -274,7 +274,7 @@ async fn it_opens_no_console_also_after_a_restore_of_an_earlier_backup() {
     assert!(!can_read(&cluster, &impostor).await, "a restore has let a removed server's key back in");
 }
 
-/// Restores the backup onto the servers that `cluster.toml` now lists, and starts them.
+/// Restores the backup onto the servers that `cluster.toml` now lists, starts them, and waits for no device.
 async fn restore_onto(cluster: &mut Cluster, servers: &[u16]) {
     output_of(&mut cluster.command("restore", "backup.bin --cluster . --into restored")).await;
     let mut names = vec!["cluster.toml".to_owned()];
@@ -287,6 +287,7 @@ async fn restore_onto(cluster: &mut Cluster, servers: &[u16]) {
         .iter()
         .for_each(|name| fs::rename(cluster.path("restored").join(name), cluster.path(name)).unwrap());
     found(cluster, servers).await;
+    cluster.order("recovery --accept-losing-edits").await;
 }
 
 #[tokio::test]

@@ -38,6 +38,6 @@ pub use outbox::{Action, EnrolError, Outbox, SessionId};
 pub use placement::{FOUNDING_VERSION, PLACEMENT_KEY, Placement, Progress, are_same};
 pub use pressure::Pressure;
 pub use probe::{Phase, Probe, Wait};
-pub use recovery::{MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry};
+pub use recovery::{ENROLMENT_COUNT_KEY, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry};
 pub use rulings::{AccessOrder, AccessRefusal, Ruling, Rulings};
 pub use settings::{InvalidTuning, Restater, Settings, Tuning};

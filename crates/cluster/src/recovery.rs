@@ -16,6 +16,7 @@
 //! | `$kept-outcome/<key>` | nothing. The backup has that stock request's outcome, in some scope. |
 //! | `$missing/<incarnation>/<device or change>/<reason>` | a [`Missing`] that the recovery of that incarnation waits for, or has given up |
 //! | `$hindered/<incarnation>/<device>/<reason>` | a [`Missing`] that says why an absent device's call did not count |
+//! | `$enrolment-count` | a counter of the devices that have enrolled, but for commands' own |
 //! | `$moved/<device>` | nothing. That device has been replaced by a move, and the cut has all its groups. |
 
 use std::collections::BTreeSet;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Current;
 
+pub const ENROLMENT_COUNT_KEY: &str = "$enrolment-count";
 pub const MOVED_PREFIX: &str = "$moved/";
 /// A key names a change by so many characters of its text.
 const KEY_SUBJECT_CHARS: usize = 100;
@@ -45,6 +47,8 @@ pub struct Recovery {
     pub settled_before: Incarnation,
     /// What the backup has of the later ones.
     pub backup: Frontier,
+    /// The count of enrolments, if every device on the roll has enrolled and no other.
+    pub enrolments_max: i64,
 }
 
 /// Of two that were written at once, the later variant counts.
@@ -92,7 +96,7 @@ pub enum Reason {
     #[error("The backup lacks its changes to the stock of {0}. Make them again once the recovery has ended.")]
     LostStock(String),
     #[error(
-        "Neither the backup nor the cluster's directory knows of it. So other devices may be missing, which no list can name."
+        "It is, or has heard of, a device that neither the backup nor the cluster's directory knows. No list can name those, so let all sync."
     )]
     Unlisted,
     #[error("The backup lacks this change. Make it again once the recovery has ended.")]
@@ -126,9 +130,14 @@ impl Recovery {
             .map_err(Volume::State.damaged())
     }
 
+    /// Whether it must make good whatever the backup lacks of an incarnation.
+    pub fn is_about(&self, incarnation: Incarnation) -> bool {
+        (self.settled_before..self.incarnation).contains(&incarnation)
+    }
+
     /// Whether the backup lacks a cut, and nobody has accepted that.
     pub fn has_lost(&self, Landmark { incarnation, cut }: Landmark) -> bool {
-        incarnation >= self.settled_before && !self.backup.includes(cut)
+        self.is_about(incarnation) && !self.backup.includes(cut)
     }
 
     pub fn kept_outcome_key(outcome_key: &str) -> String {

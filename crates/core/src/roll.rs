@@ -18,6 +18,8 @@ pub struct Report {
     pub memory: Memory,
     /// Its latest changes to stock in earlier incarnations, oldest first.
     pub stock_requests: Vec<SentRequest>,
+    /// The last [count of enrolments](crate::protocol::ToDevice::Enrolments) that it was told, and in which incarnation.
+    pub enrolments: (Incarnation, i64),
     /// Whether it has been replaced by a move, and so will never make another group.
     pub has_moved: bool,
 }

@@ -24,6 +24,8 @@ pub(crate) enum Table {
     Moved = b'J',
     /// The key with which a move has applied for its new certificate.
     NextKey = b'K',
+    /// The last count of enrolments that a server has told, with its incarnation.
+    Enrolments = b'N',
     Reservations = b'R',
     /// The seal of each right that the device holds, or that one of its groups uses.
     Seals = b'S',

@@ -189,6 +189,7 @@ async fn the_latest_whole_backup_completes_a_partial_one_though_the_floor_has_pa
 
     assert_refused(&cluster, "north.bin", "one that has south").await;
     recover(&mut cluster, "north.bin").await;
+    cluster.order("recovery --accept-losing-edits").await;
     assert!(whole_orders(&cluster, "reader", 0).await.is_superset(&received));
     trade.assert_all_come_back(&cluster).await;
 }
@@ -216,6 +217,7 @@ async fn the_other_side_completes_a_partial_backup_when_the_whole_one_is_too_old
     fs::write(cluster.path("cluster.toml"), config).unwrap();
     fs::rename(cluster.path("south.bin"), cluster.path("backup.bin")).unwrap();
     recover(&mut cluster, "north.bin").await;
+    cluster.order("recovery --accept-losing-edits").await;
     assert!(whole_orders(&cluster, "reader", 0).await.is_superset(&received));
     trade.assert_all_come_back(&cluster).await;
 }

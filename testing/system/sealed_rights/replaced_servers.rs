@@ -36,6 +36,7 @@ async fn shut_out(cluster: &mut Cluster) {
 async fn restore(cluster: &mut Cluster) {
     restore_with(cluster, 3, "old", "").await;
     found(cluster, &[1, 2, 3]).await;
+    cluster.order("recovery --accept-losing-edits").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -42,6 +42,7 @@ async fn a_moved_device_offers_the_edits_of_its_revoked_id_and_keeps_them_only_u
 
     recover(&mut cluster, "old").await;
     let second = Device::open(options.clone()).await.unwrap();
+    accept_losing(&cluster, &["till: barred"]).await;
     in_time("a sync", second.sync()).await.unwrap();
     second.close().await;
     crate::revocation::until_quarantined(&cluster, "till", 1).await;

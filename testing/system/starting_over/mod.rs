@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::harness::*;
+use crate::recovery::{accept_losing, until_recovery};
 use crate::restoring::{back_up, found, restore, restore_with};
 
 /// Restores the three servers as an operator does who gives no flag.
@@ -69,6 +70,7 @@ async fn received_sales_come_back_once_and_leave_no_seat_frozen() {
     till.sell("free", &[line("1C", 10)]).await;
     till.sync().await;
 
+    let mut offices = Vec::new();
     for old in ["first", "second"] {
         recover(&mut cluster, old).await;
         let mut office = Staff::join(&cluster, old, north()).await;
@@ -77,6 +79,7 @@ async fn received_sales_come_back_once_and_leave_no_seat_frozen() {
         assert_eq!(order_keys(&mut office).await.len(), 3);
         till.sync().await;
         assert_no_alarm(&cluster).await;
+        offices.push(office);
     }
 }
 
@@ -112,27 +115,30 @@ async fn until_the_books_are_whole(cluster: &Cluster, office: &mut Staff) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_refund_whose_device_is_back_first_waits_for_its_sale() {
+async fn a_resale_and_a_refund_whose_devices_are_back_first_wait_for_their_sale() {
     let (cluster, [mut till, mut desk, mut other]) = resold_after_the_backup().await;
-    let mut office = Staff::join(&cluster, "office", north()).await;
-    set_offline(&mut desk, false).await;
-    desk.until(json!({ "op": "status" }), json!({ "unreceived_groups": 1 })).await;
-    sleep(Duration::from_secs(2)).await;
-    assert_eq!(order_keys(&mut office).await, [""; 0], "a refund is shown before its sale");
-
-    for staff in [&mut till, &mut other] {
+    let mut office = Staff::join_as(&cluster, "office", north(), "operator").await;
+    for (staff, absent) in
+        [(&mut other, &["desk: absent", "till: absent"][..]), (&mut desk, &["till: absent"])]
+    {
         set_offline(staff, false).await;
+        until_recovery(&cluster, "open", absent).await;
+        office.error(json!({ "op": "fetch", "prefixes": ["order/"] })).await;
     }
+
+    set_offline(&mut till, false).await;
     until_the_books_are_whole(&cluster, &mut office).await;
+    assert_no_alarm(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn but_not_for_ever_and_the_books_heal_when_the_sale_comes() {
+async fn until_an_operator_gives_that_up_and_the_books_heal_when_it_comes() {
     let (cluster, [mut till, mut desk, mut other]) = resold_after_the_backup().await;
-    let mut office = Staff::join(&cluster, "office", north()).await;
     for staff in [&mut other, &mut desk] {
         set_offline(staff, false).await;
     }
+    accept_losing(&cluster, &["till: absent"]).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
     eventually("the alarm", async || cluster.alarms().await.contains("Lost Sale: desk")).await;
     set_offline(&mut till, false).await;
     until_the_books_are_whole(&cluster, &mut office).await;
@@ -186,6 +192,7 @@ async fn it_drops_what_a_backup_has_so_an_earlier_backup_leaves_a_gap_and_an_ala
     deliver_one(&till).await;
 
     recover(&mut cluster, "old").await;
+    accept_losing(&cluster, &["till: gap"]).await;
     deliver_one(&till).await;
     let sold = fresh_count(&cluster, "reader").await;
     assert!((7..13).contains(&sold), "{sold}");
@@ -216,6 +223,7 @@ async fn sealed_sales_of_two_lost_incarnations_come_back_with_the_refund_of_one(
     till.sync().await;
 
     recover(&mut cluster, "first").await;
+    accept_losing(&cluster, &["sleeper: absent"]).await;
     till.until_stock("north", "cup", json!({ "sold": 20_000 })).await;
     till.ask(json!({ "op": "add_stock", "items": [{ "item": "cup", "count": 20_000 }] })).await;
     back_up(&cluster).await;
@@ -268,6 +276,7 @@ async fn a_revoked_till_brings_back_into_quarantine_just_the_sales_that_the_back
     till.sync().await;
     cluster.order("revoke till").await;
     recover(&mut cluster, "old").await;
+    accept_losing(&cluster, &["till: barred"]).await;
 
     let mut office = Staff::join(&cluster, "office", north()).await;
     crate::revocation::until_quarantined(&cluster, "till", 1).await;

@@ -180,7 +180,8 @@ pub async fn read_groups(
         let mut after = Dot { writer: run.writer, sequence: run.first - 1 };
         while after.sequence < run.last && groups_max > 0 {
             let answer = operator.ask_home(run.identity.home, DeviceCall::Groups(after)).await?;
-            let DeviceAnswer::Groups(groups) = answer else { bail!("a server did not show the groups") };
+            let DeviceAnswer::Groups(mut groups) = answer else { bail!("a server did not show the groups") };
+            groups.retain(|group| group.dot.sequence <= run.last);
             after = groups.last().context("that server lacks the groups: try again, unless they were discarded and an erasure has removed them")?.dot;
             groups.iter().take(groups_max).for_each(&mut visit);
             groups_max = groups_max.saturating_sub(groups.len());

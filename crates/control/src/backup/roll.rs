@@ -8,7 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use seamline_cluster::{MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry};
+use seamline_cluster::{
+    ENROLMENT_COUNT_KEY, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry,
+};
 use seamline_core::rights::Enrolment;
 use seamline_core::roll::Landmark;
 use seamline_core::{
@@ -90,17 +92,21 @@ impl Backup {
         let settled_before =
             unfinished.as_ref().map_or(self.label().topology.incarnation, |it| it.settled_before);
         let earlier = unfinished.iter().flat_map(|it| it.backup.positions());
-        let recovery = Recovery {
+        let mut recovery = Recovery {
             incarnation,
             settled_before,
             backup: self.frontier.positions().chain(earlier).collect(),
+            enrolments_max: self.state.row(root, ENROLMENT_COUNT_KEY)?.count,
         };
         let is_lost = |noted: &&NotedChange| match noted.cut {
             Some(cut) => recovery.has_lost(Landmark { incarnation: noted.incarnation, cut }),
             None => noted.incarnation >= settled_before,
         };
         let lost = BTreeSet::from_iter(self.records.changes.iter().filter(is_lost).map(|it| &it.change));
-        let roll = self.roll(topology, &lost, unfinished.is_some())?;
+        let enrolled = self.enrolled()?;
+        let roll = self.roll(topology, &enrolled, &lost, unfinished.is_some())?;
+        recovery.enrolments_max +=
+            roll.values().filter(|it| it.is_due && !enrolled.contains_key(&it.device)).count() as i64;
 
         let mut writes = Writes::new();
         for prefix in [RollEntry::PREFIX, Missing::HINDERED_PREFIX] {
@@ -141,10 +147,20 @@ impl Backup {
         Ok(writes)
     }
 
+    fn enrolled(&self) -> Result<BTreeMap<DeviceId, Identity>> {
+        let mut enrolled = BTreeMap::new();
+        for scope in self.state.scopes() {
+            let enrolments = decoded::<Enrolment>(&self.state, scope, Enrolment::PREFIX)?;
+            enrolled.extend(enrolments.into_iter().map(|it| (it.identity.device, it.identity)));
+        }
+        Ok(enrolled)
+    }
+
     /// Every device that the backup or the directory knows of.
     fn roll(
         &self,
         topology: &Topology,
+        enrolled: &BTreeMap<DeviceId, Identity>,
         lost: &BTreeSet<&OperatorChange>,
         is_unfinished: bool,
     ) -> Result<BTreeMap<DeviceId, RollEntry>> {
@@ -155,12 +171,12 @@ impl Backup {
         for RollEntry { device, name, is_due } in &earlier {
             known.entry(*device).or_insert((name.clone(), *is_due));
         }
-        for scope in self.state.scopes() {
-            for Enrolment { identity, .. } in decoded(&self.state, scope, Enrolment::PREFIX)? {
-                let is_errand = identity.is_errand() && !tokens.contains_key(&identity.device);
-                let Identity { device, name, role, .. } = identity;
-                known.insert(device, (name, !is_errand && RollEntry::may_act(role, topology)));
-            }
+        for (&device, identity) in enrolled {
+            let is_errand = identity.is_errand() && !tokens.contains_key(&device);
+            known.insert(
+                device,
+                (identity.name.clone(), !is_errand && RollEntry::may_act(identity.role, topology)),
+            );
         }
         let was_due =
             BTreeSet::from_iter(earlier.iter().filter(|it| is_unfinished && it.is_due).map(|it| it.device));

@@ -41,11 +41,19 @@ impl<S: Storage> Replica<S> {
         }
         let mut stock_requests = self.sent_requests()?;
         stock_requests.retain(|request| request.incarnation < incarnation);
-        let report = Report { memory: self.memory()?, stock_requests, has_moved };
+        let enrolments = storage::load(self.io.storage(), &Table::Enrolments.key())?.unwrap_or_default();
+        let report = Report { memory: self.memory()?, stock_requests, enrolments, has_moved };
         if report != Report::default() {
             self.uplink.send(now, &mut self.io, ToServer::Report(report));
         }
         Ok(())
+    }
+
+    /// The cut that follows is written later, so none is shown without this.
+    pub(super) fn note_enrolments(&mut self, count: i64) -> Result<(), Error> {
+        let mut batch = WriteBatch::default();
+        batch.put(Table::Enrolments.key(), &(self.topology.incarnation, count));
+        self.io.write(&batch)
     }
 
     fn memory(&self) -> Result<Memory, Error> {

@@ -59,6 +59,8 @@ pub enum WaitingFor {
     Cut,
     /// The end of its cluster's recovery from a restore: the other devices, or an operator.
     Recovery,
+    /// A host of the home that it has moved from, to take the edits that it made there.
+    FormerHome,
 }
 
 impl Status {
@@ -80,6 +82,7 @@ impl fmt::Display for WaitingFor {
             Self::CatchUp => "the rows of its shapes",
             Self::Cut => "a cut with its own groups",
             Self::Recovery => "the cluster's recovery from a restore",
+            Self::FormerHome => "a server of the site that it has moved from",
         })
     }
 }

@@ -27,7 +27,7 @@ const PREFIX: &str = "former-";
 /// In place of that id, while the folder is being deleted.
 const DELETED: &str = "deleted";
 /// All that it takes to offer the kept groups, and to answer a roll.
-const TABLES: [Table; 18] = [
+const TABLES: [Table; 19] = [
     Table::Credentials,
     Table::SpareCredentials,
     Table::Certificate,
@@ -46,6 +46,7 @@ const TABLES: [Table; 18] = [
     Table::Gap,
     Table::Healed,
     Table::SentRequests,
+    Table::Enrolments,
 ];
 const BATCH_RECORDS: usize = 128;
 const BACKUP_LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -122,11 +123,13 @@ impl Formers {
 
     /// Waits until each has heard of any restore that its successor has, and has delivered all that it then offers.
     pub async fn delivered(&self, successor: &Device) {
-        for former in &self.devices {
-            while is_delivering(former, successor).unwrap_or(false) {
-                former.pause(DELIVERY_LOOK_INTERVAL).await;
-            }
+        while self.are_delivering(successor) {
+            successor.pause(DELIVERY_LOOK_INTERVAL).await;
         }
+    }
+
+    pub fn are_delivering(&self, successor: &Device) -> bool {
+        self.devices.iter().any(|former| is_delivering(former, successor).unwrap_or(false))
     }
 
     pub async fn close(&self) {

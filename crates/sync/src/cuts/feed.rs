@@ -36,6 +36,8 @@ pub(super) struct Feed {
     has_told_marks: bool,
     /// Whether the cluster is recovering from a restore.
     pub is_withheld: bool,
+    /// The count of enrolments that the device was last told. None if its link cannot carry one.
+    pub enrolments: Option<i64>,
     /// Answers that must follow the next cut.
     pub after_cut: Vec<ToDevice>,
     /// Whether a cut is owed even if it is empty.
@@ -84,6 +86,7 @@ impl Feed {
             late,
             has_told_marks: false,
             is_withheld: false,
+            enrolments: None,
             after_cut: Vec::new(),
             is_owed: true,
             window: Window::default(),
@@ -132,6 +135,13 @@ impl Feed {
                 .iter()
                 .map(|(&writer, &mark)| Dot { writer, sequence: mark.saturating_sub(may_be_far_off.into()) });
             outbox.tell_device(self.session, ToDevice::Marks(marks.collect()));
+        }
+    }
+
+    pub fn tell_enrolments(&mut self, count: i64, outbox: &mut Outbox) {
+        if let Some(told) = self.enrolments.as_mut().filter(|told| **told != count) {
+            *told = count;
+            outbox.tell_device(self.session, ToDevice::Enrolments(count));
         }
     }
 

@@ -9,11 +9,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::{
-    Current, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry, SessionId,
+    Current, ENROLMENT_COUNT_KEY, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry,
+    SessionId,
 };
 use seamline_core::protocol::{Goodbye, Hello, ReadError, ToDevice, ToServer};
 use seamline_core::roll::{Memory, Report};
-use seamline_core::{Dot, Edit, Format, Group, Identity, Op, codec, fail_point};
+use seamline_core::{Dot, Edit, Format, Group, Identity, Op, WriterId, codec, fail_point};
 use seamline_store::disk::Result;
 
 use super::past::{Verdict, last_of_runs};
@@ -26,8 +27,8 @@ const NAMED_REQUESTS_MAX: usize = 8;
 pub(super) struct RollCall {
     /// The sessions that are shown nothing until the recovery ends.
     withheld: BTreeSet<SessionId>,
-    /// The sessions whose device will be back once its late groups are merged, each with the group that says so.
-    due: BTreeMap<SessionId, Group>,
+    /// The sessions whose device will be back once its late groups are merged, each with the groups that say so.
+    due: BTreeMap<SessionId, Vec<Group>>,
     /// The sessions that are in custody, since their device was on no roll.
     strangers: BTreeSet<SessionId>,
     /// The key of something that the recovery was last found to wait for.
@@ -43,9 +44,19 @@ impl RollCall {
 }
 
 impl Sessions {
+    /// Counts a device that is enrolling, once however often it asks.
+    pub fn count_enrolment(&mut self, identity: &Identity, current: &Current) {
+        if current.format() >= Format::V35 && !identity.is_errand() {
+            let group = root_group(ENROLMENT_COUNT_KEY.into(), Op::Add(1), current);
+            let writer = WriterId::of_seam(group.home).derive("enrolment", &codec::encode(&identity.device));
+            self.uploads.clerk.submit(Group { dot: Dot { writer, sequence: 1 }, ..group });
+        }
+    }
+
     /// Takes a greeting as its device's answer to the latest roll.
     pub(super) fn take_answer(&mut self, id: SessionId, verdict: Verdict, current: &Current) -> Result<()> {
-        self.note_move(id, verdict, current)?;
+        self.roll_call.due.remove(&id);
+        self.note_move(id, current)?;
         let Some(stage) = current.recovery_stage()? else { return Ok(()) };
         let Some(recovery) = Recovery::load(current.state, current.topology.root)? else { return Ok(()) };
         let Session { identity, entitlement, link, report, .. } = &self.sessions[&id];
@@ -77,7 +88,7 @@ impl Sessions {
             if let Some(last) = self.last_late_group(id).filter(|_| reasons.is_empty()) {
                 self.uploads.follow_with(id, last, back.clone());
             }
-            self.roll_call.due.insert(id, back);
+            self.roll_call.due.entry(id).or_default().push(back);
         }
         reasons.into_iter().try_for_each(|reason| self.note_missing(id, &recovery, reason, current))?;
         if is_unlisted && stage == RecoveryStage::Whole { self.detain(id, current) } else { Ok(()) }
@@ -96,13 +107,16 @@ impl Sessions {
         Ok(())
     }
 
-    /// Records that a moved device's former self has nothing left to deliver, so that no later roll waits for it.
-    fn note_move(&mut self, id: SessionId, verdict: Verdict, current: &Current) -> Result<()> {
-        let (Identity { device, .. }, hello) = self.greeting(id);
-        let has_empty_outbox = hello.runs.len() == 1;
-        if self.sessions[&id].report.has_moved && has_empty_outbox && matches!(verdict, Verdict::Whole) {
-            let op = Op::Write { replaces: Vec::new(), value: Default::default() };
-            self.submit_once(root_group(format!("{MOVED_PREFIX}{device}"), op, current), current)?;
+    /// No later roll waits for a moved device's former self, once that has delivered all. But a copy from before the move may run again.
+    fn note_move(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        let Session { identity, report, .. } = &self.sessions[&id];
+        let key = format!("{MOVED_PREFIX}{}", identity.device);
+        let replaces = current.state.row(current.topology.root, &key)?.dots();
+        if report.has_moved && replaces.is_empty() {
+            let op = Op::Write { replaces, value: Default::default() };
+            self.roll_call.due.insert(id, vec![root_group(key, op, current)]);
+        } else if !report.has_moved && !replaces.is_empty() {
+            self.submit_once(root_group(key, Op::Remove { replaces }, current), current)?;
         }
         Ok(())
     }
@@ -121,12 +135,16 @@ impl Sessions {
         (identity, hello)
     }
 
-    /// Keeps cuts from a session that has just opened, if the cluster is recovering.
-    pub(super) fn withhold_if_recovering(&mut self, id: SessionId, current: &Current) -> Result<()> {
+    /// Readies a feed that has just opened for the next recovery, and keeps cuts from it during this one.
+    pub(super) fn prepare_feed(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        let knows_recoveries = self.sessions[&id].link.agreed >= Format::V35;
+        if knows_recoveries {
+            self.cuts.tell_enrolments(id);
+        }
         if current.is_recovering()? && !fail_point!("cut-during-recovery") {
             self.roll_call.withheld.insert(id);
             self.cuts.set_withheld(id, true, current.now);
-            self.answer(id, (self.sessions[&id].link.agreed >= Format::V35).then_some(ToDevice::Recovering));
+            self.answer(id, knows_recoveries.then_some(ToDevice::Recovering));
         }
         Ok(())
     }
@@ -184,14 +202,15 @@ impl Sessions {
 
     /// Notes who is back. Call it after each poll of the cuts.
     pub(super) fn note_returns(&mut self, current: &Current) -> Result<()> {
-        let is_decided = |&id: &SessionId, _: &mut Group| {
+        let is_decided = |&id: &SessionId| {
             self.uploads.is_doubted(id)
                 || self.cuts.has_all_late_groups(id)
                 || fail_point!("back-before-its-groups")
         };
-        for (id, back) in Vec::from_iter(self.roll_call.due.extract_if(.., is_decided)) {
+        for id in Vec::from_iter(self.roll_call.due.keys().copied().filter(is_decided)) {
+            let back = self.roll_call.due.remove(&id).expect("it was just listed");
             if !self.uploads.is_doubted(id) {
-                self.submit_once(back, current)?;
+                back.into_iter().try_for_each(|group| self.submit_once(group, current))?;
             } else if let Some(recovery) = Recovery::load(current.state, current.topology.root)? {
                 self.note_missing(id, &recovery, Reason::Quarantined, current)?;
             }
@@ -253,7 +272,7 @@ fn losses(report: &Report, recovery: &Recovery, current: &Current) -> Result<Vec
         Memory::Healed(landmark) => recovery.has_lost(landmark),
     };
     let mut lost_items = BTreeSet::new();
-    for request in report.stock_requests.iter().filter(|it| it.incarnation >= recovery.settled_before) {
+    for request in report.stock_requests.iter().filter(|it| recovery.is_about(it.incarnation)) {
         let key = Recovery::kept_outcome_key(&request.outcome_key);
         if !current.state.row(current.topology.root, &key)?.is_written() {
             lost_items.insert(request.items.as_str());
@@ -262,5 +281,9 @@ fn losses(report: &Report, recovery: &Recovery, current: &Current) -> Result<Vec
     let others = (lost_items.len() > NAMED_REQUESTS_MAX).then_some("and others");
     let named = Vec::from_iter(lost_items.into_iter().take(NAMED_REQUESTS_MAX).chain(others));
     let lost_stock = (!named.is_empty()).then(|| Reason::LostStock(named.join(", ")));
-    Ok(has_forgotten.then_some(Reason::PutBack).into_iter().chain(lost_stock).collect())
+    let (told_in, enrolments) = report.enrolments;
+    let knows_strangers = recovery.is_about(told_in) && enrolments > recovery.enrolments_max;
+    let reasons =
+        [has_forgotten.then_some(Reason::PutBack), lost_stock, knows_strangers.then_some(Reason::Unlisted)];
+    Ok(reasons.into_iter().flatten().collect())
 }
