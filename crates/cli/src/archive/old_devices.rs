@@ -11,7 +11,7 @@ use seamline_tickets::GateList;
 use seamline_tickets::archive::{closed_list, closing_prefix, may_scan};
 
 use crate::cluster::Operator;
-use crate::errand::{self, Rows};
+use crate::errand::Rows;
 use crate::terminal::printable;
 
 pub async fn check_gateways(device: &Device, operator: &Operator<'_>) -> Result<()> {
@@ -129,7 +129,7 @@ async fn name_old(site: Scope, scans: impl Fn(&Identity) -> bool, operator: &Ope
         devices_of(site, operator).await?.into_iter().filter(may_be_old)
     {
         let identity = Identity { device: id.parse()?, name, home, role };
-        if !errand::is_errand(&identity) && scans(&identity) {
+        if !identity.is_errand() && scans(&identity) {
             let why =
                 if format.is_some() { "runs 0.1.0" } else { "has not called since its servers started" };
             gates += &format!("\n  {id} {site}/{} {why}", printable(&identity.name));
