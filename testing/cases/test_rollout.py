@@ -41,7 +41,7 @@ def replace_servers(cluster):
         del cluster.servers[old]
 
 
-@mark.bug("rollout-1")
+@mark.fixed("rollout-1")
 @mark.parametrize("change", [change_addresses, replace_servers])
 def test_a_new_token_brings_back_the_sales_from_before_a_move_too(change):
     cluster = Cluster(south=[1, 2, 3])
@@ -99,7 +99,7 @@ def test_an_office_of_format_34_gives_no_stock_to_an_unlimited_item(change):
     expect(not has_stock or sold <= 2, f"a finalized cluster gave the item a stock of 2, and a till then confirmed {sold}")
 
 
-@mark.bug("rollout-4")
+@mark.fixed("rollout-4")
 def test_damage_to_the_edits_from_before_a_move_is_no_silent_loss():
     cluster = Cluster(south=[1, 2, 3])
     till, backup = cluster.device("till"), cluster.backup()
@@ -115,7 +115,7 @@ def test_damage_to_the_edits_from_before_a_move_is_no_silent_loss():
     expect(eventually(lambda: sales <= cluster.confirmed(), 20, 1), f"sales are lost. Alarms: {cluster.alarms()}. `salvage` said: {said[:60]}")
 
 
-@mark.bug("rollout-5")
+@mark.fixed("rollout-5")
 @mark.parametrize("app", [V34, OLD], ids=["34", "33"])
 def test_a_move_that_fails_leaves_an_earlier_app_its_device(app):
     cluster = Cluster(south=[1, 2, 3])
@@ -128,7 +128,7 @@ def test_a_move_that_fails_leaves_an_earlier_app_its_device(app):
         expect(False, f"the app no longer opens: {refusal}")
 
 
-@mark.bug("rollout-5")
+@mark.fixed("rollout-5")
 def test_a_moved_till_whose_app_is_of_format_34_brings_its_sales_back():
     """`move` may instead refuse the folder, or the loss may raise an alarm."""
     cluster = Cluster(south=[1, 2, 3])
@@ -141,7 +141,7 @@ def test_a_moved_till_whose_app_is_of_format_34_brings_its_sales_back():
     expect(eventually(lambda: sale in cluster.confirmed() or cluster.alarms(), 20, 1), "a received sale is lost, with no alarm")
 
 
-@mark.bug("rollout-6")
+@mark.fixed("rollout-6")
 def test_a_server_of_format_34_tells_the_truth_during_the_upgrade():
     cluster = Cluster(binary=V34, spares=[4])
     thief = cluster.device("member", "thief")

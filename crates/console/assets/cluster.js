@@ -20,7 +20,8 @@ export function overview({ signal, cluster }) {
   const tiles = make(".tiles",
     tile("Servers serving", "overview", ["cluster"], ({ servers }) =>
       share(servers.filter((server) => server.condition === "serving").length, servers.length, ".bad")),
-    tile("Devices connected", "devices", ["devices"], ({ fleet }) => share(fleet.connected, fleet.enrolled, "")),
+    tile("Devices connected", "devices", ["devices"], ({ fleet, unserved }) =>
+      (unserved.length > 0 ? make("strong.warn", "unknown") : share(fleet.connected, fleet.enrolled, ""))),
     tile("Groups a second", "overview", ["cluster"], rateMeter(), ".wide"),
     tile("Pending sales", "pending", ["attention"], (found) => tally(found.pending_count, found, "")),
     tile("Alarms", "alarms", ["attention"], (found) => tally(found.alarm_count, found, found.alarms.some(isGrave) ? ".bad" : ".warn")));

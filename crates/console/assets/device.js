@@ -32,19 +32,19 @@ export function device({ signal }, parameters) {
   ];
 }
 
-function standing({ name, id, home, role, revoked, server, silent_ms, waiting_for, slowest_sale_ms }) {
+function standing({ name, id, home, role, revoked, discarded, quarantined_count, server, silent_ms, waiting_for, slowest_sale_ms }) {
   const fact = (title, value) => make("", make("dt", title), make("dd", value));
   return [
     make("h1", make("bdi", name), revoked && make("span.badge.bad", "revoked")),
     make("dl.facts",
       fact("Connection", server ? state("good", `server ${server}`) : state("warn", "away")),
       fact("Last contact", ago(silent_ms)),
-      fact("Waits for", server ? waiting_for.join(", ") || "nothing" : "a connection"),
+      fact("Waits for", server ? waiting_for.join(", ") || (quarantined_count > 0 && !discarded ? "an operator" : "nothing") : "a connection"),
       fact("Tap to receipt, lately", slowest_sale_ms == null ? "–" : `${duration(slowest_sale_ms)} at worst`),
       fact("Home", link("devices", { home }, home)),
       fact("Role", role),
       fact("Id", make("code", id))),
-    make("p.note", revoked ? "To let it sell again: " : "If it is lost or stolen: ",
+    discarded ? note("It was discarded. To use it again, wipe it and give it a new token.") : make("p.note", revoked ? "To let it sell again: " : "If it is lost or stolen: ",
       make("code", `seamline cluster ${revoked ? "reinstate" : "revoke"} ${id}`)),
   ];
 }
@@ -92,7 +92,7 @@ function when(ms) {
 
 const payments = (latest) => table(latest, [
   ["Time", (payment) => make("span.unbroken", when(payment.clock_ms))],
-  ["For", ({ is_sale, sale }) => [!is_sale && "refund or upgrade ", make("span.faint", sale?.split("~")[0] ?? "of another day or site")]],
+  ["For", ({ is_sale, sale }) => [!is_sale && "refund, void or upgrade ", make("span.faint", sale?.split("~")[0] ?? "of another day or site")]],
   ["~Cashier", (payment) => make("bdi", payment.cashier)],
   ["~Tender", (payment) => make("bdi", payment.tender)],
   ["#Amount", (payment) => money(payment.amount)],

@@ -75,8 +75,15 @@ export function controls(page, parameters, { name, options }, placeholder, ...mo
     more);
   form.oninput = form.onsubmit = (event) => {
     event.preventDefault();
-    location.replace(address(page, Object.fromEntries(new FormData(form))));
+    // A new page would end the composing of a letter, by a dead key or an input method.
+    if (!event.isComposing) location.replace(address(page, Object.fromEntries(new FormData(form))));
   };
+  form.addEventListener("compositionstart", () => form.classList.add("composing"));
+  form.addEventListener("compositionend", (event) => {
+    form.classList.remove("composing");
+    form.oninput(event);
+    dispatchEvent(new Event("hashchange"));
+  });
   return form;
 }
 
@@ -116,7 +123,7 @@ export function live(signal, [path, parameters], draw, { isOptional = false } = 
     const age = performance.now() - confirmedAt;
     const cause = isBusy(element) ? "Text here is selected." : "This server is slow, or does not answer.";
     const reason = failure ?? (age > STALE_MS && `Not updated for ${Math.round(age / 1000)} s. ${cause}`);
-    if (!reason || isOptional) return warning.remove();
+    if (!reason || (isOptional && !isBusy(element))) return warning.remove();
     warning.textContent = reason;
     if (!warning.parentNode) element.prepend(warning);
   };

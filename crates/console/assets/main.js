@@ -24,7 +24,7 @@ async function show() {
   try {
     const cluster = await ask("cluster", {}, signal);
     // A keystroke changes the address before its event ends this visit. Drawing the older search would undo the keystroke.
-    if (signal.aborted || hash !== location.hash) return;
+    if (signal.aborted || hash !== location.hash || main.querySelector(".composing")) return;
     replaceKeepingFocus(PAGES[page]({ signal, cluster }, Object.fromEntries(new URLSearchParams(query))));
     if (page !== shownPage) scrollTo(0, 0);
     shownPage = page;

@@ -16,8 +16,8 @@ pub struct Arguments {
     #[arg(value_name = "ID", required = true)]
     ids: Vec<String>,
     /// What was done about them, for whoever looks next
-    #[arg(long, default_value = "")]
-    note: String,
+    #[arg(long)]
+    note: Option<String>,
     /// Raise them again
     #[arg(long, conflicts_with = "note")]
     undo: bool,
@@ -29,7 +29,7 @@ pub async fn acknowledge(
 ) -> Result<()> {
     ensure!(operator.format() >= Format::V34, "this needs `seamline cluster finalize`");
     let bytes_max = Acknowledgement::NOTE_BYTES_MAX;
-    ensure!(note.len() <= bytes_max, "a note has at most {bytes_max} bytes");
+    ensure!(note.as_ref().is_none_or(|note| note.len() <= bytes_max), "a note has at most {bytes_max} bytes");
     let found = find_alarms(&operator.console(), &ids).await?;
     let find = |id| {
         found.get(id).with_context(|| {
@@ -41,9 +41,11 @@ pub async fn acknowledge(
     let kinds: Vec<_> = ids.iter().map(find).collect::<Result<_>>()?;
 
     let root = operator.overview().placement.topology.root;
-    let acknowledgement = (!undo).then(|| Acknowledgement { unix_s: unix_seconds(SystemTime::now()), note });
-    for (id, kind) in ids.iter().zip(kinds) {
-        let call = DeviceCall::Acknowledge(id.clone(), acknowledgement.clone());
+    for (id, (kind, earlier_note)) in ids.iter().zip(kinds) {
+        let note = note.as_ref().unwrap_or(earlier_note).clone();
+        let acknowledgement =
+            (!undo).then(|| Acknowledgement { unix_s: unix_seconds(SystemTime::now()), note });
+        let call = DeviceCall::Acknowledge(id.clone(), acknowledgement);
         operator.until_answered(root, &call, &DeviceAnswer::Acknowledge(Progress::Agreed)).await?;
         println!("{} {id}: {kind}.", if undo { "Raised again" } else { "Acknowledged" });
     }

@@ -103,10 +103,14 @@ pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<
 }
 
 /// The kinds of the alarms, by id, searched for until these are among them.
-pub async fn find_alarms(console: &Arc<Console>, ids: &[String]) -> Result<BTreeMap<String, AlarmKind>> {
+pub async fn find_alarms(
+    console: &Arc<Console>,
+    ids: &[String],
+) -> Result<BTreeMap<String, (AlarmKind, String)>> {
     let kinds = |Attention { alarms, warnings, acknowledged, .. }: &Attention| {
-        let all = alarms.iter().chain(warnings).chain(acknowledged.iter().map(|it| &it.alarm));
-        BTreeMap::from_iter(all.map(|alarm| (alarm.id(), alarm.kind)))
+        let raised = alarms.iter().chain(warnings).map(|alarm| (alarm, ""));
+        let all = raised.chain(acknowledged.iter().map(|it| (&it.alarm, &*it.acknowledgement.note)));
+        BTreeMap::from_iter(all.map(|(alarm, note)| (alarm.id(), (alarm.kind, note.to_owned()))))
     };
     let has_all = |attention: &Attention| {
         let found = kinds(attention);

@@ -12,6 +12,7 @@ use std::time::Duration;
 use seamline_core::DeviceId;
 use seamline_core::protocol::Goodbye;
 use seamline_device_store::{Disk, Store};
+use seamline_link::AddressBook;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -78,14 +79,30 @@ pub(super) fn leave_behind(store: &Store, directory: &Path, device: DeviceId) ->
 }
 
 /// The folders to open. It deletes what an interrupted move or deletion has left.
-fn folders(directory: &Path, own: DeviceId) -> Result<Vec<PathBuf>, StorageError> {
+pub(super) fn folders(directory: &Path, own: Option<DeviceId>) -> Result<Vec<PathBuf>, StorageError> {
     let mut folders = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         match entry.file_name().to_str().and_then(|name| name.strip_prefix(PREFIX)) {
-            Some(id) if id == DELETED || id == own.to_string() => fs::remove_dir_all(entry.path())?,
+            Some(id) if id == DELETED || own.is_some_and(|own| id == own.to_string()) => {
+                fs::remove_dir_all(entry.path())?
+            }
             Some(id) if id.parse::<DeviceId>().is_ok() => folders.push(entry.path()),
             _ => {}
+        }
+    }
+    Ok(folders)
+}
+
+/// Gives each the addresses of the successor's latest token, which may be the only ones at which servers still answer.
+fn prepared_folders(directory: &Path, own: DeviceId) -> Result<Vec<PathBuf>, Error> {
+    let (folders, hosts) = (folders(directory, Some(own))?, AddressBook::open(directory).introduced());
+    for book in folders.iter().map(|folder| AddressBook::open(folder)) {
+        if !hosts.is_empty()
+            && book.suggest(&hosts)
+            && let Err(error) = book.save()
+        {
+            tracing::warn!(%error, "could not give a former device the token's addresses");
         }
     }
     Ok(folders)
@@ -96,7 +113,7 @@ impl Formers {
     pub async fn open(successor: &Device, options: &Options) -> Result<Self, Error> {
         let (own, successor) = (successor.identity().device, successor.shared());
         let (mut formers, directory) = (Self::default(), options.directory.clone());
-        for folder in unblocked(move || Ok(folders(&directory, own)?)).await? {
+        for folder in unblocked(move || prepared_folders(&directory, own)).await? {
             let Options { proxy, is_offline, .. } = options.clone();
             match Device::open_alone(Options { proxy, is_offline, ..Options::new(&folder) }).await {
                 Ok(former) => {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use seamline_cluster::SessionId;
+use seamline_core::Format;
 use seamline_core::limits::time_on_a_thin_link;
 use seamline_link::Link;
 use tokio::sync::oneshot;
@@ -26,6 +27,7 @@ pub(super) async fn serve(
     is_trusted: impl Fn() -> bool,
     inbox: &Inbox,
 ) {
+    let callers_latest = link.negotiated().offered;
     let (mut answers, mut calls) = link.split::<OperatorAnswer, OperatorCall>(CALL_BYTES_MAX);
     let mut idle_max = IDLE_MAX;
     let mut prefers_json = false;
@@ -42,7 +44,7 @@ pub(super) async fn serve(
         if !is_trusted() {
             break;
         }
-        let answer = if prefers_json { in_json_if_report(answer) } else { answer };
+        let answer = if prefers_json { in_json_if_report(answer, callers_latest) } else { answer };
         idle_max = IDLE_MAX + time_on_a_thin_link(answers.queue(&answer));
         if !matches!(timeout(idle_max, answers.flush()).await, Ok(Ok(()))) {
             break;
@@ -51,11 +53,15 @@ pub(super) async fn serve(
     inbox.post_from_caller(Input::Ended(session), 0).await;
 }
 
-fn in_json_if_report(answer: OperatorAnswer) -> OperatorAnswer {
-    match answer {
-        OperatorAnswer::Health(..) | OperatorAnswer::Inquiry(Finding::Contacts(_)) => {
-            OperatorAnswer::Json(serde_json::to_string(&answer).expect("a report's maps have plain keys"))
+/// A caller cannot read a report that names a format after its own latest.
+fn in_json_if_report(mut answer: OperatorAnswer, callers_latest: Format) -> OperatorAnswer {
+    let formats = match &mut answer {
+        OperatorAnswer::Health(status, _) => vec![&mut status.formats.current, &mut status.formats.latest],
+        OperatorAnswer::Inquiry(Finding::Contacts(contacts)) => {
+            contacts.iter_mut().flat_map(|contact| &mut contact.format).collect()
         }
-        other => other,
-    }
+        _ => return answer,
+    };
+    formats.into_iter().for_each(|format| *format = callers_latest.min(*format));
+    OperatorAnswer::Json(serde_json::to_string(&answer).expect("a report's maps have plain keys"))
 }
