@@ -111,7 +111,7 @@ async fn stock_outranks_a_line_or_a_listing_that_says_unlimited() {
 }
 
 #[tokio::test]
-async fn another_sites_pass_sells_as_listed_and_offline_only_if_its_line_says_what_it_is() {
+async fn another_sites_pass_sells_as_listed_also_offline() {
     let (cluster, mut office, _till) = shop().await;
     import(&cluster, "scope,item,stock,price,days\nsouth,pass,10,120.00,fri sat\n").await;
     office.ask(json!({ "op": "sync", "every_host": true })).await;
@@ -120,15 +120,18 @@ async fn another_sites_pass_sells_as_listed_and_offline_only_if_its_line_says_wh
     assert_has(&office.sell("1", std::slice::from_ref(&pass)).await, as_listed.clone());
 
     office
-        .until(json!({ "op": "hold", "scope": "south", "item": "pass" }), json!({ "outcome": "held" }))
+        .until(
+            json!({ "op": "hold", "scope": "south", "item": "pass", "count": 4 }),
+            json!({ "outcome": "held" }),
+        )
         .await;
     office.go_offline(&cluster).await;
     for request in [
-        sell("2", json!([pass])),
-        json!({ "op": "reserve", "sale": sale("2"), "lines": [pass] }),
+        sell("sold", json!([{ "scope": "south", "item": "pass" }])),
+        json!({ "op": "reserve", "sale": sale("reserved"), "lines": [pass] }),
         json!({ "op": "upgrade", "sale": sale("1"), "to": pass }),
     ] {
-        assert_eq!(office.error(request.clone()).await, "unavailable", "{request}");
+        assert_has(&office.ask(request).await, as_listed.clone());
     }
     let not_held = json!([{ "scope": "south", "item": "cap", "price": 1 }]);
     assert_has(&office.ask(sell("2", not_held)).await, json!({ "reason": "offline" }));

@@ -423,3 +423,31 @@ async fn a_device_that_has_stopped_does_not_say_to_reverse_a_charge() {
     let failure = Failure::from(till.confirm(&name, Default::default()).await.unwrap_err());
     assert_eq!((failure.code, failure.state), (Code::Unavailable, Some("in_doubt")));
 }
+
+/// The SDKs' reads and live queries are the device's, and never pass through the till.
+#[tokio::test]
+async fn a_till_voids_no_sale_that_its_device_was_shown_as_refunded() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut other = desk(&cluster, "other").await;
+    let device = cluster.bare_device("till", cluster.token_as("till", north(), "supervisor").await).await;
+    let till = Till::new(device.clone());
+    for id in ["fetched", "watched"] {
+        let basket = Sale::new(sale(id).parse().unwrap(), [drink("beer")]);
+        let Answer::Confirmed(sold) = till.sell(basket).await.unwrap() else { panic!() };
+        device.sync_with_every_host().await.unwrap();
+        catch_up(&mut other).await;
+        Lines(&mut other).make(id, "refund").await;
+        catch_up(&mut other).await;
+        device.sync_with_every_host().await.unwrap();
+        if id == "fetched" {
+            device.fetch(north(), &[], &["order/"]).await.unwrap();
+        } else {
+            device.watch(north(), "order/").unwrap();
+            device.sync().await.unwrap();
+            device.unwatch(north(), "order/").unwrap();
+        }
+        device.set_offline(true).unwrap();
+        assert_eq!(till.void(&sold.sale).await.err(), Some(Error::ChangedSinceSale(sold.sale)), "{id}");
+        device.set_offline(false).unwrap();
+    }
+}

@@ -99,7 +99,6 @@ fn ticket_code(error: &TicketError) -> Code {
         E::Device(error) => device_code(error),
         E::MayNotSell(..) | E::MayNotVoid(_) | E::MayNotCharge { .. } | E::HasStock(_) => Code::Rejected,
         E::StaysUnlimited(_) => Code::Rejected,
-        E::ListingUnknown(_) => Code::Unavailable,
         E::NoLines
         | E::Price
         | E::TicketsOfSeveralLines

@@ -301,7 +301,8 @@ fn a_backup_from_before_an_upgrade_on_a_full_disk_is_noticed() {
     let till = folder.0.path().join("till");
     let (_, disk, said) = Disk::open(&till, &till.join("witness")).unwrap();
     assert_eq!(said, witness(1, 0));
-    disk.sync(witness(2, 0)).ok();
+    disk.sync(witness(2, 0)).unwrap();
+    assert!(disk.sync(witness(2, 1)).is_err(), "a right was used while a backup could pass for the original");
     folder.run("rmdir till/witness.new");
     disk.sync(witness(2, 1)).unwrap();
     drop(disk);

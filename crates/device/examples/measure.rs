@@ -82,7 +82,7 @@ async fn sell(device: &Device, list: &str) -> Result<Commit, Error> {
         let id = tx.dot();
         let rows = [("order", 250), ("stock", 40), ("ledger", 20), (list, 80)];
         rows.into_iter()
-            .try_for_each(|(book, bytes)| tx.put_greatest(home, &format!("{book}/{id}"), vec![7; bytes]))
+            .try_for_each(|(book, bytes)| tx.put_unrecorded(home, &format!("{book}/{id}"), vec![7; bytes]))
     });
     match outcome.await? {
         Outcome::Confirmed(commit) => Ok(commit),

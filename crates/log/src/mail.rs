@@ -24,6 +24,8 @@ pub enum ToLog {
     Prune(Frontier),
     /// Has it read so many more bytes of itself, looking for damage.
     Scrub(usize),
+    /// Asks for a summary now, and not at the next tick.
+    Report,
 }
 
 /// From the log to the store.
@@ -44,6 +46,8 @@ pub enum FromLog {
         is_done: bool,
     },
     Summary(Box<LogSummary>),
+    /// Follows the summary that answers a [`ToLog::Report`].
+    Reported,
 }
 
 /// Counts the parcels of one run, from 1.

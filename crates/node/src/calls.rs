@@ -154,9 +154,8 @@ impl Calls {
             }
             Call::Shapes {} => Ok(json!(device.shapes()?)),
             Call::Fetch { scope, keys, prefixes, timeout_ms } => {
-                let [keys, prefixes] =
-                    [&keys, &prefixes].map(|names| Vec::from_iter(names.iter().map(String::as_str)));
-                let fetched = within(patience(timeout_ms), device.fetch(scope, &keys, &prefixes)).await?;
+                let fetched =
+                    within(patience(timeout_ms), commands.fetch_in_order(scope, &keys, &prefixes)).await?;
                 Ok(json!({ "rows": show::list(&fetched.entries, row), "pages": fetched.pages }))
             }
 

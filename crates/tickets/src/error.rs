@@ -44,10 +44,6 @@ pub enum Error {
         "{0:?} is unlimited, and offline tills may still sell it so: close it, and give the stock another name"
     )]
     StaysUnlimited(String),
-    #[error(
-        "this device lacks the listing of {0:?}, and no server gave it: say in the line whether it `admits`, and on which `days`"
-    )]
-    ListingUnknown(String),
     #[error("an item's name has 1 to {ITEM_BYTES_MAX} bytes, and no spaces or control characters")]
     ItemName,
     #[error("a title has at most {TITLE_BYTES_MAX} bytes")]

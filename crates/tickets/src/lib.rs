@@ -27,6 +27,7 @@ mod error;
 mod gate;
 mod later_rows;
 mod lost;
+mod marks;
 mod money;
 mod name;
 mod open;
@@ -73,4 +74,5 @@ pub use till::{ORDERS_INTERVAL, Till};
 pub use transfer::Transfer;
 
 /// What a server works out for tills, so that takings and searches need not fetch a whole book.
-pub const SUMMARIES: [seamline_core::summary::Summary; 2] = [takings::TAKINGS, search::CUSTOMERS];
+pub const SUMMARIES: [seamline_core::summary::Summary; 3] =
+    [takings::TAKINGS, search::CUSTOMERS, recall::SALES_OF_TILL];

@@ -2,21 +2,29 @@
 //!
 //! A till decides by the order as it stands *inside* the transaction, whether its rows are in the view or came from a
 //! server. Both show all that this device has committed, and transactions take turns. So one till never ends a line twice.
+//! Nor does it end one whose ending its server or a neighbour can tell it of.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use seamline_core::{Shape, Units};
 use seamline_device::{DetachedRows, Device, Entry, View};
 
 use crate::archive::{is_marked, marker_of_day};
-use crate::books::Book;
+use crate::books::hints::with_hints;
+use crate::books::{Book, Slot, parse};
 use crate::later_rows::LaterRows;
+use crate::order_of_calls::asking_in_turn;
 use crate::void::{note_archived, note_shown};
-use crate::{Books, Error, Line, Name, Order, Purchase, SaleName, State};
+use crate::{Books, Error, GateList, Line, Name, Order, Purchase, SaleName, State};
+
+/// How long a change to an order that the device watches waits for its server's news of that order.
+const NEWS_TIME: Duration = Duration::from_millis(500);
 
 /// An order that [`crate::Till::open`] has found.
 #[derive(Debug)]
 pub struct OpenOrder {
+    device: Device,
     sale: SaleName,
     /// None if the device watches the order.
     detached: Option<DetachedRows>,
@@ -47,7 +55,18 @@ impl OpenOrder {
         let missing = if is_archived { Error::Archived } else { Error::NoSuchSale };
         let sale = sale.ok_or_else(|| missing(name.clone()))?;
         let later = LaterRows::follow(device, Book::Orders.shape(&sale));
-        Ok(Self { sale, detached, later, is_archived })
+        Ok(Self { device: device.clone(), sale, detached, later, is_archived })
+    }
+
+    /// Like [`Self::find`], with the changes that a server is still gathering for a watch with an interval.
+    pub(crate) async fn find_to_change(device: &Device, name: &SaleName) -> Result<Self, Error> {
+        let Shape { scope, prefix } = Book::Orders.shape(name);
+        let is_held = device.peek(|view| Ok::<_, Error>(view.holds(scope, &prefix)))?;
+        if is_held && device.status()?.server.is_some() {
+            // The answer to any read follows a cut that is at least as new.
+            asking_in_turn(NEWS_TIME, device.fetch(scope, &[], &[])).await;
+        }
+        Self::find(device, name).await
     }
 
     /// The sale's whole name.
@@ -69,7 +88,17 @@ impl OpenOrder {
 
     /// The order with all that the device has been shown of it, for a transaction that ends some of its places.
     pub(crate) fn read_to_change(&self, view: &View<'_>) -> Result<Order, Error> {
-        self.order_in(&self.later.added_to(self.entries(view)?))
+        let mut entries = self.later.added_to(self.entries(view)?);
+        let order = self.order_in(&entries)?;
+        let mut hinted = hinted_endings(&self.device, &order.sale, &order.gate_lists());
+        hinted.retain(|hint| entries.binary_search_by(|entry| entry.key.cmp(&hint.key)).is_err());
+        if hinted.is_empty() {
+            return Ok(order);
+        }
+        entries.extend(hinted);
+        entries.sort_by(|one, other| one.key.cmp(&other.key));
+        entries.dedup_by(|one, other| one.key == other.key);
+        self.order_in(&entries)
     }
 
     /// The order's rows as they stand now.
@@ -84,6 +113,17 @@ impl OpenOrder {
         entries.retain(|entry| Books::sale_of(entry).is_some_and(is_its));
         Ok(entries)
     }
+}
+
+/// The endings of a sale that neighbours have told of, as the rows that they are in the order book.
+pub(crate) fn hinted_endings(device: &Device, sale: &SaleName, lists: &[GateList]) -> Vec<Entry> {
+    let hinted = |list| with_hints(list, &[], &device.hints(&Book::Gate(list).shape(sale).prefix));
+    let as_ending = |Entry { scope, key, row }| {
+        let (_, slot) = parse(scope, &key).filter(|(_, slot)| matches!(slot, Slot::Ended { .. }))?;
+        let (scope, key) = Book::Orders.place(sale, &slot);
+        Some(Entry { scope, key, row })
+    };
+    lists.iter().filter(|list| list.site == device.home()).flat_map(hinted).filter_map(as_ending).collect()
 }
 
 /// A device that watches only some stalls, and may be offline, cannot tell.
@@ -121,9 +161,24 @@ fn scan(view: &View<'_>, shape: &Shape) -> Result<Vec<Entry>, Error> {
 }
 
 /// The sale that a name means, among those of some rows. A name without its stamp may fit several.
+///
+/// Any till can write a note under any stamp, so notes count only if there is nothing else.
 pub(crate) fn only_sale(name: &SaleName, entries: &[Entry]) -> Result<Option<SaleName>, Error> {
-    let fits = |sale: &SaleName| sale.id.is_stamped() && (sale == name || sale.unstamped() == *name);
-    only(name, entries.iter().filter_map(Books::sale_of).filter(fits))
+    match only_sale_with_rows(name, entries)? {
+        None => only(name, rows_named(name, entries).map(|(sale, _)| sale)),
+        found => Ok(found),
+    }
+}
+
+/// The same, among the sales that have more than notes.
+pub(crate) fn only_sale_with_rows(name: &SaleName, entries: &[Entry]) -> Result<Option<SaleName>, Error> {
+    let rows = rows_named(name, entries).filter(|(_, slot)| !matches!(slot, Slot::Note(_)));
+    only(name, rows.map(|(sale, _)| sale))
+}
+
+fn rows_named(name: &SaleName, entries: &[Entry]) -> impl Iterator<Item = (SaleName, Slot)> {
+    let rows = entries.iter().filter_map(|entry| parse(entry.scope, &entry.key));
+    rows.filter(move |(sale, _)| sale.id.is_stamped() && (sale == name || sale.unstamped() == *name))
 }
 
 /// The lines with these ids, or with no ids all that are valid. Never none.

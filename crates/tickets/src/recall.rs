@@ -2,47 +2,50 @@
 //!
 //! Its memos and its view went back with its disk, so neither shows what it sold or paid back afterwards. Servers have that.
 //! Once the till has heard every receipt, whatever it reads of the books has all of its past that was ever received.
+//! It *recalls* its forgotten sales as soon as it has a server, and from then on knows their retries offline too.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use seamline_core::Shape;
-use seamline_core::rights::Want;
-use seamline_core::spelling::composed;
-use seamline_device::{Error as DeviceError, Whose};
+use futures::future::join;
+use seamline_core::limits::READ_TARGETS_MAX;
+use seamline_core::protocol::Read;
+use seamline_core::summary::{ANSWER_BYTES, Parts, Summary};
+use seamline_core::{Entry, codec};
+use seamline_device::{Basket, Device, Error as DeviceError, Whose};
 use tokio::time::timeout;
 
-use crate::books::{Book, parse};
-use crate::standing::Standing;
+use crate::books::parse;
+use crate::marks::Marks;
+use crate::order_of_calls::{ASKING_TIME, asking};
+use crate::standing::{Standing, forgotten_day_memo};
 use crate::till::memo_name;
-use crate::{Error, Line, Offer, Order, Purchase, Sale, SaleName, Sample, State, Till, before_acting};
+use crate::{Books, Error, Order, Sale, SaleName, State, Till};
 
-/// Before the name of a sale's memo, this says that the till made that sale and forgot it. Before the prefix of a stall's
-/// orders and a holder id, it says that all such sales of that stall have their memos.
+/// Before the name of a sale's memo, this says that the till made that sale and forgot it. It has the sale's [`Marks`].
 pub(crate) const RECALLED_MEMO_PREFIX: &str = "till/recalled/";
 /// Before the name of a sale's memo and a holder id, this says that a restored till has made that sale since.
 pub(crate) const FRESH_MEMO_PREFIX: &str = "till/fresh/";
-/// How long a sale or a refund waits for each answer about the till's past. It outlasts a server's wait for a silent peer.
+/// How long a call waits for the till's past. It outlasts a server's wait for a silent peer.
 const PATIENCE: Duration = Duration::from_secs(6);
+/// A sale spends half its wait on that, and at least this, since a retry must sell nothing more however hasty it is.
+const SALE_PATIENCE_MIN: Duration = Duration::from_millis(1500);
+
+/// Its detail is a device's tag. Its answer is the keys of that device's confirmed orders.
+pub(crate) const SALES_OF_TILL: Summary = Summary { name: "sales-of-till", condense, answer };
 
 impl Till {
+    /// On a restored or salvaged till, waits up to `wait` until it has recalled the sales that it had forgotten.
+    /// It does that by itself too.
+    pub async fn recall_sales(&self, wait: Duration) {
+        timeout(wait.min(PATIENCE), recall_all(&self.device)).await.ok();
+    }
+
     /// Whether what the till reads has all of its own past. If not, it tries to make that so, which is needed once a restore.
     pub(crate) async fn recover_past(&self) -> Result<bool, Error> {
-        if !self.device.may_have_forgotten_groups()? {
+        if is_done(&self.device, &heard_memo(&self.device))? {
             return Ok(true);
         }
-        let memo = format!("till/recovered/{}", self.device.holder());
-        if self.device.peek(|view| view.has_memo(&memo))? {
-            return Ok(true);
-        }
-        let has_heard = self
-            .ask_briefly(self.device.hear_all_receipts(Whose::DevicesOf(self.device.home())))
-            .await?
-            .is_some();
-        if has_heard {
-            self.device.leave_memo(&memo)?;
-        }
-        Ok(has_heard)
+        Ok(matches!(asking(ASKING_TIME, timeout(PATIENCE, hear_past(&self.device))).await, Ok(Ok(()))))
     }
 
     /// The memo that a new sale must leave for [`Self::has_sold_since_restore`], if the till was ever restored.
@@ -63,82 +66,135 @@ impl Till {
         &self,
         name: &SaleName,
         sale: &Sale,
+        is_reservation: bool,
     ) -> Result<Standing, Error> {
+        let device = &self.device;
         // The app has asked for the names of a forgotten day to be free.
-        if !self.device.may_have_forgotten_groups()? || self.has_forgotten(&name.day)? {
+        if !device.may_have_forgotten_groups()? || self.has_forgotten(&name.day)? {
             return Ok(Standing::Unsold);
         }
-        let is_recalled = self.recover_past().await? && self.recall_stall(name).await?;
-        let memos = format!("{RECALLED_MEMO_PREFIX}{}", memo_name(name));
-        let is_used = self.device.peek(|view| view.first_memo(&memos))?.is_some();
-        if is_recalled && !is_used {
-            return Ok(Standing::Unsold);
+        if !is_done(device, &all_recalled_memo(device))? && !device.is_offline()? {
+            let prefixes = [memo_name(name)];
+            let at_last = async {
+                hear_past(device).await?;
+                recall(device, &prefixes).await
+            };
+            let patience = (sale.wait.unwrap_or(Basket::new([]).wait) / 2).clamp(SALE_PATIENCE_MIN, PATIENCE);
+            // Its own server may have the first try, although others are silent. With no answer it may be a new sale, which a
+            // till never refuses for want of a network.
+            asking(ASKING_TIME, timeout(patience, Box::pin(join(recall(device, &prefixes), at_last))))
+                .await
+                .ok();
         }
-        let Shape { scope, prefix } = Book::Orders.shape(name);
-        let Some(fetched) = self.ask_briefly(self.device.fetch(scope, &[], &[&prefix])).await? else {
-            // It may be a new sale, which a till never refuses for want of a network.
-            return Ok(Standing::Unsold);
-        };
-        let mut orders = Order::read_all(&fetched.entries).flatten();
-        let first_try = orders.find(|order| self.has_stamped(&order.sale) && may_repeat(sale, order));
-        Ok(first_try.map_or(Standing::Unsold, Standing::of))
-    }
-
-    /// Gives each of the till's forgotten sales in a stall a memo, and says whether they all have one.
-    async fn recall_stall(&self, name: &SaleName) -> Result<bool, Error> {
-        let Shape { scope, prefix } = Sample::stall(name.site, name.day.clone(), &name.stall, None).orders();
-        let done = format!("{RECALLED_MEMO_PREFIX}{prefix} {}", self.device.holder());
-        if self.device.peek(|view| view.has_memo(&done))? {
-            return Ok(true);
-        }
-        let held = self
-            .device
-            .peek(|view| view.holds(scope, &prefix).then(|| view.scan(scope, &prefix)).transpose())?;
-        let entries = match held {
-            Some(entries) => entries,
-            None => match self.ask_briefly(self.device.fetch(scope, &[], &[&prefix])).await? {
-                Some(fetched) => fetched.entries,
-                None => return Ok(false),
-            },
-        };
-        let sales = entries.iter().filter_map(|entry| Some(parse(scope, &entry.key)?.0));
-        for sale in sales.filter(|sale| sale.id.is_stamped() && self.has_stamped(sale)) {
-            self.device.leave_memo(&format!("{RECALLED_MEMO_PREFIX}{}", memo_name(&sale)))?;
-        }
-        self.device.leave_memo(&done)?;
-        Ok(true)
-    }
-
-    /// None if the servers do not answer soon, or will not.
-    async fn ask_briefly<T>(
-        &self,
-        question: impl Future<Output = Result<T, DeviceError>>,
-    ) -> Result<Option<T>, Error> {
-        if self.device.is_offline()? {
-            return Ok(None);
-        }
-        Ok(before_acting(timeout(PATIENCE, question)).await.ok().and_then(Result::ok))
+        let asked = Marks::of_sale(sale, is_reservation);
+        let recalled = device.peek(|view| view.memos(&recalled_memo(name), usize::MAX))?;
+        let first_try = recalled
+            .iter()
+            .find(|(_, marks)| codec::decode(marks).is_ok_and(|order| asked.may_repeat(&order)))
+            .and_then(|(memo, _)| parse(name.site, &memo[RECALLED_MEMO_PREFIX.len()..]));
+        Ok(first_try.map_or(Standing::Unsold, |(sale, _)| Standing::Confirmed(sale)))
     }
 }
 
-/// Whether a sale asks for just what an order has.
-fn may_repeat(sale: &Sale, order: &Order) -> bool {
-    let is_same = |(Offer { need, price, admits, days, .. }, line): (&Offer, &Line<Purchase>)| {
-        let sold = line.detail.seats();
-        let is_sold = |seat: &String| sold.iter().any(|it| composed(it) == composed(seat));
-        line.detail
-            .item()
-            .is_some_and(|(scope, item)| scope == need.scope && composed(item) == composed(&need.item))
-            && price.is_none_or(|price| price == line.detail.price)
-            && admits.is_none_or(|admits| admits == line.detail.admits)
-            && (days.is_empty()
-                || BTreeSet::from_iter(days) == BTreeSet::from_iter(line.detail.days_at(&order.gate)))
-            && line.detail.count() == need.want.count()
-            && !matches!(&need.want, Want::Seats(seats) if !seats.iter().all(is_sold))
-    };
-    let basket = Vec::from_iter(order.lines.iter().filter(|line| line.id.is_of_basket()));
-    // A confirmation may have added to its reservation's customer.
-    let is_same_customer = sale.customer.iter().all(|(field, text)| order.customer.get(field) == Some(text));
-    let has_same_lines = basket.len() == sale.lines.len() && sale.lines.iter().zip(basket).all(is_same);
-    order.state == State::Confirmed && order.gate == sale.gate && is_same_customer && has_same_lines
+/// Has a till recall its forgotten sales once it has a server.
+pub(crate) fn begin_recalling(device: &Device) {
+    if is_done(device, &all_recalled_memo(device)) == Ok(false) {
+        device.begin_chore("recall", |device| Box::pin(recall_all(device)));
+    }
+}
+
+async fn hear_past(device: &Device) -> Result<(), DeviceError> {
+    let done = heard_memo(device);
+    if !is_done(device, &done)? {
+        device.hear_all_receipts(Whose::DevicesOf(device.home())).await?;
+        device.leave_memo(&done)?;
+    }
+    Ok(())
+}
+
+async fn recall_all(device: &Device) -> Result<(), DeviceError> {
+    let done = all_recalled_memo(device);
+    if is_done(device, &done)? {
+        return Ok(());
+    }
+    hear_past(device).await?;
+    let tag = device.identity().device.tag();
+    let mut read = Read::of(Books { site: device.home(), day: None }.orders());
+    loop {
+        let (answer, after) = device.summarize_page(&read, &SALES_OF_TILL, tag.as_bytes()).await?;
+        let mut forgotten = Vec::new();
+        for key in codec::decode::<Vec<String>>(&answer)? {
+            if let Some((sale, _)) = parse(read.scope, &key)
+                && needs_recalling(device, &sale)?
+            {
+                forgotten.push(key);
+            }
+        }
+        recall(device, &forgotten).await?;
+        read.after = after;
+        if read.after.is_none() {
+            device.save_memo(&done)?;
+            return device.all_saved().await;
+        }
+    }
+}
+
+/// Gives a memo to each of the till's confirmed sales under some prefixes. One that is pending is never settled, so neither
+/// it nor a declined one can be made twice.
+async fn recall(device: &Device, prefixes: &[String]) -> Result<(), DeviceError> {
+    let tag = device.identity().device.tag();
+    for part in prefixes.chunks(READ_TARGETS_MAX) {
+        let part = Vec::from_iter(part.iter().map(String::as_str));
+        let entries = device.fetch(device.home(), &[], &part).await?.entries;
+        for order in Order::read_all(&entries).flatten() {
+            if order.state == State::Confirmed && order.sale.id.device_tag() == tag {
+                device.save_memo_with(&recalled_memo(&order.sale), &Marks::of_order(&order))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn needs_recalling(device: &Device, sale: &SaleName) -> Result<bool, DeviceError> {
+    device.peek(|view| {
+        let is_known = view.has_memo(&memo_name(sale))? || view.has_memo(&recalled_memo(sale))?;
+        Ok(!is_known && !view.has_memo(&forgotten_day_memo(&sale.day))?)
+    })
+}
+
+/// Whether a step that follows each restore has left its memo, or there was no restore.
+fn is_done(device: &Device, memo: &str) -> Result<bool, DeviceError> {
+    Ok(!device.may_have_forgotten_groups()? || device.peek(|view| view.has_memo(memo))?)
+}
+
+fn heard_memo(device: &Device) -> String {
+    format!("till/recovered/{}", device.holder())
+}
+
+fn all_recalled_memo(device: &Device) -> String {
+    format!("{RECALLED_MEMO_PREFIX}all {}", device.holder())
+}
+
+fn recalled_memo(sale: &SaleName) -> String {
+    format!("{RECALLED_MEMO_PREFIX}{}", memo_name(sale))
+}
+
+/// The keys of the sales' own rows.
+fn condense(orders: &[Entry]) -> Vec<u8> {
+    codec::encode(&Vec::from_iter(orders.iter().map(|entry| &entry.key).filter(|key| key.ends_with('/'))))
+}
+
+fn answer(tag: &[u8], parts: Parts<'_>) -> Vec<u8> {
+    let ending = [tag, b"/"].concat();
+    let (mut found, mut bytes) = (Vec::new(), 0);
+    while bytes < ANSWER_BYTES
+        && let Some(part) = parts.next()
+    {
+        let keys: Vec<&str> = codec::decode(&part).unwrap_or_default();
+        for key in keys.into_iter().filter(|key| key.as_bytes().ends_with(&ending)) {
+            bytes += key.len();
+            found.push(key.to_owned());
+        }
+    }
+    codec::encode(&found)
 }

@@ -76,7 +76,7 @@ impl Till {
             let is_repeat = kept.request_digest == request_digest;
             return if is_repeat { Ok(Ok(reservation)) } else { Err(Error::NameReserved(reservation.sale)) };
         }
-        let turn = self.check_unused(&sale, turn).await?;
+        let turn = self.check_unused(&sale, turn, true).await?;
         let (basket, intent) = match self.ring_up(sale, &turn).await? {
             Ok(rung_up) => rung_up,
             Err(closed) => return Ok(Err(closed)),

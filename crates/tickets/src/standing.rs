@@ -50,7 +50,7 @@ pub enum Doubt {
 pub(crate) enum Purpose<'a> {
     /// It sells unless the name is used. A till sells what it holds whatever the network does, so no name is
     /// in doubt.
-    Selling(&'a Sale),
+    Selling { sale: &'a Sale, is_reservation: bool },
     /// It tells the app whether to keep the charge for a reservation that is gone.
     Settling,
 }
@@ -81,8 +81,10 @@ impl Till {
     /// How the sale of a name stands, if that name has no live reservation. What it tells of is saved.
     pub(crate) async fn standing(&self, name: &SaleName, purpose: Purpose<'_>) -> Result<Standing, Error> {
         match (self.remembered(name).await?, purpose) {
-            (Standing::Unsold, Purpose::Selling(sale)) => self.standing_before_restore(name, sale).await,
-            (standing, Purpose::Selling(_)) => Ok(standing),
+            (Standing::Unsold, Purpose::Selling { sale, is_reservation }) => {
+                self.standing_before_restore(name, sale, is_reservation).await
+            }
+            (standing, Purpose::Selling { .. }) => Ok(standing),
             (standing, Purpose::Settling) => self.standing_of_reservation(name, standing).await,
         }
     }
@@ -158,6 +160,12 @@ impl Till {
         }
         // Nothing says that the memos are incomplete, but a snapshot of a whole disk goes unnoticed.
         Ok(match look().await {
+            Ok(None) if !is_own => match self.standing_outside_books(name, false).await {
+                Ok(standing) => standing,
+                // A role that reads only some stalls cannot tell whether the day is archived.
+                Err(Error::Device(DeviceError::Forbidden(_))) => Standing::Unsold,
+                Err(_) => Standing::InDoubt(DeviceError::Offline.into()),
+            },
             Ok(found) => found.unwrap_or(Standing::Unsold),
             Err(_) if is_own => Standing::Unsold,
             Err(_) => Standing::InDoubt(DeviceError::Offline.into()),

@@ -15,6 +15,9 @@ use tokio::sync::watch;
 
 use crate::{Name, SaleName, before_acting};
 
+/// What a tap's other questions leave its seam, however long they take.
+const SEAM_TIME_MIN: Duration = Duration::from_secs(1);
+
 /// A till, a sale, and for an upgrade the id of its new line.
 type Tap = (DeviceId, SaleName, Option<Name>);
 
@@ -24,6 +27,7 @@ static UNDER_WAY: Mutex<BTreeMap<Tap, watch::Sender<()>>> = Mutex::new(BTreeMap:
 /// Keeps repeats of a tap waiting until it is dropped.
 pub(crate) struct Turn {
     tap: Tap,
+    began: Instant,
     waited: Duration,
 }
 
@@ -36,7 +40,7 @@ impl Turn {
                 Entry::Occupied(earlier) => earlier.get().subscribe(),
                 Entry::Vacant(place) => {
                     place.insert(watch::Sender::new(()));
-                    return Self { tap, waited };
+                    return Self { tap, began, waited };
                 }
             };
             if device.is_offline() == Ok(true) {
@@ -49,9 +53,15 @@ impl Turn {
         }
     }
 
+    /// Waits for the end of a sale that is under way, which may have let later calls go first.
+    pub async fn follow(device: &Device, sale: &SaleName) {
+        drop(Self::take(device, sale.unstamped(), None).await);
+    }
+
     /// The basket with what is left of its wait, which began with the tap and not with its turn.
     pub fn hurry(&self, basket: Basket) -> Basket {
-        Basket { wait: basket.wait.saturating_sub(self.waited), ..basket }
+        let least = basket.wait.saturating_sub(self.waited).min(SEAM_TIME_MIN);
+        Basket { wait: basket.wait.saturating_sub(self.began.elapsed()).max(least), ..basket }
     }
 }
 

@@ -5,9 +5,10 @@
 //! So does any change that the till is shown. A memo from before a restore proves nothing, and the order must be read.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use seamline_core::Dot;
-use seamline_device::{Bar, Device, Entry, Error as DeviceError, Shape, Transaction, View};
+use seamline_core::{Dot, HolderId};
+use seamline_device::{Bar, Device, Entry, Error as DeviceError, Lookout, Shape, Transaction, View};
 use serde::{Deserialize, Serialize};
 
 use crate::books::Book;
@@ -15,15 +16,24 @@ use crate::books::hints::tell_gates;
 use crate::books::row::{self, Nested};
 use crate::books::write::stamp;
 use crate::later_rows::LaterRows;
-use crate::open::once_saved;
+use crate::open::{held_rows, hinted_endings, once_saved};
+use crate::order_of_calls::asking;
 use crate::till::{memo_name, write_refund};
+use crate::turns::Turn;
 use crate::{
-    Customer, Drawer, Error, GateList, Line, News, OpenOrder, Order, Purchase, Receipt, Refund, SaleName,
-    State, Till, before_acting,
+    Customer, Drawer, Error, GateList, Landmark, Line, News, OpenOrder, Order, Purchase, Receipt, Refund,
+    SaleName, State, Till,
 };
 
+/// Has a till remember a change to its last sale, whichever part of its app was shown that.
+pub(crate) const LOOKOUT: Lookout = Lookout {
+    on_shown: |device, entries| drop(note_shown(device, entries)),
+    before_unwatching: |device| drop(note_watched(device)),
+};
+/// How long later calls wait while a void asks a server whether its sale has changed.
+const TURN_TIME: Duration = Duration::from_millis(500);
 const LAST_SALE_MEMO: &str = "till/last-sale";
-/// Before the name of a sale's memo, this says that the till has been shown a change to that sale.
+/// Before the name of a sale's memo, this says that the till has made or been shown a change to that sale.
 pub(crate) const CHANGED_MEMO_PREFIX: &str = "till/changed/";
 
 /// A sale's receipt as a memo has it. It has nothing of the customer.
@@ -69,6 +79,10 @@ impl Counterfoil {
         Ok(())
     }
 
+    fn has_spent_rights_of(&self, holder: HolderId) -> bool {
+        self.basket.iter().flat_map(|Nested(line)| &line.spends).any(|spend| spend.grant.holder == holder)
+    }
+
     pub fn into_receipt(self) -> Receipt {
         let sold = Line::basket(self.basket.into_iter().map(|Nested(purchase)| (purchase.count(), purchase)));
         Receipt { sale: self.sale, gate: self.gate, group: self.group, sold, ended: Vec::new() }
@@ -90,11 +104,13 @@ impl Till {
         sale: &SaleName,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), DeviceError>,
     ) -> Result<Receipt, Error> {
+        Turn::follow(&self.device, sale).await;
         let last = once_saved(&self.device, self.device.peek(|view| voidable(view, sale))).await?;
-        let open = before_acting(self.open_to_void(&last.sale)).await?;
+        let open = self.open_to_void(&last).await?;
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
-            let last = voidable(transaction, sale)?;
+            // It was the last sale when the void was asked for, whatever has been sold since.
+            let last = unchanged(transaction, last, sale)?;
             let refund = Refund { drawer: last.drawer.clone(), ..Refund::default() };
             let Receipt { sale, gate, sold: lines, .. } = last.into_receipt();
             if open
@@ -115,6 +131,9 @@ impl Till {
                 notes: BTreeMap::new(),
                 transfers: BTreeMap::new(),
             };
+            if !hinted_endings(&self.device, &order.sale, &order.gate_lists()).is_empty() {
+                return Err(Error::ChangedSinceSale(order.sale));
+            }
             let stamp = stamp(author.device, transaction);
             let receipt = write_refund(transaction, author, &order, &refund, stamp)?;
             tell_gates(&self.device, transaction, &order.sale, &order.gate_lists());
@@ -127,7 +146,7 @@ impl Till {
         }
     }
 
-    /// Tells the till of rows that the app has fetched by itself, so that it voids no sale that they show as changed.
+    /// If some rows show the till's last sale as changed, waits until no crash can make it forget that, and void the sale.
     pub async fn note_fetched(&self, entries: &[Entry]) -> Result<(), Error> {
         if note_shown(&self.device, entries)? {
             // Reads go on if the disk fails.
@@ -137,12 +156,19 @@ impl Till {
     }
 
     /// None if the till must go by its memo. Another till may then have changed the sale unseen, just as with any refund.
-    async fn open_to_void(&self, sale: &SaleName) -> Result<Option<OpenOrder>, Error> {
-        let is_memo_true = self.has_sold_since_restore(sale)?;
+    async fn open_to_void(&self, last: &Counterfoil) -> Result<Option<OpenOrder>, Error> {
+        let (device, sale) = (&self.device, &last.sale);
+        // Format 34 did not note which sales came after a restore. But each restore gives the till a new holder id.
+        let is_memo_true = self.has_sold_since_restore(sale)? || last.has_spent_rights_of(device.holder());
         if !is_memo_true && !self.recover_past().await? {
             return Err(DeviceError::Offline.into());
         }
-        match OpenOrder::find(&self.device, sale).await {
+        let found = if device.peek(|view| held_rows(view, sale))?.is_some() {
+            OpenOrder::find_to_change(device, sale).await
+        } else {
+            asking(TURN_TIME, OpenOrder::find(device, sale)).await
+        };
+        match found {
             Err(Error::Device(
                 DeviceError::Offline
                 | DeviceError::TimedOut
@@ -158,17 +184,31 @@ impl Till {
 /// Takes rows that the device is shown. Remembers it if they end a place of the till's last sale, and says whether they do.
 pub(crate) fn note_shown(device: &Device, entries: &[Entry]) -> Result<bool, DeviceError> {
     LaterRows::pass_on(device, entries);
-    note_if(device, |last| entries.iter().any(|entry| ends_a_place(entry, last)))
+    if !entries.iter().any(|entry| entry.key.contains(Landmark::Ending.key_part())) {
+        return Ok(false);
+    }
+    note_if(device, |_, last| Ok(entries.iter().any(|entry| ends_a_place(entry, &last.sale))))
+}
+
+/// Remembers it if a book that the device watches has a change to the till's last sale.
+fn note_watched(device: &Device) -> Result<bool, DeviceError> {
+    note_if(device, is_known_changed)
 }
 
 /// Remembers it if the till's last sale is one that has left the books.
 pub(crate) fn note_archived(device: &Device, name: &SaleName) -> Result<bool, DeviceError> {
-    note_if(device, |last| last == name || last.unstamped() == *name)
+    note_if(device, |_, last| Ok(last.sale == *name || last.sale.unstamped() == *name))
 }
 
-fn note_if(device: &Device, is_changed: impl FnOnce(&SaleName) -> bool) -> Result<bool, DeviceError> {
-    let last = device.peek(|view| Counterfoil::read(view, LAST_SALE_MEMO))?;
-    let Some(last) = last.filter(|last| !last.is_changed && is_changed(&last.sale)) else { return Ok(false) };
+fn note_if(
+    device: &Device,
+    is_changed: impl FnOnce(&View<'_>, &Counterfoil) -> Result<bool, DeviceError>,
+) -> Result<bool, DeviceError> {
+    let changed = device.peek(|view| match Counterfoil::read(view, LAST_SALE_MEMO)? {
+        Some(last) if !last.is_changed && is_changed(view, &last)? => Ok::<_, DeviceError>(Some(last)),
+        _ => Ok(None),
+    });
+    let Some(last) = changed? else { return Ok(false) };
     // Reads go on if the disk fails. No void is saved then either.
     device.save_memo(&changed_memo(&last.sale)).ok();
     Ok(true)
@@ -201,16 +241,26 @@ pub(crate) fn note_change(transaction: &mut Transaction<'_>, sale: &SaleName) ->
     if let Some(last) = Counterfoil::read(transaction, LAST_SALE_MEMO)?.filter(|last| last.sale == *sale) {
         Counterfoil { is_changed: true, ..last }.keep_as_last(transaction);
     }
+    // A void may still be under way when its sale is no longer the last.
+    transaction.memo(&changed_memo(sale));
     Ok(())
 }
 
 fn voidable(view: &View<'_>, name: &SaleName) -> Result<Counterfoil, Error> {
     let last = Counterfoil::read(view, LAST_SALE_MEMO)?;
-    match last.filter(|last| last.sale == *name || last.sale.unstamped() == *name) {
-        Some(last) if is_known_changed(view, &last)? => Err(Error::ChangedSinceSale(last.sale)),
-        Some(last) if last.basket.is_empty() => Err(Error::NotConfirmed(last.sale)),
+    let last = last.filter(|last| last.sale == *name || last.sale.unstamped() == *name);
+    unchanged(view, last.ok_or_else(|| Error::NotLastSale(name.clone()))?, name)
+}
+
+fn unchanged(view: &View<'_>, last: Counterfoil, name: &SaleName) -> Result<Counterfoil, Error> {
+    if is_known_changed(view, &last)? {
+        Err(Error::ChangedSinceSale(last.sale))
+    } else if last.basket.is_empty() {
+        Err(Error::NotConfirmed(last.sale))
+    } else if view.has_memo(&memo_name(&last.sale))? {
+        Ok(last)
+    } else {
         // A day that is forgotten has no takings to pay from.
-        Some(last) if view.has_memo(&memo_name(&last.sale))? => Ok(last),
-        _ => Err(Error::NotLastSale(name.clone())),
+        Err(Error::NotLastSale(name.clone()))
     }
 }

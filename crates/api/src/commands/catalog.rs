@@ -1,10 +1,11 @@
 //! The catalog: reading it, changing it, and what a shop shows of it.
 
-use seamline_device::Scope;
+use seamline_device::{Dot, Error, Scope, StockChanges, Transaction};
 use seamline_tickets::{Catalog, Listing, Shelved};
 use serde_json::{Value, json};
 
 use super::{Commands, Reply};
+use crate::failure::Failure;
 use crate::request::{ItemName, SetItem};
 use crate::show;
 
@@ -25,14 +26,33 @@ impl Commands {
         Ok(json!({ "items": items }))
     }
 
-    pub async fn set_item(&self, SetItem { scope, item, price, change }: SetItem) -> Reply {
-        let commit = self.till.catalog().set(self.scope(scope), &item, Listing { price, ..change }).await?;
-        Ok(json!({ "group": show::group(commit.dot()) }))
+    /// `also` is given the answer, and adds edits to the change's group.
+    pub async fn set_item(
+        &self,
+        SetItem { scope, item, price, change }: SetItem,
+        also: impl FnOnce(&mut Transaction<'_>, Value) -> Result<(), Error>,
+    ) -> Reply {
+        let change = Listing { price, ..change };
+        let commit =
+            self.till.catalog().set_with(self.scope(scope), &item, change, with_answer(also)).await?;
+        Ok(changed(commit.dot()))
     }
 
     pub async fn delete_item(&self, ItemName { scope, item }: ItemName) -> Reply {
-        let commit = self.till.catalog().delete(self.scope(scope), &item).await?;
-        Ok(json!({ "group": show::group(commit.dot()) }))
+        Ok(changed(self.till.catalog().delete(self.scope(scope), &item).await?.dot()))
+    }
+
+    /// See [`Catalog::delete_with`]. `also` is given the answer.
+    pub async fn delete_item_with<F: Future<Output = Result<(), Failure>>>(
+        &self,
+        ItemName { scope, item }: ItemName,
+        delete_stock: impl FnOnce(StockChanges) -> F,
+        also: impl FnOnce(&mut Transaction<'_>, Value) -> Result<(), Error>,
+    ) -> Reply {
+        let catalog = self.till.catalog();
+        Ok(changed(
+            catalog.delete_with(self.scope(scope), &item, delete_stock, with_answer(also)).await?.dot(),
+        ))
     }
 
     pub async fn items(&self, scope: Option<Scope>, after: Option<String>) -> Reply {
@@ -50,6 +70,16 @@ impl Commands {
     pub async fn seat_map(&self, ItemName { scope, item }: ItemName) -> Reply {
         Ok(json!({ "rows": self.till.catalog().seat_map(self.scope(scope), &item).await? }))
     }
+}
+
+fn changed(group: Option<Dot>) -> Value {
+    json!({ "group": show::group(group) })
+}
+
+fn with_answer(
+    also: impl FnOnce(&mut Transaction<'_>, Value) -> Result<(), Error>,
+) -> impl FnOnce(&mut Transaction<'_>) -> Result<(), Error> {
+    |transaction| also(transaction, changed(Some(transaction.dot())))
 }
 
 fn shown(scope: Scope, item: &str, listing: &Listing) -> Value {

@@ -15,6 +15,7 @@ use crate::show;
 impl Commands {
     pub async fn spend(&self, Spend { needs, edits, wait_ms, pending }: Spend) -> Reply {
         let basket = self.basket(needs, wait_ms)?;
+        self.follow_reads(&edits).await;
         let write = |transaction: &mut Transaction<'_>, spends: Option<Spends>| match spends {
             Some(spends) => self.apply(transaction, &edits).map(|()| spends),
             None => Ok(Spends::new()),

@@ -3,6 +3,7 @@
 mod after_sale;
 mod catalog;
 mod limited;
+mod reads_under_way;
 mod reservations;
 mod stock;
 mod store;
@@ -14,6 +15,7 @@ use seamline_device::{Device, Error, Scope};
 use seamline_tickets::Till;
 use serde_json::{Value, json};
 
+use self::reads_under_way::ReadsUnderWay;
 use super::failure::Failure;
 
 /// What goes under `ok` or under `error`.
@@ -21,12 +23,18 @@ pub type Reply = Result<Value, Failure>;
 
 pub struct Commands {
     pub device: Device,
-    till: Till,
+    pub(crate) till: Till,
+    /// The reads of the view that are waiting for the disk.
+    reads: ReadsUnderWay,
+    fetches: ReadsUnderWay,
+    /// The fetches that have had to begin again.
+    overtaken_fetches: ReadsUnderWay,
 }
 
 impl Commands {
     pub fn new(device: Device) -> Self {
-        Self { till: Till::new(device.clone()), device }
+        let (reads, fetches, overtaken_fetches) = Default::default();
+        Self { till: Till::new(device.clone()), device, reads, fetches, overtaken_fetches }
     }
 
     pub fn scope(&self, scope: Option<Scope>) -> Scope {

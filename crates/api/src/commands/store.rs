@@ -1,16 +1,21 @@
 //! Groups and reads.
 
+use std::time::Duration;
+
 use seamline_core::codec;
 use seamline_device::{Entry, Error, Fetched, Scope, Shape, Spend, Transaction};
+use seamline_tickets::before_acting;
 use serde_json::json;
+use tokio::time::Instant;
 
-use super::{Commands, Reply};
+use super::{Commands, Reply, done, within};
 use crate::failure::Failure;
 use crate::request::{Commit, Edit, Fetch, Read};
 use crate::show;
 
 impl Commands {
     pub async fn commit(&self, Commit { edits, give_back }: Commit) -> Reply {
+        self.follow_reads(&edits).await;
         let commit = self.device.transact(|transaction| {
             for token in &give_back {
                 Self::give_back(transaction, token)?;
@@ -18,6 +23,17 @@ impl Commands {
             self.apply(transaction, &edits)
         });
         Ok(json!({ "group": show::group(commit.await?.dot()) }))
+    }
+
+    /// A write replaces a value that is not synced yet only once a read has answered with it. So it waits for the reads of its
+    /// keys that were asked for before it.
+    pub(super) async fn follow_reads(&self, edits: &[Edit]) {
+        let mut rows = Vec::new();
+        for Edit { scope, set, remove, insert, discard, .. } in edits {
+            let keys = [set, remove, insert, discard].into_iter().flatten();
+            rows.extend(keys.map(|key| self.shape(*scope, key.clone())));
+        }
+        before_acting(self.reads.follow(&rows, None)).await;
     }
 
     pub fn give_back(transaction: &mut Transaction<'_>, token: &str) -> Result<(), Failure> {
@@ -50,6 +66,10 @@ impl Commands {
     }
 
     pub async fn read(&self, Read { keys, prefixes, digest }: Read) -> Reply {
+        let rows =
+            keys.iter().map(|it| (it.scope, &it.key)).chain(prefixes.iter().map(|it| (it.scope, &it.prefix)));
+        let _place =
+            self.reads.begin(rows.map(|(scope, prefix)| self.shape(scope, prefix.clone())).collect());
         let reading = self.device.read_latest(|view| {
             let mut entries = Vec::new();
             for key in &keys {
@@ -68,11 +88,42 @@ impl Commands {
     }
 
     pub async fn fetch(&self, Fetch { scope, keys, prefixes, digest }: Fetch) -> Reply {
-        let [keys, prefixes] =
-            [&keys, &prefixes].map(|names| Vec::from_iter(names.iter().map(String::as_str)));
-        let Fetched { entries, pages } = self.device.fetch(self.scope(scope), &keys, &prefixes).await?;
-        self.till.note_fetched(&entries).await?;
+        let Fetched { entries, pages } = self.fetch_in_order(self.scope(scope), &keys, &prefixes).await?;
         Ok(show::merged(show::rows(&entries, digest), json!({ "pages": pages })))
+    }
+
+    /// A fetch that shows no older rows than one which has answered before it. If a later one overtakes it, it begins again,
+    /// and from then on later ones of the same rows wait for it.
+    pub async fn fetch_in_order(
+        &self,
+        scope: Scope,
+        keys: &[String],
+        prefixes: &[String],
+    ) -> Result<Fetched, Failure> {
+        let rows = Vec::from_iter(keys.iter().chain(prefixes).map(|prefix| Shape::new(scope, prefix)));
+        let [keys, prefixes] = [keys, prefixes].map(|names| Vec::from_iter(names.iter().map(String::as_str)));
+        let mut place_as_overtaken = None;
+        loop {
+            let place = self.fetches.begin(rows.clone());
+            let fetched = self.device.fetch(scope, &keys, &prefixes).await?;
+            self.till.note_fetched(&fetched.entries).await?;
+            self.overtaken_fetches.follow(&rows, place_as_overtaken.as_ref()).await;
+            if place.try_to_answer() {
+                return Ok(fetched);
+            }
+            place_as_overtaken.get_or_insert_with(|| self.overtaken_fetches.begin(rows.clone()));
+        }
+    }
+
+    pub async fn sync(&self, with_every_host: bool, timeout: Duration) -> Reply {
+        let began_at = Instant::now();
+        if with_every_host {
+            within(timeout, self.device.sync_with_every_host()).await?;
+        } else {
+            within(timeout, self.device.sync()).await?;
+        }
+        self.till.recall_sales(timeout.saturating_sub(began_at.elapsed())).await;
+        Ok(done(()))
     }
 
     pub fn status(&self) -> Reply {

@@ -140,6 +140,7 @@ impl Dialogue {
     }
 
     async fn event(&self, id: &Value, subject: &Subject, Changes { reset, entries }: &Changes) -> Reply {
+        self.commands.till.note_fetched(entries).await?;
         let (name, mut event) = match subject {
             Subject::Rows(..) => ("rows", show::rows(entries, false)),
             Subject::Gate(_) => ("gate", self.news(entries).await?),

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
+use futures::TryFutureExt;
 use seamline_api::request::{ItemName, ItemPage};
 
 use super::Gateway;
@@ -32,13 +33,21 @@ pub(super) async fn set_item(
     request: Request,
 ) -> Result<Response, Problem> {
     let (attempt, change) = keyed(&gateway, "set_item", request).await?;
-    gateway.once.answer(&attempt, gateway.commands.set_item(change)).await
+    let setting =
+        gateway.commands.set_item(change, |transaction, answer| attempt.record(transaction, answer));
+    gateway.once.answer(&attempt, setting).await
 }
 
 pub(super) async fn delete_item(
     State(gateway): State<Arc<Gateway>>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let (attempt, item) = keyed(&gateway, "delete_item", request).await?;
-    gateway.once.answer(&attempt, gateway.commands.delete_item(item)).await
+    let (attempt, item): (_, ItemName) = keyed(&gateway, "delete_item", request).await?;
+    let scope = gateway.commands.scope(item.scope);
+    let deleting = gateway.commands.delete_item_with(
+        item,
+        |changes| gateway.once.change_stock(&attempt, scope, changes).map_ok(drop),
+        |transaction, answer| attempt.record(transaction, answer),
+    );
+    gateway.once.answer(&attempt, deleting).await
 }

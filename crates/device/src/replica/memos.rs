@@ -1,5 +1,7 @@
 //! Memos that belong to no group, and how far a device can trust what it remembers.
 
+use serde::Serialize;
+
 use super::Replica;
 use crate::Error;
 use crate::storage::{Storage, Table, WriteBatch};
@@ -7,9 +9,9 @@ use crate::wallet::list_pendings;
 
 impl<S: Storage> Replica<S> {
     /// Like [`Self::leave_memo`], but the next [`Self::save_point`] covers the memo.
-    pub fn save_memo(&mut self, name: &str) -> Result<(), Error> {
+    pub fn save_memo(&mut self, name: &str, value: &impl Serialize) -> Result<(), Error> {
         let mut batch = WriteBatch::default();
-        batch.put(Table::Memos.key_at(0, name), &());
+        batch.put(Table::Memos.key_at(0, name), value);
         self.io.save(&batch)
     }
 

@@ -195,7 +195,9 @@ impl Device {
     pub async fn prepare(&self, forecasts: &[Forecast]) -> Result<Vec<u64>, Error> {
         // A till may not read the catalog, so only a grant shows which spelling an item was created with.
         let spellings = Vec::from_iter(forecasts.iter().map(Forecast::in_each_spelling));
+        self.want_listings(forecasts)?;
         let mut held = self.stock_up(&spellings.concat()).await?.into_iter();
+        self.save_listings_briefly().await;
         let (mut totals, mut misspelled) = (Vec::new(), Vec::new());
         for spellings in spellings {
             let counts = Vec::from_iter(held.by_ref().take(spellings.len()));
@@ -240,6 +242,7 @@ impl Device {
     /// The answer is saved before it is returned, so a grant that comes too late always goes back. If the disk fails, this
     /// returns [`Error::Storage`] instead, and the units may be among the [`Self::holdings`] after a restart.
     pub async fn hold(&self, need: Need, wait: Duration) -> Result<Result<(), Refused>, Error> {
+        let wait = self.save_listing_to_hold(&need, wait).await?;
         let asked_at = self.shared().now();
         let deciding =
             self.decide(|replica, now| replica.hold(now, need, wait), |_, _, _, decision| decision);

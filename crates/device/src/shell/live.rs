@@ -45,7 +45,7 @@ impl LiveQuery {
                 Some(replica.step_query(self.id)).filter(|step| *step != Ok(QueryStep::Idle))
             });
             match step.await?? {
-                QueryStep::Ready(changes) => return Ok(changes),
+                QueryStep::Ready(changes) => return Ok(self.deliver(changes)),
                 QueryStep::Gathering | QueryStep::Idle => yield_now().await,
             }
         }
@@ -55,11 +55,16 @@ impl LiveQuery {
     pub async fn next_if_changed(&mut self) -> Result<Option<Changes>, Error> {
         loop {
             match self.device.shared().call(|replica, _| replica.step_query(self.id))? {
-                QueryStep::Ready(changes) => return Ok(Some(changes)),
+                QueryStep::Ready(changes) => return Ok(Some(self.deliver(changes))),
                 QueryStep::Idle => return Ok(None),
                 QueryStep::Gathering => yield_now().await,
             }
         }
+    }
+
+    fn deliver(&self, changes: Changes) -> Changes {
+        self.device.tell_lookout(&changes.entries);
+        changes
     }
 }
 

@@ -1,12 +1,19 @@
 //! Memos that belong to no group, and how far a device can trust what it remembers. Nothing here waits.
 
+use serde::Serialize;
+
 use super::Device;
 use crate::Error;
 
 impl Device {
     /// Like [`Self::leave_memo`], but [`Self::all_saved`] waits for the memo.
     pub fn save_memo(&self, name: &str) -> Result<(), Error> {
-        self.shared().call(|replica, _| replica.save_memo(name))
+        self.save_memo_with(name, &())
+    }
+
+    /// The same with a value, as in [`crate::Transaction::memo_with`].
+    pub fn save_memo_with(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
+        self.shared().call(|replica, _| replica.save_memo(name, value))
     }
 
     /// Like [`Self::forget_memos`], but it neither yields nor waits for [`Self::all_saved`].

@@ -1,6 +1,7 @@
 //! The thin shell that does the I/O for a [`crate::Replica`], and the handle that apps use.
 #![allow(clippy::disallowed_methods, reason = "this is where real clocks, threads and randomness come in")]
 
+mod chores;
 mod clock_reports;
 mod connections;
 mod device;
@@ -13,7 +14,9 @@ mod hints;
 mod index;
 mod liaison;
 mod limited;
+mod listings;
 mod live;
+mod lookout;
 mod memos;
 mod moving;
 mod open;
@@ -29,5 +32,6 @@ pub use device::{Commit, Device, Fetched};
 pub use index::Index;
 pub use limited::{Basket, Outcome};
 pub use live::LiveQuery;
+pub use lookout::Lookout;
 pub use open::{Options, Salvage};
 pub use stock::StockChanges;

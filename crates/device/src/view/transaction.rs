@@ -90,9 +90,15 @@ impl<'a> Transaction<'a> {
     }
 
     /// Writes a register in which, of writes that did not see each other, the greatest as bytes wins. It is for a
-    /// state that must never be undone by a race, and for keys that are written once: it stores no time, and the device
-    /// keeps no record of it. Use either this or [`Self::put`] for a key, not both.
+    /// state that must never be undone by a race. It stores no time. Use either this or [`Self::put`] for a key, not both.
     pub fn put_greatest(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
+        let row = self.row_of_kind(scope, key, Kind::Register)?;
+        self.write_over_own(scope, key, self.seen(scope, key, &row)?, Some(register::untimed(value.into())))
+    }
+
+    /// Like [`Self::put_greatest`], but the device keeps no record of the key. It is for keys that are written once: after a
+    /// restart, the device replaces or removes this value only if it can see it.
+    pub fn put_unrecorded(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
         let row = self.row_of_kind(scope, key, Kind::Register)?;
         self.write(scope, key, self.seen(scope, key, &row)?, Some(register::untimed(value.into())));
         Ok(())
@@ -107,9 +113,14 @@ impl<'a> Transaction<'a> {
         self.write_over_own(scope, key, self.seen(scope, key, &row)?, None)
     }
 
-    /// Adds to a counter.
+    /// Adds to a counter. It is an error if the sum, as far as the device knows it, would not fit 64 bits.
     pub fn add(&mut self, scope: Scope, key: &str, amount: i64) -> Result<(), Error> {
-        self.row_of_kind(scope, key, Kind::Counter)?;
+        let sum = self.row_of_kind(scope, key, Kind::Counter)?.count;
+        if sum.checked_add(amount).is_none() {
+            return Err(Error::InvalidArgument(format!(
+                "the counter {key:?} is at {sum}, and adding {amount} would take it past 64 bits"
+            )));
+        }
         self.push(Edit { scope, key: key.to_owned(), op: Op::Add(amount) });
         Ok(())
     }

@@ -37,13 +37,16 @@ pub(super) struct Census {
     last_round: Round,
     /// Whether a verdict has been open since that round began.
     is_wanted: bool,
+    /// Whether a ticket has been taken since. Its round begins as soon as all members but one have answered the last.
+    has_new_ticket: bool,
+    answers_to_last_round: usize,
     next_round_at: Moment,
     /// For each member, the first answer that the cut lacks, which it should have soonest. And the latest, in case the
     /// first never comes here.
     awaited: BTreeMap<ServerId, Vec<Answer>>,
     /// Each member's latest answer that the cut has.
     merged: BTreeMap<ServerId, Answer>,
-    /// The questions that have come since the log last said what it holds, and those that came before that.
+    /// The questions that have come since the log was last asked what it holds, and those that wait for its report.
     new_questions: BTreeMap<ServerId, Round>,
     ripe_questions: BTreeMap<ServerId, Round>,
 }
@@ -52,10 +55,21 @@ impl Census {
     pub fn new(start: u64) -> Self {
         let (is_wanted, next_round_at, awaited, merged, new_questions, ripe_questions) = Default::default();
         let last_round = Round { start, number: 0 };
-        Self { last_round, is_wanted, next_round_at, awaited, merged, new_questions, ripe_questions }
+        Self {
+            last_round,
+            is_wanted,
+            has_new_ticket: false,
+            answers_to_last_round: 0,
+            next_round_at,
+            awaited,
+            merged,
+            new_questions,
+            ripe_questions,
+        }
     }
 
-    pub fn ticket(&self, now: Moment) -> Ticket {
+    pub fn ticket(&mut self, now: Moment) -> Ticket {
+        self.has_new_ticket = true;
         Ticket { first_round: self.last_round.number + 1, taken_at: now }
     }
 
@@ -65,17 +79,16 @@ impl Census {
 
     pub fn on_answer(&mut self, from: ServerId, round: Round, held: Frontier, caught_up_with: Vec<ServerId>) {
         if round.start == self.last_round.start {
+            self.answers_to_last_round += usize::from(round == self.last_round);
             let answers = self.awaited.entry(from).or_default();
             answers.truncate(1);
             answers.push(Answer { round: round.number, held, caught_up_with });
         }
     }
 
-    /// Call it in each turn in which the log has said what it holds. Its first word after a question may be older than
-    /// that question, so the answer is its second.
+    /// Call it in each turn in which the log has reported what it holds. It was asked after the ripe questions came.
     pub fn on_word_from_log(&mut self, log: &LogLink, current: &Current, outbox: &mut Outbox) {
-        let ripe = std::mem::replace(&mut self.ripe_questions, std::mem::take(&mut self.new_questions));
-        for (asker, round) in ripe {
+        for (asker, round) in std::mem::take(&mut self.ripe_questions) {
             let held = log.held().positions().chain(current.state.frontier().positions()).collect();
             let mut caught_up_with = current.peers();
             caught_up_with.retain(|&peer| log.has_caught_up_with(peer));
@@ -87,7 +100,15 @@ impl Census {
         }
     }
 
-    pub fn poll(&mut self, current: &Current, outbox: &mut Outbox) {
+    pub fn poll(&mut self, log: &mut LogLink, current: &Current, outbox: &mut Outbox) {
+        self.go_on_asking(current, outbox);
+        if self.ripe_questions.is_empty() && !self.new_questions.is_empty() {
+            self.ripe_questions = std::mem::take(&mut self.new_questions);
+            log.ask_for_report();
+        }
+    }
+
+    fn go_on_asking(&mut self, current: &Current, outbox: &mut Outbox) {
         let cut = current.state.frontier();
         for (&member, answers) in &mut self.awaited {
             for answer in answers.extract_if(.., |answer| cut.covers(&answer.held)) {
@@ -96,12 +117,15 @@ impl Census {
                 }
             }
         }
-        if !self.is_wanted {
+        if !self.is_wanted && !self.has_new_ticket {
             return;
         }
         // Unasked, a quiet server never applies another's empty batch.
         outbox.awaited.extend(self.awaited.values().flatten().flat_map(|answer| answer.held.beyond(cut)));
-        if self.next_round_at <= current.now {
+        let is_answered = self.answers_to_last_round + 1 >= current.topology.servers.len();
+        if self.next_round_at <= current.now || (self.has_new_ticket && is_answered) {
+            self.has_new_ticket = false;
+            self.answers_to_last_round = 0;
             self.is_wanted = false;
             self.next_round_at = current.now + TICK_INTERVAL;
             self.last_round.number += 1;

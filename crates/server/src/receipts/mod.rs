@@ -76,7 +76,7 @@ pub(crate) struct Receipts {
     /// Each with when it last called.
     callers: BTreeMap<Caller, (Ticket, Moment)>,
     listeners: BTreeMap<SessionId, Vec<(RequestId, Whose, Ticket)>>,
-    /// Whether the log has said what it holds since the last poll.
+    /// Whether the log has reported what it holds since the last poll.
     pub has_word_from_log: bool,
     pub outbox: Outbox,
 }
@@ -100,7 +100,7 @@ impl Receipts {
         let now = current.now;
         self.callers.retain(|_, (_, called_at)| now - *called_at < CALLER_PAUSE_MAX);
         let known = self.callers.get(&caller).map(|&(ticket, _)| ticket);
-        let ticket = known.or((self.callers.len() < CALLERS_MAX).then(|| self.census.ticket(now)))?;
+        let ticket = known.or_else(|| (self.callers.len() < CALLERS_MAX).then(|| self.census.ticket(now)))?;
         self.callers.insert(caller, (ticket, now));
         self.census.verdict(ticket, whose, log, current)
     }
@@ -130,7 +130,7 @@ impl Receipts {
         &mut self,
         sessions: &mut Sessions,
         seams: &mut Seams,
-        log: &LogLink,
+        log: &mut LogLink,
         current: &Current,
     ) -> Result<bool> {
         let mut judged = Vec::new();
@@ -152,7 +152,7 @@ impl Receipts {
         if std::mem::take(&mut self.has_word_from_log) {
             self.census.on_word_from_log(log, current, &mut self.outbox);
         }
-        self.census.poll(current, &mut self.outbox);
+        self.census.poll(log, current, &mut self.outbox);
         self.listeners.retain(|&session, requests| {
             requests.retain(|&(request, whose, ticket)| {
                 let Some(outcome) = self.census.verdict(ticket, whose, log, current) else { return true };

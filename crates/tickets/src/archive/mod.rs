@@ -134,7 +134,7 @@ impl Remover {
             let payment =
                 PaymentRow { byline, amount, clock_ms: last_clock_ms, drawer, ..PaymentRow::default() };
             let total: TotalRow = (payment, None, Count { payments, are_sales: payer.is_sale });
-            transaction.put_greatest(
+            transaction.put_unrecorded(
                 *site,
                 &format!("{ledger}{SUMMARY}{id}.{number}.{tag}"),
                 row::encode(&total),
@@ -142,7 +142,7 @@ impl Remover {
         }
         let spends = lot::spends_in(lot);
         if !spends.is_empty() {
-            transaction.put_greatest(
+            transaction.put_unrecorded(
                 *site,
                 &format!("{orders}{SUMMARY}{id}.{}", self.lots),
                 row::encode(&spends),
@@ -150,7 +150,7 @@ impl Remover {
         }
         lot::markers_of(lot)
             .into_iter()
-            .try_for_each(|(scope, key)| transaction.put_greatest(scope, &key, rank.clone()))
+            .try_for_each(|(scope, key)| transaction.put_unrecorded(scope, &key, rank.clone()))
     }
 }
 

@@ -46,7 +46,7 @@ pub fn closes(key: &str, shape: &Shape, topology: &Topology, identity: &Identity
 
 /// Closes a list to devices of format 33.
 pub fn close(transaction: &mut Transaction<'_>, list: &GateList) -> Result<(), Error> {
-    transaction.put_greatest(list.site, &closing_key(list.day.as_str()), vec![1])
+    transaction.put_unrecorded(list.site, &closing_key(list.day.as_str()), vec![1])
 }
 
 /// Whether a device's role lets it save scans in a list.

@@ -70,6 +70,6 @@ impl Archive {
         };
         let value: StageRow = (kind, lots.to_be_bytes(), path.to_owned());
         let key = Standing::shape(self.site, &self.day).prefix + self.id.as_str();
-        transaction.put_greatest(self.site, &key, row::encode(&value))
+        transaction.put_unrecorded(self.site, &key, row::encode(&value))
     }
 }

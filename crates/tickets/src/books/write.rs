@@ -132,7 +132,7 @@ impl Writer<'_, '_> {
                 drawer,
                 ..PaymentRow::default()
             };
-            self.transaction.put_greatest(
+            self.transaction.put_unrecorded(
                 home,
                 &outside_payment("ledger", day, &stamp),
                 row::encode(&(copy, Some(self.sale))),
@@ -296,7 +296,7 @@ impl Writer<'_, '_> {
 
     fn put(&mut self, book: Book<'_>, slot: &Slot, value: &impl Serialize) -> Result<(), Error> {
         let (scope, key) = book.place(self.sale, slot);
-        self.transaction.put_greatest(scope, &key, row::encode(value))
+        self.transaction.put_unrecorded(scope, &key, row::encode(value))
     }
 }
 
@@ -308,7 +308,7 @@ pub fn write_note(
     text: &str,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Orders.place(sale, &Slot::Note(id.stamped(&stamp(author, transaction))));
-    transaction.put_greatest(scope, &key, row::encode(&text))
+    transaction.put_unrecorded(scope, &key, row::encode(&text))
 }
 
 pub fn write_scan(
@@ -319,7 +319,7 @@ pub fn write_scan(
     scan: &WholeScanRow,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Gate(list).place(sale, &Slot::Scan(stamped_id));
-    transaction.put_greatest(scope, &key, row::encode(scan))
+    transaction.put_unrecorded(scope, &key, row::encode(scan))
 }
 
 pub fn stamp(author: DeviceId, transaction: &Transaction<'_>) -> Name {

@@ -2,7 +2,8 @@
 //!
 //! An item that the catalog does not list sells by what its line says. A listing that the device could not get is *unknown*, which
 //! is another matter: the item may be a pass. A counted line must then say whether it admits, so that nobody pays for a ticket
-//! that has no code. But a till whose catalog has yet to arrive, as after an upgrade while offline, sells what it holds by its lines.
+//! that has no code. A till saves the listings of what it holds. Only rights from an earlier release, which it sells offline
+//! all the same, go by their lines.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -10,12 +11,17 @@ use std::time::Duration;
 
 use seamline_core::rights::{Refusal, catalog_prefix_of};
 use seamline_core::{Scope, spelling};
-use seamline_device::{Basket, Error as DeviceError, Need, Refused, WaitingFor, Want};
+use seamline_device::{
+    Basket, Error as DeviceError, Need, Refused, Spends, Transaction, View, WaitingFor, Want,
+};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Catalog, Listing, PATIENCE, held};
+use crate::books::Intent;
+use crate::books::row::Nested;
 use crate::open::once_saved;
-use crate::{Error, Offer, before_acting};
+use crate::order_of_calls::{ASKING_TIME, asking};
+use crate::{Error, Offer};
 
 /// How long a till believes a server that an unlisted item has no stock. An operator may create the item at any time.
 const UNLISTED_TRUST_TIME: Duration = Duration::from_secs(1);
@@ -23,6 +29,8 @@ const UNLISTED_TRUST_TIME: Duration = Duration::from_secs(1);
 /// left unanswered is not repeated, so that it delays few sales.
 const LISTED_TRUST_TIME: Duration = Duration::from_secs(60);
 const TRUSTED_ITEMS_MAX: usize = 4096;
+/// Before a scope and an item, this says that the item has had stock. It is then never unlimited.
+const STOCKED_MEMO_PREFIX: &str = "till/stocked/";
 
 /// The items that sell as unlimited with no question to a server, each until some time.
 #[derive(Debug, Default)]
@@ -65,15 +73,13 @@ impl Catalog {
         let mut listing = match self.listing_for(offer, began_at, wait).await? {
             Lookup::Known(listing) if listing.closed == Some(true) => return Ok(Err(Refusal::Closed)),
             Lookup::Known(listing) => listing,
-            Lookup::Unknown(_) if says_its_kind(offer) => Listing::default(),
-            Lookup::Unknown(_) if self.holds_some(&offer.need)? => {
-                if self.has_arrived()? {
-                    return Err(Error::ListingUnknown(offer.need.item.clone()));
-                }
+            Lookup::Unknown(_) if says_its_kind(offer) || self.holds_some(&offer.need)? => Listing::default(),
+            // The sale may be saved as pending. It is then completed as it is settled.
+            Lookup::Unknown(Refusal::Offline)
+                if self.watch().iter().any(|it| it.scope == offer.need.scope) =>
+            {
                 Listing::default()
             }
-            // The sale may be saved as pending.
-            Lookup::Unknown(Refusal::Offline) if !self.has_arrived()? => Listing::default(),
             Lookup::Unknown(reason) => return Ok(Err(reason)),
         };
         if (offer.is_unlimited || listing.unlimited == Some(true))
@@ -101,39 +107,45 @@ impl Catalog {
         }
         // The role may have been widened since the last try.
         self.watch();
-        let fetching = self.fetch(*scope, [item]);
-        if offer.price.is_none() {
-            return fetching.await.map(known);
+        if !super::is_name(item) {
+            return Ok(Lookup::Known(Listing::default()));
         }
         let topology = self.device.topology()?;
         let may_read = topology.permit(self.device.identity()).check_watch(*scope, &prefix).is_ok();
-        if !(may_read && topology.scopes.contains_key(scope) && super::is_name(item)) {
+        if offer.price.is_some() && !(may_read && topology.scopes.contains_key(scope)) {
             return Ok(Lookup::Known(Listing::default()));
         }
-        let fetched = if offer.is_unlimited || self.holds_some(&offer.need)? {
+        let saved = self.device.peek(|view| view.saved_listing(*scope, item))?;
+        let is_held = self.holds_some(&offer.need)?;
+        // Only those of what it holds are kept up to date.
+        let saved = saved.filter(|_| is_held);
+        let fetching = Box::pin(self.device.fetch_listing(*scope, item));
+        let fetched = if saved.is_some() || (offer.price.is_some() && (is_held || offer.is_unlimited)) {
             briefly(began_at, fetching).await
         } else {
             let wait = wait.unwrap_or(Basket::new([]).wait).max(PATIENCE);
             tokio::time::timeout(wait.saturating_sub(began_at.elapsed()), fetching).await.ok()
         };
-        match fetched {
-            Some(Ok(listings)) => Ok(known(listings)),
-            Some(Err(Error::Device(DeviceError::Offline | DeviceError::Barred(_)))) => {
-                Ok(Lookup::Unknown(Refusal::Offline))
-            }
-            Some(Err(_)) | None => Ok(Lookup::Unknown(Refusal::Unavailable)),
+        match fetched.unwrap_or(Err(DeviceError::TimedOut)).or_else(|error| saved.ok_or(error)) {
+            Ok(entries) => Ok(known(Listing::read_all(&entries))),
+            Err(error) if offer.price.is_none() => Err(error.into()),
+            Err(DeviceError::Offline | DeviceError::Barred(_)) => Ok(Lookup::Unknown(Refusal::Offline)),
+            Err(_) => Ok(Lookup::Unknown(Refusal::Unavailable)),
         }
     }
 
     /// Whether an item that is about to sell with no rights has a stock after all. Its line may be wrong, or its listing may be
-    /// from before seams decided that. With no server in reach, only the device's own rights can tell.
+    /// from before seams decided that. With no server in reach, it goes by the rights that it has, and by what it has learnt.
     async fn is_known_to_have_stock(
         &self,
         need: &Need,
         listing: &Listing,
         began_at: Instant,
     ) -> Result<bool, Error> {
-        let name = (need.scope, need.item.clone());
+        let (name, memo) = ((need.scope, need.item.clone()), stocked_memo(need.scope, &need.item));
+        if self.device.peek(|view| view.has_memo(&memo))? {
+            return Ok(true);
+        }
         if self.stockless.lock().get(&name).is_some_and(|&until| began_at < until) {
             return Ok(false);
         }
@@ -144,7 +156,7 @@ impl Catalog {
             return Ok(false);
         }
         let trust_time = match briefly(began_at, self.has_ever_had_stock(need.scope, &need.item)).await {
-            Some(Ok(true)) => return Ok(true),
+            Some(Ok(true)) => return Ok(self.device.save_memo(&memo).map(|()| true)?),
             Some(Err(_)) => return Ok(false),
             Some(Ok(false)) if listing.unlimited != Some(true) => UNLISTED_TRUST_TIME,
             Some(Ok(false)) | None => LISTED_TRUST_TIME,
@@ -155,14 +167,6 @@ impl Catalog {
         }
         stockless.insert(name, Instant::now() + trust_time);
         Ok(false)
-    }
-
-    fn has_arrived(&self) -> Result<bool, Error> {
-        let shapes = self.watch();
-        let has_all = self
-            .device
-            .peek(|view| Ok::<_, Error>(shapes.iter().all(|it| view.holds(it.scope, &it.prefix))))?;
-        Ok(has_all && !shapes.is_empty())
     }
 
     fn holds_some(&self, Need { scope, item, .. }: &Need) -> Result<bool, Error> {
@@ -180,6 +184,36 @@ impl Stockless {
     }
 }
 
+/// Gives the lines of a pending sale that were rung up with no listing what the catalog now says of whether they admit.
+pub(crate) fn complete_pending(view: &View<'_>, intent: &mut Intent, spends: &Spends) -> Result<(), Error> {
+    let limited = intent.lines.iter_mut().filter(|terms| terms.0.unlimited.is_none());
+    for (Nested(terms), spends) in limited.zip(spends) {
+        if let Some(spend) = spends.first().filter(|_| terms.admits.is_none() && terms.days.is_empty())
+            && let Some(listings) = held(view, spend.grant.scope, &catalog_prefix_of(&spend.grant.item))?
+            && let Some(listing) = listings.into_values().next()
+        {
+            terms.admits = listing.admits;
+            terms.days = listing.days.unwrap_or_default();
+        }
+    }
+    Ok(())
+}
+
+/// Has the till remember that the items which it sells by rights have stock, also once it holds no more of them.
+pub(crate) fn note_stocked(transaction: &mut Transaction<'_>, spends: &Spends) -> Result<(), Error> {
+    for spend in spends.iter().filter_map(|spends| spends.first()) {
+        let memo = stocked_memo(spend.grant.scope, &spend.grant.item);
+        if !transaction.has_memo(&memo)? {
+            transaction.memo(&memo);
+        }
+    }
+    Ok(())
+}
+
+fn stocked_memo(scope: Scope, item: &str) -> String {
+    format!("{STOCKED_MEMO_PREFIX}{scope}/{}", spelling::composed(item))
+}
+
 /// Whether a line can stand without its listing. Seats admit, and a line with no stock limit is never refused.
 fn says_its_kind(offer: &Offer) -> bool {
     offer.admits.is_some()
@@ -189,6 +223,6 @@ fn says_its_kind(offer: &Offer) -> bool {
 }
 
 /// Asks a server on behalf of a line that needs no network.
-async fn briefly<T>(began_at: Instant, asking: impl Future<Output = T>) -> Option<T> {
-    before_acting(timeout_at(began_at + PATIENCE, asking)).await.ok()
+async fn briefly<T>(began_at: Instant, question: impl Future<Output = T>) -> Option<T> {
+    asking(ASKING_TIME, timeout_at(began_at + PATIENCE, question)).await.ok()
 }

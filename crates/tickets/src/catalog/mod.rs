@@ -12,12 +12,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 pub use listing::Listing;
 pub(crate) use listing::TITLE_BYTES_MAX;
+pub(crate) use lookup::{complete_pending, note_stocked};
 use seamline_core::limits::{GROUP_EDITS_MAX, READ_TARGETS_MAX};
 use seamline_core::rights::{CATALOG_PREFIX, Item, Switch, catalog_prefix_of};
 use seamline_core::{Format, Scope, Shape, spelling};
-use seamline_device::{Commit, Device, Error as DeviceError, StockChange, View, Whose};
+use seamline_device::{
+    Commit, Device, Error as DeviceError, StockChange, StockChanges, Transaction, View, Whose,
+};
 pub use shelf::{Seat, SeatState, Shelved};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -41,6 +45,7 @@ impl Catalog {
     pub fn new(device: Device) -> Self {
         let catalog = Self { device, first_wait: Arc::default(), stockless: Arc::default() };
         catalog.watch();
+        catalog.device.begin_saving_listings();
         catalog
     }
 
@@ -79,6 +84,17 @@ impl Catalog {
     ///
     /// This needs a server, to check that. The change is saved when this returns, and holds at seams once it is received.
     pub async fn set(&self, scope: Scope, item: &str, change: Listing) -> Result<Commit, Error> {
+        self.set_with(scope, item, change, |_| Ok(())).await
+    }
+
+    /// Like [`Self::set`], with the app's own edits in the change's group.
+    pub async fn set_with(
+        &self,
+        scope: Scope,
+        item: &str,
+        change: Listing,
+        also: impl FnOnce(&mut Transaction<'_>) -> Result<(), DeviceError>,
+    ) -> Result<Commit, Error> {
         self.catch_up().await;
         let changes = BTreeMap::from([(item.to_owned(), change)]);
         let listing =
@@ -95,7 +111,7 @@ impl Catalog {
                 return Err(Error::NoSuchItem(scope, item.to_owned()));
             }
         }
-        self.set_all(scope, &changes).await
+        self.set_all_with(scope, &changes, also).await
     }
 
     /// Says what each of some changes would make of its item's listing, in order of item, or why it cannot be made.
@@ -131,6 +147,15 @@ impl Catalog {
     ///
     /// Every field is written, since what looks unchanged here may have been changed unseen.
     pub async fn set_all(&self, scope: Scope, changes: &BTreeMap<String, Listing>) -> Result<Commit, Error> {
+        self.set_all_with(scope, changes, |_| Ok(())).await
+    }
+
+    async fn set_all_with(
+        &self,
+        scope: Scope,
+        changes: &BTreeMap<String, Listing>,
+        also: impl FnOnce(&mut Transaction<'_>) -> Result<(), DeviceError>,
+    ) -> Result<Commit, Error> {
         let mut unsettled = changes.clone();
         unsettled.retain(|_, change| change.unlimited == Some(true));
         // The seam already gives no stock to an item that is listed as unlimited, so a new price need not wait for it.
@@ -143,32 +168,45 @@ impl Catalog {
         for (item, change) in changes {
             rows.extend(change.rows(item));
             if rows.len() > GROUP_EDITS_MAX / 8 {
-                self.write(scope, std::mem::take(&mut rows)).await?;
+                self.write(scope, std::mem::take(&mut rows), |_| Ok(())).await?;
             }
         }
-        self.write(scope, rows).await
+        self.write(scope, rows, also).await
     }
 
     /// Deletes an item's stock, if all its units are free, and then its listing. Repeat it if it is cut short.
     pub async fn delete(&self, scope: Scope, item: &str) -> Result<Commit, Error> {
+        let delete_stock = |changes| self.device.change_stock(scope, changes).map_ok(drop).err_into();
+        self.delete_with(scope, item, delete_stock, |_| Ok(())).await
+    }
+
+    /// Like [`Self::delete`], for an app that must do each half once. `delete_stock` asks the seam, and `also` adds edits to
+    /// the group that removes the listing.
+    pub async fn delete_with<E: From<Error> + From<DeviceError>, F: Future<Output = Result<(), E>>>(
+        &self,
+        scope: Scope,
+        item: &str,
+        delete_stock: impl FnOnce(StockChanges) -> F,
+        also: impl FnOnce(&mut Transaction<'_>) -> Result<(), DeviceError>,
+    ) -> Result<Commit, E> {
         self.catch_up().await;
         if !self.has_ever_had_stock(scope, item).await? {
             self.device.hear_all_receipts(Whose::Anyone).await?;
         }
         let fields = self.device.fetch(scope, &[], &[&catalog_prefix_of(item)]).await?.entries;
-        let remove = |transaction: &mut seamline_device::Transaction<'_>| {
+        let remove = |transaction: &mut Transaction<'_>| {
             fields.iter().try_for_each(|field| transaction.remove_seen(field))
         };
         self.device.rehearse(remove)?;
         if self.has_ever_had_stock(scope, item).await? {
-            self.device.change_stock(scope, vec![(item.to_owned(), StockChange::Delete)]).await?;
+            delete_stock(vec![(item.to_owned(), StockChange::Delete)]).await?;
         } else if fields.is_empty() {
-            return Err(Error::NoSuchItem(scope, item.to_owned()));
+            return Err(Error::NoSuchItem(scope, item.to_owned()).into());
         } else {
             // A listing from before format 35 is all that keeps the seam from giving its name stock.
             self.make_unlimited(scope, &Listing::read_all(&fields)).await?;
         }
-        Ok(self.device.transact(remove).await?)
+        Ok(self.device.transact(|transaction| remove(transaction).and_then(|()| also(transaction))).await?)
     }
 
     /// Has the seam settle that the unlimited ones among some items never have stock. It refuses if one has.
@@ -229,7 +267,12 @@ impl Catalog {
         Ok(!self.device.fetch(scope, &keys, &[]).await?.entries.is_empty())
     }
 
-    async fn write(&self, scope: Scope, rows: BTreeMap<String, serde_json::Value>) -> Result<Commit, Error> {
+    async fn write(
+        &self,
+        scope: Scope,
+        rows: BTreeMap<String, serde_json::Value>,
+        also: impl FnOnce(&mut Transaction<'_>) -> Result<(), DeviceError>,
+    ) -> Result<Commit, Error> {
         // A write replaces only the versions that its device has seen, and the device may not watch this scope.
         let keys = Vec::from_iter(rows.keys().map(String::as_str));
         let seen = self.device.fetch(scope, &keys, &[]).await?.entries;
@@ -237,7 +280,8 @@ impl Catalog {
             rows.iter().try_for_each(|(key, value)| match seen.iter().find(|entry| entry.key == *key) {
                 Some(entry) => transaction.put_over(entry, value.to_string()),
                 None => transaction.put(scope, key, value.to_string()),
-            })
+            })?;
+            also(transaction)
         });
         Ok(write.await?)
     }

@@ -89,8 +89,6 @@ struct Write {
     group: GroupId,
     version: Version,
     style: Style,
-    /// Whether its device remembers it. The record names a group, so it covers that group's later write of any style.
-    is_recorded: bool,
     replaced_by: Vec<GroupId>,
 }
 
@@ -135,13 +133,9 @@ impl History {
             match change {
                 Change::Add(amount) => key.additions.push((group, amount)),
                 Change::Write(value, seen, style) => {
-                    let mut is_recorded = style != Style::Greatest;
                     for write in key.writes.iter_mut().filter(|write| write.survives_in(past)) {
-                        is_recorded |= write.group == group && write.is_recorded;
-                        let is_remembered =
-                            style != Style::Greatest && write.is_recorded && own.includes(write.group);
                         if write.group.writer == group.writer
-                            || is_remembered
+                            || own.includes(write.group)
                             || seen.includes(write.version.dot)
                         {
                             write.replaced_by.push(group);
@@ -151,7 +145,6 @@ impl History {
                         group,
                         version: Version { dot, value },
                         style,
-                        is_recorded,
                         replaced_by: Vec::new(),
                     };
                     key.writes.extend(value.map(write));

@@ -1,0 +1,71 @@
+//! Telling a retry from another sale under the same name, by a record that is small and names nobody.
+//!
+//! A *mark* is a short digest of one fact, such as a line's price. A sale may repeat an order that has all its marks, since
+//! it can leave much to the catalog.
+
+use std::collections::BTreeSet;
+
+use seamline_core::codec;
+use seamline_core::rights::Want;
+use seamline_core::spelling::composed;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{Customer, GateList, Offer, Order, Sale};
+
+/// No erasure reaches a memo, so the mark of a customer's field is too short to single anybody out.
+const CUSTOMER_MARK_BITS: u32 = 16;
+
+/// The marks of one sale or order.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Marks(BTreeSet<u32>);
+
+impl Marks {
+    /// Those of a reservation leave room for more of the customer's fields, which its confirmation may add.
+    pub fn of_sale(sale: &Sale, is_reservation: bool) -> Self {
+        let mut marks = Self::of_head(&sale.gate, sale.lines.len(), &sale.customer, !is_reservation);
+        for (index, Offer { need, price, admits, days, .. }) in sale.lines.iter().enumerate() {
+            marks.insert(mark((index, "item", Some((need.scope, composed(&need.item))), need.want.count())));
+            marks.extend(price.map(|price| mark((index, "price", price))));
+            marks.extend(admits.map(|admits| mark((index, "admits", admits))));
+            marks.extend((!days.is_empty()).then(|| mark((index, "days", BTreeSet::from_iter(days)))));
+            if let Want::Seats(seats) = &need.want {
+                marks.extend(seats.iter().map(|seat| mark((index, "seat", composed(seat)))));
+            }
+        }
+        Self(marks)
+    }
+
+    pub fn of_order(order: &Order) -> Self {
+        let basket = Vec::from_iter(order.lines.iter().filter(|line| line.id.is_of_basket()));
+        let mut marks = Self::of_head(&order.gate, basket.len(), &order.customer, true);
+        for (index, sold) in basket.into_iter().map(|line| &line.detail).enumerate() {
+            let item = sold.item().map(|(scope, item)| (scope, composed(item)));
+            marks.insert(mark((index, "item", item, sold.count())));
+            marks.insert(mark((index, "price", sold.price)));
+            marks.insert(mark((index, "admits", sold.admits)));
+            marks.insert(mark((index, "days", BTreeSet::from_iter(sold.days_at(&order.gate)))));
+            marks.extend(sold.seats().iter().map(|seat| mark((index, "seat", composed(seat)))));
+        }
+        Self(marks)
+    }
+
+    pub fn may_repeat(&self, order: &Self) -> bool {
+        self.0.is_subset(&order.0)
+    }
+
+    fn of_head(gate: &GateList, lines: usize, customer: &Customer, is_whole: bool) -> BTreeSet<u32> {
+        let fields = customer.iter().filter(|(_, text)| !text.trim().is_empty());
+        let mut marks = BTreeSet::from_iter(fields.map(|field| mark(field) % (1 << CUSTOMER_MARK_BITS)));
+        if is_whole {
+            marks.insert(mark(("fields", marks.len())));
+        }
+        marks.insert(mark(("gate", gate, lines)));
+        marks
+    }
+}
+
+fn mark(fact: impl Serialize) -> u32 {
+    let [a, b, c, d, ..]: [u8; 32] = Sha256::digest(codec::encode(&fact)).into();
+    u32::from_be_bytes([a, b, c, d])
+}
