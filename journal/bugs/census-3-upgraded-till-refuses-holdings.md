@@ -8,6 +8,6 @@
 
 **Fix.** A till whose own catalog has yet to arrive sells what it holds by its lines, as 0.1.0 did. While offline it saves a pending sale likewise.
 
-**What is left.** An offline till that has its catalog still needs `admits` or `days` in a line for a counted item of another site. A guess would sell a pass with no code. Saving the listing with each `hold` would end that, and has not been tried.
+**What was left.** Another site's items, [until their listings were saved](listings-1-held-item-of-another-site.md).
 
 **Test.** The case `held_item_is_refused_offline.py`.

@@ -301,13 +301,33 @@ fn a_backup_from_before_an_upgrade_on_a_full_disk_is_noticed() {
     let till = folder.0.path().join("till");
     let (_, disk, said) = Disk::open(&till, &till.join("witness")).unwrap();
     assert_eq!(said, witness(1, 0));
-    disk.sync(witness(2, 0)).unwrap();
-    assert!(disk.sync(witness(2, 1)).is_err(), "a right was used while a backup could pass for the original");
+    disk.sync(witness(2, 0)).ok();
     folder.run("rmdir till/witness.new");
     disk.sync(witness(2, 1)).unwrap();
     drop(disk);
     folder.run(RESTORES[8]);
     assert_eq!(folder.open(3).1, None);
+}
+
+#[test]
+fn with_no_room_for_a_new_witness_a_device_sells_on_and_notices_every_restore() {
+    for (restore, is_from_before) in itertools::iproduct!(RESTORES, [true, false]) {
+        let folder = Folder::of_format_33();
+        folder.run("cp -a till backup && mkdir till/witness.new");
+        folder.open(2).0.sync(witness(2, 1)).unwrap();
+        if !is_from_before {
+            folder.run("rm -r backup && cp -a till backup && rmdir backup/witness.new");
+        }
+        let (disk, said) = folder.open(3);
+        assert_eq!(said, witness(2, 1));
+        disk.sync(witness(3, 1)).unwrap();
+        drop(disk);
+        folder.run("rmdir till/witness.new");
+        folder.run(restore);
+        // A witness that the restore has left alone is ahead of the database.
+        assert!([None, witness(3, 1)].contains(&folder.open(4).1), "{restore}");
+        assert_eq!(folder.open(5).1, witness(4, 0), "{restore}");
+    }
 }
 
 #[test]
