@@ -85,6 +85,15 @@ async fn until_void(gate: &mut Staff, code: &Value, day: &str) -> Value {
     .await
 }
 
+/// Has two tills each change a sale, the second before it can hear of the first. Returns the first code of each answer.
+async fn cross(one: &mut Staff, first: Value, other: &mut Staff, second: Value) -> [Value; 2] {
+    other.ask(json!({ "op": "set_offline", "offline": true })).await;
+    until_neighbours(other, 0).await;
+    let answers = [one.ask(first).await, other.ask(second).await];
+    other.ask(json!({ "op": "set_offline", "offline": false })).await;
+    answers.map(|answer| answer["codes"][0]["code"].clone())
+}
+
 impl Site {
     async fn open() -> Self {
         let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
@@ -323,8 +332,8 @@ async fn a_transfer_that_crosses_a_refund_is_void_at_a_gate_that_has_heard_both(
     go_dark(&mut cluster).await;
 
     let transfer = json!({ "op": "transfer", "sale": sale, "to": { "name": "Heir" }, "codes": true });
-    let heirs_code = desk.ask(transfer).await["codes"][0]["code"].take();
-    till.ask(json!({ "op": "refund", "sale": sale })).await;
+    let refund = json!({ "op": "refund", "sale": sale });
+    let [heirs_code, _] = cross(&mut desk, transfer, &mut till, refund).await;
     until_void(&mut east, &heirs_code, "fri").await;
 }
 
@@ -343,8 +352,8 @@ async fn a_transfer_that_crosses_a_refund_is_void_at_a_gate_whose_list_lacks_the
 
     let sale = "north/fri/box/1";
     let transfer = json!({ "op": "transfer", "sale": sale, "to": { "name": "Heir" }, "codes": true });
-    let heirs_code = desk.ask(transfer).await["codes"][0]["code"].take();
-    till.ask(json!({ "op": "refund", "sale": sale })).await;
+    let refund = json!({ "op": "refund", "sale": sale });
+    let [heirs_code, _] = cross(&mut desk, transfer, &mut till, refund).await;
     late.ask(json!({ "op": "set_offline", "offline": false })).await;
     until_void(&mut late, &heirs_code, "fri").await;
 }
@@ -365,8 +374,7 @@ async fn a_gate_whose_list_lacks_the_sale_settles_rival_transfers_as_the_list_wi
     let (sale, heir) = ("north/fri/box/1", json!({ "name": "Heir" }));
     let transfer =
         |line| json!({ "op": "transfer", "sale": sale, "to": heir, "new_line": line, "codes": true });
-    let loser = desk.ask(transfer("second")).await["codes"][0]["code"].take();
-    let winner = till.ask(transfer("first")).await["codes"][0]["code"].take();
+    let [loser, winner] = cross(&mut desk, transfer("second"), &mut till, transfer("first")).await;
     late.ask(json!({ "op": "set_offline", "offline": false })).await;
     until_void(&mut late, &loser, "fri").await;
     assert_has(&late.ask(entry(&loser)).await, json!({ "verdict": "void" }));

@@ -94,13 +94,13 @@ pub fn measure_metadata(writers: usize) -> Result<Metadata, Violation> {
 }
 
 fn sell(transaction: &mut Transaction<'_>, home: Scope, number: usize) -> Result<(), Error> {
-    transaction.put_greatest(
+    transaction.put_unrecorded(
         home,
         &format!("order/{number:06}"),
         format!("one day pass for customer {number:06}"),
     )?;
-    transaction.put_greatest(home, &format!("ledger/{number:06}"), "4500")?;
-    transaction.put_greatest(home, &format!("gate/{number:06}"), "valid")?;
+    transaction.put_unrecorded(home, &format!("ledger/{number:06}"), "4500")?;
+    transaction.put_unrecorded(home, &format!("gate/{number:06}"), "valid")?;
     transaction.add(home, "sold/day-pass", 1)
 }
 
