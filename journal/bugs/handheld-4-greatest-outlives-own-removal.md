@@ -1,6 +1,6 @@
 # handheld-4: a device could not replace its own `greatest` write after a restart
 
-**Found by** the test pass on the device.
+**Found by** the test pass on the device, and again as webshop-8 by that on connectors.
 
 **How it showed.** A removal was received, and the row stayed (promise 36).
 

@@ -19,7 +19,9 @@ use crate::standing::{Purpose, Standing, reserved_memos};
 use crate::till::{check_customer, memo_name, write_sale};
 use crate::turns::Turn;
 use crate::void::Counterfoil;
-use crate::{Customer, Doubt, Error, Line, Money, Offer, Purchase, Receipt, Sale, SaleName, Till};
+use crate::{
+    Customer, Doubt, Error, Line, Money, Offer, Purchase, Receipt, Sale, SaleName, Till, before_acting,
+};
 
 /// Before the name of a sale's memo, this makes that of its receipt's.
 pub(crate) const RECEIPT_MEMO_PREFIX: &str = "till/receipt/";
@@ -133,8 +135,8 @@ impl Till {
             return Ok(earlier.into_receipt());
         }
         let name = sale.unstamped().to_string();
-        let fresh =
-            self.live_intent(sale)?.map(|intent| self.fresh_memo(&intent.sale)).transpose()?.flatten();
+        let live = self.live_intent(sale)?;
+        let fresh = live.as_ref().map(|intent| self.fresh_memo(&intent.sale)).transpose()?.flatten();
         let commit = self.device.spend_reserved(&name, |transaction, reserved| {
             drop(turn);
             fresh.inspect(|memo| transaction.memo(memo));
@@ -152,7 +154,9 @@ impl Till {
             also(transaction, &receipt)?;
             Ok(receipt)
         });
-        match commit.await {
+        // With no reservation, the answer is how the name stands, and no later call may have changed that.
+        let outcome = if live.is_some() { commit.await } else { before_acting(commit).await };
+        match outcome {
             // The app would reverse the charge, so it must hear if the name was sold some other way.
             Err(Error::Device(gone @ (DeviceError::NoReservation(_) | DeviceError::ReservationLost(_)))) => {
                 let is_lost = self.check_not_sold(sale).await?;
@@ -174,8 +178,10 @@ impl Till {
         let is_cancelled =
             is_live && self.device.cancel_reservation_at_once(&sale.unstamped().to_string())?;
         drop(turn);
-        self.device.reservations_saved().await?;
-        if !is_cancelled {
+        if is_cancelled {
+            self.device.reservations_saved().await?;
+        } else {
+            before_acting(self.device.reservations_saved()).await?;
             self.check_not_sold(sale).await?;
         }
         Ok(is_cancelled)

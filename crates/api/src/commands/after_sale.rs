@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seamline_device::{Error, Transaction};
-use seamline_tickets::{Answer, Books, Erased, Found, Receipt, Search};
+use seamline_tickets::{Answer, Books, Erased, Found, Receipt, Search, before_acting};
 use serde_json::json;
 
 use super::{Commands, Reply, within};
@@ -36,7 +36,8 @@ impl Commands {
 
     pub async fn erase(&self, Erase { sale, matching }: Erase, timeout: Duration) -> Reply {
         let order = within(timeout, self.till.open_at_once(&sale)).await?;
-        let Erased { sale, people, notes, group } = self.till.erase(&order, matching.as_ref()).await?;
+        let Erased { sale, people, notes, group } =
+            before_acting(self.till.erase(&order, matching.as_ref())).await?;
         Ok(
             json!({ "sale": sale, "people": people, "notes": notes, "group": group.map(|dot| dot.to_string()) }),
         )

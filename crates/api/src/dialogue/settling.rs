@@ -25,7 +25,12 @@ const LAST_SETTLEMENTS_TIME: Duration = Duration::from_secs(5);
 const UNTOLD_PREFIX: &str = "$settled/";
 
 impl Dialogue {
-    pub(super) async fn settle_until(self: Rc<Self>, mut stopping: watch::Receiver<()>) {
+    pub(super) async fn settle_until(self: Rc<Self>, stopping: watch::Receiver<()>) {
+        self.settle_and_tell(stopping).await;
+        self.untold.send_replace(None);
+    }
+
+    async fn settle_and_tell(&self, mut stopping: watch::Receiver<()>) {
         let device = &self.commands.device;
         if let Err(error) = self.tell_of_earlier_runs().await {
             tracing::warn!(%error, "could not read which pending sales an earlier run has settled");
@@ -36,6 +41,7 @@ impl Dialogue {
                 has_begun.set(true);
                 let outcome = self.commands.settle(transaction, pending, answer)?;
                 transaction.memo_with(&format!("{UNTOLD_PREFIX}{}", pending.key), &outcome.to_string());
+                self.untold.send_modify(|first| *first = first.or(Some(transaction.dot())));
                 Ok(outcome)
             }));
             let batch = tokio::select! {
@@ -60,6 +66,7 @@ impl Dialogue {
                     Err(_) => return,
                 }
             }
+            self.untold.send_replace(None);
             self.forget_once_told().await;
         }
     }

@@ -2,16 +2,33 @@
 //!
 //! Each gateway keeps its answers under its own name, and watches those of all. Before it acts under a key that is new to it,
 //! it hears every receipt, and so finds every answer that a sibling gave with 200. A gateway that is cut off must go on
-//! selling what it holds, so it goes by the answers that it has.
+//! selling what it holds, so once it has tried for [`HEARING_TIME`], it goes by the hosts that it can reach until it succeeds.
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use seamline_core::{Format, ServerId};
 use seamline_device::{Device, Error, Shape, View, Whose};
-use tokio::time::timeout;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
 const PREFIX: &str = "gateway/";
 /// Long enough for the device to leave a server that has failed.
 const HEARING_TIME: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a request waits for the hosts, while not every receipt can be heard.
+const CONSULTING_TIME: Duration = Duration::from_secs(1);
+/// How long the one server that can be spared is waited for.
+const LAST_SERVER_TIME: Duration = Duration::from_millis(200);
+
+/// Requests share their hearings, which a task of its own makes.
+pub struct Siblings {
+    device: Device,
+    wanted: watch::Sender<()>,
+    /// When the last hearing that is over began.
+    heard: watch::Receiver<Instant>,
+}
 
 /// The answers of all the home's gateways, unless the role may not read those.
 pub fn shape(device: &Device) -> Result<Option<Shape>, Error> {
@@ -19,13 +36,76 @@ pub fn shape(device: &Device) -> Result<Option<Shape>, Error> {
     Ok(may_watch.then(|| Shape::new(device.home(), PREFIX)))
 }
 
-/// The prefixes of the siblings' answers, which it first brings up to date. With no sibling it waits for nothing.
-pub async fn prefixes(device: &Device, own: &Shape) -> Result<Vec<String>, Error> {
-    let known = || device.peek(|view| prefixes_in(view, own));
-    if !known()?.is_empty() {
-        timeout(HEARING_TIME, device.hear_all_receipts(Whose::DevicesOf(own.scope))).await.ok();
+impl Siblings {
+    pub fn new(device: Device) -> Self {
+        let (wanted, wishes) = watch::channel(());
+        let (hearings, heard) = watch::channel(Instant::now());
+        tokio::spawn(listen(device.clone(), wishes, hearings));
+        Self { device, wanted, heard }
     }
-    known()
+
+    /// The prefixes of the siblings' answers, which it first brings up to date. With no sibling it waits for nothing.
+    pub async fn prefixes(&self, own: &Shape) -> Result<Vec<String>, Error> {
+        let known = || self.device.peek(|view| prefixes_in(view, own));
+        if !known()?.is_empty() {
+            let (asked_at, mut heard) = (Instant::now(), self.heard.clone());
+            self.wanted.send_replace(());
+            heard.wait_for(|&began_at| began_at >= asked_at).await.ok();
+        }
+        known()
+    }
+}
+
+async fn listen(device: Device, mut wanted: watch::Receiver<()>, heard: watch::Sender<Instant>) {
+    while wanted.changed().await.is_ok() {
+        let making_do = async {
+            sleep(HEARING_TIME).await;
+            wanted.mark_changed();
+            while wanted.changed().await.is_ok() {
+                let began_at = Instant::now();
+                let hosts = device.topology().map(|it| it.hosts(device.home())).unwrap_or_default();
+                timeout(CONSULTING_TIME, consult(&device, hosts)).await.ok();
+                heard.send_replace(began_at);
+            }
+        };
+        let first_try_at = Instant::now();
+        tokio::select! {
+            began_at = hear(&device) => heard.send_modify(|last| *last = began_at.max(*last)),
+            () = making_do => return,
+        }
+        if first_try_at.elapsed() >= HEARING_TIME {
+            // A consultation may have been cut short.
+            wanted.mark_changed();
+        }
+    }
+}
+
+/// Tries until it has heard every receipt, and returns when that try began.
+async fn hear(device: &Device) -> Instant {
+    let try_once = async || {
+        if device.format()? < Format::V35 {
+            return consult(device, device.topology()?.servers.into_keys().collect()).await;
+        }
+        device.hear_all_receipts(Whose::DevicesOf(device.home())).await
+    };
+    loop {
+        let began_at = Instant::now();
+        if try_once().await.is_ok() {
+            return began_at;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Catches up with some servers, and fails unless all but one answer.
+async fn consult(device: &Device, servers: Vec<ServerId>) -> Result<(), Error> {
+    let mut needed = servers.len().saturating_sub(1).max(1);
+    let mut answers = FuturesUnordered::from_iter(servers.into_iter().map(|it| device.catch_up_with(it)));
+    while needed > 0 {
+        needed -= usize::from(answers.next().await.ok_or(Error::Offline)?.is_ok());
+    }
+    timeout(LAST_SERVER_TIME, answers.next()).await.ok();
+    Ok(())
 }
 
 /// Every gateway has a row from its first start.

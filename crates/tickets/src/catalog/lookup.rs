@@ -12,7 +12,7 @@ use std::time::Duration;
 use seamline_core::rights::{Refusal, catalog_prefix_of};
 use seamline_core::{Scope, spelling};
 use seamline_device::{
-    Basket, Error as DeviceError, Need, Refused, Spends, Transaction, View, WaitingFor, Want,
+    Basket, Error as DeviceError, Need, Outcome, Refused, Spends, Transaction, View, WaitingFor, Want,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -21,13 +21,15 @@ use crate::books::Intent;
 use crate::books::row::Nested;
 use crate::open::once_saved;
 use crate::order_of_calls::{ASKING_TIME, asking};
-use crate::{Error, Offer};
+use crate::{Error, Name, Offer};
 
 /// How long a till believes a server that an unlisted item has no stock. An operator may create the item at any time.
 const UNLISTED_TRUST_TIME: Duration = Duration::from_secs(1);
 /// The same for an item that is listed as unlimited, which its seam gives no stock. Also how long a question that a silent server
-/// left unanswered is not repeated, so that it delays few sales.
+/// left unanswered is not repeated if it has had an answer before, so that it delays few sales.
 const LISTED_TRUST_TIME: Duration = Duration::from_secs(60);
+/// Any read has failed by then.
+const WAIT_MAX: Duration = Duration::from_secs(3600);
 const TRUSTED_ITEMS_MAX: usize = 4096;
 /// Before a scope and an item, this says that the item has had stock. It is then never unlimited.
 const STOCKED_MEMO_PREFIX: &str = "till/stocked/";
@@ -83,7 +85,7 @@ impl Catalog {
             Lookup::Unknown(reason) => return Ok(Err(reason)),
         };
         if (offer.is_unlimited || listing.unlimited == Some(true))
-            && self.is_known_to_have_stock(&offer.need, &listing, began_at).await?
+            && self.is_known_to_have_stock(&offer.need, &listing, began_at, wait).await?
         {
             listing.unlimited = Some(false);
         }
@@ -123,8 +125,7 @@ impl Catalog {
         let fetched = if saved.is_some() || (offer.price.is_some() && (is_held || offer.is_unlimited)) {
             briefly(began_at, fetching).await
         } else {
-            let wait = wait.unwrap_or(Basket::new([]).wait).max(PATIENCE);
-            tokio::time::timeout(wait.saturating_sub(began_at.elapsed()), fetching).await.ok()
+            timeout_at(deadline(began_at, wait), fetching).await.ok()
         };
         match fetched.unwrap_or(Err(DeviceError::TimedOut)).or_else(|error| saved.ok_or(error)) {
             Ok(entries) => Ok(known(Listing::read_all(&entries))),
@@ -141,12 +142,14 @@ impl Catalog {
         need: &Need,
         listing: &Listing,
         began_at: Instant,
+        wait: Option<Duration>,
     ) -> Result<bool, Error> {
         let (name, memo) = ((need.scope, need.item.clone()), stocked_memo(need.scope, &need.item));
         if self.device.peek(|view| view.has_memo(&memo))? {
             return Ok(true);
         }
-        if self.stockless.lock().get(&name).is_some_and(|&until| began_at < until) {
+        let trusted_until = self.stockless.lock().get(&name).copied();
+        if trusted_until.is_some_and(|until| began_at < until) {
             return Ok(false);
         }
         if self.holds_some(need)? {
@@ -155,10 +158,24 @@ impl Catalog {
         if self.device.status()?.waiting_for == Some(WaitingFor::Connection) {
             return Ok(false);
         }
-        let trust_time = match briefly(began_at, self.has_ever_had_stock(need.scope, &need.item)).await {
+        let is_listed = listing.unlimited == Some(true);
+        let is_new = !is_listed && trusted_until.is_none();
+        let until = if is_new { deadline(began_at, wait) } else { began_at + PATIENCE };
+        let question = async {
+            match self.has_ever_had_stock(need.scope, &need.item).await {
+                Err(Error::Device(DeviceError::Forbidden(_))) if !is_listed => {
+                    // A seam that is down must not hold up a line with no stock limit for long.
+                    let claiming = timeout_at(began_at + PATIENCE, Box::pin(self.has_seam_stock(need)));
+                    claiming.await.map_err(|_| DeviceError::TimedOut)?
+                }
+                answer => answer,
+            }
+        };
+        let trust_time = match asking(ASKING_TIME, timeout_at(until, question)).await.ok() {
             Some(Ok(true)) => return Ok(self.device.save_memo(&memo).map(|()| true)?),
             Some(Err(_)) => return Ok(false),
-            Some(Ok(false)) if listing.unlimited != Some(true) => UNLISTED_TRUST_TIME,
+            None if is_new => return Ok(false),
+            Some(Ok(false)) if !is_listed => UNLISTED_TRUST_TIME,
             Some(Ok(false)) | None => LISTED_TRUST_TIME,
         };
         let mut stockless = self.stockless.lock();
@@ -167,6 +184,21 @@ impl Catalog {
         }
         stockless.insert(name, Instant::now() + trust_time);
         Ok(false)
+    }
+
+    /// A role that may not read an item's stock may still claim it. So the till claims a seat that nobody has, and the seam's
+    /// refusal says whether there is such an item.
+    async fn has_seam_stock(&self, Need { scope, item, .. }: &Need) -> Result<bool, Error> {
+        let basket = Basket::new([Need::seats(*scope, item, [Name::random().as_str()])]);
+        match self.device.spend(basket, |_, _| Err::<(), _>(DeviceError::Busy)).await? {
+            Outcome::Refused(Refused { reason: Refusal::UnknownItem, .. }) => Ok(false),
+            Outcome::Refused(Refused { reason, .. })
+                if reason == Refusal::UnknownSeat || reason.is_shortage() =>
+            {
+                Ok(true)
+            }
+            _ => Err(DeviceError::TimedOut.into()),
+        }
     }
 
     fn holds_some(&self, Need { scope, item, .. }: &Need) -> Result<bool, Error> {
@@ -220,6 +252,11 @@ fn says_its_kind(offer: &Offer) -> bool {
         || !offer.days.is_empty()
         || offer.is_unlimited
         || !matches!(offer.need.want, Want::Count(_))
+}
+
+/// Until when a sale waits for an answer that it has no earlier one for.
+fn deadline(began_at: Instant, wait: Option<Duration>) -> Instant {
+    began_at + wait.unwrap_or(Basket::new([]).wait).clamp(PATIENCE, WAIT_MAX)
 }
 
 /// Asks a server on behalf of a line that needs no network.

@@ -263,8 +263,7 @@ impl Catalog {
     /// A deleted item counts, since the audit would raise an alarm if it were then sold with no stock.
     async fn has_ever_had_stock(&self, scope: Scope, item: &str) -> Result<bool, Error> {
         let keys = Vec::from_iter(spellings(item).iter().map(|item| Item::key(item)));
-        let keys = Vec::from_iter(keys.iter().map(String::as_str));
-        Ok(!self.device.fetch(scope, &keys, &[]).await?.entries.is_empty())
+        Ok(self.device.has_server_any(scope, keys).await?)
     }
 
     async fn write(
