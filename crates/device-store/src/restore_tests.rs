@@ -310,6 +310,27 @@ fn a_backup_from_before_an_upgrade_on_a_full_disk_is_noticed() {
 }
 
 #[test]
+fn with_no_room_for_a_new_witness_a_device_sells_on_and_notices_every_restore() {
+    for (restore, is_from_before) in itertools::iproduct!(RESTORES, [true, false]) {
+        let folder = Folder::of_format_33();
+        folder.run("cp -a till backup && mkdir till/witness.new");
+        folder.open(2).0.sync(witness(2, 1)).unwrap();
+        if !is_from_before {
+            folder.run("rm -r backup && cp -a till backup && rmdir backup/witness.new");
+        }
+        let (disk, said) = folder.open(3);
+        assert_eq!(said, witness(2, 1));
+        disk.sync(witness(3, 1)).unwrap();
+        drop(disk);
+        folder.run("rmdir till/witness.new");
+        folder.run(restore);
+        // A witness that the restore has left alone is ahead of the database.
+        assert!([None, witness(3, 1)].contains(&folder.open(4).1), "{restore}");
+        assert_eq!(folder.open(5).1, witness(4, 0), "{restore}");
+    }
+}
+
+#[test]
 fn a_power_cut_is_no_restore_whatever_has_moved_the_files_times() {
     for command in ["chmod -R u+r till", "touch till/witness", "mkdir links && ln till/* links"] {
         let folder = Folder::new();

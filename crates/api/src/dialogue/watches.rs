@@ -154,6 +154,7 @@ impl Dialogue {
         Changes { reset, entries }: &Changes,
         news: Vec<(SaleName, News)>,
     ) -> Reply {
+        self.commands.till.note_fetched(entries).await?;
         let (name, mut event) = match subject {
             Subject::Rows(..) => ("rows", show::rows(entries, false)),
             Subject::Gate(_) => ("gate", self.news(entries, news).await?),

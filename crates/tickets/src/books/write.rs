@@ -134,7 +134,7 @@ impl Writer<'_, '_> {
                 drawer,
                 ..PaymentRow::default()
             };
-            self.transaction.put_greatest(
+            self.transaction.put_unrecorded(
                 home,
                 &outside_payment("ledger", day, &stamp),
                 row::encode(&(copy, Some(self.sale))),
@@ -302,7 +302,7 @@ impl Writer<'_, '_> {
 
     fn put(&mut self, book: Book<'_>, slot: &Slot, value: &impl Serialize) -> Result<(), Error> {
         let (scope, key) = book.place(self.sale, slot);
-        self.transaction.put_greatest(scope, &key, row::encode(value))
+        self.transaction.put_unrecorded(scope, &key, row::encode(value))
     }
 }
 
@@ -315,7 +315,7 @@ pub fn write_note(
     is_dated: bool,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Orders.place(sale, &Slot::Note(id.stamped(&stamp(author, transaction))));
-    transaction.put_greatest(scope, &key, row::encode(&(text, written_at_ms(transaction, is_dated))))
+    transaction.put_unrecorded(scope, &key, row::encode(&(text, written_at_ms(transaction, is_dated))))
 }
 
 /// From format 35, a note or a holder is followed by the clock, which a [lasting erasure](seamline_core::lasting_erasure) goes by.
@@ -331,7 +331,7 @@ pub fn write_scan(
     scan: &WholeScanRow,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Gate(list).place(sale, &Slot::Scan(stamped_id));
-    transaction.put_greatest(scope, &key, row::encode(scan))
+    transaction.put_unrecorded(scope, &key, row::encode(scan))
 }
 
 pub fn stamp(author: DeviceId, transaction: &Transaction<'_>) -> Name {
