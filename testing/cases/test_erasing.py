@@ -92,6 +92,7 @@ def test_erasing_names_an_archive_that_was_made_after_the_restored_backup():
     backup = cluster.backup()
     cluster.must("archive", "fri.archive", *FRIDAY)
     cluster.restore(cluster.backup() if CONTROL else backup)
+    cluster.accept_losses()
     till.sync()
     expect_gone_or_named(cluster, cluster.command(*ERASE_HER))
 
@@ -142,6 +143,7 @@ def test_a_backup_that_succeeds_has_noted_the_erasures_for_a_restore():
     if not tuesday.worked:
         cluster.backup()
     cluster.restore(monday)
+    cluster.accept_losses(desk.name)
     [order] = cluster.export()
     expect(ADA not in str(order), "the erased buyer is back after the restore")
 

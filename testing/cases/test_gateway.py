@@ -74,6 +74,7 @@ def test_a_restore_that_loses_a_late_scan_does_not_delete_its_archived_sale():
     follower.catch_up()
     assert follower.sales[ticket["sale"]]["order"]
     cluster.restore(backup)
+    cluster.accept_losses(gate.name)
     until(gateway.is_ready)
     time.sleep(3)
     follower.catch_up()

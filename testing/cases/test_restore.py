@@ -79,6 +79,7 @@ def test_a_till_of_the_old_release_brings_its_sales_back():
     backup = cluster.backup()
     sales = sell_three_seats(till)
     restore(cluster, backup)
+    cluster.accept_losses()
     assert till.syncs()
     expect(eventually(lambda: sales <= cluster.confirmed(), 25, 1), "received sales are lost, although their till has synced")
 
@@ -145,6 +146,7 @@ def test_an_item_that_is_imported_again_counts_the_sales_that_came_back():
         till.sell(id, {"item": "camping"})
     till.sync()
     cluster.restore(backup)
+    cluster.accept_losses()
     till.sync()
     until(lambda: len(cluster.confirmed()) == 7)
     cluster.load(catalog)
@@ -170,6 +172,7 @@ def test_a_restock_that_is_repeated_counts_the_sales_that_came_back():
     till.ask("hand_back")
     till.sync()
     restore(cluster, backup)
+    cluster.accept_losses()
     sync(till, office)
     until(lambda: len(cluster.confirmed()) == 15)
     time.sleep(2)
@@ -191,6 +194,7 @@ def test_a_counted_item_that_is_made_again_with_seats_counts_its_sales():
     till.sell("first", line("box", admits=True))
     till.sync()
     cluster.restore(backup)
+    cluster.accept_losses()
     sync(till, office)
     office.attempt("create_items", items=[{"item": "box", "seats": [["A1", "A2"]]}])
     time.sleep(2)
@@ -397,6 +401,7 @@ def test_a_price_from_before_a_restore_does_not_beat_a_later_import():
     till.sync()
     office.close()
     cluster.restore(backup)
+    cluster.accept_losses(office.name)
     if CONTROL:
         office.open().sync().close()
     imported = cluster.load(catalog)
@@ -545,6 +550,7 @@ def test_a_moved_till_syncs_after_a_restore_without_its_old_site():
     if not CONTROL:
         cluster.network.allow(lambda caller, server: caller != till.name or server in cluster.hosts["south"])
     cluster.restore(backup)
+    cluster.accept_losses("till")
     till.sell(2, BEER)
     until(till.delivers)
     expect(till.syncs(60) or till.status("waiting_for"), "`sync` does not end, and the till says that it waits for nothing")

@@ -99,6 +99,7 @@ def test_the_stream_takes_back_a_lost_sale_that_came_after_its_days_archive():
     till.online().sync().close()
     first = until(lambda: [event for event in gateway.changes() if late in [it["sale"] for it in event["sales"]]])[0]
     cluster.restore(backup)
+    cluster.accept_losses(till.name)
     until(lambda: gateway.is_ready() and late not in [it["sale"] for it in gateway.sales()])
     expect(eventually(lambda: late not in follow(gateway, first), 10), "the stream never said that the sale was lost")
 

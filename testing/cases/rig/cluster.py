@@ -182,6 +182,15 @@ class Cluster:
             self.wait_until_well()
         return said
 
+    def recovery(self, *flags: str) -> Json:
+        said = self.must("cluster", "recovery", "--json", *flags)
+        return dict(json.JSONDecoder().raw_decode(said, said.index("{"))[0])
+
+    def accept_losses(self, *away: str) -> None:
+        """Ends a recovery by the operator's flag, once every device has answered but those that are `away`."""
+        until(lambda: all(it["reason"] != "absent" or it["subject"] in away for it in self.recovery()["missing"]))
+        self.recovery("--accept-losing-edits")
+
     def token(self, name: str, role: str, home: str = "north") -> str:
         return str(make_token(self.binary, self.folder, home, name, role))
 
