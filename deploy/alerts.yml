@@ -1,7 +1,7 @@
 # Prometheus alerting rules for servers that are scraped as the job `seamline`. docs/monitoring.md says what to do about each.
 #
 # A counter begins again with its server. If an event comes before the first scrape, there is no earlier sample to rise
-# from, and `increase` is 0. The clauses with `unless` fire for such an event. They look back ten minutes, past any scrape that failed.
+# from, and `increase` is 0. The clauses with `unless` fire for such an event. They look back two minutes, past a scrape that failed.
 groups:
   - name: seamline
     rules:
@@ -15,7 +15,7 @@ groups:
       - alert: DiskFailed
         expr: >
           seamline_disk_in_trouble == 1 or increase(seamline_disk_failures_total[15m]) > 0
-          or (seamline_disk_failures_total > 0 unless last_over_time(seamline_disk_failures_total[10m] offset 15m))
+          or (seamline_disk_failures_total > 0 unless last_over_time(seamline_disk_failures_total[2m] offset 15m))
         labels: { severity: page }
       - alert: DigestsDiverged
         expr: seamline_digests_differed_total > 0
@@ -23,7 +23,7 @@ groups:
       - alert: ServerCannotCatchUp
         expr: >
           increase(seamline_dead_ends_total[15m]) > 0
-          or (seamline_dead_ends_total > 0 unless last_over_time(seamline_dead_ends_total[10m] offset 15m))
+          or (seamline_dead_ends_total > 0 unless last_over_time(seamline_dead_ends_total[2m] offset 15m))
         labels: { severity: page }
       - alert: ServerNotServing
         expr: up{job="seamline"} == 0 or seamline_serving == 0
@@ -52,44 +52,44 @@ groups:
       - alert: DoubleSpend
         expr: >
           (increase(seamline_double_spends_total[1h]) > 0
-          or (seamline_double_spends_total > 0 unless last_over_time(seamline_double_spends_total[10m] offset 1h)))
+          or (seamline_double_spends_total > 0 unless last_over_time(seamline_double_spends_total[2m] offset 1h)))
           unless on () (min(seamline_audit_age_seconds) < 120 unless on () seamline_alarms{kind="double_spend"} > 0)
         for: 3m
         labels: { severity: ticket }
       - alert: LostHistory
         expr: >
           increase(seamline_lost_cuts_total[1h]) > 0
-          or (seamline_lost_cuts_total > 0 unless last_over_time(seamline_lost_cuts_total[10m] offset 1h))
+          or (seamline_lost_cuts_total > 0 unless last_over_time(seamline_lost_cuts_total[2m] offset 1h))
         labels: { severity: ticket }
       - alert: GroupForged
         expr: >
           increase(seamline_forged_groups_total[1h]) > 0
-          or (seamline_forged_groups_total > 0 unless last_over_time(seamline_forged_groups_total[10m] offset 1h))
+          or (seamline_forged_groups_total > 0 unless last_over_time(seamline_forged_groups_total[2m] offset 1h))
         labels: { severity: ticket }
       - alert: GroupUnchecked
         expr: >
           increase(seamline_unchecked_groups_total[1h]) > 0
-          or (seamline_unchecked_groups_total > 0 unless last_over_time(seamline_unchecked_groups_total[10m] offset 1h))
+          or (seamline_unchecked_groups_total > 0 unless last_over_time(seamline_unchecked_groups_total[2m] offset 1h))
         labels: { severity: ticket }
       - alert: SecondCreation
         expr: >
           increase(seamline_second_creations_total[1h]) > 0
-          or (seamline_second_creations_total > 0 unless last_over_time(seamline_second_creations_total[10m] offset 1h))
+          or (seamline_second_creations_total > 0 unless last_over_time(seamline_second_creations_total[2m] offset 1h))
         labels: { severity: ticket }
       - alert: ScatteredRights
         expr: >
           increase(seamline_overscattered_sessions_total[1h]) > 0
-          or (seamline_overscattered_sessions_total > 0 unless last_over_time(seamline_overscattered_sessions_total[10m] offset 1h))
+          or (seamline_overscattered_sessions_total > 0 unless last_over_time(seamline_overscattered_sessions_total[2m] offset 1h))
         labels: { severity: ticket }
       - alert: DecisionsOverruled
         expr: >
           increase(seamline_overruled_decisions_total[1h]) > 0
-          or (seamline_overruled_decisions_total > 0 unless last_over_time(seamline_overruled_decisions_total[10m] offset 1h))
+          or (seamline_overruled_decisions_total > 0 unless last_over_time(seamline_overruled_decisions_total[2m] offset 1h))
         labels: { severity: ticket }
       - alert: UploadsQuarantined
         expr: >
           increase(seamline_quarantined_groups_total[1h]) > 0
-          or (seamline_quarantined_groups_total > 0 unless last_over_time(seamline_quarantined_groups_total[10m] offset 1h))
+          or (seamline_quarantined_groups_total > 0 unless last_over_time(seamline_quarantined_groups_total[2m] offset 1h))
         labels: { severity: ticket }
       # One server at a time audits the books, and exports these two. Most of its alarms stand for good, so a page is for a rise.
       # A server that takes the duty over finds the old alarms anew, so only after an hour does a rise count from a recent low.
@@ -99,7 +99,8 @@ groups:
           unless (max by (kind) (seamline_alarms) <= max by (kind) (max_over_time(seamline_alarms[1h] offset 1h))
           unless max by (kind) (max_over_time((
           (seamline_alarms unless seamline_alarms <= max_over_time(seamline_alarms[15m] offset 1m))
-          and ignoring (kind) seamline_audit_age_seconds offset 1h)[1h:1m])))
+          and ignoring (kind) seamline_audit_age_seconds offset 1h
+          unless on () max_over_time(absent(seamline_audit_age_seconds)[1h:1m]))[1h:1m])))
         for: 5m
         labels: { severity: page }
       - alert: AlarmsStand

@@ -6,6 +6,6 @@
 
 **Cause.** Any gap in a series passed for its beginning.
 
-**Fix.** All ten such rules look back ten minutes.
+**Fix.** All ten such rules look back two minutes.
 
 **Tests.** The case `outside-15`.

@@ -6,9 +6,7 @@
 
 **Cause.** The feed deleted an archived row with the number of its last change.
 
-**Fix.** It keeps the latest such number for each marker, and a follower that is further back gets that day in `missed`. So does every follower if the ledger's totals gain more payments than the feed had, since the gateway was then away itself.
+**Fix.** It keeps the latest such number for each marker, and a follower that is further back gets that day in `missed`. So does every follower if the feed had not heard of the archive before its first lot, since the gateway may then have missed some itself.
 Keeping the rows instead would have kept every archived day, and its customers, in the gateway's file.
-
-**What is left.** If the gateway is away from before a scan or a note until its day is archived, and misses no payment, nothing tells it of that.
 
 **Tests.** The two cases `restore-1`.

@@ -83,7 +83,7 @@ def test_a_restore_that_loses_a_late_scan_does_not_delete_its_archived_sale():
 
 
 @mark.fixed("restore-1")
-def test_a_follower_is_told_of_an_archived_day_just_if_it_or_its_gateway_missed_some():
+def test_a_follower_is_told_of_an_archived_day_once_if_its_gateway_was_away():
     cluster = Cluster()
     gateway, desk = cluster.gateway(), cluster.device("supervisor")
     follower = Follower(gateway)
@@ -100,7 +100,8 @@ def test_a_follower_is_told_of_an_archived_day_just_if_it_or_its_gateway_missed_
     gateway.start()
     until(lambda: not gateway.sales())
     missed = {day for event in follower.catch_up() for day in event.get("missed", [])}
-    expect(missed == (set() if CONTROL else {"sat"}), f"the follower is told that it missed {missed}")
+    expect(CONTROL or "sat" in missed, f"the follower is told that it missed {missed}")
+    expect(not any("missed" in event for event in follower.catch_up()), "the follower is told again")
 
 
 @mark.fixed("disks-8")

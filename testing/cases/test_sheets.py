@@ -15,7 +15,7 @@ from cases.test_import import import_workbook, is_taken
 from cases.test_operator import pages
 
 
-@mark.bug("sheets-1")
+@mark.fixed("sheets-1")
 def test_seats_that_are_written_once_in_a_merged_cell_are_sold_once():
     cluster = Cluster()
     rows = [["scope", "item", "seats", "price"], ["north", "adult", "14A-14F", 60], ["north", "child", "15A-15F" if CONTROL else None, 25]]
@@ -25,7 +25,7 @@ def test_seats_that_are_written_once_in_a_merged_cell_are_sold_once():
         expect(sold.count("confirmed") == 1, f"the sales of seat 14C are {sold}")
 
 
-@mark.bug("sheets-1")
+@mark.fixed("sheets-1")
 def test_a_stock_that_is_written_once_in_a_merged_cell_is_sold_once():
     cluster = Cluster()
     rows = [["scope", "item", "stock", "price"], ["north", "adult", 9 if CONTROL else 10, 60], ["north", "child", 1 if CONTROL else None, 25]]
@@ -35,7 +35,7 @@ def test_a_stock_that_is_written_once_in_a_merged_cell_is_sold_once():
         expect(sold.count("confirmed") == 1, "16 of 10 are sold")
 
 
-@mark.bug("sheets-2")
+@mark.fixed("sheets-2")
 def test_a_refund_on_the_next_day_hides_no_missed_sale_from_a_follower():
     cluster = Cluster()
     gateway, desk = cluster.gateway(), cluster.device("supervisor")
@@ -55,7 +55,7 @@ def test_a_refund_on_the_next_day_hides_no_missed_sale_from_a_follower():
     expect(unseen in follower.sales or any("fri" in it.get("missed", []) for it in events), f"a sale was skipped in silence: {events}")
 
 
-@mark.bug("sheets-2")
+@mark.fixed("sheets-2")
 def test_a_follower_is_told_of_a_refund_on_the_next_day_that_its_gateway_missed():
     cluster = Cluster()
     gateway, desk = cluster.gateway(), cluster.device("supervisor")
@@ -72,7 +72,7 @@ def test_a_follower_is_told_of_a_refund_on_the_next_day_that_its_gateway_missed(
     expect(any(it.get("missed") or it.get("after_archive") for it in events), f"a refund was skipped in silence: {events}")
 
 
-@mark.bug("sheets-3")
+@mark.fixed("sheets-3")
 def test_a_computed_stock_with_three_decimals_is_not_multiplied():
     cluster = Cluster()
     rows = [["scope", "item", "stock", "price"], ["north", "hoodie", 62 if CONTROL else 499 / 8, "12,50 €"]]
@@ -80,7 +80,7 @@ def test_a_computed_stock_with_three_decimals_is_not_multiplied():
         expect(result(cluster.device("till").offer(1, {"item": "hoodie", "count": 100})) != "confirmed", "100 of 62 are sold")
 
 
-@mark.bug("sheets-4")
+@mark.fixed("sheets-4")
 def test_an_import_that_parts_a_row_of_seats_is_refused_or_parts_it():
     cluster, row_end = Cluster(), "|" if CONTROL else "\n"
     cluster.load('scope,item,seats,price\nnorth,hall,"A1 A2 B1 B2",30.00\n').must()
@@ -90,7 +90,7 @@ def test_an_import_that_parts_a_row_of_seats_is_refused_or_parts_it():
         expect(result(sale) != "confirmed", f"seats of two rows are sold as neighbours: {sale.get('lines')}")
 
 
-@mark.bug("sheets-5")
+@mark.fixed("sheets-5")
 @mark.needs("promtool")
 @mark.parametrize("counter", ["seamline_disk_failures_total", "seamline_dead_ends_total"])
 def test_a_second_failure_before_a_restarted_servers_first_scrape_pages(counter):
@@ -98,7 +98,7 @@ def test_a_second_failure_before_a_restarted_servers_first_scrape_pages(counter)
     expect(pages(series, 200, 300), "the server failed again as it started, and nobody was paged")
 
 
-@mark.bug("sheets-6")
+@mark.fixed("sheets-6")
 @mark.needs("promtool")
 @mark.parametrize("ages", ["30x200 stale _x16 30x120", "30x200 stale 30x137"], ids=["missed scrapes", "restart"])
 def test_an_old_alarm_that_the_same_server_exports_again_does_not_page(ages):
@@ -109,7 +109,7 @@ def test_an_old_alarm_that_the_same_server_exports_again_does_not_page(ages):
     expect(not pages(series, 200, 320), "an alarm of three hours before paged again")
 
 
-@mark.bug("sheets-7")
+@mark.fixed("sheets-7")
 def test_an_erasure_spares_somebody_whose_name_has_other_letters():
     cluster = Cluster()
     till, other = cluster.device("supervisor"), "Ilgaz Kır" if CONTROL else "Ilgın Kır"
@@ -119,7 +119,7 @@ def test_an_erasure_spares_somebody_whose_name_has_other_letters():
     expect(till.sync().order(kept).get("customer") == {"name": other}, f"{other} was erased too")
 
 
-@mark.bug("sheets-8")
+@mark.fixed("sheets-8")
 def test_an_unquoted_thousands_separator_shifts_nothing():
     cluster, stock = Cluster(), "2500" if CONTROL else "2,500"
     if is_taken(cluster.load(f"scope,item,stock,price,notes\nnorth,cap,200,9,one size\nnorth,shirt,{stock},12.50\n", "--decimals", 2)):
@@ -127,7 +127,7 @@ def test_an_unquoted_thousands_separator_shifts_nothing():
         expect(total == 1250, f"a shirt of 12.50 costs {total}")
 
 
-@mark.bug("sheets-9")
+@mark.fixed("sheets-9")
 @mark.needs("soffice")
 def test_a_nul_before_a_formula_does_not_let_it_start():
     cluster = Cluster()
@@ -140,7 +140,7 @@ def test_a_nul_before_a_formula_does_not_let_it_start():
     expect(not formulas, f"LibreOffice runs {formulas}")
 
 
-@mark.bug("sheets-10")
+@mark.fixed("sheets-10")
 def test_a_gateway_that_is_upgraded_and_moved_in_one_stop_invents_no_lost_sale():
     cluster = Cluster(binary=OLD, south=[1, 2, 3])
     gateway = cluster.gateway("member")
@@ -152,16 +152,17 @@ def test_a_gateway_that_is_upgraded_and_moved_in_one_stop_invents_no_lost_sale()
     cluster.upgrade()
     cluster.must("cluster", "finalize")
     gateway.binary = NEW
-    if CONTROL:
+    move = NEW, "move", "--data", gateway.folder, "--token", cluster.token("web", "member", "south")
+    if CONTROL or "open it once" in run(*move).said:
         gateway.start()
         gateway.stop()
-    run(NEW, "move", "--data", gateway.folder, "--token", cluster.token("web", "member", "south")).must()
+    run(*move).must()
     gateway.start()
     events = follower.catch_up()
     expect(all(it["order"] for it in follower.sales.values()), f"the stream reports a sale as lost: {events}")
 
 
-@mark.bug("sheets-11")
+@mark.fixed("sheets-11")
 def test_a_gateway_whose_feed_has_a_flipped_bit_starts_over():
     cluster = Cluster()
     gateway, file = cluster.gateway(), Path("web/changes.db")
@@ -188,7 +189,7 @@ def test_a_gateway_whose_feed_has_a_flipped_bit_starts_over():
     expect(eventually(sells, 20), f"the gateway sells nothing: {Path('web.log').read_text()[-300:]}")
 
 
-@mark.bug("sheets-12")
+@mark.fixed("sheets-12")
 @mark.parametrize("written", ["30Jul-1Aug", "2027-7-30"])
 def test_other_ranges_and_dates_admit_on_their_day(written):
     cluster, day = Cluster(), "2027-07-30"
@@ -198,7 +199,7 @@ def test_other_ranges_and_dates_admit_on_their_day(written):
         expect(gate.scan(ticket, day) == "admitted", f"the days became {ticket['codes'][0]['days']}")
 
 
-@mark.bug("sheets-12")
+@mark.fixed("sheets-12")
 @mark.parametrize("written", ["1/20/27", "2027-01-20"])
 def test_seats_that_became_another_form_of_date_are_refused(written):
     cluster = Cluster()
@@ -206,7 +207,7 @@ def test_seats_that_became_another_form_of_date_are_refused(written):
         expect(cluster.device("till").sell(1, {"item": "balcony"})["lines"][0]["seats"] != [written], f"the seat {written} is sold")
 
 
-@mark.bug("sheets-13")
+@mark.fixed("sheets-13")
 def test_an_item_that_is_merged_beside_two_lines_of_remarks_is_still_read():
     cluster, book = Cluster(), openpyxl.Workbook()
     for row in [["scope", "item", "stock", "remarks"], ["north", "cap", 20, "one size"], [None] * 3 + [None if CONTROL else "# ask Bo"]]:
@@ -217,7 +218,7 @@ def test_an_item_that_is_merged_beside_two_lines_of_remarks_is_still_read():
     expect(*cluster.command("import", "catalog.xlsx"))
 
 
-@mark.bug("sheets-14")
+@mark.fixed("sheets-14")
 def test_a_search_for_an_items_whole_name_shows_it_on_the_first_page():
     cluster = Cluster()
     others = "".join(f"north,show-{number}-vip,5\n" for number in range(3 if CONTROL else 30))

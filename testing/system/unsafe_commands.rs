@@ -166,7 +166,7 @@ fn every_alert_on_a_rising_counter_also_fires_for_an_event_before_the_first_scra
     for (counter, window) in rises.iter().map(|rise| rise.split_once('[').unwrap()) {
         assert!(
             rules.contains(&format!(
-                "or ({counter} > 0 unless last_over_time({counter}[10m] offset {window}))"
+                "or ({counter} > 0 unless last_over_time({counter}[2m] offset {window}))"
             )),
             "{counter}"
         );

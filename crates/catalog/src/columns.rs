@@ -18,6 +18,8 @@ const NO_HEADER: &str = "there is no header that names the columns scope and ite
 #[derive(Debug, Clone, Copy)]
 pub enum Cell<'a> {
     Text(&'a str),
+    /// A workbook's number. Any point in it is a decimal one.
+    Number(&'a str),
     /// The digits of a number that its spreadsheet shows in another way, such as `00417` or `101,102,103`.
     Formatted(&'a str),
     /// Why the cell has no text. That matters only in a column that is read.
@@ -58,8 +60,10 @@ impl Reader {
         self.header.is_some()
     }
 
-    pub fn take(&mut self, line: u64, cells: &[Cell<'_>]) -> Result<(), Error> {
-        let mut filled = cells.iter().filter(|cell| !cell.is_blank());
+    /// `shared` are the columns, in order, whose cells are merged with those of a line above.
+    pub fn take(&mut self, line: u64, cells: &[Cell<'_>], shared: &[usize]) -> Result<(), Error> {
+        let own = cells.iter().enumerate().filter(|(column, _)| shared.binary_search(column).is_err());
+        let mut filled = own.map(|(_, cell)| cell).filter(|cell| !cell.is_blank());
         match (filled.next(), filled.next()) {
             (None, _) => return Ok(()),
             (Some(only), None) if only.text().starts_with("# ") => return Ok(()),
@@ -69,7 +73,13 @@ impl Reader {
         let outcome = if is_header(cells.iter().map(Cell::text)) {
             self.take_header(line, cells)
         } else if let Some(header) = &self.header {
-            let unshifted = self.delimiter.map_or(Ok(()), |it| header.check_unshifted(cells, it));
+            if header.only_repeats(cells, shared) {
+                return Ok(());
+            }
+            let unshifted = match self.delimiter {
+                Some(delimiter) => header.check_unshifted(cells, delimiter),
+                None => header.check_own_supply(cells, shared),
+            };
             unshifted.and_then(|()| header.pick(cells)).and_then(|texts| self.take_item(line, texts))
         } else {
             self.title_line.get_or_insert(line);
@@ -151,6 +161,8 @@ impl Reader {
         if supply.is_none() || terms != seamline_tickets::Listing::default() {
             terms.unlimited = Some(supply.is_none());
         }
+        // Release 0.1.0 had no terms.
+        let unbroken = unbroken.filter(|_| terms == seamline_tickets::Listing::default());
         terms.check().map_err(|error| error.to_string())?;
         match self.catalog.items.entry(scope).or_default().entry(spelling::composed(item).into_owned()) {
             Entry::Occupied(earlier) => Err(format!("{item:?} is already on line {}", earlier.get().line)),
@@ -163,17 +175,48 @@ impl Reader {
 }
 
 impl Header {
+    /// Whether all that would be read of a line is merged with the line above.
+    fn only_repeats(&self, cells: &[Cell<'_>], shared: &[usize]) -> bool {
+        let is_shared = |column: &usize| shared.binary_search(column).is_ok();
+        let [_, item, ..] = &self.columns;
+        item.as_ref().is_some_and(is_shared)
+            && self
+                .columns
+                .iter()
+                .flatten()
+                .all(|it| is_shared(it) || cells.get(*it).is_none_or(Cell::is_blank))
+    }
+
+    /// Two items cannot have one stock between them, and each would get all of it.
+    fn check_own_supply(&self, cells: &[Cell<'_>], shared: &[usize]) -> Result<(), String> {
+        let [_, _, stock, seats, ..] = self.columns;
+        let is_limit = |&column: &usize| {
+            [stock, seats].contains(&Some(column)) && !cells[column].text().eq_ignore_ascii_case("unlimited")
+        };
+        if shared.iter().any(is_limit) {
+            return Err("its stock or seats are merged with another item's: give each item its own".into());
+        }
+        Ok(())
+    }
+
     /// A delimiter inside a cell that is not quoted moves the later cells of its line to the right.
     fn check_unshifted(&self, cells: &[Cell<'_>], delimiter: char) -> Result<(), String> {
-        let [_, _, stock, ..] = self.columns;
-        let after_stock = stock.and_then(|column| cells.get(column + 1));
+        let [_, _, stock, _, _, price, ..] = self.columns;
+        let text = |column: Option<usize>, further| {
+            column.and_then(|it| cells.get(it + further)).map_or("", Cell::text)
+        };
+        let rejoined = format!("{},{}", text(stock, 0), text(stock, 1));
+        // A price of 500 may follow a stock of 2, but no second price then follows that.
+        let has_second_price = text(price, 1).contains('.') && text(price, 1).parse::<f64>().is_ok();
+        let is_parted = count::doubtful_mark(&rejoined).is_some()
+            && (rejoined.ends_with("000") || (has_second_price && !text(price, 0).contains('.')));
         if cells.len() > self.cells {
             Err(format!(
                 "it goes past the header's last column: quote a cell that has {delimiter:?} in it, or remove the \
                  {delimiter:?} that is too many"
             ))
-        } else if delimiter == ',' && after_stock.is_some_and(|cell| cell.text() == "000") {
-            Err("the stock is followed by \",000\": write it without a thousands separator".into())
+        } else if delimiter == ',' && is_parted {
+            Err(format!("the stock may be {rejoined}: write it without a thousands separator"))
         } else {
             Ok(())
         }
@@ -199,6 +242,10 @@ impl<'a> Cell<'a> {
     fn text_under(&self, column: &str) -> Result<&'a str, String> {
         let why = match *self {
             Self::Unusable(why) => Some(why.to_owned()),
+            Self::Number(number) | Self::Formatted(number) if column == "stock" && number.contains('.') => {
+                Some(format!("is {number}, which is not a whole number"))
+            }
+            Self::Number(_) => None,
             Self::Formatted(number) => (!AMOUNTS.contains(&column)).then(|| {
                 format!(
                     "is the number {number}, shown in another way: format the cell as text, and type it again"
@@ -212,7 +259,7 @@ impl<'a> Cell<'a> {
 
     fn text(&self) -> &'a str {
         match self {
-            Self::Text(text) | Self::Formatted(text) => trim(text),
+            Self::Text(text) | Self::Number(text) | Self::Formatted(text) => trim(text),
             Self::Unusable(_) => "",
         }
     }

@@ -14,7 +14,7 @@ const ISO_DATE: &str = r"\d{4}-\d\d-\d\d";
 /// As in `fri-sun`, `1-3`, `day1-3`, `day-1-day-3`, `fri..sun` and `fri - sun`.
 static RANGE: LazyLock<Regex> = LazyLock::new(|| {
     whole(&format!(
-        r"(?i)[a-z.]+(-[a-z.]+)+|[a-z]*\d+-[a-z]*\d+|[a-z]+-\d+-([a-z]+-)?\d+|{ISO_DATE}-[-\d]+|.*\.\..*|-.*|.*-"
+        r"(?i)[a-z.]+(-[a-z.]+)+|[a-z]*\d+[a-z]*-[a-z]*\d+[a-z]*|[a-z]+-\d+-([a-z]+-)?\d+|{ISO_DATE}-[-\d]+|.*\.\..*|-.*|.*-"
     ))
 });
 static PHRASE: LazyLock<Regex> = LazyLock::new(|| {
@@ -23,7 +23,8 @@ static PHRASE: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 /// `30.07`, a spreadsheet's count of days since 1900, or a year that a space has parted from its day.
-static PART_OF_DATE: LazyLock<Regex> = LazyLock::new(|| whole(r"\d+\.[-.\d]*|\d{4,5}|\d+(st|nd|rd|th)"));
+static PART_OF_DATE: LazyLock<Regex> =
+    LazyLock::new(|| whole(r"\d+\.[-.\d]*|\d{4,5}|\d{4}-(\d-\d\d?|\d\d-\d)|\d+(st|nd|rd|th)"));
 
 pub fn read(cell: &str) -> Result<Vec<Name>, String> {
     let is_gap = |c: char| c.is_whitespace() || matches!(c, ',' | ';' | '|');

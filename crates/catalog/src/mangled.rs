@@ -12,9 +12,10 @@ static FAILURE: LazyLock<Regex> = LazyLock::new(|| whole(r"#[\p{Lu}/0¡¿]{3,}[!
 static ROUNDED: LazyLock<Regex> = LazyLock::new(|| whole(r"\d([.,]\d+)?E\+\d+"));
 static DATE: LazyLock<Regex> = LazyLock::new(|| {
     whole(&format!(
-        r"(?i)\d\d?[-./] ?({MONTHS})\.?([-./ ]\d{{2,4}})?|({MONTHS})\.?[-/]\d\d|\d\d?[-./]\d\d?[-./](19|20)\d\d|\d\d[./]\d\d[./]\d\d"
+        r"(?i)\d\d?[-./] ?({MONTHS})\.?([-./ ]\d{{2,4}})?|({MONTHS})\.?[-/]\d\d|\d\d?[-./]\d\d?[-./](19|20)\d\d|\d\d\.\d\d\.\d\d|\d\d?/\d\d?/\d\d"
     ))
 });
+static YEAR_FIRST: LazyLock<Regex> = LazyLock::new(|| whole(r"(19|20)\d\d[-./]\d\d?[-./]\d\d?"));
 /// Items are often named after a day, or like `set-10`. So this is only the form that Excel makes of `1-20`.
 static EXCEL_DATE: LazyLock<Regex> = LazyLock::new(|| {
     let months = "Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec";
@@ -32,7 +33,7 @@ pub fn cause(column: &str, text: &str) -> Option<&'static str> {
             Some("may have been rounded: format the cell as text, and type it again")
         }
         "item" if EXCEL_DATE.is_match(text) => Some(MADE_A_DATE),
-        "seats" if is_date(text) => Some(MADE_A_DATE),
+        "seats" if is_date(text) || YEAR_FIRST.is_match(text) => Some(MADE_A_DATE),
         _ => None,
     }
 }

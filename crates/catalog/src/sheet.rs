@@ -19,7 +19,10 @@ pub struct Sheet(BTreeMap<u32, BTreeMap<u32, Content>>);
 #[derive(Clone)]
 enum Content {
     Text(String),
+    Number(String),
     Formatted(String),
+    /// What a merged cell shows in a row below its first.
+    Shared(Box<Self>),
     Unusable(&'static str),
 }
 
@@ -79,8 +82,8 @@ impl Sheet {
             let Some(content) = self.0.get(&top).and_then(|cells| cells.get(&left)).cloned() else {
                 continue;
             };
-            for (_, cells) in self.0.range_mut(top..=end.0) {
-                cells.insert(left, content.clone());
+            for (_, cells) in self.0.range_mut(top..=end.0).skip(1) {
+                cells.insert(left, Content::Shared(content.clone().into()));
             }
         }
         self
@@ -88,16 +91,13 @@ impl Sheet {
 
     pub fn read_into(&self, reader: &mut Reader) -> Result<(), Error> {
         self.0.iter().try_for_each(|(&row, contents)| {
-            let mut cells = Vec::new();
+            let (mut cells, mut shared) = (Vec::new(), Vec::new());
             for (&column, content) in contents {
                 cells.resize(column as usize, Cell::Text(""));
-                cells.push(match content {
-                    Content::Text(text) => Cell::Text(text),
-                    Content::Formatted(number) => Cell::Formatted(number),
-                    Content::Unusable(why) => Cell::Unusable(why),
-                });
+                cells.push(content.as_cell());
+                shared.extend(matches!(content, Content::Shared(_)).then_some(column as usize));
             }
-            reader.take(u64::from(row) + 1, &cells)
+            reader.take(u64::from(row) + 1, &cells, &shared)
         })
     }
 
@@ -109,8 +109,18 @@ impl Sheet {
 }
 
 impl Content {
+    fn as_cell(&self) -> Cell<'_> {
+        match self {
+            Self::Text(text) => Cell::Text(text),
+            Self::Number(digits) => Cell::Number(digits),
+            Self::Formatted(digits) => Cell::Formatted(digits),
+            Self::Shared(content) => content.as_cell(),
+            Self::Unusable(why) => Cell::Unusable(why),
+        }
+    }
+
     fn of(value: &Data, is_formatted: bool) -> Option<Self> {
-        let number = if is_formatted { Self::Formatted } else { Self::Text };
+        let number = if is_formatted { Self::Formatted } else { Self::Number };
         Some(match value {
             Data::Empty => return None,
             Data::DateTime(_) | Data::DateTimeIso(_) | Data::DurationIso(_) => Self::Unusable(MADE_A_DATE),

@@ -182,26 +182,42 @@ impl Console {
         })
     }
 
-    /// At least `count` names, if there are so many.
+    /// At least `count` names, if there are so many. Those that begin with the text come first.
     pub(crate) async fn item_names(&self, filter: &ItemFilter, count: usize) -> Result<Vec<String>, Error> {
-        let mut search = Search {
+        let search = Search {
             scope: filter.scope,
             prefix: Item::key(&filter.search),
             after: filter.after.as_deref().map(Item::key),
             sieve: Sieve::KeyContains(String::new()),
             rows_max: count,
         };
-        if filter.search.contains(char::is_alphanumeric)
+        let begins = |name: &str| name.starts_with(&filter.search);
+        let is_past_those = filter.after.as_deref().is_some_and(|after| !begins(after));
+        let mut names =
+            if is_past_those { Vec::new() } else { self.names_found(search.clone(), begins).await? };
+        if names.len() < count
+            && filter.search.contains(char::is_alphanumeric)
             && self.roll_call().await?.statuses().all(|status| status.formats.latest >= Format::V34)
         {
-            search.prefix = ITEM_PREFIX.to_owned();
-            search.sieve = Sieve::NameResembles(filter.search.clone());
+            let (prefix, sieve) = (ITEM_PREFIX.to_owned(), Sieve::NameResembles(filter.search.clone()));
+            let search = Search { prefix, sieve, after: search.after.filter(|_| is_past_those), ..search };
+            names.extend(self.names_found(search, |name| !begins(name)).await?);
         }
+        Ok(names)
+    }
+
+    async fn names_found(
+        &self,
+        mut search: Search,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Result<Vec<String>, Error> {
         let mut names = Vec::new();
-        while names.len() < count {
+        while names.len() < search.rows_max {
             let page = self.page(search.scope, Inquiry::Search(search.clone())).await?;
             let found = page.rows.iter().filter_map(|keyed| keyed.0.strip_prefix(ITEM_PREFIX));
-            names.extend(found.filter(|name| Slice::parse_name(name).is_none()).map(str::to_owned));
+            names.extend(
+                found.filter(|name| is_wanted(name) && Slice::parse_name(name).is_none()).map(str::to_owned),
+            );
             let Some(last) = page.stopped_at else { break };
             // A site's slices of the root's items lie together, and there may be millions.
             let slices = last.strip_prefix(ITEM_PREFIX).and_then(Slice::parse_name);

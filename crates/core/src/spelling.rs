@@ -36,14 +36,23 @@ pub fn others(name: &str) -> Vec<String> {
     forms
 }
 
+/// Whether two names differ only in case or spelling. Capitals hide some differences: `KIR` is both `Kir` and `Kır`, which differ.
+pub fn is_same_in_any_case(one: &str, other: &str) -> bool {
+    if [one, other].iter().all(|name| name.contains(char::is_lowercase)) {
+        is_same(&one.to_lowercase(), &other.to_lowercase())
+    } else {
+        caseless(one) == caseless(other)
+    }
+}
+
 /// What all spellings of a name share, in any case. It goes by way of capitals, so `Weiß` is `WEISS`, and `Yıldız` is `YILDIZ`.
-pub fn caseless(name: &str) -> String {
+fn caseless(name: &str) -> String {
     let letters = name.nfd().flat_map(char::to_lowercase).flat_map(char::to_uppercase);
     // The dot of a Turkish `İ` belongs to its case.
     String::from_iter(letters.flat_map(char::to_lowercase)).replace("i\u{307}", "i")
 }
 
-/// A text as searches compare it: [caseless], with no accents or strokes, and with the punctuation of any keyboard.
+/// A text as searches compare it: in any case, with no accents or strokes, and with the punctuation of any keyboard.
 pub fn searchable(text: &str) -> String {
     let mut plain = String::with_capacity(text.len());
     for letter in caseless(&String::from_iter(text.nfkd())).chars().filter(|&it| !is_combining_mark(it)) {

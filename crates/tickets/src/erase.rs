@@ -210,8 +210,8 @@ fn targets(entries: Vec<Entry>, matching: &Customer) -> Vec<Target> {
 }
 
 fn matches(person: &Customer, matching: &Customer) -> bool {
-    let plain = |text: &str| spelling::caseless(text.trim());
-    let has =
-        |(name, text): (&String, &String)| person.get(name).is_some_and(|own| plain(own) == plain(text));
+    let has = |(name, text): (&String, &String)| {
+        person.get(name).is_some_and(|own| spelling::is_same_in_any_case(own.trim(), text.trim()))
+    };
     !person.is_empty() && matching.iter().all(has)
 }

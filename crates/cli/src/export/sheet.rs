@@ -97,13 +97,17 @@ fn cell(value: &Value) -> String {
         Value::Null => String::new(),
         Value::String(text) => {
             let mut parts = text.split_inclusive(OTHER_DELIMITERS);
-            let first = parts.next().map(|part| marked(part, text.trim_start()));
-            let rest = parts
-                .map(|part| marked(part, part.trim_start_matches(|c: char| c == '"' || c.is_whitespace())));
+            let first = parts.next().map(|part| marked(part, text.trim_start_matches(is_unseen)));
+            let rest =
+                parts.map(|part| marked(part, part.trim_start_matches(|c: char| c == '"' || is_unseen(c))));
             first.into_iter().chain(rest).collect()
         }
         other => other.to_string().replace(';', "\\u003b"),
     }
+}
+
+fn is_unseen(character: char) -> bool {
+    character.is_whitespace() || character.is_control()
 }
 
 fn marked(part: &str, start: &str) -> String {

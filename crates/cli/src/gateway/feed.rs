@@ -24,7 +24,7 @@ use anyhow::Result;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Params, params};
 use seamline_core::codec;
 use seamline_device::{Changes, Entry, Row, Scope};
-use seamline_tickets::archive::{archived_payments, day_of_sales, marker_for};
+use seamline_tickets::archive::{Standing, day_of_sales, marker_for};
 use seamline_tickets::{Books, Name, Roster, may_be_erased};
 
 const SCHEMA: &str = "
@@ -62,16 +62,6 @@ pub struct Feed {
 pub struct Position {
     run: i64,
     number: i64,
-}
-
-/// What one delivery archives under one marker.
-#[derive(Default)]
-struct Lots {
-    /// How many the ledger's totals gain.
-    payments: u64,
-    /// How many rows the feed had, and the latest of their numbers.
-    rows: u64,
-    last_number: i64,
 }
 
 impl Feed {
@@ -135,7 +125,7 @@ impl Feed {
         tills: impl Iterator<Item = (String, String)>,
     ) -> Result<()> {
         let next = Position { number: self.position.number + 1, ..self.position };
-        let mut archived = self.archived_by(entries)?;
+        let mut archived = self.archived_by(entries, next)?;
         let transaction = self.database.transaction()?;
         let mut absent = BTreeSet::<String>::new();
         if *reset {
@@ -144,12 +134,12 @@ impl Feed {
         }
         let mut put = |key: &str, row: &Row| {
             if row.is_empty()
-                && let Some(lots) = marker_for(key).and_then(|marker| archived.get_mut(&marker))
+                && let Some(last_number) = marker_for(key).and_then(|marker| archived.get_mut(&marker))
             {
                 let mut deletion =
                     transaction.prepare_cached("DELETE FROM rows WHERE key = ?1 RETURNING number")?;
                 if let Some(number) = deletion.query_row([key], |row| row.get(0)).optional()? {
-                    (lots.rows, lots.last_number) = (lots.rows + 1, lots.last_number.max(number));
+                    *last_number = i64::max(*last_number, number);
                 }
                 return Ok(0);
             }
@@ -164,9 +154,7 @@ impl Feed {
         for key in absent {
             put(&key, &Row::default())?;
         }
-        for (marker, Lots { payments, rows, last_number }) in archived {
-            // Sales can come and go while the gateway is away.
-            let number = if payments > rows { next.number } else { last_number };
+        for (marker, number) in archived {
             transaction.execute(NOTE_FORGOTTEN, params![marker, number])?;
         }
         let mut roster = Cow::Borrowed(&self.roster);
@@ -208,19 +196,20 @@ impl Feed {
         Ok(())
     }
 
-    /// The markers that some changes raise.
-    fn archived_by(&self, entries: &[Entry]) -> Result<BTreeMap<String, Lots>> {
+    /// The markers that some changes raise, each with the number before which the feed itself may have lacked some of its rows.
+    fn archived_by(&self, entries: &[Entry], next: Position) -> Result<BTreeMap<String, i64>> {
         let mut archived = BTreeMap::new();
         for marker in entries.iter().filter(|entry| day_of_sales(entry.scope, &entry.key).is_some()) {
             if marker.row.value() > self.row(&marker.key)?.value() {
-                archived.insert(marker.key.clone(), Lots::default());
+                archived.insert(marker.key.clone(), 0);
             }
         }
-        for (entry, total) in entries.iter().filter_map(|entry| Some((entry, archived_payments(entry)?))) {
-            if let Some(lots) = marker_for(&entry.key).and_then(|marker| archived.get_mut(&marker)) {
-                let before = self.select("key = ?1", [&entry.key])?.first().and_then(archived_payments);
-                let added = total.payments.saturating_sub(before.map_or(0, |total| total.payments));
-                lots.payments = lots.payments.saturating_add(added);
+        // An archive is announced after it has read its rows. So a feed that had heard of it had them all.
+        for Standing { key, .. } in entries.iter().filter_map(Standing::of) {
+            if let Some(number) = marker_for(&key).and_then(|marker| archived.get_mut(&marker))
+                && self.row(&key)?.is_empty()
+            {
+                *number = next.number;
             }
         }
         Ok(archived)
@@ -316,6 +305,12 @@ fn flaw_of(path: &Path, scope: Scope) -> Result<Option<&'static str>> {
     const DAMAGED: Option<&str> = Some("is damaged");
     let check = |database: Connection| {
         if database.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
+            return Ok(DAMAGED);
+        }
+        let mut rows = database.prepare("SELECT row FROM rows")?;
+        let decodes =
+            |found: &rusqlite::Row<'_>| Ok(codec::decode::<Row>(found.get_ref(0)?.as_blob()?).is_ok());
+        if !rows.query_map([], decodes)?.all(|decodes| matches!(decodes, Ok(true))) {
             return Ok(DAMAGED);
         }
         let has_moved =

@@ -1,0 +1,13 @@
+# sheets-4: an import that parted a row changed nothing
+
+**Found by** the test pass over the fixes of imports, the stream and the console.
+
+**How it showed.** A line break was added to a cell of seats, and the import succeeded.
+
+**Cause.** The fix of disks-11 took the item for one of 0.1.0.
+
+**Fix.** It does so only for a line with no terms, as all of that release were.
+
+**What is left.** Such a line is still passed over, since nothing records which release created an item.
+
+**Tests.** The case `sheets-4`.
