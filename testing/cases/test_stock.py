@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig import CONTROL, OLD, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.disks import noise
 
 ARENA = ["14A", "14B", "14C"]
@@ -387,3 +387,72 @@ def test_a_till_that_is_closed_while_it_settles_tells_of_every_settlement():
     till.open()
     until(lambda: not till.status("pending"))
     expect(eventually(lambda: untold <= {event["sale"] for event in till.heard("settled")}, 5), "sales settled with no event")
+
+
+@mark.fixed("sales-3")
+def test_finalizing_books_no_sale_of_a_released_seat_that_was_refunded_before():
+    cluster = Cluster(binary=OLD)
+    cluster.upgrade()
+    office, till, desk = cluster.office(arena=ARENA), cluster.device("till"), cluster.device("supervisor")
+
+    def stock():
+        return office.sync().ask("stock", item="arena")["items"][0]
+
+    till.hold("arena", seats=["14C"])
+    sale = till.sync().offline().sell(1, seat("14C"))["sale"]
+    cluster.must("cluster", "revoke", "north/till")
+    cluster.must("cluster", "release", "north/till", "--accept-selling-twice")
+    until(lambda: stock()["free"] == 3)
+    cluster.must("cluster", "reinstate", "north/till")
+    until(till.online().syncs)
+    until(lambda: desk.order(sale))
+    if not CONTROL:
+        desk.ask("refund", sale=sale)
+        desk.sync().sell(2, seat("14A"))  # The seam takes returns before claims.
+    until(lambda: cluster.command("cluster", "finalize").worked)
+    if CONTROL:
+        desk.ask("refund", sale=sale)
+    desk.sync()
+    cluster.restart()
+    until(desk.syncs)
+    answer = result(desk.offer(3, seat("14C")))
+    expect(answer == "confirmed", f"a seat with no valid ticket is {answer}")
+
+
+@mark.fixed("seam-11")
+@mark.parametrize("way", ["open loan", "slice", "stock scope"])
+def test_a_pending_sale_waits_for_a_refund_that_is_held_up_at_its_sites_seam(way):
+    """The site's seam has lost its majority, and the refund cannot reach the item's own seam without it."""
+    cluster = Cluster(north=[4, 5, 6], **({"depot": [1, 2, 3]} if way == "stock scope" else {}))
+    cluster.office("tour", arena=ARENA, shirt=100)
+    desk = cluster.device("supervisor")
+    desk.ask("watch_orders", day="fri", events=False)
+    wanted = line("shirt", scope="tour") if way == "slice" else seat("14C", scope="tour")
+    desk.hold("arena", scope="tour", seats=["14B", "14C"])
+    first = desk.sell(1, wanted)["sale"]
+    if way == "slice":
+        desk.sync().sell(2, line("shirt", scope="tour", count=99))
+        until(lambda: result(desk.sync().offer(3, wanted)) == "sold_out")
+    desk.sync().offline()
+    if not CONTROL:
+        cluster.kill(5, 6)
+    desk.ask("refund", sale=first)
+    sale = desk.pend(4, wanted)
+    desk.online()
+    if not CONTROL:
+        eventually(lambda: not desk.status("pending"), 15)
+        cluster.start(5, 6)
+    settled = result(desk.settlement(sale))
+    expect(settled == "confirmed", f"a unit that nobody else wants is {settled}")
+
+
+@mark.fixed("seam-10")
+def test_an_on_demand_item_leaves_a_till_that_does_not_watch_its_catalog():
+    cluster = Cluster(south=[1, 2, 3])
+    office, desk = cluster.office("south", vip=500), cluster.device("supervisor")
+    if not CONTROL:
+        desk.prepare("vip", 50, "south")
+        until(lambda: desk.held("vip"))
+    office.ask("set_item", scope="south", item="vip", on_demand=True)
+    office.sync()
+    expect(eventually(lambda: not desk.held("vip"), 30), "a till that is online keeps its units")

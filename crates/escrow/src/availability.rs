@@ -92,6 +92,17 @@ impl Availability {
         availability
     }
 
+    /// What routers are told of an item. Only a leader may say that there is no such item, so a deleted one is shown with
+    /// nothing lacking. A router of any format then forwards its claims.
+    pub fn for_routers(item: &Item) -> Self {
+        let availability = Self::of(item);
+        if !item.is_deleted() {
+            return availability;
+        }
+        let free = Lent { count: u32::MAX.into(), seats: (0..availability.seats).into() };
+        Self { free, seats: availability.seats, ..Self::default() }
+    }
+
     /// The same, but naming just the seats that have changed since `earlier`. Its size follows the change.
     pub fn change_since(&self, earlier: &Self) -> Self {
         self.with_seats(earlier, |now, then| &now.gained_since(then) | &then.gained_since(now))

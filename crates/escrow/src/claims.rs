@@ -1,6 +1,8 @@
 //! Granting: units leave an item's free set, and a loan and a right that name them appear, in one group.
 
-use seamline_core::rights::{Claim, ClaimId, Grant, Item, Lent, Loan, Mode, Refusal, Right, Slice, Terms};
+use seamline_core::rights::{
+    Claim, ClaimId, Demand, Grant, Item, Lent, Loan, Mode, Refusal, Right, Slice, Terms,
+};
 use seamline_core::{DeviceId, HolderId, Scope, Units, codec, fail_point, invariant};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +36,11 @@ pub enum Outcome {
 impl Draft<'_> {
     /// Decides a claim.
     pub fn claim(&mut self, claimant: Claimant, claim: &Claim) -> Outcome {
+        self.claim_beside(claimant, claim, None)
+    }
+
+    /// The same, given what the other tills of the claimant's site want, if that is known.
+    pub fn claim_beside(&mut self, claimant: Claimant, claim: &Claim, neighbours: Option<Demand>) -> Outcome {
         if self.item(&claim.item).is_none() {
             return Outcome::Refused(self.refusal_of_missing(&claim.item));
         }
@@ -46,7 +53,7 @@ impl Draft<'_> {
         if let Some(refusal) = self.refusal_by_switch(&claim.item, claim.for_later) {
             return Outcome::Refused(refusal);
         }
-        if claim.for_later && !self.can_spare(claimant, claim) {
+        if claim.for_later && !self.can_spare(claimant, claim, neighbours) {
             let is_owed = self.poll_sites(claimant, claim);
             return if is_owed { Outcome::Waiting } else { Outcome::Refused(Refusal::NoneNow) };
         }

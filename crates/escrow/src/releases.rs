@@ -7,6 +7,9 @@
 //! The device may also have sold them, as may an old copy of a device that has handed them back. From format 35 such a sale is
 //! [booked late](super::late_sales), under the grant's [stand-in](Grant::stand_in). The host that takes it sends word. But that
 //! host may not have seen the release, so the seam of the holder's home does too, once the right's row shows both.
+//!
+//! Before format 35 the refund of such a sale left no trace, so a right's row cannot tell whether the sale still stands. The
+//! home therefore tells only of releases that were made since. A new sale on an older release has its host's word.
 
 use seamline_core::codec;
 use seamline_core::rights::{Grant, Loan, Return, Right};
@@ -20,6 +23,13 @@ impl Draft<'_> {
             self.write(Right::unretired_key(&release.grant.right_key()), &true);
         }
         if let Some((home, freed)) = self.take_return(release) {
+            if self.keeps_debts() {
+                self.put(
+                    home,
+                    Right::bookable_key(&release.grant.right_key()),
+                    Some(codec::encode(&true).into()),
+                );
+            }
             self.tell_home(home, Right::released_key(&release.grant.right_key()), &freed);
         }
     }
@@ -28,7 +38,11 @@ impl Draft<'_> {
     pub(super) fn tell_of_returned_sales(&mut self, key: &str) {
         let row = self.cut.row(key);
         self.note_grant_read(codec::encoded_len(&row));
-        let word = row.usage.as_ref().and_then(|usage| Return::sale_of_returned(&row, &usage.spent));
+        let released = self.cut.row(&Right::released_key(key)).usage;
+        let unbookable =
+            released.filter(|_| self.cut.row(&Right::bookable_key(key)).is_empty()).unwrap_or_default();
+        let sold = row.usage.as_ref().map(|usage| &usage.spent - &unbookable.handed_back);
+        let word = sold.and_then(|sold| Return::sale_of_returned(&row, &sold));
         // Each sale on a right from before a restore has had its word.
         let is_due = |word: &Return| self.keeps_debts() && !self.is_from_before_a_restore(&word.grant);
         let Some(word) = word.filter(is_due) else { return };

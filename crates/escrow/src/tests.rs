@@ -1073,3 +1073,20 @@ proptest! {
         prop_assert_eq!(seam.item().open_loans, seam.values::<Loan>(OPEN_PREFIX).len() as u64);
     }
 }
+
+#[test]
+fn an_item_that_was_created_again_is_judged_by_what_it_has_had_since() {
+    let count = Supply::Count;
+    let mut seam = Seam::with(count(100));
+    seam.stock(vec![StockChange::Delete, StockChange::Create(count(50)), StockChange::Add(count(20))])
+        .unwrap();
+    let is_same =
+        [50, 70, 100, 150, 170].map(|units| seam.stock(vec![StockChange::Create(count(units))]).is_ok());
+    assert_eq!(is_same, [true, true, false, false, false]);
+
+    let rows = |labels: &[&str]| Supply::Seats(SeatMap(labels.iter().map(|label| seats(&[label])).collect()));
+    let mut seam = Seam::with(hall());
+    seam.stock(vec![StockChange::Delete, StockChange::Create(rows(&["A"])), StockChange::Add(rows(&["B"]))])
+        .unwrap();
+    assert_eq!(seam.stock(vec![StockChange::Create(rows(&["A", "B"]))]), Ok(()));
+}

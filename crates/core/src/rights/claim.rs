@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Parties;
-use crate::Scope;
+use crate::{Permit, Scope};
 
 /// A holder's number for one claim, never reused. It makes a retry harmless.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,6 +59,11 @@ impl Claim {
             basket: id,
             time_left: Self::TIME_MAX,
         }
+    }
+
+    /// Whether a role allows it.
+    pub fn is_allowed_by(&self, permit: Permit<'_>) -> bool {
+        permit.may_sell(self.scope, &self.item) && (permit.permissions.hold_max > 0 || !self.for_later)
     }
 
     /// Whether a customer is waiting at the till for the answer.

@@ -27,7 +27,7 @@ pub const DEBT_PREFIX: &str = "$debt/";
 pub struct Item {
     /// How many units there are: all that were added, less those withdrawn.
     pub stock: u64,
-    /// How many were ever added.
+    /// How many were added since it was last created, those of its creation included.
     pub added: u64,
     /// The number that the next added unit gets.
     pub next_unit: u64,

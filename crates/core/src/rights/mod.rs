@@ -29,6 +29,7 @@
 //! | `$trusted/$right/<grant>` | the holder | a server | the [`crate::Usage`] that it took on trust, of a right that may be lost with a cut |
 //! | `$released/$right/<grant>` | the holder | a server | the [`crate::Usage`] that it has made for a lost device, on an operator's word |
 //! | `$unretired/$right/<grant>` | the item | the seam | true, if it has freed units of that right for a release |
+//! | `$bookable/$right/<grant>` | the holder | the seam | true, if it did so at format 35 or later, and so has kept the refunds of their sales |
 //! | `$restored/<incarnation>/<lender>` | a home | a restore | a count: the last of that seam's decisions that the backup had there |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
@@ -69,9 +70,10 @@ pub use ledger::{
 pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use parties::Parties;
 pub use right::{
-    CHECKED_REFUND_PREFIX, COUNTED_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX,
-    Grant, GrantedRuns, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX, RELEASED_PREFIX, RETURN_PREFIX,
-    RIGHT_PREFIX, Return, Right, SALE_PREFIX, SeatPrint, Spend, TRUSTED_PREFIX,
+    BOOKABLE_PREFIX, CHECKED_REFUND_PREFIX, COUNTED_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX,
+    EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX,
+    RELEASED_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, SALE_PREFIX, SeatPrint, Spend,
+    TRUSTED_PREFIX,
 };
 pub use scatter::Scatter;
 pub use seal::{Seal, SealedRight, SealedRoot, ShownSeals, TreeHash};

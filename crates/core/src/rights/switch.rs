@@ -1,7 +1,7 @@
 //! The entries of an item's catalog that seams obey.
 //!
 //! A catalog is ordinary registers in its items' scope, one for each field, so a role decides who may change it and tills can
-//! watch it. A switch only stops new loans, or new stock. What a device holds stays that device's, since it may have been sold offline.
+//! watch it. A switch frees no unit. What a device holds stays that device's until it hands it back, since it may have been sold offline.
 
 use crate::{Row, register, spelling};
 
@@ -22,12 +22,20 @@ pub enum Switch {
 impl Switch {
     /// The key of this switch for an item.
     pub fn key(self, item: &str) -> String {
-        let field = match self {
+        catalog_prefix_of(item) + self.field()
+    }
+
+    /// The item whose switch this is, if a key is of this switch.
+    pub fn item_of(self, key: &str) -> Option<&str> {
+        key.strip_prefix(CATALOG_PREFIX)?.strip_suffix(self.field())?.strip_suffix(' ')
+    }
+
+    fn field(self) -> &'static str {
+        match self {
             Self::Closed => "closed",
             Self::OnDemand => "on_demand",
             Self::Unlimited => "unlimited",
-        };
-        catalog_prefix_of(item) + field
+        }
     }
 
     /// Whether the row of a switch says that it is on.

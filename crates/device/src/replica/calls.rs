@@ -444,7 +444,7 @@ impl<S: Storage> Replica<S> {
         self.check_may_confirm()?;
         // A phone that has slept may have reservations that no poll has ended yet. If the disk fails, they wait.
         self.expire_reservations(now).ok();
-        self.wallet.reserve(now, &self.uplink, needs, wait)
+        self.wallet.reserve(now, &self.uplink, &self.view.read(self.io.storage()), needs, wait)
     }
 
     /// Starts to get units that the device can keep and sell later. [`Self::release`] it once it is decided, or
@@ -453,7 +453,7 @@ impl<S: Storage> Replica<S> {
         let needs = [need];
         Need::check_all(&needs, &self.topology)?;
         self.io.check_running()?;
-        self.wallet.hold(now, &self.uplink, &needs, wait)
+        self.wallet.hold(now, &self.uplink, &self.view.read(self.io.storage()), &needs, wait)
     }
 
     /// Whether a basket's needs are met or refused; none while it waits.
@@ -604,7 +604,8 @@ impl<S: Storage> Replica<S> {
         transaction: impl FnOnce(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
         self.check_may_confirm()?;
-        let settlement = self.wallet.next_settlement(self.io.storage())?;
+        let settlement =
+            self.wallet.next_settlement(self.io.storage(), &self.view.read(self.io.storage()))?;
         let draft = self.draft(now, |draft| {
             settlement.write_row(draft, self.identity.home);
             transaction(draft, &settlement.pending, settlement.answer.clone())

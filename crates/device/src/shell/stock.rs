@@ -66,7 +66,7 @@ impl Device {
     /// Makes up to 2,000 changes, all or none. That takes one seam: changes to existing items that different stock
     /// scopes keep fail with [`StockError::KeptElsewhere`]. [`Self::change_stock_in_bulk`] takes any.
     pub async fn change_stock(&self, scope: Scope, changes: StockChanges) -> Result<(), Error> {
-        self.request(|replica, now| replica.request_stock(now, scope, changes, false, None)).await.map(drop)
+        self.change_together(scope, changes, None).await
     }
 
     /// Like [`Self::change_stock`], under an idempotency key of your choosing, such as a delivery note's number. However
@@ -78,8 +78,7 @@ impl Device {
         key: &str,
         changes: StockChanges,
     ) -> Result<(), Error> {
-        let key = Some(key.to_owned());
-        self.request(|replica, now| replica.request_stock(now, scope, changes, false, key)).await.map(drop)
+        self.change_together(scope, changes, Some(key)).await
     }
 
     /// Makes any number of changes, each to a different item, and tells `progress` how many are done.
@@ -116,24 +115,86 @@ impl Device {
         changes: StockChanges,
         dry_run: bool,
     ) -> Result<(), Error> {
-        let send = async |scope, changes| {
-            self.request(|replica, now| replica.request_stock(now, scope, changes, dry_run, None))
-                .await
-                .map(drop)
-        };
-        let keepers = match send(scope, changes.clone()).await {
+        let keepers = match self.ask_seam(scope, changes.clone(), dry_run, None).await {
             Err(Error::Stock(StockError::KeptElsewhere(keepers))) if keepers.len() == changes.len() => {
                 keepers
             }
             outcome => return outcome,
         };
-        for &keeper in BTreeSet::from_iter(&keepers) {
-            let places: Vec<_> = (0..changes.len()).filter(|&place| keepers[place] == keeper).collect();
-            let outcome = send(keeper, places.iter().map(|&place| changes[place].clone()).collect()).await;
-            outcome
-                .map_err(|error| renumbered(error, |index| places.get(index).copied().unwrap_or(index)))?;
+        for part in Part::split(&changes, &keepers) {
+            self.ask_for_part(&part, dry_run, None).await?;
         }
         Ok(())
+    }
+
+    /// Makes all of some changes or none. The root judges a creation, unless the item's keeper may have deleted the item. So
+    /// creations may fall to several seams, which is no obstacle if all but one of those have nothing to change.
+    async fn change_together(
+        &self,
+        scope: Scope,
+        changes: StockChanges,
+        key: Option<&str>,
+    ) -> Result<(), Error> {
+        let only_creates = changes.iter().all(|(_, change)| matches!(change, StockChange::Create(_)));
+        let keepers = match self.ask_seam(scope, changes.clone(), false, key).await {
+            Err(Error::Stock(StockError::KeptElsewhere(keepers)))
+                if only_creates && keepers.len() == changes.len() =>
+            {
+                keepers
+            }
+            outcome => return outcome,
+        };
+        // The root has the app's own key down for all of the changes. Each seam remembers its answer to its part under this one.
+        let key = key.map(|key| format!("{key}\0part"));
+        let mut changing = Vec::new();
+        for part in Part::split(&changes, &keepers) {
+            // Withdrawing nothing fails just if there is no such item.
+            let probes =
+                part.changes.iter().map(|(item, _)| (item.clone(), StockChange::Withdraw(Want::Count(0))));
+            match self.change_at_each_keeper(scope, probes.collect(), true).await {
+                Ok(()) => self.ask_for_part(&part, key.is_none(), key.as_deref()).await?,
+                Err(Error::Stock(StockError::Change { .. })) => changing.push(part),
+                Err(error) => return Err(error),
+            }
+        }
+        match &changing[..] {
+            [] => Ok(()),
+            [part] => self.ask_for_part(part, false, key.as_deref()).await,
+            _ => Err(StockError::KeptElsewhere(keepers).into()),
+        }
+    }
+
+    async fn ask_for_part(&self, part: &Part, dry_run: bool, key: Option<&str>) -> Result<(), Error> {
+        let outcome = self.ask_seam(part.keeper, part.changes.clone(), dry_run, key).await;
+        outcome.map_err(|error| renumbered(error, |index| part.places.get(index).copied().unwrap_or(index)))
+    }
+
+    async fn ask_seam(
+        &self,
+        scope: Scope,
+        changes: StockChanges,
+        dry_run: bool,
+        key: Option<&str>,
+    ) -> Result<(), Error> {
+        let key = key.map(str::to_owned);
+        self.request(|replica, now| replica.request_stock(now, scope, changes, dry_run, key)).await.map(drop)
+    }
+}
+
+/// Those of some changes that fall to one seam, and their places among all.
+struct Part {
+    keeper: Scope,
+    changes: StockChanges,
+    places: Vec<usize>,
+}
+
+impl Part {
+    fn split(changes: &StockChanges, keepers: &[Scope]) -> Vec<Self> {
+        let part = |&keeper| {
+            let places = Vec::from_iter((0..changes.len()).filter(|&place| keepers[place] == keeper));
+            Self { keeper, changes: places.iter().map(|&place| changes[place].clone()).collect(), places }
+        };
+        BTreeSet::from_iter(keepers).into_iter().map(part).collect()
     }
 }
 

@@ -157,9 +157,7 @@ impl Wallet {
         for spend in
             reserved.reservation.spends.iter().flatten().filter(|_| reserved.holder == self.holder.id)
         {
-            self.till.holdings.unreserve(spend);
-            self.till.to_review.insert(spend.grant.right_key());
-            self.till.top_ups.review((spend.grant.scope, spend.grant.item.clone()));
+            self.till.free(spend);
         }
     }
 

@@ -7,6 +7,8 @@
 //!
 //! It always cancels at its home, the root and the stock scopes. It cannot wait for every other site, so it keeps a
 //! [list](OtherSites) of those that it has claimed from.
+//!
+//! A [record](Cancellation::key) says that a shift is ending, until every seam has answered. A run that finds it cancels again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +31,8 @@ pub(super) struct Cancellation {
     lenders: BTreeSet<Scope>,
     answered: Vec<Scope>,
     send_at: Moment,
+    /// A barred device is sent no rights, so it has nothing to wait for until it is reinstated.
+    pub is_suspended: bool,
 }
 
 /// The other sites that may have a claim which no end of a shift has cancelled.
@@ -126,7 +130,12 @@ impl Cancellation {
         lenders.extend(&topology.stock_scopes);
         let claimed = till.claimed_scopes().chain(other_sites.sites.keys().copied());
         lenders.extend(claimed.filter(|scope| topology.scopes.contains_key(scope)));
-        Self { before: till.next_claim(), lenders, answered: Vec::new(), send_at: now }
+        Self { before: till.next_claim(), lenders, answered: Vec::new(), send_at: now, is_suspended: false }
+    }
+
+    /// The key of the record that one is under way. It is beside the shift's end, so that a salvage drops it with the holder.
+    pub fn key() -> Vec<u8> {
+        Table::ShiftEnd.key_at(0, "cancelling")
     }
 
     pub fn send_at(&self) -> Moment {

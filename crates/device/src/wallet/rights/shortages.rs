@@ -29,6 +29,12 @@ impl Shortages {
         self.open.contains_key(shortage)
     }
 
+    /// Whether an item, or any seat of it, is short.
+    pub(super) fn has(&self, (scope, item): &ItemId) -> bool {
+        let mut from_item = self.open.range(Shortage { scope: *scope, item: item.clone(), seat: None }..);
+        from_item.next().is_some_and(|(first, _)| first.scope == *scope && first.item == *item)
+    }
+
     /// A basket was refused for lack of what this claim wanted.
     pub(super) fn note(&mut self, claim: &Claim, basket: BasketId) {
         for seat in claim.want.shortages() {

@@ -2,7 +2,7 @@
 
 use seamline_cluster::{Action, ClusterMap};
 use seamline_core::rights::{Grant, Want};
-use seamline_core::{Dot, Op, ServerId, Topology, Units, WriterId, codec};
+use seamline_core::{Dot, Op, Scope, ServerId, Topology, Units, WriterId, codec};
 use seamline_store::State;
 use seamline_store::storage::Database;
 
@@ -101,7 +101,15 @@ fn its_own_refusal_makes_room() {
 
 #[test]
 fn the_refusal_of_a_forbidden_claim_makes_none() {
-    assert!(!can_hold_twice(|allowances, _| refuse(allowances, Refusal::NotAllowed)));
+    assert!(!can_hold_twice(|allowances, passes| {
+        assert!(!passes(allowances, Claim { scope: "south".parse().unwrap(), ..hold(1) }));
+        refuse(allowances, Refusal::NotAllowed);
+    }));
+}
+
+#[test]
+fn its_own_refusal_as_closed_makes_room() {
+    assert!(can_hold_twice(|allowances, _| refuse(allowances, Refusal::NotAllowed)));
 }
 
 #[test]
