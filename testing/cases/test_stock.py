@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, OLD, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig import CONTROL, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.disks import noise
 
 ARENA = ["14A", "14B", "14C"]
@@ -387,36 +387,6 @@ def test_a_till_that_is_closed_while_it_settles_tells_of_every_settlement():
     till.open()
     until(lambda: not till.status("pending"))
     expect(eventually(lambda: untold <= {event["sale"] for event in till.heard("settled")}, 5), "sales settled with no event")
-
-
-@mark.fixed("sales-3")
-def test_finalizing_books_no_sale_of_a_released_seat_that_was_refunded_before():
-    cluster = Cluster(binary=OLD)
-    cluster.upgrade()
-    office, till, desk = cluster.office(arena=ARENA), cluster.device("till"), cluster.device("supervisor")
-
-    def stock():
-        return office.sync().ask("stock", item="arena")["items"][0]
-
-    till.hold("arena", seats=["14C"])
-    sale = till.sync().offline().sell(1, seat("14C"))["sale"]
-    cluster.must("cluster", "revoke", "north/till")
-    cluster.must("cluster", "release", "north/till", "--accept-selling-twice")
-    until(lambda: stock()["free"] == 3)
-    cluster.must("cluster", "reinstate", "north/till")
-    until(till.online().syncs)
-    until(lambda: desk.order(sale))
-    if not CONTROL:
-        desk.ask("refund", sale=sale)
-        desk.sync().sell(2, seat("14A"))  # The seam takes returns before claims.
-    until(lambda: cluster.command("cluster", "finalize").worked)
-    if CONTROL:
-        desk.ask("refund", sale=sale)
-    desk.sync()
-    cluster.restart()
-    until(desk.syncs)
-    answer = result(desk.offer(3, seat("14C")))
-    expect(answer == "confirmed", f"a seat with no valid ticket is {answer}")
 
 
 @mark.fixed("seam-11")

@@ -32,7 +32,7 @@ fn book(scope: Scope, sequence: u64) -> Book {
 }
 
 /// With the stock scope, if there is one.
-struct Cut<'a>(MemoryCut<'a>, Incarnation, Option<Scope>);
+struct Cut<'a>(MemoryCut<'a>, Incarnation, Option<Scope>, Format);
 
 impl Rows for Cut<'_> {
     fn row(&self, key: &str) -> Row {
@@ -63,6 +63,10 @@ impl Rows for Cut<'_> {
         self.1
     }
 
+    fn format(&self) -> Format {
+        self.3
+    }
+
     fn keepers(&self) -> Vec<Scope> {
         self.2.filter(|_| self.0.scope == root()).into_iter().collect()
     }
@@ -84,6 +88,7 @@ struct Side {
     counter: u64,
     now: Moment,
     incarnation: Incarnation,
+    format: Format,
     stock_scope: Option<Scope>,
     /// What its returns have cost of a leader's budget for heavy ones.
     read_bytes: usize,
@@ -104,6 +109,7 @@ impl Side {
             home: scopes()[1],
             counter: 0,
             now: Moment::default(),
+            format: Format::LATEST,
             incarnation: Incarnation::FIRST,
             stock_scope,
             read_bytes: 0,
@@ -152,7 +158,7 @@ impl Side {
 
     fn decide<T>(&mut self, scope: Scope, requests: impl FnOnce(&mut Draft<'_>) -> T) -> T {
         let cut = MemoryCut { scopes: &self.rows, scope, root_and_sites: &scopes(), may_be_forged: false };
-        let cut = Cut(cut, self.incarnation, self.stock_scope);
+        let cut = Cut(cut, self.incarnation, self.stock_scope, self.format);
         let book = self.books.get_mut(&scope).unwrap();
         let mut draft = book.draft(&cut);
         for (key, _) in [NOTICE_PREFIX, RETURN_PREFIX].into_iter().flat_map(|prefix| cut.scan(prefix)) {

@@ -6,10 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::rights::{CHECKED_REFUND_PREFIX, Claim, REFUND_PREFIX, Refusal, Return, Slice};
+use seamline_core::rights::{
+    CHECKED_REFUND_PREFIX, Claim, ITEM_PREFIX, REFUND_PREFIX, Refusal, Return, Slice,
+};
 use seamline_core::{Moment, Row, Scope, codec};
+use seamline_store::disk::Result;
 
-/// A seam may postpone a refund for good, and pending sales must not wait for that.
+/// A refund that is still there after so long, although its seam is at work, has been postponed. That may be for good, so
+/// pending sales stop waiting for it.
 const KEPT_TIME: Duration = Duration::from_secs(60);
 /// Past so many, the oldest is forgotten.
 const KEPT_MAX: usize = 1 << 16;
@@ -18,6 +22,8 @@ const KEPT_MAX: usize = 1 << 16;
 type ItemId = (Scope, String);
 /// A row's scope and key.
 type Place = (Scope, String);
+/// Reads a row of the cut. None if its scope is not hosted.
+type ReadRow<'a> = &'a dyn Fn(Scope, &str) -> Result<Option<Row>>;
 
 #[derive(Default)]
 pub(super) struct Refunds {
@@ -26,11 +32,16 @@ pub(super) struct Refunds {
     by_age: BTreeSet<(Moment, Place)>,
     /// Each item's rows, in order of whether they still wait, and then of their last change.
     by_item: BTreeMap<ItemId, BTreeSet<(bool, Moment, Place)>>,
+    /// When each scope's seam was last seen to change an item.
+    decided_at: BTreeMap<Scope, Moment>,
 }
 
 impl Refunds {
     /// Notes a row that a cut has changed.
     pub fn note_row(&mut self, now: Moment, scope: Scope, key: &str, row: &Row) {
+        if key.starts_with(ITEM_PREFIX) {
+            self.decided_at.insert(scope, now);
+        }
         if !key.starts_with(REFUND_PREFIX) && !key.starts_with(CHECKED_REFUND_PREFIX) {
             return;
         }
@@ -43,27 +54,46 @@ impl Refunds {
         self.by_age.insert((now, place.clone()));
         self.by_item.entry(item.clone()).or_default().insert((waits, now, place.clone()));
         self.rows.insert(place, (now, item));
-        self.sweep(now);
+        if let Some((_, oldest)) = self.by_age.first().filter(|_| self.rows.len() > KEPT_MAX) {
+            self.forget(&oldest.clone());
+        }
     }
 
     /// What to tell a till in place of a seam's refusal of a claim that came at `taken_at`.
-    pub fn amend(&mut self, now: Moment, (claim, taken_at): (&Claim, Moment), refusal: Refusal) -> Refusal {
-        self.sweep(now);
+    pub fn amend(
+        &mut self,
+        (claim, taken_at): (&Claim, Moment),
+        refusal: Refusal,
+        read: ReadRow<'_>,
+    ) -> Result<Refusal> {
         let (scope, item) = Slice::parse_name(&claim.item).unwrap_or((claim.scope, &claim.item));
-        let last = self.by_item.get(&(scope, item.to_owned())).and_then(BTreeSet::last);
-        match last.filter(|_| refusal.is_shortage()) {
-            Some(&(waits, at, _)) if claim.is_pending && (waits || at > taken_at) => Refusal::Unavailable,
-            Some((true, ..)) => Refusal::NoneNow,
-            _ => refusal,
+        while refusal.is_shortage()
+            && let Some((waits, at, place)) =
+                self.by_item.get(&(scope, item.to_owned())).and_then(BTreeSet::last).cloned()
+        {
+            // A row also goes with no cut, when its scope is copied or moved.
+            if waits && read(place.0, &place.1)?.is_none_or(|row| row.value().is_none()) {
+                self.forget(&place);
+            } else if claim.is_pending && (waits || at > taken_at) {
+                return Ok(Refusal::Unavailable);
+            } else {
+                return Ok(if waits { Refusal::NoneNow } else { refusal });
+            }
         }
+        Ok(refusal)
     }
 
-    fn sweep(&mut self, now: Moment) {
-        while let Some((at, place)) = self.by_age.first()
-            && (now - *at >= KEPT_TIME || self.rows.len() > KEPT_MAX)
-        {
-            self.forget(&place.clone());
+    /// Forgets old refunds, but for those that wait for a seam which may be down.
+    pub fn sweep(&mut self, now: Moment, read: ReadRow<'_>) -> Result<()> {
+        while let Some((_, place)) = self.by_age.first().filter(|(at, _)| now - *at >= KEPT_TIME).cloned() {
+            self.forget(&place);
+            let (scope, key) = place;
+            let is_at_work = self.decided_at.get(&scope).is_some_and(|at| now - *at < KEPT_TIME / 2);
+            if !is_at_work && let Some(row) = read(scope, &key)? {
+                self.note_row(now, scope, &key, &row);
+            }
         }
+        Ok(())
     }
 
     fn forget(&mut self, place: &Place) -> Option<ItemId> {
@@ -99,7 +129,9 @@ mod tests {
         let told = |refunds: &mut Refunds, item: &str, taken_s, now_s| {
             [false, true].map(|is_pending| {
                 let claim = Claim { is_pending, ..Claim::new(ClaimId(1), tour, item, Want::Count(1)) };
-                refunds.amend(at(now_s), (&claim, at(taken_s)), Refusal::SoldOut)
+                let read: ReadRow<'_> = &|_, _| Ok(Some(row.clone()));
+                refunds.sweep(at(now_s), read).unwrap();
+                refunds.amend((&claim, at(taken_s)), Refusal::SoldOut, read).unwrap()
             })
         };
         refunds.note_row(at(1), north, &edit.key, &row);
@@ -109,7 +141,9 @@ mod tests {
         assert_eq!(told(&mut refunds, "cap", 2, 4), [Refusal::SoldOut, Refusal::Unavailable]);
         assert_eq!(told(&mut refunds, "cap", 4, 4), [Refusal::SoldOut; 2]);
         refunds.note_row(at(5), north, &edit.key, &row);
-        assert_eq!(told(&mut refunds, "cap", 70, 70), [Refusal::SoldOut; 2]);
+        assert_eq!(told(&mut refunds, "cap", 70, 70)[1], Refusal::Unavailable, "its seam may be down");
+        refunds.note_row(at(130), north, "$item/mug", &Row::default());
+        assert_eq!(told(&mut refunds, "cap", 140, 140), [Refusal::SoldOut; 2], "its seam has postponed it");
         assert!(refunds.by_item.is_empty());
     }
 }

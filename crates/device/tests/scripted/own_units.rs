@@ -195,14 +195,32 @@ fn the_end_of_a_shift_goes_on_after_a_restart() {
 fn top_ups_keep_within_the_roles_rate_of_claims() {
     let mut bench = Bench::online();
     let forecast = |item| Forecast { scope: home(), item: format!("print-{item}"), expect: Expect::Units(1) };
-    bench.replica.prepare(&Vec::from_iter((0..2000).map(forecast))).unwrap();
+    bench.replica.prepare(&Vec::from_iter((0..20_000).map(forecast))).unwrap();
     let mut asked = std::collections::BTreeSet::new();
-    for tenths in 0..150 {
-        let top_ups = bench.top_ups();
-        bench.receive(ToDevice::Refused(top_ups.iter().map(|it| (it.id, Refusal::NoneNow)).collect()));
-        asked.extend(top_ups.into_iter().map(|it| it.item));
-        assert!(asked.len() <= 250 + 50 * tenths, "{} by {tenths}", asked.len());
+    let mut count = 0;
+    for tenths in 0..100 {
+        while let top_ups @ [_, ..] = &bench.top_ups()[..] {
+            bench.receive(ToDevice::Refused(top_ups.iter().map(|it| (it.id, Refusal::NoneNow)).collect()));
+            asked.extend(top_ups.iter().map(|it| it.item.clone()));
+            count += top_ups.len();
+        }
+        // The role has 10,000 a second.
+        assert!(count <= 5000 + 800 * tenths, "{count} by {tenths}");
         bench.idle_ms(100);
     }
-    assert_eq!(asked.len(), 2000, "those that ask again must not keep the others from their turn");
+    assert_eq!(asked.len(), 20_000, "those that ask again must not keep the others from their turn");
+}
+
+#[test]
+fn a_grant_that_has_waited_out_an_outage_goes_back_at_once() {
+    let mut bench = Bench::online();
+    let [late, refused] = [(); 2].map(|()| {
+        bench.reserve(&[caps(1)]);
+        bench.claim()
+    });
+    refuse(&mut bench, &refused, Refusal::NoneNow);
+    bench.go_offline();
+    bench.connect();
+    bench.grant(&late, 0..1);
+    assert_eq!(bench.replica.holdings(), []);
 }

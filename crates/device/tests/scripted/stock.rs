@@ -202,19 +202,25 @@ fn the_late_grant_of_a_refused_hold_goes_back_although_the_power_is_cut_at_once(
     assert_eq!(bench.replica.holdings(), [], "the refused hold is kept");
 }
 
+/// A hold that has claimed five mugs, and then takes one that a customer lets go.
+fn partly_met_hold(bench: &mut Bench) -> (BasketId, Claim) {
+    let mugs = |count| Need::count(home(), "mug", count);
+    let earlier = bench.replica.hold(bench.now, mugs(1), WAIT).unwrap();
+    let claim = bench.claim();
+    bench.grant(&claim, 0..1);
+    bench.replica.release(earlier);
+    let customer = bench.reserve(&[mugs(1)]);
+    let hold = bench.replica.hold(bench.now, mugs(5), WAIT).unwrap();
+    let claim = bench.claim();
+    assert_eq!(claim.want, Want::Count(5));
+    bench.replica.release(customer);
+    (hold, claim)
+}
+
 #[test]
 fn so_does_that_of_a_claim_which_a_smaller_one_had_replaced() {
     let mut bench = Bench::online();
-    let basket = bench.replica.hold(bench.now, Need::count(home(), "mug", 5), WAIT).unwrap();
-    let late = bench.claim();
-    // The second one's grant has the first hold take the unit that is held by then.
-    let others = [0, 1].map(|unit| {
-        (bench.replica.hold(bench.now, Need::count(home(), "mug", 1), WAIT).unwrap(), bench.claim(), unit)
-    });
-    for (other, claim, unit) in others {
-        bench.grant(&claim, unit..unit + 1);
-        bench.replica.release(other);
-    }
+    let (basket, late) = partly_met_hold(&mut bench);
     bench.idle_ms(3000);
     assert!(bench.claims().iter().any(|claim| claim.want == Want::Count(4)));
     bench.idle_ms(1100);
@@ -435,15 +441,7 @@ fn a_sale_is_not_too_many_for_its_own_replaced_claim() {
 #[test]
 fn a_hold_takes_the_grant_of_its_own_replaced_claim() {
     let mut bench = Bench::online();
-    let basket = bench.replica.hold(bench.now, Need::count(home(), "mug", 5), WAIT).unwrap();
-    let slow = bench.claim();
-    let others = [0, 1].map(|unit| {
-        (bench.replica.hold(bench.now, Need::count(home(), "mug", 1), WAIT).unwrap(), bench.claim(), unit)
-    });
-    for (other, claim, unit) in others {
-        bench.grant(&claim, unit..unit + 1);
-        bench.replica.release(other);
-    }
+    let (basket, slow) = partly_met_hold(&mut bench);
     bench.idle_ms(1100);
     let smaller = bench.claim();
     refuse(&mut bench, &smaller, Refusal::NoneNow);

@@ -53,3 +53,14 @@ fn its_refund_may_come_first() {
     look_at(&mut side, &right);
     assert_eq!(["A", "B"].map(|seat| sells(&mut side, seat)), [true, false]);
 }
+
+#[test]
+fn one_that_was_refunded_at_format_34_is_not_booked_afterwards() {
+    let mut side = Side { format: Format::V34, ..Side::with(row("A")) };
+    let right = side.claim(root(), Want::Count(1)).unwrap();
+    release_and_sell(&mut side, &right);
+    side.refund(&right.grant, right.units.clone());
+    side.format = Format::V35;
+    look_at(&mut side, &right);
+    assert!(sells(&mut side, "A"));
+}

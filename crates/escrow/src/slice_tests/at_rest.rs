@@ -145,11 +145,25 @@ fn a_hold_is_not_refused_for_what_a_site_once_wanted() {
             seams.decide(root, |draft| draft.tally(ITEM).unrest = Default::default());
         }
         seams.now = seams.now + Duration::from_secs(100);
+        if !is_gathered {
+            // A leader that had known of the demand would report its end.
+            seams.change_leader(north, WriterId::of_seam(north));
+        }
         seams.hand_back(north);
         seams.run(2);
         assert!(seams.slice(north).reply.report.demand.want > 0);
         assert_eq!(seams.pursue(root, till(2, south), 990, true), Outcome::Granted, "{is_gathered}");
     }
+}
+
+#[test]
+fn a_site_whose_tills_have_gone_says_so() {
+    let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
+    seams.top_up(north, 400);
+    seams.now = seams.now + Duration::from_secs(100);
+    seams.hand_back(north);
+    seams.run(2);
+    assert_eq!(seams.slice(north).reply.report.demand.want, 0);
 }
 
 #[test]
