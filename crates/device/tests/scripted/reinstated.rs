@@ -57,3 +57,23 @@ fn a_customer_who_waits_for_that_cut_gets_what_it_still_holds() {
     bench.cut(&[], Vec::new());
     assert_eq!(bench.confirm(basket), Ok(vec![11]));
 }
+
+#[test]
+fn a_pending_sale_that_had_its_units_waits_for_that_cut() {
+    let mut bench = Bench::online();
+    bench.stock_up("cap", 0..1);
+    let pending =
+        Pending { key: "p".into(), needs: vec![Need::count(home(), "cap", 1)], intent: Bytes::new() };
+    bench.replica.defer(bench.now, pending, |_| Ok::<_, Error>(())).unwrap();
+    bench.poll();
+    assert!(bench.replica.can_settle());
+    for answer in [ToDevice::Barred(Bar::Revoked), ToDevice::Welcome] {
+        bench.go_offline();
+        bench.accept();
+        bench.receive(answer);
+    }
+    assert!(!bench.replica.can_settle(), "it would fail, and at the third try be declined as unwritable");
+    bench.cut(&[], Vec::new());
+    let settled = bench.replica.settle(bench.now, |_, _, answer| Ok::<_, Error>(answer)).unwrap();
+    assert!(settled.value.is_ok());
+}
