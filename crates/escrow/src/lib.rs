@@ -11,6 +11,7 @@
 mod audit;
 mod audit_turns;
 mod availability;
+mod backfill;
 mod balance;
 mod book;
 mod cancellations;
@@ -33,6 +34,7 @@ mod recalls;
 mod recount;
 mod refunds;
 mod releases;
+mod retold_sales;
 mod returns;
 mod rival_stock;
 mod rows;
@@ -58,6 +60,7 @@ mod unlimited;
 mod unrest;
 
 pub use availability::{Availability, Verdict, check_claim, check_top_up};
+pub use backfill::Backfill;
 pub use book::{Book, Draft, decided_value};
 pub use claims::{Claimant, Outcome};
 pub use decrees::{Decree, Guard};

@@ -14,7 +14,8 @@ use std::collections::BTreeMap;
 use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{
     CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan,
-    NOTICE_PREFIX, Notice, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX, RIGHT_PREFIX, Return, Terms,
+    NOTICE_PREFIX, Notice, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX, RETOLD_SALE_PREFIX,
+    RIGHT_PREFIX, Return, Terms,
 };
 use seamline_core::{Op, Row, Scope, Units, codec, fail_point};
 
@@ -89,6 +90,8 @@ impl Draft<'_> {
                     self.take_refund(returned);
                 } else if key.starts_with(DOUBTED_RETURN_PREFIX) {
                     self.vouch_if_retired(&returned);
+                } else if key.starts_with(RETOLD_SALE_PREFIX) {
+                    self.take_retold_sale(returned);
                 } else if key.starts_with(RELEASE_PREFIX) {
                     self.take_release(&returned);
                 } else if key.starts_with(CHECKED_REFUND_PREFIX) {

@@ -9,6 +9,7 @@ use seamline_core::rights::{StockChange, StockError, StockRequest, Switch};
 use seamline_core::spelling;
 
 use super::Draft;
+use super::stock::is_item_name;
 
 #[derive(Debug, thiserror::Error)]
 enum OtherKind {
@@ -45,12 +46,18 @@ impl Draft<'_> {
     pub(super) fn record_unlimited(&mut self, request: &StockRequest) {
         for (item, change) in &request.changes {
             if *change == StockChange::MakeUnlimited {
-                self.write(key(item), &true);
+                self.settle_as_unlimited(item);
             }
         }
     }
 
-    /// A listing that was written before format 35 is the only record of its item's kind.
+    pub(super) fn settle_as_unlimited(&mut self, item: &str) {
+        if is_item_name(item) && self.value(&key(item)).is_none() {
+            self.write(key(item), &true);
+        }
+    }
+
+    /// An older app's listing is the only record of its item's kind, until the seam has [come across it](super::backfill).
     fn was_unlimited(&self, item: &str) -> bool {
         self.value(&key(item)).is_some() || Switch::is_on(&self.cut.row(&Switch::Unlimited.key(item)))
     }

@@ -23,6 +23,7 @@
 //! | `$return/sold/<number>/<hash>` | the item | the holder's seam | the same, once it has |
 //! | `$return/release/<number>/~<hash>` | the item | a server | the same, for an operator's release |
 //! | `$return/doubted/<number>/<hash>` | the holder | a forced lender | the same, to be vouched for if the right is retired |
+//! | `$return/+retold/<number>/<hash>` | the item | the holder's seam | word of a sale that a seam may have dropped before format 35 |
 //! | `$return/early/<grant>` | the holder, or after a restore the item | its seam | the same, until the sale has arrived |
 //! | `$unmatched/<grant>` | the item | the seam | the units of refunds that found no loan, in case the grant was lost with a cut, or its item is lost |
 //! | `$right/<grant>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
@@ -41,6 +42,8 @@
 //! | `$stocked/<device>/<request>`, `$stocked/key/<hash>` | the items | the seam | the [`StockOutcome`] of that request, or under that idempotency key |
 //! | `$relisted/<item>` | the root | the seam | true, once the item's keeper may have deleted it, and so must judge its creation |
 //! | `$unlimited/<item>` | the item | the seam | true, once the name is [an unlimited item's](StockChange::MakeUnlimited) |
+//! | `$unreplaced/<incarnation>/<item>` | the item | the seam | the number of its first lost unit, if it was first added to after that restore at format 35 or later |
+//! | `$backfilled/<prefix>` | any | the seam | true, once it has gone through those rows for what earlier formats did not record |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
 //!
 //! A `<grant>` is `<holder>/<lender>/<number>/<incarnation>/<claim>/<scope>/<item>`.
@@ -72,8 +75,8 @@ pub use parties::Parties;
 pub use right::{
     BOOKABLE_PREFIX, CHECKED_REFUND_PREFIX, COUNTED_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX,
     EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX,
-    RELEASED_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, SALE_PREFIX, SeatPrint, Spend,
-    TRUSTED_PREFIX,
+    RELEASED_PREFIX, RETOLD_SALE_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, SALE_PREFIX, SeatPrint,
+    Spend, TRUSTED_PREFIX,
 };
 pub use scatter::Scatter;
 pub use seal::{Seal, SealedRight, SealedRoot, ShownSeals, TreeHash};

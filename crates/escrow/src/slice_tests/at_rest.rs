@@ -135,7 +135,7 @@ fn a_site_is_dealt_what_it_asked_of_a_leader_that_died_before_it_dealt() {
 
 #[test]
 fn a_hold_is_not_refused_for_what_a_site_once_wanted() {
-    for is_gathered in [false, true] {
+    for (is_gathered, rounds) in [(false, 2), (true, 0), (true, 2)] {
         let ([root, north, south], mut seams) = (scopes(), Seams::with(1000));
         seams.top_up(north, 400);
         if is_gathered {
@@ -150,8 +150,8 @@ fn a_hold_is_not_refused_for_what_a_site_once_wanted() {
             seams.change_leader(north, WriterId::of_seam(north));
         }
         seams.hand_back(north);
-        seams.run(2);
         assert!(seams.slice(north).reply.report.demand.want > 0);
+        seams.run(rounds);
         assert_eq!(seams.pursue(root, till(2, south), 990, true), Outcome::Granted, "{is_gathered}");
     }
 }
