@@ -25,13 +25,13 @@ That deleted the branch between a restore and a lost cut, and the rounds in whic
 
 ## A refund before its sale
 
-A device's last cut stands for all the causes of its groups, and starting over gives that cut up. A sale and its refund may come back from two devices, in either order. Only the last of these was built.
+A device's last cut stands for all the causes of its groups, and starting over gives that cut up. A sale and its refund may come back from two devices, in either order. The last of these was built, and [a recovery](recovering-from-a-restore.md) has since replaced it.
 
 - *Order groups by the cuts that they followed.* Cuts of different lanes cannot be compared without the lost logs.
 - *Hold every late group until all devices are back.* One dead till stops the cluster.
 - *Hold the refund until its sale comes, however long.* Gates admit a signed code on trust, so a refunded ticket would get in. All the desk's later sales would wait too, for a till that may be gone.
 - *Have servers hold it.* They do not know which row is a refund's sale, and a held upload would need a place in the credit's queue.
-- **The device waits, for a while.** A transaction names the rows that it [rests on](../../crates/device/src/replica/causes.rs). The device reads them before it uploads that group again, and gives up after 20 seconds without progress.
+- **The device waits, for a while.** A transaction names the rows that it rests on. The device reads them before it uploads that group again, and gives up after 20 seconds without progress.
   That needs no new message, works with servers of format 33, and costs a refund one small local record.
 
 So among devices that are in touch, no refund or upgrade shows before its sale. If the sale's till stays away, the refund shows marked as a lost sale, with an alarm, and both clear when the sale comes.

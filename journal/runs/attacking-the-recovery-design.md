@@ -1,6 +1,6 @@
 # Attacking the recovery design on paper
 
-This is a model's check, on paper, of [recovering from a restore](../decisions/recovering-from-a-restore.md). **Nothing was built or run.** The schedules come from reading the design and the code at commit `816c205f`, and the amendments are untried. Paths are under `crates/`.
+This is a model's check, on paper, of the first design for [recovering from a restore](../decisions/recovering-from-a-restore.md). **Nothing was built or run.** The schedules come from reading the design and the code at commit `816c205f`, and the amendments are untried. Paths are under `crates/`.
 
 No schedule broke the central idea, which is to merge every group and show none until every writer is back. The faults are in who is on the roll, what counts as back, and what opens a recovery. The worst come first.
 

@@ -31,15 +31,31 @@ pub(super) struct Healing {
     request: Option<RequestId>,
 }
 
+/// The latest stock requests that the device has sent.
+pub(super) struct SentRequests {
+    requests: Vec<SentRequest>,
+    /// A full disk must not stop an operator's changes, so the list may have to wait for room.
+    is_unwritten: bool,
+}
+
+impl SentRequests {
+    pub fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
+        let requests = storage::load(storage, &Table::SentRequests.key())?.unwrap_or_default();
+        Ok(Self { requests, is_unwritten: false })
+    }
+}
+
 impl<S: Storage> Replica<S> {
     /// Comes before a connection's first greeting.
     pub(super) fn send_report(&mut self, now: Moment) -> Result<(), Error> {
+        // A new server may be able to take the census that the last could not.
+        self.healing.ask_at = self.healing.ask_at.map(|_| now);
         let (incarnation, has_moved) =
             (self.topology.incarnation, self.io.storage().get(&Table::Moved.key())?.is_some());
         if self.uplink.format() < Some(Format::V35) || !(incarnation.is_restored() || has_moved) {
             return Ok(());
         }
-        let mut stock_requests = self.sent_requests()?;
+        let mut stock_requests = self.sent.requests.clone();
         stock_requests.retain(|request| request.incarnation < incarnation);
         let enrolments = storage::load(self.io.storage(), &Table::Enrolments.key())?.unwrap_or_default();
         let report = Report { memory: self.memory()?, stock_requests, enrolments, has_moved };
@@ -92,43 +108,39 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Notes the stock requests that are about to be sent for the first time. One that cannot be noted fails.
-    pub(super) fn note_stock_requests(&mut self, now: Moment) {
+    /// Notes the stock requests that are about to be sent for the first time.
+    pub(super) fn note_stock_requests(&mut self) {
         let note = |request: &StockRequest| SentRequest {
             id: request.id,
             incarnation: self.topology.incarnation,
             outcome_key: request.outcome_key(self.identity.device),
             items: first_items(request),
         };
-        for sent in Vec::from_iter(self.uplink.unsent_stock_requests().filter(|it| can_be_lost(it)).map(note))
-        {
-            let id = sent.id;
-            if let Err(error) = self.change_sent_requests(|all| all.push(sent)) {
-                self.uplink.note_reply(now, &mut self.io, id, Err(error));
-            }
+        let count = self.sent.requests.len();
+        self.sent.requests.extend(self.uplink.unsent_stock_requests().filter(|it| can_be_lost(it)).map(note));
+        if self.sent.requests.len() > count {
+            self.sent.requests.drain(..self.sent.requests.len().saturating_sub(REPORTED_REQUESTS_MAX));
+            self.sent.is_unwritten = true;
+            // A chore tries again.
+            self.write_sent_requests().ok();
         }
     }
 
     /// Forgets a request that this incarnation has refused. An earlier one may have granted it.
-    pub(super) fn forget_stock_request(&mut self, id: RequestId) -> Result<(), Error> {
-        let incarnation = self.topology.incarnation;
-        self.change_sent_requests(|all| all.retain(|sent| sent.id != id || sent.incarnation != incarnation))
+    pub(super) fn forget_stock_request(&mut self, id: RequestId) {
+        let count = self.sent.requests.len();
+        self.sent.requests.retain(|sent| sent.id != id || sent.incarnation != self.topology.incarnation);
+        self.sent.is_unwritten |= self.sent.requests.len() < count;
     }
 
-    fn change_sent_requests(&mut self, change: impl FnOnce(&mut Vec<SentRequest>)) -> Result<(), Error> {
-        let mut all = self.sent_requests()?;
-        let count = all.len();
-        change(&mut all);
-        if all.len() == count {
-            return Ok(());
+    pub(super) fn write_sent_requests(&mut self) -> Result<(), Error> {
+        if self.sent.is_unwritten {
+            let mut batch = WriteBatch::default();
+            batch.put(Table::SentRequests.key(), &self.sent.requests);
+            self.io.save(&batch)?;
+            self.sent.is_unwritten = false;
         }
-        let mut batch = WriteBatch::default();
-        batch.put(Table::SentRequests.key(), &all.split_off(all.len().saturating_sub(REPORTED_REQUESTS_MAX)));
-        self.io.save(&batch)
-    }
-
-    fn sent_requests(&self) -> Result<Vec<SentRequest>, StorageError> {
-        Ok(storage::load(self.io.storage(), &Table::SentRequests.key())?.unwrap_or_default())
+        Ok(())
     }
 }
 
