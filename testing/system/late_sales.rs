@@ -1,5 +1,6 @@
 //! Stock counts every sale that servers have, also one whose right was released or lost.
 
+use seamline_core::protocol::{Cut, Hello, ToDevice, ToServer};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -86,10 +87,8 @@ async fn the_keeper_counts_a_sale_from_before_a_restore_although_the_seam_of_its
     office.until_stock("tour", "pass", json!({ "sold": 50, "frozen": 950 })).await;
 }
 
-/// The office's word that history is lost has no proof, so it cannot be allowed to stop the cluster's sales.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the seat is sold again")]
-async fn no_unit_of_a_lost_grant_is_sold_again_once_the_servers_have_heard_that_history_is_lost() {
+/// The till is away, and has sold seat 1A on a grant that is lost. The office has just been refused that seat.
+async fn with_a_lost_grant() -> (Cluster, Staff, Staff) {
     let mut cluster = Cluster::start(3).await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     let mut till = Staff::join(&cluster, "till", north()).await;
@@ -109,4 +108,46 @@ async fn no_unit_of_a_lost_grant_is_sold_again_once_the_servers_have_heard_that_
         answer["reason"] == "none_now"
     })
     .await;
+    (cluster, office, till)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_unit_of_a_lost_grant_is_sold_again_once_the_servers_have_heard_that_history_is_lost() {
+    let (cluster, mut office, mut till) = with_a_lost_grant().await;
+    till.go_online(&cluster, &[1, 2, 3]).await;
+    office.hold("1C").await;
+    let again = json!({ "op": "sell", "sale": sale("again"), "lines": [line("1A", 10)] });
+    assert_eq!(office.ask(again).await["outcome"], "refused");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_can_go_on_without_its_till() {
+    let (cluster, mut office, _till) = with_a_lost_grant().await;
+    assert!(cluster.alarms().await.contains("Recovering: all stock"));
+    assert!(cluster.order("recovery --accept-selling-twice").await.starts_with("till ("));
+    office.hold("1C").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_made_up_cut_puts_no_stock_in_doubt_and_a_true_one_does_so_only_once() {
+    let mut cluster = Cluster::start(3).await;
+    let thief = RawDevice::join(&cluster, north()).await;
+    copy_all_disks(&mut cluster, "data", "old").await;
+    let first_cut = thief.welcomed(&cluster, 1).await.answer(|it| matches!(it, ToDevice::Cut(_))).await;
+    let Ok(ToDevice::Cut(Cut { bookmark, .. })) = first_cut else { panic!("no cut") };
+    copy_all_disks(&mut cluster, "old", "data").await;
+    let mut made_up = bookmark.clone();
+    made_up.position.number += 1;
+
+    for (shown, is_believed) in [(made_up, false), (bookmark.clone(), true), (bookmark, false)] {
+        thief.welcomed(&cluster, 1).await;
+        let mut session = thief.connect(&cluster, 1).await;
+        let mut message = ToServer::Hello(Hello { shown: Some(shown), ..hello(vec![RUN]) });
+        let is_answer = |it: &ToDevice| matches!(it, ToDevice::Waiting | ToDevice::StartOver(_));
+        while session.ask(message, is_answer).await == ToDevice::Waiting {
+            message = ToServer::Heartbeat;
+        }
+        let said = cluster.order("recovery --accept-selling-twice").await;
+        assert_eq!(said.contains("granted again"), is_believed, "{said}");
+    }
 }

@@ -1,6 +1,7 @@
-//! The alarms of a restored cluster: what its recovery waits for, and what an operator has given up.
+//! The alarms of a restored cluster: what its recovery waits for, and what an operator has given up. And that of stock in doubt.
 
-use seamline_server::{Missing, RecoveryStage};
+use seamline_core::protocol::Read;
+use seamline_server::{Doubt, Missing, RecoveryStage};
 use seamline_stock_report::RowSource;
 
 use crate::{Alarm, AlarmKind, Console};
@@ -9,9 +10,23 @@ use crate::{Alarm, AlarmKind, Console};
 const NAMED_MAX: usize = 20;
 const ADVICE: &str = "It was restored, and shows no edit and grants no stock until nothing is missing. Let every device sync. \
     `seamline cluster recovery` lists what is missing, and with `--accept-losing-edits` gives that up.";
+const IN_DOUBT: &str = "Servers' disks have gone back, so units that look free may be sold. None is granted until every till \
+    has synced. `seamline cluster recovery` lists those that have not, and with `--accept-selling-twice` goes on without them.";
 pub(crate) const GIVEN_UP: &str = "A recovery from a restore has ended without all of its edits.";
 
 impl Console {
+    pub(crate) async fn doubt_alarm(&self) -> Option<Alarm> {
+        let (scope, incarnation) = (self.lines.topology().root, self.lines.topology().incarnation);
+        let read = Read { scope, keys: vec![Doubt::key(incarnation)], prefixes: Vec::new(), after: None };
+        let count = self.read_all(read).await.ok()?.first()?.row.count;
+        Doubt { incarnation, count }.is_open().then(|| Alarm {
+            kind: AlarmKind::Recovering,
+            subject: "all stock".into(),
+            device: None,
+            detail: IN_DOUBT.into(),
+        })
+    }
+
     /// Whether the cluster is recovering, and the alarms for all that is missing. A root that cannot be read has an alarm of its own.
     pub(crate) async fn recovery_alarms(&self) -> (bool, Vec<Alarm>) {
         let topology = self.lines.topology();

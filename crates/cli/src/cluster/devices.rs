@@ -147,7 +147,11 @@ fn read_roles(path: &Path) -> Result<Vec<(Role, Permissions)>> {
 }
 
 pub async fn roster(operator: &mut Operator<'_>) -> Result<(Vec<Identity>, Homes)> {
-    let (answers, homes) = operator.ask_every_home(DeviceCall::Roster).await?;
+    roster_of(operator, DeviceCall::Roster).await
+}
+
+pub async fn roster_of(operator: &mut Operator<'_>, call: DeviceCall) -> Result<(Vec<Identity>, Homes)> {
+    let (answers, homes) = operator.ask_every_home(call).await?;
     let mut all = Vec::new();
     for answer in answers {
         let DeviceAnswer::Roster(identities) = answer else { bail!("a server did not list its devices") };

@@ -1,4 +1,4 @@
-//! `seamline cluster recovery`: lists what a restored cluster lacks, and gives that up on the operator's word.
+//! `seamline cluster recovery`: lists what a cluster lacks after a restore or lost history, and gives that up on the operator's word.
 
 use std::time::Duration;
 
@@ -6,12 +6,13 @@ use anyhow::Result;
 use futures::future::join_all;
 use seamline_core::protocol::Read;
 use seamline_core::receipts::Whose;
-use seamline_core::{ServerId, ServerInfo};
+use seamline_core::{Identity, ServerId, ServerInfo, Topology};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{DeviceAnswer, DeviceCall, Finding, Inquiry, Missing, Progress, RecoveryStage};
+use seamline_server::{DeviceAnswer, DeviceCall, Doubt, Finding, Inquiry, Missing, Progress, RecoveryStage};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
+use super::devices::roster_of;
 use super::operator::{Operator, POLL_INTERVAL};
 use crate::terminal::printable;
 
@@ -22,12 +23,16 @@ Let every device sync. If the rest will not come back, add --accept-losing-edits
 its sale, and a seat may have two tickets.";
 const ACCEPTED: &str = "The recovery has ended, and whatever is missing was given up. A device that returns still delivers its edits.
 Revoke those that will not, and unused tokens, or the next restore will wait for them again.";
+const IN_DOUBT: &str = "No stock is granted until they have. If they stay away, withdraw what they sold, and add --accept-selling-twice.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// End the recovery now, although edits may then show without the missing ones that they rest on
     #[arg(long)]
     accept_losing_edits: bool,
+    /// After lost history, grant stock again now, although a till that is still away may have sold some of it
+    #[arg(long)]
+    accept_selling_twice: bool,
     /// For programs
     #[arg(long)]
     json: bool,
@@ -35,11 +40,12 @@ pub struct Arguments {
 
 pub async fn run(
     operator: &mut Operator<'_>,
-    Arguments { accept_losing_edits, json }: Arguments,
+    Arguments { accept_losing_edits, accept_selling_twice, json }: Arguments,
 ) -> Result<()> {
     if let Err(doubt) = operator.hear_all_receipts(Whose::Anyone).await? {
         eprintln!("Some devices may have delivered to servers that are out of touch: {doubt}");
     }
+    let unheard = unheard_tills(operator, accept_selling_twice).await?;
     let (mut stage, mut missing) = read(operator).await?;
     let has_loss =
         stage == Some(RecoveryStage::Open) || (stage == Some(RecoveryStage::Whole) && !missing.is_empty());
@@ -59,8 +65,16 @@ pub async fn run(
             let (device, name) = (device.map(|it| it.to_string()), <&str>::from(reason));
             json!({ "subject": subject, "device": device, "reason": name, "detail": reason.to_string(), "incarnation": incarnation })
         };
-        println!("{}", json!({ "stage": stage, "missing": Vec::from_iter(missing.iter().map(entry)) }));
+        let (missing, unheard) =
+            (Vec::from_iter(missing.iter().map(entry)), Vec::from_iter(unheard.iter().map(|it| &it.name)));
+        println!("{}", json!({ "stage": stage, "missing": missing, "unheard": unheard }));
         return Ok(());
+    }
+    for Identity { device, name, .. } in &unheard {
+        println!("{} ({device}): It has not synced since servers' disks went back.", printable(name));
+    }
+    if !unheard.is_empty() {
+        println!("{}", if accept_selling_twice { "Stock is granted again without them." } else { IN_DOUBT });
     }
     for Missing { incarnation, device, subject, reason } in &missing {
         let device = device.map(|device| format!(" ({device})")).unwrap_or_default();
@@ -78,6 +92,22 @@ pub async fn run(
         }
     );
     Ok(())
+}
+
+/// Those that a doubt about stock waits for. It then ends that doubt, if the operator has said so.
+async fn unheard_tills(operator: &mut Operator<'_>, is_accepted: bool) -> Result<Vec<Identity>> {
+    let Topology { root, incarnation, .. } = operator.overview().placement.topology;
+    let count = operator.read_row(root, &Doubt::key(incarnation)).await?.count;
+    if !(Doubt { incarnation, count }).is_open() {
+        return Ok(Vec::new());
+    }
+    let (unheard, _) = roster_of(operator, DeviceCall::Unheard).await?;
+    if is_accepted {
+        operator
+            .until_answered(root, &DeviceCall::EndDoubt, &DeviceAnswer::EndDoubt(Progress::Agreed))
+            .await?;
+    }
+    Ok(unheard)
 }
 
 async fn read(operator: &mut Operator<'_>) -> Result<(Option<RecoveryStage>, Vec<Missing>)> {

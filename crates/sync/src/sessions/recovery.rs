@@ -59,7 +59,7 @@ impl Sessions {
         self.note_move(id, current)?;
         let Some(stage) = current.recovery_stage()? else { return Ok(()) };
         let Some(recovery) = Recovery::load(current.state, current.topology.root)? else { return Ok(()) };
-        let Session { identity, entitlement, link, report, .. } = &self.sessions[&id];
+        let Session { identity, entitlement, link, past, report, .. } = &self.sessions[&id];
         let has_row = |key: &str| current.state.row(current.topology.root, key).map(|row| row.is_written());
         let key = missing(&recovery, identity, Reason::Absent).key();
         let is_absent = has_row(&key)?;
@@ -73,8 +73,9 @@ impl Sessions {
         let mut reasons = Vec::from_iter(is_unlisted.then_some(Reason::Unlisted));
         // A second copy of a device may call after the first is back.
         if has_past && (is_absent || (stage == RecoveryStage::Open && entitlement.bar.is_none())) {
-            let has_gap =
-                matches!(verdict, Verdict::Gap) || (is_absent && matches!(verdict, Verdict::GivenUp(_)));
+            let gives_up = matches!(verdict, Verdict::GivenUp(_))
+                && past.requeued_from.is_some_and(|it| recovery.is_about(it));
+            let has_gap = matches!(verdict, Verdict::Gap) || (is_absent && gives_up);
             reasons.extend(has_gap.then_some(Reason::Gap));
             reasons.extend(losses(report, &recovery, current)?);
         }
@@ -128,7 +129,7 @@ impl Sessions {
         last.map(|group| group.dot(*device))
     }
 
-    fn greeting(&self, id: SessionId) -> (&Identity, &Hello) {
+    pub(super) fn greeting(&self, id: SessionId) -> (&Identity, &Hello) {
         let Session { identity, phase: Phase::Waiting(hello), .. } = &self.sessions[&id] else {
             unreachable!("the session is waiting")
         };
@@ -248,7 +249,7 @@ impl Sessions {
         self.submit_once(root_group(missing.key(), op, current), current)
     }
 
-    fn submit_once(&mut self, group: Group, current: &Current) -> Result<()> {
+    pub(super) fn submit_once(&mut self, group: Group, current: &Current) -> Result<()> {
         if current.format() >= Format::V35 && !current.state.is_merged(group.home, group.dot)? {
             self.uploads.clerk.submit(group);
         }
@@ -256,7 +257,7 @@ impl Sessions {
     }
 }
 
-fn root_group(key: String, op: Op, current: &Current) -> Group {
+pub(super) fn root_group(key: String, op: Op, current: &Current) -> Group {
     Recovery::group(current.topology, vec![Edit { scope: current.topology.root, key, op }])
 }
 
