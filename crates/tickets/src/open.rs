@@ -118,7 +118,7 @@ impl OpenOrder {
 
 /// The endings of a sale that neighbours have told of, as the rows that they are in the order book.
 pub(crate) fn hinted_endings(device: &Device, sale: &SaleName, lists: &[GateList]) -> Vec<Entry> {
-    let hinted = |list| with_hints(list, &[], &device.hints(&Book::Gate(list).shape(sale).prefix));
+    let hinted = |list| with_hints(list, &[], &[], &device.hints(&Book::Gate(list).shape(sale).prefix));
     let as_ending = |Entry { scope, key, row }| {
         let (_, slot) = parse(scope, &key).filter(|(_, slot)| matches!(slot, Slot::Ended { .. }))?;
         let (scope, key) = Book::Orders.place(sale, &slot);
