@@ -402,3 +402,26 @@ fn a_search_box_loses_no_keystroke() {
     browser.until_text("1 to 1 of 1");
     assert_eq!(browser.run("undone"), false);
 }
+
+#[test]
+fn a_composed_letter_reaches_a_search_whole_and_a_discarded_device_is_not_advised_to_be_reinstated() {
+    let (demo, mut browser) = (start_demo(), Browser::open());
+    let (till, mut ask) = demo.device("café", "cafe");
+    ask(json!({ "op": "sync" }));
+    drop((till, ask));
+    browser.log_in(&demo);
+    browser.click("nav [href='#devices']");
+    browser.type_into("[name=search]", "leeds/caf");
+    browser.until_text("1 to 1 of 1");
+    browser.call("Input.imeSetComposition", json!({ "text": "´", "selectionStart": 1, "selectionEnd": 1 }));
+    std::thread::sleep(Duration::from_secs(1));
+    browser.call("Input.insertText", json!({ "text": "é " }));
+    browser.until("decodeURIComponent(location.hash).endsWith('leeds/café+')");
+    browser.until_text("1 to 1 of 1");
+
+    demo.output(&["cluster", "revoke", "café"]);
+    demo.output(&["cluster", "discard", "café"]);
+    browser.click("td [href^='#device?']");
+    browser.until_text("It was discarded");
+    assert_eq!(browser.run("/reinstate/.test(document.body.innerText)"), false);
+}

@@ -90,7 +90,9 @@ def test_a_second_outage_is_not_covered_by_the_first_ones_acknowledgement():
     outage()
     if not CONTROL:
         cluster.must("cluster", "acknowledge", shown(cluster, "dead_server")[0]["id"], "--note", "a planned restart")
-        until(lambda: shown(cluster, "dead_server", "acknowledged"))
+        [seen] = until(lambda: shown(cluster, "dead_server", "acknowledged"))
+        cluster.must("cluster", "acknowledge", seen["id"])
+        expect("a planned restart" in cluster.command("status", "alarms").said, "acknowledging it again erased its note")
     cluster.restart(3)
     until(lambda: not shows_outage())
     keep_looking(15)

@@ -86,6 +86,8 @@ export interface Refunded {
   total: number;
   /** Whether the sale had been refunded already, and perhaps not by this request. */
   isEarlier: boolean;
+  /** Its seats are free again only once a server has heard. */
+  isOffline: boolean;
 }
 
 export type Sold = Omit<Receipt, "group">;
@@ -101,8 +103,8 @@ export interface Actions {
   reserve(basket: Basket): Reservation | Refused;
   confirm(request: { sale: string }): Sold;
   cancel(request: { sale: string }): void;
-  /** How many of a sale's tickets have been let in. Null if the till cannot find out. */
-  used(request: { sale: string }): number | null;
+  /** How many of a sale's tickets have been let in, of all or of one place. Null if the till cannot find out. */
+  used(request: { sale: string; place?: number }): number | null;
   refund(request: Repayment): Refunded;
   void(request: Repayment): Refunded;
   find(request: { text: string }): { orders: Order[]; more: boolean };

@@ -88,7 +88,7 @@ export function frame(screen: HandheldScreen, subtitle: string, body: TemplateRe
   const saved = unsent > 0 ? `${unsent} saved here, to send` : isOnline ? "all sent" : "nothing to send";
   const link = isOnline ? "Online" : trouble?.isBarred ? "Barred" : !isWifiOn ? "Offline" : neighbours > 0 ? "No uplink" : "Connecting";
   const company = neighbours === 0 ? "" : ` · ${neighbours} ${neighbours === 1 ? "neighbour" : "neighbours"}`;
-  return html`<section class="handheld ${isOnline ? "" : "offline"}" aria-label=${title}>
+  return html`<section id=${id} class="handheld ${isOnline ? "" : "offline"}" aria-label=${title}>
     <header>
       <div>
         <h2><a href="?only=${id}">${title}</a></h2>

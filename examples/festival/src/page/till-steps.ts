@@ -27,6 +27,7 @@ export type Step =
   | { at: "receipt"; paid: Paid }
   | { at: "order"; order: Order }
   | { at: "transferring"; order: Order; handover: Handover }
+  | { at: "warning"; order: Order; handover: Handover }
   | { at: "tickets"; title: string; sale: string; codes: Code[] }
   | { at: "asking"; reversal: Reversal; warning: string; back: Step }
   | { at: "reversing"; reversal: Reversal; id: string; back: Step }
@@ -80,6 +81,12 @@ export async function askToReverse(till: string, reversal: Reversal, admits: boo
   return { at: "asking", reversal, warning, back };
 }
 
+/** A transfer does not make a used ticket good again, so the cashier is asked first. */
+export async function askToTransfer(till: string, order: Order, handover: Handover): Promise<Step> {
+  const used = await ask(till, "used", { sale: handover.sale, place: handover.place }).catch(() => null);
+  return { at: used ? "warning" : "transferring", order, handover };
+}
+
 /** Cash is in the hand already. A card may be declined, so its basket is only reserved. */
 async function sell(till: string, basket: Basket): Promise<Outcome> {
   const answer = await insist(till, basket.tender === "card" ? "reserve" : "sell", basket);
@@ -122,10 +129,13 @@ async function transfer(till: string, handover: Handover): Promise<Outcome> {
 /** After a void the basket comes back, so that the cashier can correct it. */
 async function reverse(till: string, { reversal, id, back }: Step & { at: "reversing" }): Promise<Outcome> {
   const { kind, sale, tender } = reversal;
-  const { total, isEarlier } = await insist(till, kind, { id, sale, tender: tender ?? "" });
+  const { total, isEarlier, isOffline } = await insist(till, kind, { id, sale, tender: tender ?? "" });
   const advice = isEarlier
     ? `This sale had already been refunded. Give back ${money(total)} only if nobody has.`
     : `${kind === "void" ? "Voided" : "Refunded"}. Give back ${money(total)}.`;
-  const next: Step = kind === "void" && back.at === "receipt" ? { at: "counter", basket: back.paid.basket } : { at: "counter" };
-  return [{ at: "advising", advice, next }];
+  if (kind !== "void" || back.at !== "receipt") return [{ at: "advising", advice, next: { at: "counter" } }];
+  const { basket } = back.paid;
+  const seats = isOffline ? [] : basket.seats;
+  const notice = seats.length < basket.seats.length ? `${basket.seats.join(", ")} can be sold again once this till is online.` : "";
+  return [{ at: "advising", advice, next: { at: "counter", basket: { ...basket, seats } } }, notice];
 }

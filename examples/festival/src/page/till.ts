@@ -9,7 +9,7 @@ import { type Choices, Counter } from "./counter.js";
 import { Taps, ask, frame, money, redraw, requestId } from "./handheld.js";
 import { type OrderActions, OrdersPage } from "./orders.js";
 import { takings } from "./takings.js";
-import { type Paid, type Reversal, type Step, askToReverse, carryOut, saveStep, savedStep } from "./till-steps.js";
+import { type Paid, type Reversal, type Step, askToReverse, askToTransfer, carryOut, saveStep, savedStep } from "./till-steps.js";
 
 const TABS = ["Sell", "Orders", "Takings"] as const;
 
@@ -58,6 +58,7 @@ export class TillPage {
       case "charging":
         return html`<p class="prompt">Charge ${money(step.reservation.total)} to the card
             <small>Set aside until ${new Date(step.reservation.expires_ms).toLocaleTimeString("en-GB", { timeStyle: "short" })}</small></p>
+          ${Date.now() > step.reservation.expires_ms ? html`<p class="notice" role="alert">That time is over. Do not charge the card.</p>` : nothing}
           <h3>What does the card terminal say?</h3>
           <div class="pair">${goTo("Declined", { ...step, at: "cancelling" })}${goTo("Approved", { ...step, at: "confirming" }, "primary")}</div>`;
       case "receipt":
@@ -67,7 +68,10 @@ export class TillPage {
       case "tickets":
         return html`<p class="confirmed">${step.title}</p>
           <div class="tickets">${step.codes.map((code) => ticket(step.sale, code))}</div>
-          <div class="pair">${this.#taps.button("Print", () => print())}${goTo("Next", { at: "counter" }, "primary")}</div>`;
+          <div class="pair">${this.#taps.button("Print", () => printOnly(this.id))}${goTo("Next", { at: "counter" }, "primary")}</div>`;
+      case "warning":
+        return html`<p class="prompt" role="alert">This ticket has already been used to get in.</p>
+          <div class="pair">${goTo("Keep it", { at: "order", order: step.order })}${goTo("Transfer anyway", { ...step, at: "transferring" }, "primary")}</div>`;
       case "asking":
         return this.#question(step);
       case "advising":
@@ -89,7 +93,7 @@ export class TillPage {
       <div class="pair">
         ${this.#taps.button("Void", reverse("void"))}
         ${this.#taps.button("Refund", reverse("refund"))}
-        ${this.#taps.button("Print", () => print())}
+        ${this.#taps.button("Print", () => printOnly(this.id))}
         ${this.#taps.button("Next", () => this.#go({ at: "counter" }), "primary")}
       </div>`;
   }
@@ -110,7 +114,7 @@ export class TillPage {
     return {
       reprint: (ticket) => this.#goLater(ask(this.id, "reprint", ticket).then((printed) => ({ at: "tickets", title: "A copy", ...printed }))),
       transfer: (ticket, name) => {
-        if (name) this.#go({ at: "transferring", order, handover: { ...ticket, id: requestId(), name } });
+        if (name) void this.#goLater(askToTransfer(this.id, order, { ...ticket, id: requestId(), name }));
         else this.#notice = "Type the new holder's name first.";
       },
       refund: (total) => this.#askToReverse({ kind: "refund", sale: order.sale, total, tender: null }, order.lines),
@@ -168,6 +172,11 @@ export class TillPage {
       redraw();
     }
   }
+}
+
+function printOnly(till: string): void {
+  for (const handheld of document.querySelectorAll<HTMLElement>(".handheld")) handheld.toggleAttribute("data-unprinted", handheld.id !== till);
+  print();
 }
 
 function ticket(sale: string, { code, item, seat, days }: Code): TemplateResult {

@@ -1,6 +1,7 @@
 /** What a box office does with a sale once it is made: finds, reprints, transfers, refunds and voids it. */
 
 import { SeamlineError, type Till } from "seamline";
+import { each } from "../places.js";
 import { DAY } from "../programme.js";
 import type { Actions, Handover, Printed, Refunded, Repayment, Sold, TicketName } from "../screens.js";
 
@@ -17,6 +18,7 @@ export class AfterSale {
     private readonly cashier: string,
     /** The day's sales, in the order in which this device heard of them. */
     private readonly sales: () => string[],
+    private readonly isOnline: () => boolean,
   ) {}
 
   /** With no text, the latest. The till watches the day's orders, so this needs no network. */
@@ -59,10 +61,10 @@ export class AfterSale {
     return this.reprint({ sale, line: id, place });
   }
 
-  async used({ sale }: { sale: string }): Promise<number | null> {
+  async used({ sale, place }: { sale: string; place?: number }): Promise<number | null> {
     try {
       const { admitted = {} } = await this.till.order(sale, { admitted: true, timeout_ms: USED_WAIT_MS });
-      return (admitted[DAY] ?? []).reduce((sum, [, count]) => sum + count, 0);
+      return each(admitted[DAY] ?? []).filter((used) => used === (place ?? used)).length;
     } catch (error) {
       if (!(error instanceof SeamlineError && error.code === "unavailable")) throw error;
       return null;
@@ -80,11 +82,11 @@ export class AfterSale {
   #repayOnce(id: string, sale: string, repay: () => Promise<{ total: number }>): Promise<Refunded> {
     const attempt = async (): Promise<Refunded> => {
       try {
-        return { total: (await repay()).total, isEarlier: false };
+        return { total: (await repay()).total, isEarlier: false, isOffline: !this.isOnline() };
       } catch (error) {
         if (!(error instanceof SeamlineError && error.code === "conflict")) throw error;
         if ((await this.till.order(sale)).lines.some((line) => !line.ended)) throw error;
-        return { total: (await this.receipt(sale)).total, isEarlier: true };
+        return { total: (await this.receipt(sale)).total, isEarlier: true, isOffline: !this.isOnline() };
       }
     };
     const repayment = this.#repayments.get(id) ?? attempt();

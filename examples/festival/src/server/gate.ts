@@ -38,5 +38,6 @@ function flags({ sale, lines, scans }: Ticket): GateScreen["flagged"] {
 /** What some places are for. Until its sale arrives, a ticket has scans and no lines. */
 function describe(lines: Ticket["lines"], places: number[]): string {
   const flagged = lines.filter((line) => each(line.places).some((place) => places.includes(place)));
-  return flagged.map((line) => [labelOf(line.item), ...line.seats].join(" ")).join(", ") || "A ticket sold offline";
+  // A transfer leaves two lines for one seat.
+  return [...new Set(flagged.map((line) => [labelOf(line.item), ...line.seats].join(" ")))].join(", ") || "A ticket sold offline";
 }

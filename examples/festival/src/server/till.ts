@@ -1,5 +1,6 @@
 /** A box office: what it can offer now, and its sales. It knows only what its own device knows. */
 
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Offer, type Refused, type Reservation, type ReserveOptions, SeamlineError, type Takings, Till } from "seamline";
 import { DAY, GOODS, ROWS, STAGE, TILLS } from "../programme.js";
 import type { Availability, Basket, Sold, TillScreen } from "../screens.js";
@@ -8,6 +9,8 @@ import type { Handheld } from "./handheld.js";
 
 /** No customer is waiting for these. */
 const HOLD_WAIT_MS = 60_000;
+const HOLD_RETRY_MS = 2000;
+const HOLD_TRIES = 10;
 const SITE_TAKINGS_INTERVAL_MS = 1000;
 
 export class BoxOffice {
@@ -22,7 +25,7 @@ export class BoxOffice {
     readonly post: (typeof TILLS)[number],
   ) {
     this.#till = new Till(handheld.device);
-    this.afterSale = new AfterSale(this.#till, post.cashier, () => [...this.#seatsBySale.keys()]);
+    this.afterSale = new AfterSale(this.#till, post.cashier, () => [...this.#seatsBySale.keys()], () => handheld.screen().isOnline);
   }
 
   static async open(handheld: Handheld, post: (typeof TILLS)[number]): Promise<BoxOffice> {
@@ -112,7 +115,16 @@ export class BoxOffice {
   async #stockUp(): Promise<void> {
     const { device } = this.handheld;
     await device.prepare(GOODS.map(({ item, per_hour }) => ({ item, per_hour })), 1);
-    await Promise.all(this.post.block.flat().map((seat) => device.hold({ item: STAGE.item, seats: [seat] }, { wait_ms: HOLD_WAIT_MS })));
+    await Promise.all(this.post.block.flat().map((seat) => this.#hold(seat)));
+  }
+
+  /** A seat is free a moment after its refund, once its seam has heard of that. */
+  async #hold(seat: string): Promise<void> {
+    for (let tries = 0; tries < HOLD_TRIES && ![...this.#seatsBySale.values()].flat().includes(seat); tries++) {
+      const answer = await this.handheld.device.hold({ item: STAGE.item, seats: [seat] }, { wait_ms: HOLD_WAIT_MS });
+      if (answer.outcome !== "refused" || answer.reason === "offline") return;
+      await sleep(HOLD_RETRY_MS);
+    }
   }
 
   async #followOrders(): Promise<void> {
@@ -121,6 +133,8 @@ export class BoxOffice {
         const { lines } = await this.#till.order(sale);
         this.#seatsBySale.set(sale, lines.flatMap((line) => (line.ended ? [] : line.seats)));
       }
+      // A seat of its block may have come back.
+      if (ended.length > 0) void this.handheld.inBackground("stock up", () => this.#stockUp());
     }
   }
 

@@ -92,7 +92,19 @@ export function serve(tills: BoxOffice[], gates: Entrance[], router: Router): Se
     return response.writeHead(200, { "content-type": TYPES[extname(file)] ?? "text/javascript" }).end(content);
   }
 
-  return createServer((request, response) => answer(request, response).catch((error) => response.writeHead(statusOf(request, error)).end(error.message)));
+  return createServer((request, response) => answer(request, response).catch((error) => response.writeHead(statusOf(request, error)).end(forCashier(error))));
+}
+
+/** The library's messages are for a programmer, who finds them in the log. */
+function forCashier(error: Error): string {
+  if (!(error instanceof SeamlineError)) return error.message;
+  const words: Record<string, string> = {
+    unavailable: "That needs the network. Try again once this handheld is online.",
+    not_found: "This handheld cannot find that. It may have expired.",
+    conflict: "That sale has changed. Open it again under Orders.",
+  };
+  if (words[error.code]) console.error(error.message);
+  return words[error.code] ?? error.message;
 }
 
 /** 400 says that nothing was done. A confirmation that needs a server may have been, so the page must ask again. */
