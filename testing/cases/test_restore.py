@@ -497,6 +497,7 @@ def test_a_sync_that_is_under_way_when_its_device_hears_of_going_back_ends():
         till.sell(till.name, BEER)
         till.sync().close()
     cluster.restore(backup)
+    cluster.accept_losses(*(till.name for till in tills))
     cluster.restore(cluster.backup(), "--go-back")
     for till in tills:
         till.open()

@@ -51,6 +51,7 @@ def test_a_new_token_brings_back_the_sales_from_before_a_move_too(change):
     change(cluster)
     till.open("--token", cluster.token("hint", "till", till.home)).sync()
     cluster.restore(backup)
+    cluster.accept_losses("hint", "till")
     has_synced = till.syncs(60)
     expect(sales <= cluster.confirmed(), f"received sales are lost. `sync` has ended: {has_synced}. Alarms: {cluster.alarms()}")
     expect(has_synced, "`sync` never ends")
@@ -111,6 +112,7 @@ def test_damage_to_the_edits_from_before_a_move_is_no_silent_loss():
     said = run(NEW, "salvage", "--data", till.folder).must()
     till.open()
     cluster.restore(backup)
+    cluster.accept_losses("till")
     till.sync()
     expect(eventually(lambda: sales <= cluster.confirmed(), 20, 1), f"sales are lost. Alarms: {cluster.alarms()}. `salvage` said: {said[:60]}")
 
