@@ -19,13 +19,14 @@ from .crowd import run as crowd
 from .dark import run as dark
 from .power import devices as power_devices, run as power
 from .put_away import run as put_away
+from .restore import run as restore
 from .store import devices as store_devices, run as store
 from .tickets import run as tickets
 from .upgrade import devices as upgrade_devices, migration, run as upgrade
 from .verdict import Verdict, catches_all
 
-SCENARIOS = {"upgrade": upgrade, "chaos": chaos, "tickets": tickets, "store": store, "crowd": crowd, "power": power, "soak": soak,
-             "migration": migration, "box_office": box_office, "dark": dark, "put_away": put_away}
+SCENARIOS = {"upgrade": upgrade, "restore": restore, "chaos": chaos, "tickets": tickets, "store": store, "crowd": crowd, "power": power,
+             "soak": soak, "migration": migration, "box_office": box_office, "dark": dark, "put_away": put_away}
 DRIVERS = {"store": store_devices, "power": power_devices, "upgrade": upgrade_devices}
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[2] / "target")).resolve()
 

@@ -205,10 +205,10 @@ class Cluster:
         for server in self.servers.values():
             server.stop()
 
-    def restore(self, backup):
+    def restore(self, backup, *flags):
         """The servers must be stopped."""
-        restored = self.given.folder / "restored"
-        self.command("restore", backup, "--into", restored, "--go-back")
+        restored = self.given.folder / f"restored-{time.time_ns()}"
+        self.command("restore", backup, "--into", restored, *flags)
         self.folder = restored
         for number in list(self.servers):
             replace_contents(self.disks[number].path)

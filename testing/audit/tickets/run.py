@@ -146,7 +146,7 @@ class Run:
         self.sell_spare_seat()
         together([(sell, client) for client in self.handhelds])
         with self.cluster.network.cut(lambda caller, _: not caller.startswith("server")):
-            self.cluster.restore(self.backup)
+            self.cluster.restore(self.backup, "--go-back")
             for site in SITES:
                 assert self.export(site, "backup export")
         self.settle()
