@@ -158,12 +158,13 @@ def test_an_edit_replaces_the_devices_own_greatest_write_after_a_restart(edit, v
 
 
 @mark.fixed("webshop-9")
-def test_the_stream_takes_back_the_stand_in_for_a_note_that_came_before_its_sale():
+def test_the_stream_leaves_no_stand_in_for_a_note_that_came_before_its_sale():
     cluster = Cluster()
     gateway, till, desk = cluster.gateway(), cluster.device("till"), cluster.device("supervisor")
     sale = till.offline().sell(1, BEER)["sale"]
     desk.ask("note", sale=sale if CONTROL else "north/fri/main/1", text="wheelchair")
-    first = until(lambda: [event for event in gateway.changes() if event["sales"]])[0]
+    until(lambda: gateway.changes("of=rows")[0]["rows"])
+    first = gateway.changes()[0]
     till.online().sync()
     until(lambda: [it["sale"] for it in gateway.sales() if it["ledger"]] == [sale])
     copy = follow(gateway, first)
