@@ -13,6 +13,7 @@ fn pass(days: Value) -> Value {
 }
 
 async fn verdict(gate: &mut Staff, code: &Value, day: &str, items: &[&str]) -> Value {
+    let items = (!items.is_empty()).then_some(items);
     gate.ask(json!({ "op": "scan", "code": code["code"], "day": day, "items": items })).await["verdict"]
         .take()
 }
@@ -30,6 +31,8 @@ async fn a_pass_admits_afresh_each_day_until_it_is_refunded_and_only_at_gates_fo
     gate.ask(json!({ "op": "set_offline", "offline": true })).await;
     let sold = desk.ask(json!({ "op": "sell", "sale": sale("s"), "lines": lines, "codes": true })).await;
     let [first, second, car] = [0, 1, 2].map(|place| &sold["codes"][place]);
+    let to_nothing = json!({ "op": "scan", "code": first["code"], "day": "fri", "items": [] });
+    assert_eq!(gate.error(to_nothing).await, "bad_request");
 
     // The gate goes by the signatures, and then by its lists.
     for (code, is_listed) in [(first, false), (second, true)] {

@@ -35,8 +35,9 @@ pub fn end_lost_heirs(endings: &[Entry]) -> Vec<Entry> {
         let mut transfer = EndRowWithHeir::read(entry.row.value()?);
         let heir = transfer.heir.clone()?;
         transfer.row.others.extend([losses.remove_entry(&heir)?]);
+        let clock_ms = EndRowWithHeir::clock_ms(entry.row.value()?);
         let mut entry = entry.clone();
-        entry.row.versions[0].value = row::encode(&transfer).into();
+        entry.row.versions[0].value = row::encode(&(transfer, clock_ms)).into();
         Some(entry)
     });
     restated.collect()
@@ -54,7 +55,7 @@ fn as_written(scope: Scope, key: &str, value: &[u8]) -> Option<Vec<u8>> {
     endings_around(scope, key)?;
     let mut transfer = EndRowWithHeir::read(value);
     transfer.row.others.remove(transfer.heir.as_ref()?)?;
-    Some(row::encode(&transfer))
+    Some(row::encode(&(transfer, EndRowWithHeir::clock_ms(value))))
 }
 
 /// By heir, the places that the rules end and none of one sale's endings does.

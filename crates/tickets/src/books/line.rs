@@ -60,8 +60,6 @@ pub(super) struct EndRowWithHeir {
     pub row: EndRow,
     /// Set by a transfer: the line that has these places now, with the same units.
     pub heir: Option<Name>,
-    /// Set by a transfer or an upgrade in a gate list, from format 35 on: its till's clock, since 1970.
-    pub clock_ms: Option<u64>,
 }
 
 /// What several endings of one line have ended between them.
@@ -168,12 +166,14 @@ impl EndRow {
 }
 
 impl EndRowWithHeir {
-    /// The row is read as formats 33 and 34 read it, whatever follows it.
+    /// What follows it in a gate list, from format 35 on, if a transfer or an upgrade wrote it: the till's clock, since 1970.
+    pub fn clock_ms(value: &[u8]) -> Option<u64> {
+        row::decode::<(Self, Option<u64>)>(value).ok()?.1
+    }
+
+    /// The row is read as format 33 reads it, whatever follows it.
     pub fn read(value: &[u8]) -> Self {
-        row::decode(value).unwrap_or_else(|_| {
-            let (row, heir) = row::decode(value).unwrap_or_else(|_| (EndRow::read(value), None));
-            Self { row, heir, clock_ms: None }
-        })
+        row::decode(value).unwrap_or_else(|_| Self { row: EndRow::read(value), heir: None })
     }
 }
 

@@ -274,8 +274,8 @@ impl Writer<'_, '_> {
         let row = EndRowWithHeir {
             row: EndRow { ending: ending.clone(), basket_day, others },
             heir: heir.cloned(),
-            clock_ms: is_timed.then(|| self.transaction.clock_ms()),
         };
+        let row = (row, is_timed.then(|| self.transaction.clock_ms()));
         self.put(book, &Slot::Ended { line: line.id.clone(), stamp: stamp.clone() }, &row)
     }
 
