@@ -6,6 +6,6 @@
 
 **Cause.** The error and the timeout of updating that list were dropped.
 
-**Fix.** Every command warns of it. `backup` writes its file, tries again, and fails if the list is still stale. With `--accept-missing-edits` it only warns, since the root may then be beyond reading.
+**Fix.** Every command warns if it cannot write the list. `backup` writes its file, tries again, and fails if the list is still stale. With `--partial` or `--accept-missing-edits` it does not, since the root may then be out of reach. A first version also warned whenever one host had just stopped serving, which a test of the revocation commands caught.
 
 **Test.** `scripts/test-cases disks-12`.

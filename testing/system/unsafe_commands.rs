@@ -65,13 +65,22 @@ async fn a_discard_needs_its_flag_for_a_gates_scans_and_takes_it_for_groups_that
     until_quarantined(&cluster, "gate", 1).await;
     gate.stop().await;
     assert_fails(&mut order(&cluster, "discard gate"), "--accept-losing-edits").await;
-
     cluster.order("discard gate --accept-losing-edits").await;
+
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    till.go_offline(&cluster).await;
+    let beer = json!({ "item": "beer", "count": 1, "price": 500, "unlimited": true });
+    till.ask(json!({ "op": "sell", "sale": sale("2"), "lines": [beer], "customer": { "email": "ada@example.com" } })).await;
+    cluster.order("revoke till").await;
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    until_quarantined(&cluster, "till", 1).await;
+    till.stop().await;
+    cluster.order("discard till --accept-losing-edits").await;
     output_of(&mut cluster.command("erase", "--matching email=ada@example.com --cluster .")).await;
-    let said = cluster.order("reinstate gate --accept-selling-twice").await;
+    let said = cluster.order("reinstate till --accept-selling-twice").await;
     assert!(said.contains("has 1 groups in quarantine"), "{said}");
-    cluster.order("revoke gate").await;
-    let said = cluster.order("discard gate --accept-losing-edits").await;
+    cluster.order("revoke till").await;
+    let said = cluster.order("discard till --accept-losing-edits").await;
     assert!(said.contains("1 more, which were not read"), "{said}");
 }
 

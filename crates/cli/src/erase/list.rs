@@ -69,8 +69,8 @@ pub async fn recorded(device: &Device) -> Result<Vec<Erasure>> {
     Ok(records.iter().filter_map(|record| Erasure::of_record(&record.row)).collect())
 }
 
-/// Adds to the directory's list all that the cluster has recorded, whichever device ordered it.
-pub async fn update_list(operator: &Operator<'_>, server: ServerId) -> Result<()> {
+/// The same, as one server has them.
+pub async fn recorded_at(operator: &Operator<'_>, server: ServerId) -> Result<Vec<Erasure>> {
     let (topology, mut erasures) = (&operator.overview().placement.topology, Vec::new());
     let address = &topology.servers.get(&server).context("no member answers")?.address;
     let mut read =
@@ -84,7 +84,7 @@ pub async fn update_list(operator: &Operator<'_>, server: ServerId) -> Result<()
         erasures.extend(page.rows.iter().filter_map(|record| Erasure::of_record(&record.1)));
         read.after = page.stopped_at;
         if read.after.is_none() {
-            return ERASURES.add(operator.directory(), &erasures);
+            return Ok(erasures);
         }
     }
 }

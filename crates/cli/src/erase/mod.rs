@@ -17,7 +17,7 @@ use seamline_device::{Device, Entry, Proxy, Role, Transaction};
 use seamline_tickets::{Books, Customer, Erased, Name, SaleName, Till, has_note, sale_naming};
 
 use self::list::{ERASURES, recorded};
-pub use self::list::{inherit_lists, listed, update_list};
+pub use self::list::{inherit_lists, listed};
 use self::search::Search;
 use crate::archive::blank::blank;
 use crate::archive::file::Reader;
