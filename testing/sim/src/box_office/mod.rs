@@ -111,7 +111,7 @@ impl BoxOffice {
     /// Sells what the device holds, or else gets some more.
     fn sell(&mut self, app: &mut App<'_>) -> Verdict {
         let Some(held) = app.run.replica.latest_holdings().pop() else {
-            return (0..app.dice.within(1..=4)).try_for_each(|_| app.hold_one(0));
+            return (1..=app.dice.within(1..=4)).try_for_each(|count| app.hold_count(0, count));
         };
         let need = Need::count(held.scope, &held.item, held.units.len().min(4));
         let outcome = app.run.replica.reserve(app.now, std::slice::from_ref(&need), Duration::ZERO);
