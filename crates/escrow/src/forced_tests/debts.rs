@@ -92,6 +92,22 @@ fn an_oversold_item_sells_no_refunded_or_added_unit_until_every_sale_has_one() {
 }
 
 #[test]
+fn a_release_keeps_a_unit_frozen_for_each_sale_that_shares_its_number() {
+    let mut side = Side::with(Supply::Count(4));
+    let real = side.claim(root(), Want::Count(1)).unwrap().grant;
+    side.restore();
+    let grants = [1, 2, 3].map(|number| Grant { number, claim: ClaimId(0), ..real.clone() });
+    grants.iter().for_each(|grant| side.upload(made_up_word(grant, (0..1).into(), "")));
+    assert!(side.change(StockChange::ReleaseAll));
+    assert_eq!(side.item(root()).free.len(), 1);
+    for (grant, free) in grants.iter().zip(2..) {
+        side.refund(grant, (0..1).into());
+        assert!(side.change(StockChange::ReleaseAll));
+        assert_eq!(side.item(root()).free.len(), free);
+    }
+}
+
+#[test]
 fn a_debt_that_is_too_large_for_a_loan_is_paid_all_the_same() {
     let (mut side, sold) = lose_item(Supply::Count(5), true, None);
     side.upload(made_up_word(&sold.grant, (0..1 << 40).into(), ""));
