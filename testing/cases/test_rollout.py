@@ -139,7 +139,7 @@ def test_a_moved_till_whose_app_is_of_format_34_brings_its_sales_back():
     run(NEW, "move", "--data", till.sync().close().folder, "--token", cluster.token("moved", "till", "south"))
     till.open().sync()
     cluster.restore(backup)
-    cluster.accept_losses("till")
+    cluster.accept_losses("till", "moved")
     till.sync()
     expect(eventually(lambda: sale in cluster.confirmed() or cluster.alarms(), 20, 1), "a received sale is lost, with no alarm")
 
