@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use seamline_core::{Identity, Role, Scope};
 
+pub use self::names::append_lines;
 use crate::config::ClusterDirectory;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);

@@ -13,7 +13,7 @@ use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
 use serde_json::json;
 
 use super::operator::{Homes, Operator};
-use super::{erasure, quarantine, release, revocation};
+use super::{erasure, on_site, quarantine, release, revocation};
 use crate::archive::old_devices;
 use crate::config::parse_roles;
 
@@ -114,7 +114,10 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
             AccessOrder::SetRoles(roles)
         }
         Command::Revoke { device, .. } => {
-            let (device, _) = find(operator, &device).await?;
+            let device = match find(operator, &device).await {
+                Ok((device, _)) => device,
+                Err(error) => revocation::find_at_its_hosts(operator, &device).await.ok_or(error)?,
+            };
             let Some(order) = revocation::run(operator, device).await? else { return Ok(None) };
             order
         }
@@ -126,6 +129,7 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
         Command::Reinstate { device, accept_selling_twice } => {
             let (device, homes) = find(operator, &device).await?;
             quarantine::tell_what_stays(operator, device, &homes).await?;
+            on_site::deliver_codes(operator, device).await?;
             let now = unix_seconds(SystemTime::now());
             let is_discarded = operator.overview().placement.rulings.on(device) == Some(Ruling::Discarded);
             if is_discarded && accept_selling_twice {

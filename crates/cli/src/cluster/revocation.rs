@@ -1,5 +1,6 @@
 //! `seamline cluster revoke`, which needs no seam: the authority signs, and any two servers that are in touch keep that.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -25,6 +26,30 @@ pub async fn run(operator: &mut Operator<'_>, device: DeviceId) -> Result<Option
     let number = highest.checked_add(rand::random_range(1..Revocation::NUMBER_MIN));
     let Some(number) = number.filter(|_| operator.format() >= Format::V34) else { return Ok(Some(order)) };
     let revocation = operator.directory().authority()?.revoke(device, number);
+    deliver(operator, &revocation).await?;
+    let noted = operator.directory().note_revocation(&revocation);
+    let (holding, others) = tell_every_member(operator, &revocation).await;
+    noted?;
+    let is_agreed = operator.overview().leader(root).is_some()
+        && matches!(
+            timeout(SPREAD_PATIENCE, operator.until_agreed(&Order::Access(order.clone()))).await,
+            Ok(Ok(()))
+        );
+    if !is_agreed || !others.is_empty() {
+        println!("Device {device} is revoked at these servers: {}.", holding.join(", "));
+    }
+    if !others.is_empty() {
+        println!("These still serve it until they are in touch with one of those: {}.", others.join(", "));
+    }
+    if !is_agreed {
+        println!("The root's seam will record that once it can. There is nothing to repeat.");
+    }
+    Ok(is_agreed.then_some(order))
+}
+
+/// Has a revocation kept on two disks.
+pub(super) async fn deliver(operator: &mut Operator<'_>, revocation: &Revocation) -> Result<()> {
+    let root = operator.overview().placement.topology.root;
     let (call, began_at) = (DeviceCall::Revoke(revocation.clone()), Instant::now());
     while operator.ask_home(root, call.clone()).await? != DeviceAnswer::Revoke(Progress::Agreed) {
         ensure!(
@@ -33,37 +58,49 @@ pub async fn run(operator: &mut Operator<'_>, device: DeviceId) -> Result<Option
         );
         sleep(POLL_INTERVAL).await;
     }
-    operator.directory().note_revocation(&revocation)?;
-    if operator.overview().leader(root).is_some()
-        && let Ok(Ok(())) =
-            timeout(SPREAD_PATIENCE, operator.until_agreed(&Order::Access(order.clone()))).await
-    {
-        return Ok(Some(order));
-    }
-    let (holding, others) = servers_that_hold(operator, &revocation).await;
-    println!("Device {device} is revoked at these servers: {}.", holding.join(", "));
-    if !others.is_empty() {
-        println!("These still serve it until they are in touch with one of those: {}.", others.join(", "));
-    }
-    println!("The root's seam will record that once it can. There is nothing to repeat.");
-    Ok(None)
+    Ok(())
 }
 
-/// Those that do, and the other members.
-async fn servers_that_hold(operator: &Operator<'_>, revocation: &Revocation) -> (Vec<String>, Vec<String>) {
-    let (overview, began_at) = (operator.overview(), Instant::now());
-    let holds = async |(&server, info): (&ServerId, &ServerInfo)| {
-        while overview.present.contains_key(&server) && began_at.elapsed() < SPREAD_PATIENCE {
-            let show = operator.ask_once(server, &info.address, &OperatorCall::Order(Order::Show)).await;
-            let Ok(OperatorAnswer::Order(_, its_own)) = show else { break };
+/// The one device that `SITE/NAME` means to that site's own hosts, which may be cut off from the server that the command asks.
+pub(super) async fn find_at_its_hosts(operator: &Operator<'_>, text: &str) -> Option<DeviceId> {
+    let (home, name) = text.split_once('/')?;
+    let (home, topology) = (home.parse().ok()?, &operator.overview().placement.topology);
+    let call = OperatorCall::Devices(home, DeviceCall::Roster);
+    let hosts = topology.servers.iter().filter(|(server, _)| topology.is_host(**server, home));
+    let mut found = BTreeSet::new();
+    for answer in join_all(hosts.map(|(&host, info)| operator.ask_once(host, &info.address, &call))).await {
+        if let Ok(OperatorAnswer::Devices(DeviceAnswer::Roster(roster))) = answer {
+            found.extend(roster.iter().filter(|it| it.name == name).map(|it| it.device));
+        }
+    }
+    found.pop_first().filter(|_| found.is_empty())
+}
+
+/// Returns the members at which a revocation then holds, and the others.
+///
+/// It calls the silent ones too, since the operator may reach both sides of a split.
+async fn tell_every_member(operator: &Operator<'_>, revocation: &Revocation) -> (Vec<String>, Vec<String>) {
+    let topology = &operator.overview().placement.topology;
+    let revoke = OperatorCall::Devices(topology.root, DeviceCall::Revoke(revocation.clone()));
+    let tell = async |(&server, info): (&ServerId, &ServerInfo)| {
+        let mut told_at = None::<Instant>;
+        while let Ok(OperatorAnswer::Order(_, its_own)) =
+            operator.ask_once(server, &info.address, &OperatorCall::Order(Order::Show)).await
+        {
             if its_own.placement.rulings.has_revocation(revocation.device, revocation.number) {
                 return (server, true);
             }
+            if told_at.is_some_and(|at| at.elapsed() > SPREAD_PATIENCE)
+                || operator.ask_once(server, &info.address, &revoke).await.is_err()
+            {
+                break;
+            }
+            told_at.get_or_insert_with(Instant::now);
             sleep(POLL_INTERVAL).await;
         }
         (server, false)
     };
-    let answers = join_all(overview.placement.topology.servers.iter().map(holds)).await;
+    let answers = join_all(topology.servers.iter().map(tell)).await;
     let those = |answer| answers.iter().filter(|it| it.1 == answer).map(|it| it.0.to_string()).collect();
     (those(true), those(false))
 }

@@ -20,14 +20,25 @@ impl ClusterDirectory<'_> {
         if let Some(device) = text.parse().ok().filter(|device: &DeviceId| device.to_string() == text) {
             return Ok(device);
         }
-        let list = read_list(&self.ids_path())?.unwrap_or_default();
-        let fitting = |line: &str| {
-            let (id, named) = line.split_once(' ')?;
-            let home = named.split_once(' ')?.0.parse().ok()?;
+        let fits = |named: &str| {
+            let Some(home) = named.split_once(' ').and_then(|(home, _)| home.parse().ok()) else {
+                return false;
+            };
             let names = [Some(text), text.strip_prefix(&format!("{home}/"))];
-            names.into_iter().flatten().any(|name| name_line(home, name) == named).then(|| id.parse().ok())?
+            names.into_iter().flatten().any(|name| name_line(home, name) == named)
         };
-        match Vec::<DeviceId>::from_iter(list.lines().filter_map(fitting))[..] {
+        let ids = read_list(&self.ids_path())?.unwrap_or_default();
+        let fitting = ids.lines().filter_map(|line| line.split_once(' ')).filter(|(_, named)| fits(named));
+        let devices = Vec::<DeviceId>::from_iter(fitting.filter_map(|(id, _)| id.parse().ok()));
+        // Release 0.1.0 noted only the names.
+        let names = read_list(&self.names_path())?.unwrap_or_default();
+        if names.lines().filter(|named| fits(named)).count() > devices.len() {
+            bail!(
+                "this directory has made a token for a device named {text:?} whose id it has not noted: give the id, from \
+                 `seamline cluster devices`"
+            );
+        }
+        match devices[..] {
             [device] => Ok(device),
             [] => {
                 bail!("this directory has noted no token for a device named {text:?}: give the device's id")

@@ -25,7 +25,7 @@ impl ClusterDirectory<'_> {
     }
 }
 
-pub(super) fn append_lines(path: &Path, lines: impl Iterator<Item = String>) -> Result<()> {
+pub fn append_lines(path: &Path, lines: impl Iterator<Item = String>) -> Result<()> {
     // The line break comes first, so that a line which a crash cut short spoils no other.
     let lines: String = lines.map(|line| format!("\n{line}")).collect();
     let file = File::options().append(true).create(true).open(path);
