@@ -18,3 +18,5 @@
 2. The cluster's name, in each server's stamp and each backup, and the fingerprint key are derived from the root. They would have to be stored instead.
 3. Each device needs a new warrant, which only the operator can sign, and each server a new identity.
 4. Devices of 0.1.0 know one root for ever, and printed tickets lead to the old one. So that can be dropped only once those devices have enrolled again and those tickets' days are over. Until then a leaked root is as strong as ever.
+
+**Later.** A renewal now ends the old key for peers, consoles and devices' certificates: see [generations of keys](generations-of-keys.md).

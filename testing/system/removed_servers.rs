@@ -16,7 +16,11 @@ pub fn identity_of(cluster: &Cluster, server: u16) -> ServerIdentity {
 
 /// Whether server 1 answers a link from this server with the pulse that keeps it up.
 async fn is_taken_for_a_peer(cluster: &Cluster, server: u16) -> bool {
-    let dialer = Dialer::new(identity_of(cluster, server).credentials(), None).unwrap();
+    gets_a_pulse(cluster, &identity_of(cluster, server)).await
+}
+
+pub async fn gets_a_pulse(cluster: &Cluster, identity: &ServerIdentity) -> bool {
+    let dialer = Dialer::new(identity.credentials(), None).unwrap();
     let address = cluster.address(1).to_string();
     let (_frames, mut pulses) = dialer.connect::<Bytes, ()>(ServerId(1), &address).await.unwrap();
     in_time("a pulse, or the end", pulses.receive()).await.is_ok()
@@ -120,7 +124,8 @@ async fn a_removed_server_that_is_started_again_can_be_shut_out() {
     let mut cluster = Cluster::start(4).await;
     let its_own = cluster.secret("cluster.toml");
     cluster.kill(4).await;
-    assert!(cluster.order("replace 4 --no-wait").await.contains("STILL TAKEN FOR A PEER"));
+    cluster.order("drain 4").await;
+    assert!(cluster.order("remove-server 4 --no-wait").await.contains("STILL TAKEN FOR A PEER"));
     std::fs::write(cluster.path("old.toml"), its_own).unwrap();
     let files = "--config old.toml --identity server-4.pem --data data-4";
     let mut server = cluster.command("server", &format!("{files} --admin {}", cluster.admin_address(4)));
@@ -241,4 +246,24 @@ async fn a_dead_server_is_shut_out_when_a_newcomer_replaces_it() {
     cluster.until_all_serve().await;
     let said = cluster.order("replace 3 --with 4").await;
     assert!(said.contains("is shut out"), "{said}");
+}
+
+#[tokio::test]
+async fn a_replacement_shuts_its_server_out_also_with_no_wait() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.kill(4).await;
+    let said = cluster.order("replace 4 --no-wait").await;
+    assert!(said.contains("Server 4 is shut out"), "{said}");
+}
+
+/// K43.
+#[tokio::test]
+#[should_panic(expected = "a removed server is still a peer")]
+async fn a_server_that_is_replaced_while_another_is_silent_is_no_peer() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.kill(4).await;
+    cluster.order("drain 4").await;
+    cluster.kill(5).await;
+    cluster.order("remove-server 4").await;
+    assert!(!is_taken_for_a_peer(&cluster, 4).await, "a removed server is still a peer");
 }

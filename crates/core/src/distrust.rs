@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::id::fingerprint;
-use crate::{DeviceId, EditionId, Incarnation, Role, Scope, ServerId, codec};
+use crate::{DeviceId, EditionId, Generation, Incarnation, Role, Scope, ServerId, codec};
 
 /// Every device is sent the roll and the bindings, so each must stay small. This is more than a whole fleet.
 const ROLL_MAX: usize = 24_000;
@@ -46,7 +46,8 @@ pub struct Distrust {
     /// Each shut-out: the server, and the incarnation up to which it ended that one's keys.
     pub servers: BTreeSet<Issuer>,
     /// The devices that got their badges from those servers by enrolling, and when each was last known to be certified.
-    /// Also the keys with which those servers [sealed rights](crate::rights::SealedRight) as members.
+    /// Also the keys with which those servers [sealed rights](crate::rights::SealedRight) as members,
+    /// and the [generation](crate::Generation) of each server whose keys were renewed.
     #[serde(with = "as_pairs")]
     pub roll: BTreeMap<KeyPrint, RollDay>,
     /// The devices that had enrolled at any server, when one was shut out after a restore.
@@ -155,7 +156,8 @@ impl Distrust {
     pub fn take_in(&mut self, other: &Self) {
         self.servers.extend(&other.servers);
         for (&key, &day) in &other.roll {
-            if self.roll.get(&key).map_or(self.roll.len() < ROLL_MAX, |&known| known < day) {
+            let has_room = self.roll.len() < ROLL_MAX || day.0 >= Generation::RENEWED_MIN.0;
+            if self.roll.get(&key).map_or(has_room, |&known| known < day) {
                 self.roll.insert(key, day);
             }
         }

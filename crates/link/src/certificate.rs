@@ -12,7 +12,7 @@ use rcgen::{
     KeyUsagePurpose, NameConstraints, PublicKeyData, SanType, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::CertificateDer;
-use seamline_core::{Identity, Incarnation, Issuance, Issuer, ServerId, codec};
+use seamline_core::{Generation, Identity, Incarnation, Issuance, Issuer, ServerId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
@@ -35,6 +35,8 @@ const BADGE_URI_PREFIX: &str = "seamline:badge:1:";
 const ISSUER_URI_PREFIX: &str = "seamline:issuer:1:";
 /// A server's carries its [`Incarnation`] in one that starts with this.
 const INCARNATION_URI_PREFIX: &str = "seamline:incarnation:";
+/// After a renewal, a server's and its device issuer's carry their [`Generation`] in one that starts with this.
+const GENERATION_URI_PREFIX: &str = "seamline:generation:1:";
 
 /// Who is at the other end of an accepted connection.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -116,6 +118,20 @@ pub(crate) fn incarnation(certificate: &CertificateDer<'_>) -> Option<Incarnatio
     let certificate = EndEntityCert::try_from(certificate).ok()?;
     let number = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(INCARNATION_URI_PREFIX))?;
     number.parse().ok().map(Incarnation)
+}
+
+/// The generation of the server's key that is behind a verified chain. It is read only from the certificate that the root has
+/// signed, since the key's holder can put anything into the others.
+pub(crate) fn generation(chain: &[impl AsRef<[u8]>]) -> Option<Generation> {
+    let place = usize::from(!matches!(Caller::named_by(chain)?, Caller::Server(_)));
+    carried(chain.get(place)?.as_ref(), GENERATION_URI_PREFIX)
+}
+
+pub(crate) fn in_generation(generation: Generation, mut params: CertificateParams) -> CertificateParams {
+    if generation != Generation::FIRST {
+        params.subject_alt_names.push(carrying(GENERATION_URI_PREFIX, &generation));
+    }
+    params
 }
 
 pub(crate) fn badge(certificate: &[u8]) -> Option<Badge> {

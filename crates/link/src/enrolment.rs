@@ -76,7 +76,7 @@ pub enum EnrolRefusal {
     Malformed,
     #[error("the token was not made by this cluster")]
     Forged,
-    #[error("the token has expired: ask for a new one")]
+    #[error("the token has expired, or the cluster has been restored since it was made: ask for a new one")]
     Expired,
     #[error("another device has already used this token: ask for a new one")]
     Used,
@@ -211,7 +211,7 @@ fn examine(
     if !token.is_signed_by(&server.credentials().root) {
         return Err(EnrolRefusal::Forged);
     }
-    if token.has_expired(now) {
+    if token.has_expired(now, server.incarnation()) {
         return Err(EnrolRefusal::Expired);
     }
     let key = SubjectPublicKeyInfo::from_der(public_key).map_err(|_| EnrolRefusal::Malformed)?;

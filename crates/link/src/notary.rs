@@ -93,7 +93,7 @@ pub(crate) struct Badge {
 /// The root's word that a key is the secret of a device's token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mandate {
-    incarnation: Incarnation,
+    pub incarnation: Incarnation,
     signature: Pair,
 }
 

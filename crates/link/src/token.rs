@@ -1,7 +1,7 @@
 //! One-time tokens: all that a new device needs to find its cluster, trust it, and be let in.
 //!
 //! The root signs each token, so servers need no list of them. That one is used only once is for its
-//! home's seam to decide.
+//! home's seam to decide. A restore can lose that decision, so every earlier token expires with it.
 //!
 //! ```text
 //! seamline2-SECRET.SHOWN
@@ -18,7 +18,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use rcgen::{KeyPair, SigningKey};
 use rustls::pki_types::CertificateDer;
-use seamline_core::{Identity, Role, Scope, ServerId, Topology, codec};
+use seamline_core::{Identity, Incarnation, Role, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
@@ -181,8 +181,9 @@ impl ShownToken {
             .is_ok()
     }
 
-    pub(crate) fn has_expired(&self, now: SystemTime) -> bool {
+    pub(crate) fn has_expired(&self, now: SystemTime, incarnation: Incarnation) -> bool {
         unix_seconds(now) >= self.contents.expires_unix_seconds
+            || self.contents.mandate.incarnation < incarnation
     }
 }
 

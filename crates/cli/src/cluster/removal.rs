@@ -90,36 +90,12 @@ pub async fn prepare_shut_out(
 
 /// Puts the devices that a server has enrolled on the roll. Returns whether that is all of them, and says so if not.
 async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Result<bool> {
-    let (mut more, began_at) = (Distrust::default(), Instant::now());
-    let mut unheard = Vec::from_iter(operator.overview().placement.topology.scopes.keys().copied());
-    loop {
-        for home in unheard.clone() {
-            for (keys, bindings) in rolls_of(operator, server, home).await {
-                for (key, day) in keys {
-                    more.roll.entry(key).and_modify(|known| *known = day.max(*known)).or_insert(day);
-                }
-                more.bindings.extend(bindings);
-                unheard.retain(|&other| other != home);
-            }
-        }
-        if unheard.is_empty() || began_at.elapsed() > PATIENCE {
-            break;
-        }
-        sleep(POLL_INTERVAL).await;
-        operator.refresh().await?;
-    }
+    let (more, unheard) = extend_the_roll(operator, server).await?;
     let is_on_it = |operator: &Operator<'_>| {
         let roll = &operator.overview().placement.topology.distrust.roll;
         more.roll.iter().all(|(key, day)| roll.get(key) >= Some(day))
     };
-    let topology = &operator.overview().placement.topology;
-    more.bound_in = Some(topology.incarnation).filter(|it| it.is_restored() && unheard.is_empty());
-    let mut after = Distrust::clone(&topology.distrust);
-    after.take_in(&more);
-    if after != *topology.distrust {
-        operator.until_agreed(&Order::Access(AccessOrder::Distrust(more.clone()))).await?;
-    }
-    let has_room = after.has_room_for_bindings();
+    let has_room = operator.overview().placement.topology.distrust.has_room_for_bindings();
     if !has_room {
         println!(
             "Too many devices have enrolled for gates to be told of them all. Once server {server} is shut out, they refuse \
@@ -138,6 +114,39 @@ async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Result<
         );
     }
     Ok(has_room && unheard.is_empty() && is_on_it(operator))
+}
+
+/// Adds what the homes know of a server to the roll. Returns that, and the homes that have not answered.
+pub(super) async fn extend_the_roll(
+    operator: &mut Operator<'_>,
+    server: ServerId,
+) -> Result<(Distrust, Vec<Scope>)> {
+    let (mut more, began_at) = (Distrust::default(), Instant::now());
+    let mut unheard = Vec::from_iter(operator.overview().placement.topology.scopes.keys().copied());
+    loop {
+        for home in unheard.clone() {
+            for (keys, bindings) in rolls_of(operator, server, home).await {
+                for (key, day) in keys {
+                    more.roll.entry(key).and_modify(|known| *known = day.max(*known)).or_insert(day);
+                }
+                more.bindings.extend(bindings);
+                unheard.retain(|&other| other != home);
+            }
+        }
+        if unheard.is_empty() || began_at.elapsed() > PATIENCE {
+            break;
+        }
+        sleep(POLL_INTERVAL).await;
+        operator.refresh().await?;
+    }
+    let topology = &operator.overview().placement.topology;
+    more.bound_in = Some(topology.incarnation).filter(|it| it.is_restored() && unheard.is_empty());
+    let mut after = Distrust::clone(&topology.distrust);
+    after.take_in(&more);
+    if after != *topology.distrust {
+        operator.until_agreed(&Order::Access(AccessOrder::Distrust(more.clone()))).await?;
+    }
+    Ok((more, unheard))
 }
 
 /// Asks every host, since any one may be behind.

@@ -38,10 +38,12 @@ impl Doubt {
             return dialer.connect_noting(server, address, activity).await;
         }
         let (sender, receiver, signer) = dialer.connect_countersigned(server, address, activity).await?;
+        let (issuer, generation) = receiver.key_of(server);
         // A device leaves a link of format 33 if it has ever seen a later one. A server of a later incarnation may have
         // been restored alone, and only tells the device of that restore.
         let is_excused = sender.format() < Format::V34 || receiver.incarnation() > Some(self.incarnation);
         match signer {
+            Ok(_) if self.distrust.covers_key(issuer, generation) => Err(LinkError::Alone(Vec::new())),
             _ if is_excused => Ok((sender, receiver)),
             Ok(signer) if signer.incarnation != self.incarnation => Err(LinkError::Untrusted(
                 "the cluster was restored from a backup, and that server is from before".into(),

@@ -203,7 +203,7 @@ impl Entitlement {
 impl Presented {
     /// Its provenance, if its issuer is shut out.
     fn distrusted(self, current: &Current) -> Option<Provenance> {
-        self.provenance.filter(|it| current.topology.distrust.covers(it.issuer))
+        self.provenance.filter(|it| it.is_distrusted(current))
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use seamline_cluster::{Current, Ruling};
 use seamline_core::rights::Enrolment;
-use seamline_core::{DeviceId, Identity, Issuance, Issuer, Moment};
+use seamline_core::{DeviceId, Generation, Identity, Issuance, Issuer, Moment};
 use seamline_store::disk::Result;
 
 /// How long a seam is given before an enrolment is submitted again.
@@ -29,6 +29,8 @@ pub struct Provenance {
     pub key_hash: [u8; 32],
     /// Who signed it.
     pub issuer: Issuer,
+    /// With which of its keys.
+    pub generation: Generation,
     /// Who signed its badge.
     pub first_issuer: Issuer,
 }
@@ -77,7 +79,7 @@ impl Provenance {
     /// The date that a certificate counts from. An issuer that is shut out may have made its own up.
     pub(crate) fn date(self, identity: &Identity, issuance: Issuance, current: &Current) -> Result<u64> {
         let distrust = &current.topology.distrust;
-        if !distrust.covers(self.issuer) {
+        if !self.is_distrusted(current) {
             return Ok(issuance.issued_unix_s);
         }
         let enrolled = enrolment_of(identity, current)?.filter(|it| it.key_hash == self.key_hash);
@@ -102,13 +104,18 @@ impl Provenance {
         if known.issuers.len() + known.terms.len() >= VARIANTS_MAX {
             claimed = Enrolment { certified_unix_s, ..known.clone() };
         }
-        Ok((!current.topology.distrust.covers(self.issuer) && known.take_in(&claimed)).then_some(known))
+        Ok((!self.is_distrusted(current) && known.take_in(&claimed)).then_some(known))
+    }
+
+    /// Whether the key that signed it is shut out, or ended by a renewal. Either counts as shut out here.
+    pub(crate) fn is_distrusted(self, current: &Current) -> bool {
+        current.topology.distrust.covers_key(self.issuer, self.generation)
     }
 
     fn is_believed(self, identity: &Identity, issuance: Issuance, current: &Current) -> bool {
-        self.enrolment(identity, issuance)
-            .prints()
-            .all(|it| current.topology.distrust.believes(self.issuer, it))
+        let roll = &current.topology.distrust.roll;
+        !self.is_distrusted(current)
+            || self.enrolment(identity, issuance).prints().all(|it| roll.contains_key(&it))
     }
 
     fn enrolment(self, identity: &Identity, issuance: Issuance) -> Enrolment {
