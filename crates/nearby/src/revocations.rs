@@ -92,6 +92,11 @@ impl Revocations {
         self.delivered.extend(self.in_force.contains_key(&(device, number)).then_some((device, number)));
     }
 
+    /// Has those handed over again whose devices the servers do not count as revoked. A restore may have lost them.
+    pub fn doubt_deliveries(&mut self, revoked: &BTreeSet<DeviceId>) {
+        self.delivered.retain(|(device, _)| revoked.contains(device));
+    }
+
     /// The next few to hand to a server.
     pub fn undelivered(&self) -> Vec<Revocation> {
         let undelivered = self.in_force.iter().filter(|(name, _)| !self.delivered.contains(name));

@@ -1,17 +1,34 @@
-//! The rights of a device that has been revoked.
+//! What a replica keeps of revocations: those that were made on site, and the doubt about its own rights.
 //!
-//! An operator may release them meanwhile, and only a cut tells the device so. Its reinstatement comes before that cut, which
+//! An operator may release those meanwhile, and only a cut tells the device so. Its reinstatement comes before that cut, which
 //! may be hours later if the link drops. So from the revocation until it is up to date again its rights are *in doubt*, and it
 //! sells as if it held none.
 
-use seamline_core::Moment;
 use seamline_core::protocol::Bar;
+use seamline_core::{Moment, Revocation};
 
 use super::Replica;
 use crate::Error;
-use crate::storage::{Storage, Table, WriteBatch};
+use crate::storage::{self, Storage, Table, WriteBatch};
 
 impl<S: Storage> Replica<S> {
+    /// The revocations that were last [kept](Self::keep_revocations_on_site).
+    pub(crate) fn revocations_on_site(&mut self) -> Result<Vec<Revocation>, Error> {
+        self.revocations_on_site = storage::load(self.io.storage(), &on_site_key())?.unwrap_or_default();
+        Ok(self.revocations_on_site.clone())
+    }
+
+    /// Saves a copy of the mesh's revocations. If the disk is full, the next call does.
+    pub(crate) fn keep_revocations_on_site(&mut self, revocations: &[Revocation]) {
+        if self.revocations_on_site != revocations {
+            let mut batch = WriteBatch::default();
+            batch.put(on_site_key(), &revocations);
+            if self.io.save(&batch).is_ok() {
+                self.revocations_on_site = revocations.into();
+            }
+        }
+    }
+
     /// Takes over the doubt of an earlier run.
     pub(super) fn load_doubt(&mut self, now: Moment) -> Result<(), Error> {
         self.wallet.set_in_doubt(now, self.io.storage().get(&doubt_key())?.is_some());
@@ -43,6 +60,10 @@ impl<S: Storage> Replica<S> {
         // If the disk is full, the next topology saves the doubt. One that stays there lasts only until the next run's first cut.
         self.io.save(&batch).ok();
     }
+}
+
+fn on_site_key() -> Vec<u8> {
+    Table::Topology.key_at(0, "revoked-on-site")
 }
 
 fn doubt_key() -> Vec<u8> {

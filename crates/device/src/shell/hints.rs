@@ -65,7 +65,8 @@ impl Device {
                 "a channel is a prefix of an app's keys, such as \"gate/\"".into(),
             ));
         }
-        let Some(nearby) = self.nearby().filter(|nearby| !nearby.has_channel(|joined| joined == prefix))
+        let Some(nearby) =
+            self.among_neighbours().filter(|nearby| !nearby.has_channel(|joined| joined == prefix))
         else {
             return Ok(());
         };
@@ -126,7 +127,12 @@ impl Device {
 
     /// Where the device takes its neighbours' calls. None without [`crate::Options::nearby`].
     pub fn nearby_address(&self) -> Option<std::net::SocketAddr> {
-        self.nearby().map(|nearby| nearby.neighbourhood.address())
+        self.nearby()?.neighbourhood.address()
+    }
+
+    /// None also if the mesh only holds what earlier runs have heard.
+    fn among_neighbours(&self) -> Option<&Nearby> {
+        self.nearby_address().and(self.nearby())
     }
 
     /// Takes the code that `seamline cluster revoke --on-site` prints, and once that is saved returns whom it revokes. It
@@ -138,7 +144,7 @@ impl Device {
         let invalid = |error: BadRevocation| Error::InvalidArgument(error.to_string());
         let revocation = read_revocation_code(code).map_err(invalid)?;
         let format = self.shared().look(|replica| Ok::<_, Error>(replica.format()))?;
-        let nearby = self.nearby().ok_or_else(|| {
+        let nearby = self.among_neighbours().ok_or_else(|| {
             Error::InvalidArgument(
                 "this device talks to no neighbours: open it with the option `nearby`".into(),
             )

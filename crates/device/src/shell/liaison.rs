@@ -2,6 +2,9 @@
 //!
 //! The mesh is told of roles, revocations, shapes and saved hints. The server is told where the device takes calls, and of
 //! revocations that were made on site. The replica's lock is always taken before the mesh's.
+//!
+//! A device that has once had neighbours opens its mesh in every later run, if need be with no network, so that it goes on
+//! refusing what it has refused. The replica keeps a copy of the revocations, since the mesh's file is dropped if it is damaged.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,7 +15,7 @@ use seamline_core::nearby::CheckIn;
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::{EditionId, Format, Moment, Shape, codec};
 use seamline_device_store::Store;
-use seamline_link::{Passport, Proxy};
+use seamline_link::{Enrolled, Passport, Proxy};
 use seamline_nearby::Hint;
 use seamline_nearby::shell::{Neighbourhood, Options, SYNC_INTERVAL};
 use tokio::task::{JoinSet, yield_now};
@@ -20,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::hints::{MEMO_PREFIX, Nearby};
 use super::shared::Shared;
-use crate::{ConnectionId, Error, Output, Replica};
+use crate::{ConnectionId, Error, Output, Replica, StorageError};
 
 /// The mesh's file, in the device's directory.
 const FILE_NAME: &str = "nearby";
@@ -51,14 +54,19 @@ struct Sent {
 }
 
 impl Liaison {
-    /// None if the device is to have no neighbours.
+    /// None if the device is to have no neighbours, and has nothing from earlier ones.
     pub async fn open(
-        nearby: Option<(SocketAddr, Passport)>,
+        (address, enrolled): (Option<SocketAddr>, Enrolled),
         (directory, proxy): (&std::path::Path, Option<Proxy>),
         replica: &mut Replica<Store>,
         is_cut_off: bool,
     ) -> Result<Option<Self>, Error> {
-        let Some((address, passport)) = nearby else { return Ok(None) };
+        let revocations = replica.revocations_on_site()?;
+        let may_have_file = directory.join(FILE_NAME).try_exists().unwrap_or(true);
+        if address.is_none() && revocations.is_empty() && !may_have_file {
+            return Ok(None);
+        }
+        let passport = Passport::new(&enrolled).map_err(|error| StorageError::Damaged(error.to_string()))?;
         let identity = replica.identity().clone();
         let topology = replica.topology().clone();
         let options = Options {
@@ -67,11 +75,13 @@ impl Liaison {
             identity,
             passport,
             topology,
+            revocations,
             proxy,
             is_cut_off,
         };
         let (neighbourhood, tasks) = Neighbourhood::open(options).await.map_err(|error| {
-            Error::InvalidArgument(format!("cannot take neighbours' calls at {address}: {error}"))
+            let place = address.map(|address| format!(" at {address}")).unwrap_or_default();
+            Error::InvalidArgument(format!("cannot take neighbours' calls{place}: {error}"))
         })?;
         let nearby = Arc::new(Nearby::new(neighbourhood));
         let mut liaison =
@@ -127,11 +137,15 @@ impl Liaison {
             self.shapes = shapes;
         }
         let standing = standing.borrow();
+        replica.keep_revocations_on_site(&standing.revocations);
         replica.set_revoked_on_site(standing.revoked.contains(&replica.identity().device));
 
         let connection =
             self.session.filter(|_| replica.format() >= Format::V34 && !replica.is_offline(now))?;
         let check_in = &standing.check_in;
+        if neighbourhood.address().is_none() && standing.revoked.is_empty() {
+            return None;
+        }
         let due_at = |sent: &Sent| {
             let interval = if sent.check_in != *check_in {
                 Duration::ZERO

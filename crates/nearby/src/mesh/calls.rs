@@ -77,8 +77,14 @@ impl Mesh {
         self.revocations.in_force().map(|revocation| revocation.device)
     }
 
+    /// The revocations of those.
+    pub fn revocations(&self) -> impl Iterator<Item = &Revocation> {
+        self.revocations.in_force()
+    }
+
     /// Takes the cluster's roles and revocations, as the device last heard them from a server.
     pub fn set_topology(&mut self, topology: Topology) {
+        self.revocations.doubt_deliveries(&topology.revoked);
         self.topology = topology;
         self.review_terms();
     }

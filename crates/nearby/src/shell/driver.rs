@@ -168,7 +168,7 @@ impl Driver {
     }
 
     fn follow_interfaces(&mut self) {
-        let bound = self.neighbourhood.address;
+        let Some(bound) = self.neighbourhood.address else { return };
         let interfaces = if self.was_cut_off { Interfaces::default() } else { Interfaces::of(bound.ip()) };
         if interfaces == self.interfaces {
             return;

@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use seamline_core::nearby::CheckIn;
-use seamline_core::{DeviceId, Identity, Moment, Topology};
+use seamline_core::{DeviceId, Identity, Moment, Revocation, Topology};
 use seamline_link::{Doorway, Passport, Proxy};
 use tokio::net::TcpListener;
 use tokio::runtime;
@@ -36,8 +36,9 @@ pub const SYNC_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What a [`Neighbourhood`] must be told when it opens.
 pub struct Options {
-    /// Where to take calls. With port 0 it takes that of its last run, if that is free.
-    pub address: SocketAddr,
+    /// Where to take calls. With port 0 it takes that of its last run, if that is free. With none it has no neighbours,
+    /// and only holds what earlier runs have heard.
+    pub address: Option<SocketAddr>,
     /// The file that it keeps.
     pub path: PathBuf,
     /// Who the device is.
@@ -46,6 +47,8 @@ pub struct Options {
     pub passport: Passport,
     /// The cluster, as the device last heard.
     pub topology: Topology,
+    /// Revocations that the device has kept elsewhere, in case the file has lost them.
+    pub revocations: Vec<Revocation>,
     /// Carries its calls.
     pub proxy: Option<Proxy>,
     /// Starts it [cut off](Neighbourhood::set_cut_off).
@@ -58,7 +61,7 @@ pub struct Neighbourhood {
     mesh: Mutex<Mesh>,
     /// None once it is closed. Whoever needs both takes this first.
     file: Mutex<Option<RecordFile>>,
-    address: SocketAddr,
+    address: Option<SocketAddr>,
     started: Instant,
     is_cut_off: AtomicBool,
     poke_driver: Notify,
@@ -75,6 +78,8 @@ pub struct Standing {
     pub neighbours: usize,
     /// As [`Mesh::revoked`].
     pub revoked: BTreeSet<DeviceId>,
+    /// As [`Mesh::revocations`].
+    pub revocations: Vec<Revocation>,
     /// As [`Mesh::check_in`].
     pub check_in: CheckIn,
 }
@@ -82,20 +87,24 @@ pub struct Standing {
 impl Neighbourhood {
     /// Reads the file and starts to take calls. The mesh runs until the tasks are dropped.
     pub async fn open(options: Options) -> io::Result<(Arc<Self>, JoinSet<()>)> {
-        let Options { address, path, identity, passport, topology, proxy, is_cut_off } = options;
+        let Options { address, path, identity, passport, topology, revocations, proxy, is_cut_off } = options;
         let passport = Arc::new(passport);
         let doorway = Doorway::new(passport.clone(), proxy).map_err(io::Error::other)?;
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let setup = Setup { identity, topology, papers: passport.clone(), seed: rand::random(), unix_time };
-        let (mut file, mesh) = spawn_blocking(move || RecordFile::open(path, setup)).await?;
+        let (mut file, mut mesh) = spawn_blocking(move || RecordFile::open(path, setup)).await?;
+        revocations.into_iter().for_each(|revocation| _ = mesh.revoke(revocation));
 
-        let mut last_address = address;
-        if address.port() == 0 {
-            last_address.set_port(file.port());
+        let mut listener = None;
+        if let Some(address) = address {
+            let mut last_address = address;
+            if address.port() == 0 {
+                last_address.set_port(file.port());
+            }
+            listener = Some(TcpListener::bind(&[last_address, address][..]).await?);
         }
-        let listener = TcpListener::bind(&[last_address, address][..]).await?;
-        let address = listener.local_addr()?;
-        file.set_port(address.port());
+        let address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
+        address.inspect(|address| file.set_port(address.port()));
         let neighbourhood = Arc::new(Self {
             standing: watch::Sender::new(standing_of(&mesh)),
             saved_revoked: Mutex::new(standing_of(&mesh).revoked),
@@ -110,13 +119,18 @@ impl Neighbourhood {
         });
         neighbourhood.poke_keeper.notify_one();
         let mut tasks = JoinSet::new();
-        tasks.spawn(Driver::new(neighbourhood.clone(), doorway, passport).run(listener));
+        match listener {
+            Some(listener) => {
+                tasks.spawn(Driver::new(neighbourhood.clone(), doorway, passport).run(listener))
+            }
+            None => tasks.spawn(neighbourhood.clone().age_alone()),
+        };
         tasks.spawn(neighbourhood.clone().keep_records());
         Ok((neighbourhood, tasks))
     }
 
     /// Where it takes calls.
-    pub fn address(&self) -> SocketAddr {
+    pub fn address(&self) -> Option<SocketAddr> {
         self.address
     }
 
@@ -196,6 +210,15 @@ impl Neighbourhood {
         self.runtime.spawn_blocking(work).await?
     }
 
+    /// Lets hints expire in a mesh that has no driver. The calls that it asks for are not made.
+    async fn age_alone(self: Arc<Self>) {
+        loop {
+            sleep(SYNC_INTERVAL).await;
+            self.call(Mesh::poll);
+            self.poke_keeper.notify_one();
+        }
+    }
+
     /// Two things are synced at once: a revocation, and the addresses of a run's first neighbours. If a whole site lost those
     /// in one power cut, nobody could say them again.
     ///
@@ -229,7 +252,12 @@ impl Neighbourhood {
 
 fn standing_of(mesh: &Mesh) -> Standing {
     let neighbours = mesh.neighbours().filter(|&(_, is_answering)| is_answering).count();
-    Standing { neighbours, revoked: mesh.revoked().collect(), check_in: mesh.check_in() }
+    Standing {
+        neighbours,
+        revoked: mesh.revoked().collect(),
+        revocations: mesh.revocations().cloned().collect(),
+        check_in: mesh.check_in(),
+    }
 }
 
 /// Hints are only advice, so a panic among them must not fail a scan.
