@@ -21,3 +21,5 @@ if its key has a form that some defined role may only `create` under its `{devic
 
 ## What is left
 Whoever is given `member` or `operator` by name can still erase a sale. A cluster that defines no such form, as one that 0.1.0 founded may not, has no alarm until it gets the shipped roles.
+
+A member can no longer do so: see [K45](../bugs/K45-member-erased-a-sale.md).

@@ -86,10 +86,10 @@ impl Area {
                 .is_none_or(|form| has_form(&key[self.prefix.len()..], form, Some(identity.device)))
     }
 
-    /// Whether a key has this form for some device or other, in whatever scope.
-    pub(crate) fn gives_to_a_device(&self, key: &str) -> bool {
+    /// Whether a key has this form for a device, or with none for some device or other, in whatever scope.
+    pub(crate) fn gives_to(&self, device: Option<DeviceId>, key: &str) -> bool {
         let form = self.form.as_ref().filter(|_| key::has_prefix(key, &self.prefix));
-        form.is_some_and(|form| form.contains('{') && has_form(&key[self.prefix.len()..], form, None))
+        form.is_some_and(|form| form.contains('{') && has_form(&key[self.prefix.len()..], form, device))
     }
 }
 

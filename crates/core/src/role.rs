@@ -13,7 +13,8 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Area, Bytes, Incarnation, Permissions, Scope};
+use crate::erasure::PUT_AWAY_KEY;
+use crate::{Area, Bytes, DeviceId, Edit, Forbidden, Identity, Incarnation, Op, Permissions, Scope};
 
 /// Every device is sent the roles, so they must stay small.
 const ROLES_BYTES_MAX: usize = 64 << 10;
@@ -172,7 +173,32 @@ impl Roles {
 
     /// Whether a defined role gives a key to one device, to write once. The books of ticketing have such keys.
     pub fn is_written_once(&self, key: &str) -> bool {
-        self.defined().flat_map(|(_, it)| &it.create).any(|area| area.gives_to_a_device(key))
+        self.gives_to(None, key)
+    }
+
+    fn gives_to(&self, device: Option<DeviceId>, key: &str) -> bool {
+        self.defined().flat_map(|(_, it)| &it.create).any(|area| area.gives_to(device, key))
+    }
+
+    /// Checks that a group of a built-in role destroys nothing that another device has [written once](Self::is_written_once).
+    /// Only archiving may remove that.
+    pub fn check_others_rows(&self, identity: &Identity, edits: &[Edit]) -> Result<(), Forbidden> {
+        if matches!(identity.role, Role::Defined(_)) {
+            return Ok(());
+        }
+        let is_archiving = edits.iter().any(|edit| edit.key == PUT_AWAY_KEY);
+        let destroys = |Edit { key, op, .. }: &&Edit| {
+            let replaces_any = match op {
+                Op::Write { replaces, .. } => !replaces.is_empty(),
+                Op::Remove { replaces } => !replaces.is_empty() && !is_archiving,
+                _ => false,
+            };
+            replaces_any && self.is_written_once(key) && !self.gives_to(Some(identity.device), key)
+        };
+        edits
+            .iter()
+            .find(destroys)
+            .map_or(Ok(()), |edit| Err(Forbidden::Change(identity.role, edit.scope, edit.key.clone())))
     }
 
     /// The roles of a cluster that is restored as `incarnation`: these, then the editions that `later` has had since, and
