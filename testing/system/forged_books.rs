@@ -277,6 +277,11 @@ async fn tickets_from_before_a_restore_are_an_alarm_once_they_exceed_the_stock()
     office.until_stock("tour", "shirt", json!({ "stock": 12, "sold": 12 })).await;
     assert!(cluster.alarms().await.starts_with("Alarms: 0\n"));
 
+    make_up_an_earlier_sale(&festival).await;
+    festival.assert_named(&[("thief", "more tickets than stock")]).await;
+}
+
+async fn make_up_an_earlier_sale(festival: &Festival) {
     let thief = festival.till("thief").await;
     let (holder, claim) = (thief.holder(), ClaimId(1));
     let grant = Grant {
@@ -293,7 +298,20 @@ async fn tickets_from_before_a_restore_are_an_alarm_once_they_exceed_the_stock()
         Sale::new(sale("made-up").parse().unwrap(), [Offer::new(Need::count(tour(), "shirt", 1), Money(5))]);
     let write = thief.transact(|tx| made_up.write(tx, thief.identity(), vec![vec![spend]]));
     in_time("a receipt", write.await.unwrap().received()).await.unwrap();
-    festival.assert_named(&[("thief", "more tickets than stock")]).await;
+}
+
+/// K51.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "no alarm names the forger")]
+async fn a_made_up_ticket_from_before_a_restore_is_an_alarm_also_while_its_item_has_spare_units() {
+    let mut festival = Festival::start().await;
+    back_up(&festival.cluster).await;
+    restore(&mut festival.cluster, 3, "old").await;
+    found(&mut festival.cluster, &[1, 2, 3]).await;
+    festival.office.sync().await;
+    make_up_an_earlier_sale(&festival).await;
+    festival.office.until(json!({ "op": "sync", "every_host": true }), json!({})).await;
+    assert!(festival.cluster.alarms().await.contains("thief"), "no alarm names the forger");
 }
 
 #[tokio::test]

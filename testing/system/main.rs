@@ -18,6 +18,7 @@ mod dark_gates;
 mod dealing;
 mod delivery;
 mod device_limits;
+mod dishonest_roles;
 mod disks;
 mod early_versions;
 mod erasing;

@@ -102,3 +102,14 @@ async fn twins_of_two_sites_keep_their_sales_and_neither_is_blamed() {
     let alarms = cluster.alarms().await;
     assert_eq!(alarms.matches("Without Stock").count(), 1, "{alarms}");
 }
+
+/// K56.
+#[tokio::test]
+#[should_panic(expected = "two devices have one tag")]
+async fn two_sites_enrol_only_one_device_with_a_tag() {
+    let cluster = Cluster::start(3).await;
+    let first = cluster.device("first", north()).await;
+    let twin = twin_of(&cluster, first.identity(), south()).await;
+    let outcome = RawDevice::enrol(&twin, &seamline_link::DeviceKey::generate()).await;
+    assert!(outcome.is_err(), "two devices have one tag");
+}

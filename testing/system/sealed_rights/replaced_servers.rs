@@ -104,3 +104,24 @@ async fn its_key_file_makes_up_no_sale_after_that_restore() {
         until_quarantined(&cluster, &thief.id.to_string(), 1).await;
     }
 }
+
+/// K54. A test cannot read a running server's memory, so it puts a key of its own where the shut-out put that server's.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a made-up sale was taken")]
+async fn its_sealing_key_makes_up_no_sale_after_that_restore() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    let thief = RawDevice::join_as(&cluster, north(), "till").await;
+    backed_up_till(&cluster).await;
+    let stolen = identity_of(&cluster, 4);
+    shut_out(&mut cluster).await;
+    let mut config: toml::Table = toml::from_str(&cluster.secret("cluster.toml")).unwrap();
+    let entry = format!("{}/0", data_encoding::HEXLOWER.encode(&stolen.sealing_key().0));
+    config["roll"].as_array_mut().unwrap().push(entry.into());
+    std::fs::write(cluster.path("cluster.toml"), config.to_string()).unwrap();
+    restore(&mut cluster).await;
+
+    let sale = thief.with_seals_of(&stolen, vec![sale_of(&made_up(&thief, "cup", 1 << 40), 0..CUPS, &[])]);
+    upload_late(&cluster, &thief, 1, vec![sale]).await.unwrap();
+    let kept = cluster.order(&format!("quarantine {} --json", thief.id)).await;
+    assert_eq!(kept.lines().count(), 1, "a made-up sale was taken");
+}
