@@ -387,3 +387,42 @@ def test_a_till_that_is_closed_while_it_settles_tells_of_every_settlement():
     till.open()
     until(lambda: not till.status("pending"))
     expect(eventually(lambda: untold <= {event["sale"] for event in till.heard("settled")}, 5), "sales settled with no event")
+
+
+@mark.fixed("seam-11")
+@mark.parametrize("way", ["open loan", "slice", "stock scope"])
+def test_a_pending_sale_waits_for_a_refund_that_is_held_up_at_its_sites_seam(way):
+    """The site's seam has lost its majority, and the refund cannot reach the item's own seam without it."""
+    cluster = Cluster(north=[4, 5, 6], **({"depot": [1, 2, 3]} if way == "stock scope" else {}))
+    cluster.office("tour", arena=ARENA, shirt=100)
+    desk = cluster.device("supervisor")
+    desk.ask("watch_orders", day="fri", events=False)
+    wanted = line("shirt", scope="tour") if way == "slice" else seat("14C", scope="tour")
+    desk.hold("arena", scope="tour", seats=["14B", "14C"])
+    first = desk.sell(1, wanted)["sale"]
+    if way == "slice":
+        desk.sync().sell(2, line("shirt", scope="tour", count=99))
+        until(lambda: result(desk.sync().offer(3, wanted)) == "sold_out")
+    desk.sync().offline()
+    if not CONTROL:
+        cluster.kill(5, 6)
+    desk.ask("refund", sale=first)
+    sale = desk.pend(4, wanted)
+    desk.online()
+    if not CONTROL:
+        eventually(lambda: not desk.status("pending"), 15)
+        cluster.start(5, 6)
+    settled = result(desk.settlement(sale))
+    expect(settled == "confirmed", f"a unit that nobody else wants is {settled}")
+
+
+@mark.fixed("seam-10")
+def test_an_on_demand_item_leaves_a_till_that_does_not_watch_its_catalog():
+    cluster = Cluster(south=[1, 2, 3])
+    office, desk = cluster.office("south", vip=500), cluster.device("supervisor")
+    if not CONTROL:
+        desk.prepare("vip", 50, "south")
+        until(lambda: desk.held("vip"))
+    office.ask("set_item", scope="south", item="vip", on_demand=True)
+    office.sync()
+    expect(eventually(lambda: not desk.held("vip"), 30), "a till that is online keeps its units")

@@ -8,15 +8,14 @@ use seamline_core::protocol::ReadError;
 use seamline_core::receipts::Whose;
 use seamline_core::rights::Grant;
 use seamline_core::{DeviceId, Dot, Group, Identity, Op, Scope};
-use seamline_server::{DeviceAnswer, DeviceCall, Progress, QuarantinedRun, Ruling};
+use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling};
 use serde_json::json;
-use tokio::time::sleep;
 
 use super::devices::{roster, standing};
-use super::operator::{Homes, Operator, POLL_INTERVAL};
+use super::operator::{Homes, Operator};
 use crate::terminal::printable;
 
-const INCOMPLETE: &str = "there may be more in quarantine";
+pub const INCOMPLETE: &str = "there may be more in quarantine";
 
 /// What some homes have in quarantine.
 pub struct Listing {
@@ -109,42 +108,6 @@ pub async fn ensure_no_sale_waits(
     Ok(())
 }
 
-/// Has the hosts remove the contents of all groups that are merged or discarded.
-pub async fn shred_decided(operator: &mut Operator<'_>) -> Result<()> {
-    let (_, homes) = roster(operator).await?;
-    for &home in &homes.served {
-        operator.hear_all_receipts(Whose::DevicesOf(home)).await?.context(INCOMPLETE)?;
-        let mut after = None;
-        loop {
-            match operator.ask_home(home, DeviceCall::Shred(after.clone())).await? {
-                DeviceAnswer::Shred(Progress::Agreed, _) => break,
-                DeviceAnswer::Shred(_, next) if next != after => after = next,
-                _ => sleep(POLL_INTERVAL).await,
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Fails if any group may be waiting for an operator, since no search has looked into it.
-pub async fn ensure_all_decided(operator: &mut Operator<'_>) -> Result<()> {
-    let (_, homes) = &roster(operator).await?;
-    if let Some(home) = homes.unserved.first() {
-        bail!("the quarantine of {home} is out of reach: start one of its hosts, and run this again");
-    }
-    for QuarantinedRun { identity: Identity { device, name, .. }, .. } in
-        runs(operator, homes).await?.whole()?
-    {
-        if operator.overview().placement.rulings.on(device) != Some(Ruling::Discarded) {
-            bail!(
-                "the groups that device {device} ({name:?}) has in quarantine were not searched. Accept or discard them, \
-                 and run this again"
-            );
-        }
-    }
-    Ok(())
-}
-
 /// A reinstatement merges nothing by itself, since only a new upload has its causes and its rights checked.
 pub async fn tell_what_stays(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes) -> Result<()> {
     let Listing { runs, .. } = runs_in_reach(operator, device, homes).await?;
@@ -180,7 +143,8 @@ pub async fn read_groups(
         let mut after = Dot { writer: run.writer, sequence: run.first - 1 };
         while after.sequence < run.last && groups_max > 0 {
             let answer = operator.ask_home(run.identity.home, DeviceCall::Groups(after)).await?;
-            let DeviceAnswer::Groups(groups) = answer else { bail!("a server did not show the groups") };
+            let DeviceAnswer::Groups(mut groups) = answer else { bail!("a server did not show the groups") };
+            groups.retain(|group| group.dot.sequence <= run.last);
             after = groups.last().context("that server lacks the groups: try again, unless they were discarded and an erasure has removed them")?.dot;
             groups.iter().take(groups_max).for_each(&mut visit);
             groups_max = groups_max.saturating_sub(groups.len());
@@ -214,7 +178,9 @@ pub async fn accept(
         runs[place].last = sequence;
     }
     for run in &runs {
-        operator.until_accepted(run.identity.home, Dot { writer: run.writer, sequence: run.last }).await?;
+        let (home, last) = (run.identity.home, Dot { writer: run.writer, sequence: run.last });
+        let change = seamline_server::OperatorChange::Admitted(device);
+        operator.noting(change, async |it| it.until_accepted(home, last).await).await?;
     }
     println!("Merged {} groups.", count_groups(&runs));
     completeness.context(INCOMPLETE)
@@ -235,7 +201,7 @@ pub async fn runs_in_reach(operator: &mut Operator<'_>, device: DeviceId, homes:
     Ok(listing)
 }
 
-async fn runs(operator: &mut Operator<'_>, homes: &Homes) -> Result<Listing> {
+pub async fn runs(operator: &mut Operator<'_>, homes: &Homes) -> Result<Listing> {
     let (mut all, mut completeness) = (Vec::new(), Ok(()));
     for &home in &homes.served {
         completeness = completeness.and(operator.hear_all_receipts(Whose::DevicesOf(home)).await?);

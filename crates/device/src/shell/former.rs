@@ -12,6 +12,7 @@ use std::time::Duration;
 use seamline_core::DeviceId;
 use seamline_core::protocol::Goodbye;
 use seamline_device_store::{Disk, Store};
+use seamline_link::AddressBook;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -19,7 +20,6 @@ use tokio::time::sleep;
 use super::open::{sync, unblocked};
 use super::shared::Shared;
 use super::{Device, Options};
-use crate::outbox::Recent;
 use crate::storage::{self, Table, WriteBatch};
 use crate::{Error, Storage, StorageError};
 
@@ -27,8 +27,8 @@ use crate::{Error, Storage, StorageError};
 const PREFIX: &str = "former-";
 /// In place of that id, while the folder is being deleted.
 const DELETED: &str = "deleted";
-/// All that it takes to offer the kept groups.
-const TABLES: [Table; 16] = [
+/// All that it takes to offer the kept groups, and to answer a roll.
+const TABLES: [Table; 19] = [
     Table::Credentials,
     Table::SpareCredentials,
     Table::Certificate,
@@ -44,7 +44,10 @@ const TABLES: [Table; 16] = [
     Table::LeftOut,
     Table::LateRuns,
     Table::Seals,
-    Table::Causes,
+    Table::Gap,
+    Table::Healed,
+    Table::SentRequests,
+    Table::Enrolments,
 ];
 const BATCH_RECORDS: usize = 128;
 const BACKUP_LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,14 +59,12 @@ pub(super) struct Formers {
     deletions: Mutex<JoinSet<()>>,
 }
 
-/// Makes the folder of a device that is about to be replaced, if it keeps any group.
+/// Makes the folder of a device that is about to be replaced. One that keeps no group must still answer a roll.
 pub(super) fn leave_behind(store: &Store, directory: &Path, device: DeviceId) -> Result<(), Error> {
-    if Recent::load(store)?.numbers.is_empty() {
-        return Ok(());
-    }
     let options = Options::new(directory.join(format!("{PREFIX}{device}")));
     let (mut copy, disk, _) = Disk::open(&options.directory, &options.witness_path())?;
     let mut batch = WriteBatch::default();
+    batch.put(Table::Moved.key(), &true);
     for table in TABLES {
         storage::for_each_record(store, table.key()..vec![table as u8 + 1], |(key, value)| {
             batch.changes.push((key, Some(value)));
@@ -78,14 +79,30 @@ pub(super) fn leave_behind(store: &Store, directory: &Path, device: DeviceId) ->
 }
 
 /// The folders to open. It deletes what an interrupted move or deletion has left.
-fn folders(directory: &Path, own: DeviceId) -> Result<Vec<PathBuf>, StorageError> {
+pub(super) fn folders(directory: &Path, own: Option<DeviceId>) -> Result<Vec<PathBuf>, StorageError> {
     let mut folders = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         match entry.file_name().to_str().and_then(|name| name.strip_prefix(PREFIX)) {
-            Some(id) if id == DELETED || id == own.to_string() => fs::remove_dir_all(entry.path())?,
+            Some(id) if id == DELETED || own.is_some_and(|own| id == own.to_string()) => {
+                fs::remove_dir_all(entry.path())?
+            }
             Some(id) if id.parse::<DeviceId>().is_ok() => folders.push(entry.path()),
             _ => {}
+        }
+    }
+    Ok(folders)
+}
+
+/// Gives each the addresses of the successor's latest token, which may be the only ones at which servers still answer.
+fn prepared_folders(directory: &Path, own: DeviceId) -> Result<Vec<PathBuf>, Error> {
+    let (folders, hosts) = (folders(directory, Some(own))?, AddressBook::open(directory).introduced());
+    for book in folders.iter().map(|folder| AddressBook::open(folder)) {
+        if !hosts.is_empty()
+            && book.suggest(&hosts)
+            && let Err(error) = book.save()
+        {
+            tracing::warn!(%error, "could not give a former device the token's addresses");
         }
     }
     Ok(folders)
@@ -96,7 +113,7 @@ impl Formers {
     pub async fn open(successor: &Device, options: &Options) -> Result<Self, Error> {
         let (own, successor) = (successor.identity().device, successor.shared());
         let (mut formers, directory) = (Self::default(), options.directory.clone());
-        for folder in unblocked(move || Ok(folders(&directory, own)?)).await? {
+        for folder in unblocked(move || prepared_folders(&directory, own)).await? {
             let Options { proxy, is_offline, .. } = options.clone();
             match Device::open_alone(Options { proxy, is_offline, ..Options::new(&folder) }).await {
                 Ok(former) => {
@@ -123,11 +140,13 @@ impl Formers {
 
     /// Waits until each has heard of any restore that its successor has, and has delivered all that it then offers.
     pub async fn delivered(&self, successor: &Device) {
-        for former in &self.devices {
-            while is_delivering(former, successor).unwrap_or(false) {
-                former.pause(DELIVERY_LOOK_INTERVAL).await;
-            }
+        while self.are_delivering(successor) {
+            successor.pause(DELIVERY_LOOK_INTERVAL).await;
         }
+    }
+
+    pub fn are_delivering(&self, successor: &Device) -> bool {
+        self.devices.iter().any(|former| is_delivering(former, successor).unwrap_or(false))
     }
 
     pub async fn close(&self) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use seamline_core::byline::Byline;
 use seamline_core::rights::Spend;
-use seamline_core::{DeviceId, InvalidGroup, Units, fail_point};
+use seamline_core::{DeviceId, Format, InvalidGroup, Units, fail_point};
 use seamline_device::{Error, Identity, Transaction};
 use serde::Serialize;
 
@@ -46,6 +46,8 @@ struct Ended<'a> {
     line: &'a Line<Purchase>,
     ending: Ending,
     heir: Option<&'a Name>,
+    /// Whether another line takes these places over.
+    is_replaced: bool,
 }
 
 /// A refund or an upgrade.
@@ -87,7 +89,7 @@ impl Writer<'_, '_> {
         &mut self,
         Exchange { order, ended, sold, day, stamp }: Exchange<'_>,
     ) -> Result<Receipt, Error> {
-        self.rest_on(ended.iter().map(|(line, _)| &line.id))?;
+        crate::void::note_change(self.transaction, self.sale)?;
         let lists = self.lists(order, sold.as_ref());
         let parts = ended.iter().map(|(line, places)| line.part(places)).collect();
         let receipt = self.receipt(Vec::from_iter(sold), parts);
@@ -102,7 +104,7 @@ impl Writer<'_, '_> {
             *all = &*all | places;
             let credit = payment.ended.entry(origin.id.clone()).or_default();
             *credit = (credit.0 - part.detail.cost(), Ending::of(origin, all));
-            endings.push(Ended { line, ending, heir: None });
+            endings.push(Ended { line, ending, heir: None, is_replaced: !receipt.sold.is_empty() });
         }
         let is_large = endings.len() > OWN_ROWS_LINES_MAX || endings.len() * lists.len() > OWN_LIST_ROWS_MAX;
         // However many tills do this, the units are freed once.
@@ -116,7 +118,7 @@ impl Writer<'_, '_> {
             self.end(endings, &stamp, &lists, is_large)?;
         }
         for line in &receipt.sold {
-            self.add_line(line, &Customer::new(), &lists)?;
+            self.add_line(line, (&Customer::new(), false), &lists)?;
             payment.added.insert(line.id.clone(), line.detail.cost());
         }
         payment.day = day.filter(|day| **day != self.sale.day).cloned();
@@ -132,7 +134,7 @@ impl Writer<'_, '_> {
                 drawer,
                 ..PaymentRow::default()
             };
-            self.transaction.put_greatest(
+            self.transaction.put_unrecorded(
                 home,
                 &outside_payment("ledger", day, &stamp),
                 row::encode(&(copy, Some(self.sale))),
@@ -147,25 +149,17 @@ impl Writer<'_, '_> {
         &mut self,
         order: &Order,
         (line, heir): (&Line<Purchase>, Line<Purchase>),
-        holder: &Customer,
+        holder: (&Customer, bool),
         stamp: &Name,
     ) -> Result<Receipt, Error> {
-        self.rest_on([&line.id].into_iter())?;
+        crate::void::note_change(self.transaction, self.sale)?;
         let lists = self.lists(order, None);
-        let ended = Ended { line, ending: Ending::of(line, &heir.places), heir: Some(&heir.id) };
+        let ended =
+            Ended { line, ending: Ending::of(line, &heir.places), heir: Some(&heir.id), is_replaced: true };
         self.end(&[ended], stamp, &lists, lists.len() > OWN_LIST_ROWS_MAX)?;
         self.add_line(&heir, holder, &lists)?;
         let part = line.part(&heir.places);
         Ok(self.receipt(vec![heir], vec![part]))
-    }
-
-    /// Says that the group makes sense only after these lines, and that the sale is no longer one to void.
-    fn rest_on<'a>(&mut self, lines: impl Iterator<Item = &'a Name>) -> Result<(), Error> {
-        for slot in lines.filter(|id| !id.is_of_basket()).cloned().map(Slot::Added).chain([Slot::Sale]) {
-            let (scope, key) = Book::Orders.place(self.sale, &slot);
-            self.transaction.rest_on(scope, &key)?;
-        }
-        crate::void::note_change(self.transaction, self.sale)
     }
 
     /// The gate lists that an order is on, once it has one more line.
@@ -221,7 +215,12 @@ impl Writer<'_, '_> {
         }
     }
 
-    fn add_line(&mut self, line: &Line<Purchase>, holder: &Customer, lists: &[Listing]) -> Result<(), Error> {
+    fn add_line(
+        &mut self,
+        line: &Line<Purchase>,
+        (holder, is_dated): (&Customer, bool),
+        lists: &[Listing],
+    ) -> Result<(), Error> {
         let Line { id, places, detail, .. } = line;
         let slot = Slot::Added(id.clone());
         if let Some(detail) = taken(detail) {
@@ -236,7 +235,11 @@ impl Writer<'_, '_> {
         self.put(
             Book::Orders,
             &slot,
-            &(AddedRow { places: places.clone(), detail, basket_day: None }, holder),
+            &(
+                AddedRow { places: places.clone(), detail, basket_day: None },
+                holder,
+                written_at_ms(self.transaction, is_dated),
+            ),
         )
     }
 
@@ -264,11 +267,14 @@ impl Writer<'_, '_> {
         stamp: &Name,
         basket_day: Option<Name>,
     ) -> Result<(), Error> {
-        let Some(Ended { line, ending, heir }) = endings.next() else { return Ok(()) };
+        let Some(Ended { line, ending, heir, is_replaced }) = endings.next() else { return Ok(()) };
         let others = endings.map(|other| (other.line.id.clone(), other.ending.clone())).collect();
+        let is_timed =
+            *is_replaced && matches!(book, Book::Gate(_)) && self.transaction.format() >= Format::V35;
         let row = EndRowWithHeir {
             row: EndRow { ending: ending.clone(), basket_day, others },
             heir: heir.cloned(),
+            clock_ms: is_timed.then(|| self.transaction.clock_ms()),
         };
         self.put(book, &Slot::Ended { line: line.id.clone(), stamp: stamp.clone() }, &row)
     }
@@ -296,7 +302,7 @@ impl Writer<'_, '_> {
 
     fn put(&mut self, book: Book<'_>, slot: &Slot, value: &impl Serialize) -> Result<(), Error> {
         let (scope, key) = book.place(self.sale, slot);
-        self.transaction.put_greatest(scope, &key, row::encode(value))
+        self.transaction.put_unrecorded(scope, &key, row::encode(value))
     }
 }
 
@@ -306,9 +312,15 @@ pub fn write_note(
     sale: &SaleName,
     id: &Name,
     text: &str,
+    is_dated: bool,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Orders.place(sale, &Slot::Note(id.stamped(&stamp(author, transaction))));
-    transaction.put_greatest(scope, &key, row::encode(&text))
+    transaction.put_unrecorded(scope, &key, row::encode(&(text, written_at_ms(transaction, is_dated))))
+}
+
+/// From format 35, a note or a holder is followed by the clock, which a [lasting erasure](seamline_core::lasting_erasure) goes by.
+fn written_at_ms(transaction: &Transaction<'_>, is_dated: bool) -> u64 {
+    if is_dated { transaction.clock_ms() } else { 0 }
 }
 
 pub fn write_scan(
@@ -319,7 +331,7 @@ pub fn write_scan(
     scan: &WholeScanRow,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Gate(list).place(sale, &Slot::Scan(stamped_id));
-    transaction.put_greatest(scope, &key, row::encode(scan))
+    transaction.put_unrecorded(scope, &key, row::encode(scan))
 }
 
 pub fn stamp(author: DeviceId, transaction: &Transaction<'_>) -> Name {
