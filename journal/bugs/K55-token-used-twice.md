@@ -12,4 +12,4 @@
 
 **What cannot be fixed.** A server that has not heard of a revocation enrols that token, and serves that device. It would otherwise have to reach every member first, so a site with no uplink could enrol and serve nobody. [`revoke` now calls every member](runbook-1-revoke-told-one-side.md), and names the rest.
 
-**Tests.** The case `K55`.
+**Tests.** The cases `K55`, in `test_restore.py` and `test_revocations.py`.

@@ -4,7 +4,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import ENTRY, Cluster, eventually, expect, sync, until
+from cases.rig import ENTRY, Cluster, Device, Refused, eventually, expect, sync, until
 from cases.test_nearby import meet, revoke_on_site
 
 
@@ -52,3 +52,19 @@ def test_a_gate_brings_a_revocation_again_that_a_restore_has_lost():
     time.sleep(10)  # The gate's next check-ins tell it that the servers have it.
     cluster.restore(backup, "--go-back")
     expect(eventually(lambda: "revoked" in cluster.must("cluster", "devices"), 60, 1), "the restore has let the till back in")
+
+
+@mark.fixed("K55")
+def test_a_used_token_is_refused_after_going_back_and_its_device_is_not():
+    cluster = Cluster()
+    backup, token = cluster.backup(), cluster.token("till", "till")
+    first = Device("first").open("--token", token).sync().close()
+    cluster.restore(backup, "--go-back")
+    said = ""
+    try:
+        Device("second").open("--token", token)
+    except Refused as refusal:
+        said = str(refusal)
+    expect("restored" in said, f"one token has enrolled two devices: {said}")
+    first.open("--token", token).sync()
+    cluster.device("till", "new")
