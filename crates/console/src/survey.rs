@@ -199,8 +199,7 @@ impl Console {
     async fn run_pass(self: Arc<Self>, scope: Scope) {
         let _turn = OptionFuture::from(self.surveys.pace.as_ref().map(Pace::survey_turn)).await;
         let began_at = Instant::now();
-        let room = EXAMPLES_MAX + self.acknowledgements().await.len();
-        let mut surveyor = Surveyor { console: &self, scope, steps: 0, room };
+        let mut surveyor = Surveyor { console: &self, scope, steps: 0, room: EXAMPLES_MAX };
         let findings = outcome_of(surveyor.run()).await;
         let mut surveys = lock(&self.surveys.scopes);
         surveys.entry(scope).or_default().finish(
@@ -244,6 +243,7 @@ struct Surveyor<'a> {
 
 impl Surveyor<'_> {
     async fn run(&mut self) -> Result<Findings, Error> {
+        self.room += self.console.acknowledgements().await.len();
         let Suspects { second_scans, on_trust } = self.scans().await?;
         let (double_spends, sold_on_trust) = self.double_spends().await?;
         Ok(Findings {
