@@ -18,7 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use seamline_core::Format;
 use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
 use seamline_tickets::archive::{
-    Archive, Remover, Stage, Standing, close, is_ending, keep_endings, lists_in,
+    Archive, Remover, Stage, Standing, close, is_ending, keep_endings, lists_in, marker_of,
 };
 use seamline_tickets::{Books, GateList, Money, Name, Roster};
 use time::Date;
@@ -113,7 +113,8 @@ pub async fn run(
             "{} is the archive of another day, site or cluster: name a new file",
             file.display()
         );
-        remove(device, (&file, &directory), &contents, &check_gates).await?;
+        let removal = remove(device, (&file, &directory), &contents, &check_gates);
+        directory.noting(format!("seamline archive --site {site} --day {day}"), device, removal).await?;
         println!("Archived {contents}. {} now has the only copy: keep it safe.", file.display());
         Ok(())
     };
@@ -148,8 +149,8 @@ async fn write(
             printable(path)
         );
     }
-    let archive =
-        Archive { site, day, id: Name::random(), earlier: others.into_iter().map(|it| it.id).collect() };
+    let marker = Rows::new(device, marker_of(site, &day)).all().await?;
+    let archive = Archive::after(site, day, others, marker.first());
     let roster = errand::patiently(async || Roster::fetch(device, site).await).await?;
     let tills = roster.devices().map(|(tag, name)| (tag.to_owned(), name.to_owned())).collect();
     let label = Label { cluster, incarnation: device.topology()?.incarnation, archive, tills };

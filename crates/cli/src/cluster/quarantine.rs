@@ -143,7 +143,8 @@ pub async fn read_groups(
         let mut after = Dot { writer: run.writer, sequence: run.first - 1 };
         while after.sequence < run.last && groups_max > 0 {
             let answer = operator.ask_home(run.identity.home, DeviceCall::Groups(after)).await?;
-            let DeviceAnswer::Groups(groups) = answer else { bail!("a server did not show the groups") };
+            let DeviceAnswer::Groups(mut groups) = answer else { bail!("a server did not show the groups") };
+            groups.retain(|group| group.dot.sequence <= run.last);
             after = groups.last().context("that server lacks the groups: try again, unless they were discarded and an erasure has removed them")?.dot;
             groups.iter().take(groups_max).for_each(&mut visit);
             groups_max = groups_max.saturating_sub(groups.len());
@@ -177,7 +178,9 @@ pub async fn accept(
         runs[place].last = sequence;
     }
     for run in &runs {
-        operator.until_accepted(run.identity.home, Dot { writer: run.writer, sequence: run.last }).await?;
+        let (home, last) = (run.identity.home, Dot { writer: run.writer, sequence: run.last });
+        let change = seamline_server::OperatorChange::Admitted(device);
+        operator.noting(change, async |it| it.until_accepted(home, last).await).await?;
     }
     println!("Merged {} groups.", count_groups(&runs));
     completeness.context(INCOMPLETE)

@@ -1,6 +1,7 @@
 //! The thin shell that does the I/O for a [`crate::Replica`], and the handle that apps use.
 #![allow(clippy::disallowed_methods, reason = "this is where real clocks, threads and randomness come in")]
 
+mod chores;
 mod clock_reports;
 mod connections;
 mod device;
@@ -13,10 +14,14 @@ mod hints;
 mod index;
 mod liaison;
 mod limited;
+mod listings;
 mod live;
+mod lookout;
+mod memory;
 mod memos;
 mod moving;
 mod open;
+mod past_hints;
 mod patience;
 mod receipts;
 mod reservations;
@@ -29,5 +34,6 @@ pub use device::{Commit, Device, Fetched};
 pub use index::Index;
 pub use limited::{Basket, Outcome};
 pub use live::LiveQuery;
+pub use lookout::Lookout;
 pub use open::{Options, Salvage};
 pub use stock::StockChanges;

@@ -3,7 +3,6 @@
 use std::ops::Deref;
 
 use seamline_core::erasure::{Erasure, PUT_AWAY_KEY};
-use seamline_core::protocol::Read;
 use seamline_core::rights::{Return, Spend};
 use seamline_core::{
     Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, Topology, Units, check_edits, fail_point, key, register,
@@ -13,7 +12,6 @@ use serde::Serialize;
 use super::finite::Finite;
 use super::{Entry, Kind, View};
 use crate::Error;
-use crate::outbox::Causes;
 use crate::storage::{self, Table, WriteBatch};
 
 /// Edits, in any scopes, that every replica will show all at once.
@@ -30,11 +28,10 @@ pub struct Transaction<'a> {
     version: Dot,
     /// The device's wall clock, since 1970.
     unix_ms: u64,
+    pub(crate) format: seamline_core::Format,
     edits: Vec<Edit>,
     /// Memos, and the record of the device's own writes.
     local: WriteBatch,
-    /// The rows that its edits rest on.
-    causes: Vec<(Scope, String)>,
 }
 
 impl<'a> Deref for Transaction<'a> {
@@ -52,8 +49,13 @@ impl<'a> Transaction<'a> {
         (dot, version): (Dot, Dot),
         unix_ms: u64,
     ) -> Self {
-        let (edits, local, causes) = Default::default();
-        Self { view, topology, dot, version, unix_ms, edits, local, causes }
+        let (edits, local) = Default::default();
+        Self { view, topology, dot, version, unix_ms, format: seamline_core::Format::OLDEST, edits, local }
+    }
+
+    /// The latest format that the device's cluster has shown. Write nothing that only a later one has.
+    pub fn format(&self) -> seamline_core::Format {
+        self.format
     }
 
     /// The name that the group will have. If this commits an edit, no other group anywhere ever has it, so
@@ -90,9 +92,15 @@ impl<'a> Transaction<'a> {
     }
 
     /// Writes a register in which, of writes that did not see each other, the greatest as bytes wins. It is for a
-    /// state that must never be undone by a race, and for keys that are written once: it stores no time, and the device
-    /// keeps no record of it. Use either this or [`Self::put`] for a key, not both.
+    /// state that must never be undone by a race. It stores no time. Use either this or [`Self::put`] for a key, not both.
     pub fn put_greatest(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
+        let row = self.row_of_kind(scope, key, Kind::Register)?;
+        self.write_over_own(scope, key, self.seen(scope, key, &row)?, Some(register::untimed(value.into())))
+    }
+
+    /// Like [`Self::put_greatest`], but the device keeps no record of the key. It is for keys that are written once: after a
+    /// restart, the device replaces or removes this value only if it can see it.
+    pub fn put_unrecorded(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
         let row = self.row_of_kind(scope, key, Kind::Register)?;
         self.write(scope, key, self.seen(scope, key, &row)?, Some(register::untimed(value.into())));
         Ok(())
@@ -107,9 +115,14 @@ impl<'a> Transaction<'a> {
         self.write_over_own(scope, key, self.seen(scope, key, &row)?, None)
     }
 
-    /// Adds to a counter.
+    /// Adds to a counter. It is an error if the sum, as far as the device knows it, would not fit 64 bits.
     pub fn add(&mut self, scope: Scope, key: &str, amount: i64) -> Result<(), Error> {
-        self.row_of_kind(scope, key, Kind::Counter)?;
+        let sum = self.row_of_kind(scope, key, Kind::Counter)?.count;
+        if sum.checked_add(amount).is_none() {
+            return Err(Error::InvalidArgument(format!(
+                "the counter {key:?} is at {sum}, and adding {amount} would take it past 64 bits"
+            )));
+        }
         self.push(Edit { scope, key: key.to_owned(), op: Op::Add(amount) });
         Ok(())
     }
@@ -174,17 +187,6 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// Says that these edits make sense only after a row that the device has read, as a refund does after its sale.
-    ///
-    /// A group always shows after all that its device had seen, so this matters only if the servers lose history, as in a
-    /// restore. Devices then bring their groups back in any order, and this one waits up to 20 seconds for that row.
-    pub fn rest_on(&mut self, scope: Scope, key: &str) -> Result<(), Error> {
-        let read = Read { scope, keys: vec![key.to_owned()], prefixes: Vec::new(), after: None };
-        read.check().map_err(|error| Error::InvalidArgument(error.to_string()))?;
-        self.causes.push((scope, key.to_owned()));
-        Ok(())
-    }
-
     /// Checks the edits that a later transaction would make, as its commit would for their number and size. It keeps none.
     /// They do not see this transaction's.
     pub fn check_later(
@@ -229,10 +231,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Its group, and what must be written to this device's disk along with it.
-    pub(crate) fn into_parts(mut self) -> (Vec<Edit>, WriteBatch) {
-        if !self.causes.is_empty() {
-            Causes { dot: self.dot, rows: self.causes }.store(&mut self.local);
-        }
+    pub(crate) fn into_parts(self) -> (Vec<Edit>, WriteBatch) {
         (self.edits, self.local)
     }
 
