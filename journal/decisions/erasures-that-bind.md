@@ -16,4 +16,4 @@ A lasting erasure is stored as an erasure of no bytes, whose version holds the c
 
 Hosts go round those records instead of watching new rows. That adds nothing to a sale and keeps no state, and it reads at most 128 rows a tick. By that budget, a round takes a second for each 300 or so erased sales. It was not measured at scale.
 
-**What it costs.** A late row is visible until the next round. A wrong clock moves the line between earlier and later. A row with no date counts as earlier, so a device of format 34 cannot add a note to an erased sale. A late transfer cannot be matched against a person, since the record would then need a hash of the very details that were erased. A tampered till can backdate notes on an erased sale, and each makes devices purge, as any erasure does.
+**What it costs.** A late row is visible until the next round. A wrong clock moves the line between earlier and later. A row with no date [is spared](../bugs/doors-9-erasure-takes-later-rows.md), so a late note from a device of format 34 stays. A late transfer cannot be matched against a person, since the record would then need a hash of the very details that were erased. A tampered till can backdate notes on an erased sale, and each makes devices purge, as any erasure does.

@@ -174,9 +174,17 @@ def test_a_lost_transfer_that_is_made_again_admits():
     expect(set(verdicts) == {"admitted"}, f"codes that the list has as valid are {verdicts}")
 
 
-@mark.bug("doors-9")
-@mark.parametrize("fault", ["fast eraser", "old desk"])
-def test_an_erasure_spares_what_is_written_by_a_desk_that_has_shown_it(fault):
+@mark.fixed("doors-9")
+def test_an_erasure_spares_what_a_desk_of_format_34_writes_later():
+    write_after_an_erasure("old desk")
+
+
+@mark.bug("doors-9-clock")
+def test_an_erasure_by_a_fast_clock_spares_what_is_written_later():
+    write_after_an_erasure("fast eraser")
+
+
+def write_after_an_erasure(fault):
     cluster = Cluster()
     eraser = cluster.device("supervisor", "eraser", under=shifted_clock("+1h") if fault == "fast eraser" and not CONTROL else ())
     desk = cluster.device("supervisor", binary=V34 if fault == "old desk" and not CONTROL else NEW)
@@ -193,7 +201,7 @@ def test_an_erasure_spares_what_is_written_by_a_desk_that_has_shown_it(fault):
     expect("Babbage" in orders and "needs a ramp" in orders, f"received edits are gone: {orders}")
 
 
-@mark.bug("doors-10")
+@mark.fixed("doors-10")
 @mark.parametrize(("end", "how"), [("confirmed", "plain"), ("confirmed", "back"), ("abandoned", "back")])
 def test_a_restore_brings_back_no_erased_buyer_whose_sale_was_pending_in_the_backup(end, how):
     cluster = Cluster(south=[4, 5, 6])

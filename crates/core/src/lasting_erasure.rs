@@ -5,7 +5,7 @@
 //! version that nobody writes, so roles, the directory's list and restores treat it as any other. Hosts then order ordinary
 //! erasures of what it binds. Since format 35.
 //!
-//! It spares a note or a transfer whose device's clock was later than the eraser's. That depends on the row alone, so every
+//! It spares a note or a transfer whose device's clock was later than the eraser's, or that has no date. That depends on the row alone, so every
 //! host judges alike, also after a restore or in an archive.
 
 use crate::erasable::{erasable, written_at_ms};
@@ -68,11 +68,13 @@ impl LastingErasure {
     pub fn bytes_in(&self, (scope, key): (Scope, &str), value: &[u8]) -> Option<Units> {
         let loose_slot = || key.strip_prefix(self.rows_prefix())?.strip_prefix('/');
         let slot = key.strip_prefix(&self.key).or_else(loose_slot).filter(|_| scope == self.scope)?;
+        let is_earlier = |kind| (1..self.clock_ms).contains(&written_at_ms(kind, value));
         let is_bound = match slot.split('/').next()? {
-            "pending" => return (self.has_buyer && value.first() != Some(&0)).then(Units::default),
-            "" => self.has_buyer,
-            kind @ "add" => self.has_holders && written_at_ms(kind, value) < self.clock_ms,
-            kind => written_at_ms(kind, value) < self.clock_ms,
+            "pending" if value.first() != Some(&0) => return self.has_buyer.then(Units::default),
+            // Only a restore makes an erased sale pending again.
+            "" | "pending" => self.has_buyer,
+            kind @ "add" => self.has_holders && is_earlier(kind),
+            kind => is_earlier(kind),
         };
         let bytes = erasable(key, value, &(0..value.len() as u64).into());
         (is_bound && blanked(value, &bytes) != value).then_some(bytes)
@@ -106,7 +108,7 @@ mod tests {
             let key = format!("order/fri/main/{id}/note/n~def");
             lasting.bytes_in((scope, &key), &codec::encode(&("ring Ada", clock_ms))) == Some((1..9).into())
         };
-        assert!(binds("17~abc", 49) && binds("17~abc", 0) && binds("17~", 49));
+        assert!(binds("17~abc", 49) && !binds("17~abc", 0) && binds("17~", 49));
         assert!(!binds("17~abc", 51) && !binds("17~xyz", 49) && !binds("170~abc", 49));
     }
 }
