@@ -83,7 +83,8 @@ impl Sessions {
             reasons.push(Reason::Barred);
         } else if is_absent && has_past && link.agreed < Format::V35 {
             reasons.push(Reason::OldLibrary);
-        } else if is_absent {
+        } else if is_absent && entitlement.enrolled_in() < recovery.incarnation {
+            // One that has enrolled since cannot answer for whoever had its token before.
             let op = Op::Remove { replaces: current.state.row(current.topology.root, &key)?.dots() };
             let back = root_group(key, op, current);
             if let Some(last) = self.last_late_group(id).filter(|_| reasons.is_empty()) {
