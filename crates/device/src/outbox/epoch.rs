@@ -1,7 +1,7 @@
 //! Telling a restart from a restore.
 //!
-//! A database restored from a backup shows rights that its lost future may have sold. So each group that
-//! uses a right advances a [`Witness`], kept where backups don't reach. The group is confirmed or uploaded only
+//! A database restored from a backup shows rights that its lost future may have sold. So each group
+//! advances a [`Witness`], kept where backups don't reach. The group is confirmed or uploaded only
 //! once both it and the witness are durable. A database that is *ahead*
 //! of its witness merely crashed in between. One that is behind it, or has none, is a copy: it begins a new
 //! [`HolderEpoch`], with a new holder id, and never touches the old one's rights.

@@ -402,7 +402,7 @@ impl<S: Storage> Replica<S> {
             return Ok(self.committed(draft.value, None));
         }
         let checked = self.check(draft.edits, self.edition())?;
-        self.append_checked(now, draft.value, checked, draft.batch, false)
+        self.append_checked(now, draft.value, checked, draft.batch)
     }
 
     /// Every group of the device's own passes through here.
@@ -412,7 +412,6 @@ impl<S: Storage> Replica<S> {
         value: T,
         checked: Checked,
         batch: WriteBatch,
-        is_final: bool,
     ) -> Result<Committed<T>, Error> {
         invariant!(
             self.wallet.holds_units_of(checked.edits()),
@@ -420,7 +419,7 @@ impl<S: Storage> Replica<S> {
         );
         // A write only reaches memory, so it is the last sync that tells of a full disk.
         self.check_saving()?;
-        let group = self.outbox.append(now, &mut self.io, checked, batch, is_final)?;
+        let group = self.outbox.append(now, &mut self.io, checked, batch)?;
         self.wallet.note_group(self.outbox.committed(), &group.edits);
         self.view.note_group(&group);
         let committed = self.committed(value, Some(group.dot));
@@ -623,7 +622,7 @@ impl<S: Storage> Replica<S> {
         }
         let (value, checked, mut batch) = checked?;
         settlement.remove_record(&mut batch);
-        let committed = self.append_checked(now, value, checked, batch, true)?;
+        let committed = self.append_checked(now, value, checked, batch)?;
         self.wallet.note_settled(committed.number);
         Ok(committed)
     }

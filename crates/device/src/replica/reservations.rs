@@ -104,8 +104,7 @@ impl<S: Storage> Replica<S> {
         draft.edits.extend(self.wallet.spend_edits(&reservation.spends));
         draft.batch.delete(reservation_key(name));
         let checked = self.check(draft.edits, *edition)?;
-        // It advances the witness even if it uses no right, or a restored copy could confirm it again.
-        let committed = self.append_checked(now, draft.value, checked, draft.batch, true)?;
+        let committed = self.append_checked(now, draft.value, checked, draft.batch)?;
         self.wallet.forget_reservation(name);
         Ok(committed)
     }

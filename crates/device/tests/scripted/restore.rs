@@ -42,12 +42,12 @@ fn a_database_without_its_witness_is_a_copy() {
 }
 
 #[test]
-fn a_backup_that_misses_no_use_of_a_right_keeps_its_rights() {
+fn a_backup_that_misses_only_a_plain_edit_is_a_copy_too() {
     let mut bench = stocked();
     let backup = bench.backup();
     bench.commit(|tx| tx.put(home(), "note", "x")).unwrap();
     bench.restore(backup);
-    assert!(!is_restored(&bench));
+    assert!(is_restored(&bench));
 }
 
 #[test]

@@ -79,7 +79,7 @@ fn commits_share_a_sync_and_none_is_uploaded_before_it() {
 
     for (saved, uploaded) in [(1, 1), (3, 2)] {
         let witness = bench.held_sync.take().unwrap();
-        assert_eq!(witness, None, "only the use of a right needs the witness");
+        assert_eq!(witness.map(|it| it.groups), Some(saved));
         bench.sync(witness);
         bench.poll();
         assert_eq!((bench.replica.saved_through(), bench.uploads().len()), (GroupNumber(saved), uploaded));
