@@ -167,7 +167,7 @@ async fn a_sale_from_a_lost_stock_scope_is_delivered_with_no_operator() {
     till.sell("dark", &[json!({ "scope": "tour", "item": "shirt", "count": 2, "price": 5 })]).await;
     restore_with(&mut cluster, &config).await;
 
-    till.go_online(&cluster, &[1, 2, 3]).await;
+    cluster.let_name_reach("till", &[1, 2, 3]);
     // The till is no longer absent, so it has delivered.
     accept_losing(&cluster, &["till: lost_stock"]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;

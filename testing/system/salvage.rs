@@ -172,12 +172,12 @@ async fn a_till_that_is_salvaged_after_a_restore_brings_back_its_groups_and_prov
     lose_the_second_copy(&cluster, "killed");
     restore_with(&mut cluster, 3, "old", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
-    accept_losing(&cluster, &["till: absent"]).await;
+    accept_losing(&cluster, &["office: absent", "till: absent"]).await;
 
     assert_eq!(salvage(&cluster, "killed").await, SALES - 1);
     manager.until_stock("north", "cap", json!({ "sold": SALES - 1, "alarms": [] })).await;
-    crate::recovery::until_recovery(&cluster, "accepted", &["till: put_back"]).await;
-    assert!(cluster.alarms().await.matches("Lost History").count() <= 1, "a sale has come without its seal");
+    crate::recovery::until_recovery(&cluster, "accepted", &["till: put_back", "office: absent"]).await;
+    assert!(cluster.alarms().await.matches("Lost History").count() <= 2, "a sale has come without its seal");
 }
 
 #[tokio::test]

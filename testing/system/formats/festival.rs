@@ -217,7 +217,7 @@ async fn a_backup_restores_with_all_its_books(format: Format) {
         festival.cluster.spawn(server, command.args(["--found", "--listen", &listen]));
     }
     festival.cluster.until_all_serve().await;
-    festival.cluster.order("recovery --accept-losing-edits").await;
+    output_of(&mut festival.command("cluster", "recovery --accept-losing-edits")).await;
     for book in ["orders", "ledger"] {
         let rows = festival.json("export", &format!("north --{book} -")).await;
         assert_has(&rows.into(), festival.expected[book].clone());

@@ -107,6 +107,9 @@ impl Backup {
         let roll = self.roll(topology, &enrolled, &lost, unfinished.is_some())?;
         recovery.enrolments_max +=
             roll.values().filter(|it| it.is_due && !enrolled.contains_key(&it.device)).count() as i64;
+        // Devices that were enrolled again during that recovery are not in the backup's count.
+        recovery.enrolments_max =
+            unfinished.iter().map(|it| it.enrolments_max).fold(recovery.enrolments_max, i64::max);
 
         let mut writes = Writes::new();
         for prefix in [RollEntry::PREFIX, Missing::HINDERED_PREFIX] {
