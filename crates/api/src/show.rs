@@ -221,12 +221,14 @@ pub fn ticket(ticket: Ticket) -> Value {
         let shown = json!({ "line": line.id, "item": item, "count": count, "seats": seats, "admits": admits, "places": line.places });
         merged(shown, ending(line))
     };
-    let scan = |Scan { id, verdict, repeats, flagged, places, trust, unbacked, hinted_by, .. }: &Scan| {
-        json!({
-            "scan": id, "verdict": verdict, "flagged": flagged, "places": places, "on_trust": trust.is_some(),
-            "unbacked": unbacked, "repeats": repeats, "hinted_by": list(hinted_by, |it| it.to_string().into()),
-        })
-    };
+    let scan =
+        |Scan { id, verdict, repeats, flagged, places, trust, unbacked, hinted_by, line, .. }: &Scan| {
+            json!({
+                "scan": id, "verdict": verdict, "flagged": flagged, "places": places, "on_trust": trust.is_some(),
+                "unbacked": unbacked, "repeats": repeats, "line": line,
+                "hinted_by": list(hinted_by, |it| it.to_string().into()),
+            })
+        };
     json!({
         "sale": ticket.sale, "listed": ticket.listed, "lines": list(&ticket.lines, line),
         "scans": list(&ticket.scans, scan), "inside": ticket.inside(),

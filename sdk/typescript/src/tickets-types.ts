@@ -239,6 +239,8 @@ export interface Ticket {
     flagged: boolean;
     on_trust: boolean;
     unbacked: boolean;
+    /** The line of the code that was shown. It is null for a scan by name, or by an earlier release. */
+    line: string | null;
     hinted_by: string[];
   }[];
   inside: Units;

@@ -26,6 +26,11 @@ pub fn wrong_flags(gate: &Gate) -> Option<String> {
             "left" | "wrong_item" => false,
             _ => true,
         };
+        // Such an entry is flagged if it came after the upgrade, which no read shows.
+        let is_on_old_code = verdict == "admitted"
+            && admitting().any(|line| {
+                Some(&line.line) == scan.line.as_ref() && places.is_subset(&units(&line.ended_places))
+            });
         let flaw = match verdict.as_str() {
             _ if *unbacked && !on_trust => "a scan that lacks its sale, though it showed no code",
             "admitted" if places.is_empty() => "an admission of nobody",
@@ -35,7 +40,7 @@ pub fn wrong_flags(gate: &Gate) -> Option<String> {
             _ if is_due && !flagged => {
                 "a scan of someone who was inside or has no valid ticket, and no flag on it"
             }
-            _ if !is_due && *flagged => "a flag on a scan that is in order",
+            _ if !is_due && *flagged && !is_on_old_code => "a flag on a scan that is in order",
             "admitted" => {
                 inside |= places;
                 continue;

@@ -368,6 +368,7 @@ pub struct Scan {
     pub on_trust: bool,
     #[serde(default)]
     pub unbacked: bool,
+    pub line: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
