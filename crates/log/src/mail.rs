@@ -20,10 +20,12 @@ pub enum ToLog {
     Summary(Box<StoreSummary>),
     /// Asks for a page of the groups that bring a scope from this frontier to the store's cut.
     Replay(Scope, Frontier),
-    /// Lets it delete what is below both the floor and the store's checkpoint.
-    Prune(Frontier),
+    /// Lets it delete what is below both the floor and the store's checkpoint. With it comes the cut of the last erasure.
+    Prune(Frontier, Option<Position>),
     /// Has it read so many more bytes of itself, looking for damage.
     Scrub(usize),
+    /// Asks for a summary now, and not at the next tick.
+    Report,
 }
 
 /// From the log to the store.
@@ -44,6 +46,8 @@ pub enum FromLog {
         is_done: bool,
     },
     Summary(Box<LogSummary>),
+    /// Follows the summary that answers a [`ToLog::Report`].
+    Reported,
 }
 
 /// Counts the parcels of one run, from 1.
