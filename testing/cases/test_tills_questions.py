@@ -22,7 +22,8 @@ def test_a_restored_till_that_cannot_hear_every_receipt_keeps_to_its_waits():
     shutil.rmtree(till.sync().close().folder)
     shutil.copytree("copy", till.folder)
     cluster.kill(3, 4)
-    until(lambda it=till.open(): it.status("server"))
+    till.open()
+    until(lambda: till.status("server"))
     began = time.monotonic()
     answers = till.pipeline({"op": "sell", "sale": f"north/fri/main/{id}", "lines": [BEER], "wait_ms": 0} for id in range(8))
     took_s = time.monotonic() - began
