@@ -88,7 +88,8 @@ impl OpenOrder {
 
     /// The order with all that the device has been shown of it, for a transaction that ends some of its places.
     pub(crate) fn read_to_change(&self, view: &View<'_>) -> Result<Order, Error> {
-        let mut entries = self.later.added_to(self.entries(view)?);
+        let entries = self.later.added_to(self.entries(view)?);
+        let mut entries = crate::memory::with_endings(view, &Book::Orders.shape(&self.sale), entries)?;
         let order = self.order_in(&entries)?;
         let mut hinted = hinted_endings(&self.device, &order.sale, &order.gate_lists());
         hinted.retain(|hint| entries.binary_search_by(|entry| entry.key.cmp(&hint.key)).is_err());
@@ -117,7 +118,7 @@ impl OpenOrder {
 
 /// The endings of a sale that neighbours have told of, as the rows that they are in the order book.
 pub(crate) fn hinted_endings(device: &Device, sale: &SaleName, lists: &[GateList]) -> Vec<Entry> {
-    let hinted = |list| with_hints(list, &[], &device.hints(&Book::Gate(list).shape(sale).prefix));
+    let hinted = |list| with_hints(list, &[], &[], &device.hints(&Book::Gate(list).shape(sale).prefix));
     let as_ending = |Entry { scope, key, row }| {
         let (_, slot) = parse(scope, &key).filter(|(_, slot)| matches!(slot, Slot::Ended { .. }))?;
         let (scope, key) = Book::Orders.place(sale, &slot);

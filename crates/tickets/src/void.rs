@@ -187,7 +187,8 @@ pub(crate) fn note_shown(device: &Device, entries: &[Entry]) -> Result<bool, Dev
     if !entries.iter().any(|entry| entry.key.contains(Landmark::Ending.key_part())) {
         return Ok(false);
     }
-    note_if(device, |_, last| Ok(entries.iter().any(|entry| ends_a_place(entry, &last.sale))))
+    let is_news = crate::memory::note_endings(device, entries);
+    Ok(note_if(device, |_, last| Ok(entries.iter().any(|entry| ends_a_place(entry, &last.sale))))? || is_news)
 }
 
 /// Remembers it if a book that the device watches has a change to the till's last sale.
@@ -227,6 +228,9 @@ fn changed_memo(sale: &SaleName) -> String {
 /// Whether the till has changed a sale, has been shown a change, or has one in any book that it watches.
 fn is_known_changed(view: &View<'_>, last: &Counterfoil) -> Result<bool, DeviceError> {
     for Shape { scope, prefix } in Book::all(&last.gate).map(|book| book.shape(&last.sale)) {
+        if view.remembered(scope, &prefix)?.iter().any(|it| ends_a_place(it, &last.sale)) {
+            return Ok(true);
+        }
         if view.holds(scope, &prefix)
             && view.scan(scope, &prefix)?.iter().any(|it| ends_a_place(it, &last.sale))
         {

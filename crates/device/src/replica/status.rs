@@ -57,6 +57,10 @@ pub enum WaitingFor {
     CatchUp,
     /// A cut that includes its received groups.
     Cut,
+    /// The end of its cluster's recovery from a restore: the other devices, or an operator.
+    Recovery,
+    /// A host of the home that it has moved from, to take the edits that it made there.
+    FormerHome,
 }
 
 impl Status {
@@ -77,6 +81,8 @@ impl fmt::Display for WaitingFor {
             Self::Receipt => "a receipt",
             Self::CatchUp => "the rows of its shapes",
             Self::Cut => "a cut with its own groups",
+            Self::Recovery => "the cluster's recovery from a restore",
+            Self::FormerHome => "a server of the site that it has moved from",
         })
     }
 }
@@ -97,6 +103,7 @@ pub(super) fn waiting_for(
         (!uplink.is_welcome(), WaitingFor::Welcome),
         (outbox.received() < outbox.saved(), WaitingFor::Receipt),
         (outbox.saved() < outbox.committed() || outbox.sync_failure().is_some(), WaitingFor::Disk),
+        (uplink.is_recovering(), WaitingFor::Recovery),
         (!is_caught_up, WaitingFor::CatchUp),
         (!outbox.is_empty(), WaitingFor::Cut),
     ];
