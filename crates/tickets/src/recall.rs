@@ -45,7 +45,10 @@ impl Till {
         if is_done(&self.device, &heard_memo(&self.device))? {
             return Ok(true);
         }
-        Ok(matches!(asking(ASKING_TIME, timeout(PATIENCE, hear_past(&self.device))).await, Ok(Ok(()))))
+        Ok(matches!(
+            asking(ASKING_TIME, patiently(&self.device, PATIENCE, hear_past(&self.device))).await,
+            Some(Ok(()))
+        ))
     }
 
     /// The memo that a new sale must leave for [`Self::has_sold_since_restore`], if the till was ever restored.
@@ -82,9 +85,7 @@ impl Till {
             let patience = (sale.wait.unwrap_or(Basket::new([]).wait) / 2).clamp(SALE_PATIENCE_MIN, PATIENCE);
             // Its own server may have the first try, although others are silent. With no answer it may be a new sale, which a
             // till never refuses for want of a network.
-            asking(ASKING_TIME, timeout(patience, Box::pin(join(recall(device, &prefixes), at_last))))
-                .await
-                .ok();
+            asking(ASKING_TIME, patiently(device, patience, join(recall(device, &prefixes), at_last))).await;
         }
         let asked = Marks::of_sale(sale, is_reservation);
         let recalled = device.peek(|view| view.memos(&recalled_memo(name), usize::MAX))?;
@@ -100,6 +101,22 @@ impl Till {
 pub(crate) fn begin_recalling(device: &Device) {
     if is_done(device, &all_recalled_memo(device)) == Ok(false) {
         device.begin_chore("recall", |device| Box::pin(recall_all(device)));
+    }
+}
+
+/// Gives a question up after `patience`. Its answer comes behind the till's catch-up, so the time for that does not count.
+async fn patiently<T>(device: &Device, patience: Duration, question: impl Future<Output = T>) -> Option<T> {
+    let mut question = Box::pin(question);
+    let mut was_catching_up = false;
+    loop {
+        if let Ok(answer) = timeout(patience, &mut question).await {
+            return Some(answer);
+        }
+        let is_catching_up = device.is_catching_up() == Ok(true);
+        if !is_catching_up && !was_catching_up {
+            return None;
+        }
+        was_catching_up = is_catching_up;
     }
 }
 

@@ -56,6 +56,8 @@ impl Dialogue {
             for shape in &shapes {
                 self.commands.device.held(shape.scope, &shape.prefix).await?;
             }
+            // A wider shape may have the rows before this one is saved. Reads go on if the disk fails.
+            self.commands.device.all_saved().await.ok();
             return Ok(done(()));
         }
         let mut query = self.commands.device.live(shapes)?;

@@ -201,7 +201,7 @@ impl Device {
     pub async fn prepare(&self, forecasts: &[Forecast]) -> Result<Vec<u64>, Error> {
         // A till may not read the catalog, so only a grant shows which spelling an item was created with.
         let spellings = Vec::from_iter(forecasts.iter().map(Forecast::in_each_spelling));
-        self.want_listings(forecasts)?;
+        self.want_listings(forecasts.iter().map(|it| (it.scope, it.item.as_str())))?;
         let mut held = self.stock_up(&spellings.concat()).await?.into_iter();
         self.save_listings_briefly().await;
         let (mut totals, mut misspelled) = (Vec::new(), Vec::new());

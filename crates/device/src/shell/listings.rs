@@ -11,7 +11,7 @@ use seamline_core::rights::{CATALOG_PREFIX, catalog_prefix_of};
 use seamline_core::{Row, Scope, Shape, codec};
 
 use super::Device;
-use crate::{Entry, Error, Forecast, Need, View};
+use crate::{Entry, Error, Need, View};
 
 /// Before a listing's scope and prefix, this names the memo of its rows.
 const SAVED_MEMO_PREFIX: &str = "$listing/";
@@ -54,9 +54,11 @@ impl Device {
         Ok(if is_saved { wait.saturating_sub(self.shared().now() - began_at) } else { Duration::ZERO })
     }
 
-    /// A forecast brings rights whenever the device is online, also in a later run.
-    pub(super) fn want_listings(&self, forecasts: &[Forecast]) -> Result<(), Error> {
-        for listing in self.lacked(forecasts.iter().map(|it| listing_of(it.scope, &it.item)).collect())? {
+    /// Has the device save some items' listings once it has a server, also in a later run. It is for rights that are yet to come.
+    pub fn want_listings<'a>(&self, items: impl IntoIterator<Item = (Scope, &'a str)>) -> Result<(), Error> {
+        for listing in
+            self.lacked(items.into_iter().map(|(scope, item)| listing_of(scope, item)).collect())?
+        {
             self.save_memo_with(&memo_name(WANTED_MEMO_PREFIX, &listing), &listing)?;
             self.begin_saving_listings();
         }

@@ -27,6 +27,12 @@ impl Device {
         self.shared().look(|replica| replica.pending_keys())
     }
 
+    /// Whether the device has a server, and has yet to get what that server has of its shapes.
+    pub fn is_catching_up(&self) -> Result<bool, Error> {
+        Ok(self.status()?.server.is_some()
+            && self.shared().look(|replica| Ok::<_, Error>(!replica.is_caught_up()))?)
+    }
+
     /// Whether a request to a server would fail at once with [`Error::Offline`].
     pub fn is_offline(&self) -> Result<bool, Error> {
         let now = self.shared().now();

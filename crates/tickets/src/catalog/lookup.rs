@@ -75,7 +75,13 @@ impl Catalog {
         let mut listing = match self.listing_for(offer, began_at, wait).await? {
             Lookup::Known(listing) if listing.closed == Some(true) => return Ok(Err(Refusal::Closed)),
             Lookup::Known(listing) => listing,
-            Lookup::Unknown(_) if says_its_kind(offer) || self.holds_some(&offer.need)? => Listing::default(),
+            Lookup::Unknown(_) if says_its_kind(offer) || self.holds_some(&offer.need)? => {
+                if !offer.is_unlimited {
+                    // The sale may be left pending.
+                    self.device.want_listings([(offer.need.scope, offer.need.item.as_str())])?;
+                }
+                Listing::default()
+            }
             // The sale may be saved as pending. It is then completed as it is settled.
             Lookup::Unknown(Refusal::Offline)
                 if self.watch().iter().any(|it| it.scope == offer.need.scope) =>
@@ -145,15 +151,12 @@ impl Catalog {
         wait: Option<Duration>,
     ) -> Result<bool, Error> {
         let (name, memo) = ((need.scope, need.item.clone()), stocked_memo(need.scope, &need.item));
-        if self.device.peek(|view| view.has_memo(&memo))? {
+        if self.device.peek(|view| view.has_memo(&memo))? || self.holds_some(need)? {
             return Ok(true);
         }
         let trusted_until = self.stockless.lock().get(&name).copied();
         if trusted_until.is_some_and(|until| began_at < until) {
             return Ok(false);
-        }
-        if self.holds_some(need)? {
-            return Ok(true);
         }
         if self.device.status()?.waiting_for == Some(WaitingFor::Connection) {
             return Ok(false);
@@ -220,11 +223,12 @@ impl Stockless {
 pub(crate) fn complete_pending(view: &View<'_>, intent: &mut Intent, spends: &Spends) -> Result<(), Error> {
     let limited = intent.lines.iter_mut().filter(|terms| terms.0.unlimited.is_none());
     for (Nested(terms), spends) in limited.zip(spends) {
-        if let Some(spend) = spends.first().filter(|_| terms.admits.is_none() && terms.days.is_empty())
-            && let Some(listings) = held(view, spend.grant.scope, &catalog_prefix_of(&spend.grant.item))?
-            && let Some(listing) = listings.into_values().next()
-        {
-            terms.admits = listing.admits;
+        let is_open = terms.admits != Some(false) && terms.days.is_empty();
+        let Some(grant) = spends.first().filter(|_| is_open).map(|spend| &spend.grant) else { continue };
+        let saved = view.saved_listing(grant.scope, &grant.item)?.as_deref().map(Listing::read_all);
+        let listings = held(view, grant.scope, &catalog_prefix_of(&grant.item))?.or(saved);
+        if let Some(listing) = listings.unwrap_or_default().into_values().next() {
+            terms.admits = terms.admits.or(listing.admits);
             terms.days = listing.days.unwrap_or_default();
         }
     }
