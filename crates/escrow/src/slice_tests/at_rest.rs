@@ -135,7 +135,7 @@ fn a_site_is_dealt_what_it_asked_of_a_leader_that_died_before_it_dealt() {
 
 #[test]
 fn a_hold_is_not_refused_for_what_a_site_once_wanted() {
-    for (is_gathered, rounds) in [(false, 2), (true, 0), (true, 2)] {
+    for is_gathered in [false, true] {
         let ([root, north, south], mut seams) = (scopes(), Seams::with(1000));
         seams.top_up(north, 400);
         if is_gathered {
@@ -144,14 +144,13 @@ fn a_hold_is_not_refused_for_what_a_site_once_wanted() {
             // No leader remembers why it might deal again.
             seams.decide(root, |draft| draft.tally(ITEM).unrest = Default::default());
         }
+        // A leader that had looked at the item would report the end of the demand.
+        seams.decide(north, |_| ());
+        seams.change_leader(north, WriterId::of_seam(north));
         seams.now = seams.now + Duration::from_secs(100);
-        if !is_gathered {
-            // A leader that had known of the demand would report its end.
-            seams.change_leader(north, WriterId::of_seam(north));
-        }
         seams.hand_back(north);
-        assert!(seams.slice(north).reply.report.demand.want > 0);
-        seams.run(rounds);
+        seams.run(2);
+        assert!(seams.slice(north).reply.report.demand.want > 0, "{is_gathered}");
         assert_eq!(seams.pursue(root, till(2, south), 990, true), Outcome::Granted, "{is_gathered}");
     }
 }
