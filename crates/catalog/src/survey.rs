@@ -134,7 +134,7 @@ fn survey_ods(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
                 sheets.push(Survey::default());
                 rows = 0;
             }
-            "office:annotation" => drop(xml.read_to_end_into(tag.name(), &mut Vec::new()).ok()?),
+            "office:annotation" => _ = xml.read_to_end_into(tag.name(), &mut Vec::new()).ok()?,
             "table:table-row" => {
                 top = rows;
                 rows = rows.saturating_add(repeats(&tag, "table:number-rows-repeated"));

@@ -1,0 +1,230 @@
+"""Where the roll call after a restore ends too early, or not at all, and what a gate forgets on the way."""
+
+import shutil
+import time
+
+from pytest import mark
+
+from cases.rig import BEER, CONTROL, ENTRY, NEW, OLD, V34, Cluster, eventually, expect, line, result, run, sync, until
+
+
+def update(device):
+    device.close().binary = NEW
+    return device.open()
+
+
+def missing(cluster):
+    return {(it["subject"], it["reason"]) for it in cluster.recovery()["missing"]}
+
+
+def ends_by_itself(cluster):
+    return eventually(lambda: cluster.recovery()["stage"] == "whole", 20, 1)
+
+
+def expect_no_refund_alone(cluster, desk, sale):
+    """The sale must be back, or the recovery must wait for the operator."""
+    if ends_by_itself(cluster):
+        order = desk.sync().books()[sale]["order"]
+        expect("broken" not in order, f"with no flag, a refund shows without its sale. Missing: {missing(cluster)}")
+
+
+@mark.bug("rollcall-1")
+@mark.parametrize("app", [V34, OLD], ids=["34", "33"])
+def test_a_gate_whose_app_is_updated_during_the_recovery_remembers(app):
+    """`cluster recovery` says "Update the app". The control does so before the restore."""
+    cluster = Cluster()
+    till, desk, east, west = cluster.device("till"), cluster.device("supervisor"), cluster.gate("east"), cluster.gate("west", binary=app)
+    refunded, used = (till.sell(id, ENTRY, codes=True) for id in range(2))
+    sync(till, desk, east)
+    backup = cluster.backup()
+    desk.ask("refund", sale=refunded["sale"])
+    assert east.scan(used) == "admitted"
+    sync(desk, east)
+    until(lambda: west.attempt("ticket", sale=refunded["sale"]).get("ticket") and west.scan(refunded) == "void")
+    until(lambda: west.ask("ticket", sale=used["sale"])["ticket"]["scans"])
+    desk.close()
+    east.close()
+    if CONTROL:
+        update(west).sync()
+    cluster.restore(backup)
+    if not CONTROL:
+        until(lambda: ("west", "old_library") in missing(cluster))
+        update(west)
+    until(lambda: missing(cluster) == {(desk.name, "absent"), (east.name, "absent")})
+    cluster.accept_losses(desk.name, east.name)
+    verdicts = [west.sync().scan(ticket) for ticket in (refunded, used)]
+    expect(verdicts == ["void", "duplicate"], f"a refunded and a used ticket are {verdicts}")
+
+
+@mark.bug("rollcall-2")
+def test_a_till_that_went_back_is_not_whole_for_a_later_backup():
+    """The operator goes back too far, and then restores the later backup, which knows nothing of that."""
+    cluster = Cluster()
+    till, desk = cluster.device("till"), cluster.device("supervisor")
+    till.sell(1, BEER)
+    till.sync()
+    thursday = cluster.backup()
+    till.sell(2, BEER)
+    till.sync()
+    friday = cluster.backup()
+    sale = till.sell(3, BEER)["sale"]
+    sync(till, desk)
+    desk.ask("refund", sale=sale)
+    desk.sync().close()
+    if not CONTROL:
+        cluster.restore(thursday, "--go-back")
+        till.sync()
+    cluster.restore(friday)
+    expect_no_refund_alone(cluster, desk.open(), sale)
+
+
+@mark.bug("rollcall-3")
+def test_a_token_that_the_first_release_made_is_on_the_roll():
+    """Its directory has no `ids`, but `names` and `tags` list the token."""
+    cluster = Cluster(binary=V34 if CONTROL else OLD)
+    desk, backup = cluster.device("member", "desk"), cluster.backup()
+    till = cluster.device("member", "till")
+    sale = till.sell(1, BEER)["sale"]
+    assert till.syncs()
+    till.close()
+    until(lambda: desk.order(sale))
+    desk.ask("refund", sale=sale)
+    assert desk.syncs()
+    desk.close()
+    cluster.binary = NEW
+    cluster.restore(backup)
+    expect_no_refund_alone(cluster, update(desk), sale)
+
+
+@mark.bug("rollcall-4")
+def test_a_till_that_was_moved_just_before_the_backup_needs_no_flag():
+    """It is moved in the evening, the backup runs at night, and it is switched on in the morning."""
+    cluster = Cluster(south=[1, 2, 3])
+    till = cluster.device("till")
+    till.sell(1, BEER)
+    run(NEW, "move", "--data", till.sync().close().folder, "--token", cluster.token("moved", "till", "south")).must()
+    if CONTROL:
+        till.open().sync()
+        time.sleep(3)  # Its former self says that it has moved.
+        till.close()
+    backup = cluster.backup()
+    till.open().sync()
+    eventually(lambda: not list(till.folder.glob("former-*")), 20)
+    cluster.restore(backup)
+    expect(ends_by_itself(cluster), f"every device is back, and the recovery waits for {missing(cluster)}")
+
+
+@mark.bug("rollcall-5")
+def test_retries_of_old_changes_to_stock_hide_no_lost_one():
+    cluster = Cluster()
+    office, till = cluster.office(shirt=5), cluster.device("till")
+    deliveries = [{"op": "add_stock", "items": [{"item": "shirt", "count": 1}], "key": f"note-{number}"} for number in range(64)]
+    assert office.pipeline(deliveries) == [{}] * 64
+    office.sync()
+    backup = cluster.backup()
+    office.create("camping", 3)
+    till.sell(1, line("camping"))
+    till.sync()
+    if not CONTROL:
+        assert office.pipeline(deliveries) == [{}] * 64
+    cluster.restore(backup)
+    if ends_by_itself(cluster):
+        answer = office.sync().attempt("stock", item="camping")
+        expect(answer.get("items"), f"with no flag, the item is gone: {answer}. Alarms: {cluster.alarms()}")
+
+
+@mark.bug("rollcall-6")
+def test_updating_a_till_of_the_first_release_that_was_put_back_does_not_make_it_whole():
+    cluster = Cluster()
+    till, desk = cluster.device("till", binary=V34 if CONTROL else OLD), cluster.device("supervisor")
+    shutil.copytree(till.close().folder, "copy")
+    backup = cluster.backup()
+    sale = till.open().sell(1, BEER)["sale"]
+    assert till.syncs()
+    until(lambda: desk.order(sale))
+    desk.ask("refund", sale=sale)
+    desk.sync()
+    shutil.rmtree(till.close().folder)
+    shutil.copytree("copy", till.folder)
+    assert till.open().heard("ready", restored=True) and till.syncs()
+    update(till).sync()
+    cluster.restore(backup)
+    expect_no_refund_alone(cluster, desk, sale)
+
+
+@mark.bug("rollcall-7")
+def test_a_doubt_about_stock_does_not_wait_for_a_till_that_was_revoked_before():
+    cluster = Cluster()
+    office, till, retired = cluster.office(shirt=5), cluster.device("till"), cluster.device("gate" if CONTROL else "till", "retired")
+    cluster.must("cluster", "revoke", retired.close().id)
+    sync(office, till)
+    cluster.kill()
+    for server in cluster.servers.values():
+        shutil.copytree(server.data, f"{server.data}.old")
+    cluster.restart()
+    till.sell(1, BEER)
+    sync(till, office)
+    cluster.kill()
+    for server in cluster.servers.values():
+        shutil.rmtree(server.data)
+        shutil.move(f"{server.data}.old", server.data)
+    cluster.restart()
+    sync(till, office)
+    sells = eventually(lambda: result(till.offer(2, line("shirt"), wait_ms=3000)) == "confirmed", 20, 1)
+    expect(sells, f"every device in use is back, and all stock waits for {cluster.recovery()['unheard']}")
+
+
+@mark.bug("rollcall-8")
+def test_updating_an_office_during_the_recovery_hides_no_lost_item():
+    """`cluster recovery` says "Update the app", and the new library then vouches for what the old one never noted."""
+    cluster = Cluster()
+    office, till = cluster.device("operator", "office", binary=V34), cluster.device("till")
+    backup = cluster.backup()
+    office.create("camping", 3)
+    till.sell(1, line("camping"))
+    till.sync()
+    cluster.restore(backup)
+    until(lambda: ("office", "old_library") in missing(cluster))
+    if not CONTROL:
+        update(office)
+    if ends_by_itself(cluster):
+        answer = office.sync().attempt("stock", item="camping")
+        expect(answer.get("items"), f"with no flag, the item is gone: {answer}. Alarms: {cluster.alarms()}")
+
+
+@mark.bug("rollcall-9")
+def test_an_import_that_changed_nothing_needs_no_flag():
+    cluster, catalog = Cluster(), "scope,item,stock\nnorth,camping,10\n"
+    cluster.device("till")
+    cluster.load(catalog).must()
+    backup = cluster.backup()
+    if not CONTROL:
+        cluster.load(catalog).must()
+    cluster.restore(backup)
+    expect(ends_by_itself(cluster), f"nothing is lost, and the recovery waits for {missing(cluster)}")
+
+
+@mark.bug("rollcall-10")
+def test_going_back_into_a_recovery_accuses_no_till_that_never_made_an_edit():
+    cluster = Cluster()
+    till = cluster.device("till").close()
+    cluster.restore(cluster.backup())
+    midway = cluster.backup()
+    till.open().sync()
+    cluster.restore(midway, *([] if CONTROL else ["--go-back"]))
+    expect(ends_by_itself(cluster), f"the recovery waits for {missing(cluster)}")
+
+
+@mark.bug("rollcall-11")
+def test_lost_changes_that_begin_alike_are_each_named():
+    cluster = Cluster()
+    desk, keys = cluster.device("member"), [f"permit/{'x' * (1 if CONTROL else 64)}/{end}" for end in "ab"]
+    for key in keys:
+        desk.put(key)
+    desk.sync()
+    backup = cluster.backup()
+    for key in keys:
+        cluster.must("cluster", "remove-row", "north", key, "--accept-losing-edits")
+    cluster.restore(backup)
+    named = [subject for subject, reason in missing(cluster) if reason == "lost_change"]
+    expect(len(named) == 2, f"two removals are lost, and the recovery names {named}")
