@@ -5,7 +5,6 @@
 //! sells as if it held none.
 
 use seamline_core::Moment;
-use seamline_core::protocol::Bar;
 
 use super::Replica;
 use crate::Error;
@@ -29,7 +28,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn follow_revocation(&mut self, now: Moment) {
         let was_in_doubt = self.wallet.is_in_doubt();
         let is_up_to_date = self.uplink.is_up_to_date();
-        let is_in_doubt = self.bar() == Some(Bar::Revoked) || (was_in_doubt && !is_up_to_date);
+        let is_in_doubt = self.check_may_confirm().is_err() || (was_in_doubt && !is_up_to_date);
         if is_in_doubt == was_in_doubt {
             return;
         }
