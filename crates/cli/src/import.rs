@@ -16,12 +16,11 @@ use seamline_core::Role;
 use seamline_device::{Bar, Device, Options, SeatMap, WaitingFor};
 use serde_json::json;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
-const CONNECT_TIME: Duration = Duration::from_secs(30);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -31,7 +30,7 @@ pub struct Arguments {
     ///
     /// A stock may be `unlimited`. The columns title, price, admits and days go into the catalog that tills sell by
     file: PathBuf,
-    /// Check the file against the cluster and show its seat maps and prices, but create nothing
+    /// Check the file against the cluster and show its stocks, seat maps and prices, but create nothing
     #[arg(long)]
     dry_run: bool,
     /// The encoding of a CSV file that is not UTF-8, such as windows-1252
@@ -54,12 +53,19 @@ pub async fn run(Arguments { file, dry_run, encoding, sheet, decimals, cluster }
     let catalog =
         read(file, &ReadOptions { encoding: encoding.clone(), sheet: sheet.clone(), decimals: *decimals })?;
     let device = open_operator(cluster).await?;
-    let outcome = create(&catalog, &device, *dry_run).await;
+    let (creation, command) =
+        (create(&catalog, &device, *dry_run), format!("seamline import {}", file.display()));
+    let outcome = if *dry_run {
+        creation.await
+    } else {
+        ClusterDirectory(cluster).noting(command, &device, creation).await
+    };
     device.close().await;
     outcome?;
     let (items, seats) = (catalog.item_count(), catalog.seat_count());
     if *dry_run {
         println!("{items} items would be on sale, with {seats} seats. Nothing was created.");
+        catalog.counts().for_each(|(scope, item, count)| println!("{scope} {item}: a stock of {count}"));
         print_seat_maps(&catalog);
         print_terms(&catalog);
     } else {
@@ -168,8 +174,8 @@ async fn open_synced(cluster: &Path, path: &Path) -> Result<Result<Device, Bar>>
     };
     let bar = tokio::select! {
         bar = until_barred => bar?,
-        synced = timeout(CONNECT_TIME, device.sync()) => {
-            synced.context("no server answers: is the cluster up?")??;
+        synced = crate::errand::sync(&device) => {
+            synced?;
             return Ok(Ok(device.clone()));
         }
     };

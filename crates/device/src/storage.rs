@@ -16,14 +16,22 @@ pub(crate) enum Table {
     Format = b'F',
     /// Present for good once the database has been restored or salvaged, and so may lack groups that the device made.
     Gap = b'G',
+    /// A cut that has those groups, once the device has been shown one.
+    Healed = b'H',
+    /// The latest stock requests that the device has sent.
+    SentRequests = b'I',
+    /// Present if a move has replaced the device.
+    Moved = b'J',
     /// The key with which a move has applied for its new certificate.
     NextKey = b'K',
+    /// The last count of enrolments that a server has told, with its incarnation.
+    Enrolments = b'N',
     Reservations = b'R',
     /// The seal of each right that the device holds, or that one of its groups uses.
     Seals = b'S',
     /// How many of the covered groups a backup has.
     BackedUp = b'T',
-    /// For some of the device's groups, the rows that they rest on.
+    /// The rows that groups rested on in format 34. They are deleted at open.
     Causes = b'U',
     /// The last covered group that is no longer kept.
     Dropped = b'V',

@@ -27,10 +27,13 @@ mod error;
 mod gate;
 mod later_rows;
 mod lost;
+mod marks;
+mod memory;
 mod money;
 mod name;
 mod open;
 mod order_of_calls;
+mod party;
 mod recall;
 mod reserve;
 mod roster;
@@ -48,13 +51,13 @@ mod void;
 
 pub use books::{
     Account, Admission, Books, Broken, Customer, Ending, Endings, GateList, Landmark, Line, Listed, News,
-    Order, Paid, Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust, Unlimited,
-    Verdict, end_lost_heirs, endings_around, rows_around_line,
+    Newsreader, Order, Paid, Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust,
+    Unlimited, Verdict, end_lost_heirs, endings_around, rows_around_line,
 };
 pub use catalog::{Catalog, Listing, Seat, SeatState, Shelved};
 pub use code::{BadCode, Code, Pass};
 pub use customers::OrdersByCustomer;
-pub use erase::{Erased, may_be_erased, sale_naming};
+pub use erase::{Erased, has_note, has_order, is_declined, may_be_erased, sale_meant, sale_naming};
 pub use error::Error;
 pub use gate::{Direction, Entered, Gate, Scanned};
 pub use lost::lost_sales;
@@ -73,4 +76,5 @@ pub use till::{ORDERS_INTERVAL, Till};
 pub use transfer::Transfer;
 
 /// What a server works out for tills, so that takings and searches need not fetch a whole book.
-pub const SUMMARIES: [seamline_core::summary::Summary; 2] = [takings::TAKINGS, search::CUSTOMERS];
+pub const SUMMARIES: [seamline_core::summary::Summary; 3] =
+    [takings::TAKINGS, search::CUSTOMERS, recall::SALES_OF_TILL];

@@ -4,6 +4,7 @@ use seamline_core::{Format, Units};
 
 use crate::books::hints::tell_gates;
 use crate::books::write::{Writer, stamp};
+use crate::code::check_signer;
 use crate::open::valid_places;
 use crate::till::{check_customer, check_line_unused};
 use crate::{Customer, Drawer, Error, Line, Name, OpenOrder, Order, Purchase, Receipt, Till};
@@ -43,6 +44,15 @@ impl Till {
         if self.device.format()? < Format::V34 {
             return Err(seamline_device::Error::NotFinalized.into());
         }
+        // It must not void a code that it cannot replace. The transaction reports any other fault.
+        if let Ok(order) = self.device.peek(|view| order.read_to_change(view))
+            && let Ok((line, places)) = transfer.chosen(&order)
+            && let Err(error @ Error::MayNotSell(..)) =
+                check_signer(&self.device, &order.sale, &order.gate, &[line.part(&places)])
+        {
+            return Err(error);
+        }
+        let is_dated = self.device.format()? >= Format::V35;
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
             let order = order.read_to_change(transaction)?;
@@ -60,7 +70,8 @@ impl Till {
                 gate: &order.gate,
                 drawer: &Drawer::default(),
             };
-            let receipt = books.transfer(&order, (line, line.heir(id, &places)), &transfer.to, &stamp)?;
+            let receipt =
+                books.transfer(&order, (line, line.heir(id, &places)), (&transfer.to, is_dated), &stamp)?;
             books.check_refundable(&order.lines, &receipt)?;
             tell_gates(&self.device, transaction, &order.sale, &order.gate_lists());
             also(transaction, &receipt)?;

@@ -2,35 +2,39 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use seamline_console::{DeviceFilter, DeviceRow};
-use seamline_core::{Format, Identity, Permissions, Role};
+use seamline_core::{Format, Identity, Permissions, Role, Topology};
 use seamline_device::{Device, Read, Scope, Shape};
+use seamline_server::{AccessOrder, Order};
 use seamline_tickets::GateList;
 use seamline_tickets::archive::{closed_list, closing_prefix, may_scan};
 
 use crate::cluster::Operator;
-use crate::errand::{self, Rows};
+use crate::errand::Rows;
 use crate::terminal::printable;
 
 pub async fn check_gateways(device: &Device, operator: &Operator<'_>) -> Result<()> {
     let devices = devices_of(device.home(), operator).await?;
-    for old in devices.iter().filter(|it| it.format == Some(Format::V33) && !it.revoked) {
+    for old in devices.iter().filter(|it| may_be_old(it)) {
         let mut answers = Rows::new(device, Shape::new(old.home, format!("gateway/{}/", old.name)));
         ensure!(
             old.role.to_string() != "gateway"
                 && answers.next_page().await?.is_none_or(|rows| rows.is_empty()),
-            "the gateway {} runs release 0.1.0, whose stream would show every archived sale as gone. Upgrade it, or add \
-             --accept-old-gateways",
-            printable(&old.name)
+            "the gateway {} {} release 0.1.0, whose stream would show every archived sale as gone. Upgrade it and let it \
+             connect, or add --accept-old-gateways",
+            printable(&old.name),
+            if old.format.is_some() {
+                "runs"
+            } else {
+                "has not called since its servers started, and may run"
+            }
         );
     }
     Ok(())
 }
 
 /// Fails unless every device that may scan for these lists is known to run a later release.
-///
-/// A server remembers releases only while it runs, so a silent gate may be old. A revoked or expired gate may be reinstated.
 pub async fn check_gates(lists: &BTreeSet<GateList>, operator: &Operator<'_>) -> Result<()> {
     let topology = &operator.overview().placement.topology;
     let mut gates = String::new();
@@ -45,7 +49,9 @@ pub async fn check_gates(lists: &BTreeSet<GateList>, operator: &Operator<'_>) ->
 
 /// Fails if these roles would newly let a device scan for a closed list, unless that device is known to run a later release.
 ///
-/// It asks servers nothing unless an existing role gains some keys of gate lists.
+/// It does nothing unless an existing role gains some keys of gate lists. It then checks, sets the roles, and checks again. An
+/// archive closes its lists before it reads the roles, so one of the two commands sees the other's work. If the second check
+/// fails, the roles are set back.
 pub async fn check_roles(roles: &[(Role, Permissions)], operator: &mut Operator<'_>) -> Result<()> {
     let before = operator.overview().placement.topology.clone();
     let gains = |(role, new): &(Role, Permissions)| {
@@ -58,11 +64,31 @@ pub async fn check_roles(roles: &[(Role, Permissions)], operator: &mut Operator<
     for (role, permissions) in roles {
         after.roles.define_as(*role, permissions.clone(), before.next_edition())?;
     }
+    check_change(&before, &after, operator).await?;
+    set_roles(roles.to_vec(), operator).await?;
+    let outcome = check_change(&before, &after, operator).await;
+    if outcome.is_err() {
+        let earlier =
+            |&(role, _): &(Role, Permissions)| Some((role, before.roles.editions(role).last()?.clone()));
+        let undoing = set_roles(roles.iter().filter_map(earlier).collect(), operator).await;
+        undoing.context(
+            "the new roles may let a device of 0.1.0 scan for an archived day: set the old ones again",
+        )?;
+    }
+    outcome.context("the roles were set back")
+}
+
+async fn set_roles(roles: Vec<(Role, Permissions)>, operator: &mut Operator<'_>) -> Result<()> {
+    operator.turn_to_host_of(operator.overview().placement.topology.root);
+    operator.until_agreed(&Order::Access(AccessOrder::SetRoles(roles))).await
+}
+
+async fn check_change(before: &Topology, after: &Topology, operator: &mut Operator<'_>) -> Result<()> {
     let mut gates = String::new();
     for &site in before.scopes.keys().filter(|it| !before.stock_scopes.contains(it)) {
         let lists = closed_lists(site, operator).await?;
         let newly_scans = |identity: &Identity| {
-            lists.iter().any(|list| may_scan(&after, identity, list) && !may_scan(&before, identity, list))
+            lists.iter().any(|list| may_scan(after, identity, list) && !may_scan(before, identity, list))
         };
         if !lists.is_empty() {
             gates += &name_old(site, newly_scans, operator).await?;
@@ -99,16 +125,22 @@ async fn closed_lists(site: Scope, operator: &mut Operator<'_>) -> Result<Vec<Ga
 /// A line for each device of a site that `scans`, and that may run release 0.1.0.
 async fn name_old(site: Scope, scans: impl Fn(&Identity) -> bool, operator: &Operator<'_>) -> Result<String> {
     let mut gates = String::new();
-    for DeviceRow { id, name, home, role, format, discarded, .. } in devices_of(site, operator).await? {
+    for DeviceRow { id, name, home, role, format, .. } in
+        devices_of(site, operator).await?.into_iter().filter(may_be_old)
+    {
         let identity = Identity { device: id.parse()?, name, home, role };
-        let is_harmless = format >= Some(Format::V34) || discarded || errand::is_errand(&identity);
-        if !is_harmless && scans(&identity) {
+        if !identity.is_errand() && scans(&identity) {
             let why =
                 if format.is_some() { "runs 0.1.0" } else { "has not called since its servers started" };
             gates += &format!("\n  {id} {site}/{} {why}", printable(&identity.name));
         }
     }
     Ok(gates)
+}
+
+/// A server remembers releases only while it runs, so a silent device may be old. A revoked or expired one may be reinstated.
+fn may_be_old(device: &DeviceRow) -> bool {
+    device.format < Some(Format::V34) && !device.discarded
 }
 
 fn ensure_none(gates: &str) -> Result<()> {

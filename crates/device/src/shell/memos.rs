@@ -1,12 +1,19 @@
 //! Memos that belong to no group, and how far a device can trust what it remembers. Nothing here waits.
 
+use serde::Serialize;
+
 use super::Device;
 use crate::Error;
 
 impl Device {
     /// Like [`Self::leave_memo`], but [`Self::all_saved`] waits for the memo.
     pub fn save_memo(&self, name: &str) -> Result<(), Error> {
-        self.shared().call(|replica, _| replica.save_memo(name))
+        self.save_memo_with(name, &())
+    }
+
+    /// The same with a value, as in [`crate::Transaction::memo_with`].
+    pub fn save_memo_with(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
+        self.shared().call(|replica, _| replica.save_memo(name, value))
     }
 
     /// Like [`Self::forget_memos`], but it neither yields nor waits for [`Self::all_saved`].
@@ -18,6 +25,12 @@ impl Device {
     /// The keys of the [`Self::pendings`], saved or not.
     pub fn pending_keys(&self) -> Result<Vec<String>, Error> {
         self.shared().look(|replica| replica.pending_keys())
+    }
+
+    /// Whether the device has a server, and has yet to get what that server has of its shapes.
+    pub fn is_catching_up(&self) -> Result<bool, Error> {
+        Ok(self.status()?.server.is_some()
+            && self.shared().look(|replica| Ok::<_, Error>(!replica.is_caught_up()))?)
     }
 
     /// Whether a request to a server would fail at once with [`Error::Offline`].

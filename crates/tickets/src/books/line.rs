@@ -166,6 +166,11 @@ impl EndRow {
 }
 
 impl EndRowWithHeir {
+    /// What follows it in a gate list, from format 35 on, if a transfer or an upgrade wrote it: the till's clock, since 1970.
+    pub fn clock_ms(value: &[u8]) -> Option<u64> {
+        row::decode::<(Self, Option<u64>)>(value).ok()?.1
+    }
+
     /// The row is read as format 33 reads it, whatever follows it.
     pub fn read(value: &[u8]) -> Self {
         row::decode(value).unwrap_or_else(|_| Self { row: EndRow::read(value), heir: None })
