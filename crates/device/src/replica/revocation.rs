@@ -4,7 +4,6 @@
 //! may be hours later if the link drops. So from the revocation until it is up to date again its rights are *in doubt*, and it
 //! sells as if it held none.
 
-use seamline_core::protocol::Bar;
 use seamline_core::{Moment, Revocation};
 
 use super::Replica;
@@ -46,7 +45,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn follow_revocation(&mut self, now: Moment) {
         let was_in_doubt = self.wallet.is_in_doubt();
         let is_up_to_date = self.uplink.is_up_to_date();
-        let is_in_doubt = self.bar() == Some(Bar::Revoked) || (was_in_doubt && !is_up_to_date);
+        let is_in_doubt = self.check_may_confirm().is_err() || (was_in_doubt && !is_up_to_date);
         if is_in_doubt == was_in_doubt {
             return;
         }
