@@ -10,4 +10,4 @@
 
 **What is left.** A last sale with no stock limit has no such proof, so its void still needs a server. Trusting its memo could pay twice.
 
-**Test.** `upgraded_till_cannot_void.py` of that test pass. It needs a program of format 34, which the project's tests lack.
+**Test.** The case `sales-10`.

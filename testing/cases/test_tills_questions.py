@@ -8,6 +8,7 @@ from pytest import mark, skip
 
 from cases.rig import BEER, NEW, OLD, Cluster, eventually, expect, line, result, until
 from cases.rig.disks import noise
+from cases.rig.processes import V34
 
 PASSES = "scope,item,stock,price,days\nnorth,pass,100,45.00,fri sat\nsouth,pass,100,45.00,fri sat\n"
 
@@ -109,3 +110,16 @@ def test_a_slow_fetch_lacks_nothing_that_a_later_one_has_shown():
     if slow.done():
         skip("the first fetch was not overtaken")
     expect("job/own" in [row["key"] for row in slow.result()["rows"]], "the later answer lacks a row of the earlier")
+
+
+@mark.fixed("sales-10")
+def test_a_till_that_was_restored_before_its_upgrade_voids_a_later_sale_offline():
+    cluster = Cluster()
+    cluster.office(cap=100)
+    till = cluster.device("cashier", binary=V34)
+    shutil.copytree(shutil.move(till.sync().close().folder, "copy"), till.folder)
+    sale = till.open().sync().sell(1, line("cap"))["sale"]
+    till.sync().close().binary = NEW
+    cluster.kill()
+    answer = till.open().attempt("void", sale=sale)
+    expect("error" not in answer, str(answer))
