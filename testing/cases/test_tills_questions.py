@@ -123,3 +123,17 @@ def test_a_till_that_was_restored_before_its_upgrade_voids_a_later_sale_offline(
     cluster.kill()
     answer = till.open().attempt("void", sale=sale)
     expect("error" not in answer, str(answer))
+
+
+@mark.fixed("questions-1")
+def test_a_restored_tills_questions_fail_no_refund_of_a_visible_sale():
+    cluster = Cluster(south=[4, 5, 6])
+    till = cluster.device("supervisor")
+    till.ask("watch_orders", day="fri")
+    sale = till.sell(0, BEER)["sale"]
+    shutil.copytree(shutil.move(till.sync().close().folder, "copy"), till.folder)
+    cluster.kill(3, 4)
+    till.open()
+    until(lambda: till.status("server"))
+    answer = till.attempt("refund", sale=sale, timeout_ms=1000)
+    expect("error" not in answer, str(answer))

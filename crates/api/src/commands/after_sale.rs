@@ -6,7 +6,7 @@ use seamline_device::{Error, Transaction};
 use seamline_tickets::{Answer, Books, Erased, Found, Receipt, Search, before_acting};
 use serde_json::json;
 
-use super::{Commands, Reply, within};
+use super::{Commands, Reply};
 use crate::failure::Failure;
 use crate::request::{Erase, FindOrders, NamedSale, Transfer};
 use crate::show;
@@ -29,13 +29,13 @@ impl Commands {
         timeout: Duration,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
     ) -> Reply {
-        let order = within(timeout, self.till.open_at_once(&sale)).await?;
+        let order = self.till.open_within(&sale, timeout).await?;
         let transfer = seamline_tickets::Transfer { line, places, to, new_line };
         Ok(self.answer(Answer::Confirmed(self.till.transfer_with(&order, &transfer, also).await?), codes))
     }
 
     pub async fn erase(&self, Erase { sale, matching }: Erase, timeout: Duration) -> Reply {
-        let order = within(timeout, self.till.open_at_once(&sale)).await?;
+        let order = self.till.open_within(&sale, timeout).await?;
         let Erased { sale, people, notes, group } =
             before_acting(self.till.erase(&order, matching.as_ref())).await?;
         Ok(
