@@ -81,7 +81,8 @@ impl Device {
                 "a channel is a prefix of an app's keys, such as \"gate/\"".into(),
             ));
         }
-        let Some(nearby) = self.nearby().filter(|nearby| !nearby.has_channel(|joined| joined == prefix))
+        let Some(nearby) =
+            self.among_neighbours().filter(|nearby| !nearby.has_channel(|joined| joined == prefix))
         else {
             return Ok(());
         };
@@ -97,7 +98,7 @@ impl Device {
     /// Like [`Self::join_channel`], and tells the neighbours of the registers that earlier runs wrote, with `nearby` or without.
     /// `topic_of` takes the scope, key and value of each, and gives its topic if it is to be hinted.
     pub fn join_channel_with_past(&self, prefix: &str, topic_of: TopicOf) -> Result<(), Error> {
-        let joining = self.nearby().filter(|nearby| !nearby.has_channel(|joined| joined == prefix));
+        let joining = self.among_neighbours().filter(|nearby| !nearby.has_channel(|joined| joined == prefix));
         self.join_channel(prefix)?;
         joining.inspect(|nearby| _ = nearby.past_requests.try_send(topic_of));
         Ok(())
@@ -151,7 +152,12 @@ impl Device {
 
     /// Where the device takes its neighbours' calls. None without [`crate::Options::nearby`].
     pub fn nearby_address(&self) -> Option<std::net::SocketAddr> {
-        self.nearby().map(|nearby| nearby.neighbourhood.address())
+        self.nearby()?.neighbourhood.address()
+    }
+
+    /// None also if the mesh only holds what earlier runs have heard.
+    fn among_neighbours(&self) -> Option<&Nearby> {
+        self.nearby_address().and(self.nearby())
     }
 
     /// Takes the code that `seamline cluster revoke --on-site` prints, and once that is saved returns whom it revokes. It
@@ -163,7 +169,7 @@ impl Device {
         let invalid = |error: BadRevocation| Error::InvalidArgument(error.to_string());
         let revocation = read_revocation_code(code).map_err(invalid)?;
         let format = self.shared().look(|replica| Ok::<_, Error>(replica.format()))?;
-        let nearby = self.nearby().ok_or_else(|| {
+        let nearby = self.among_neighbours().ok_or_else(|| {
             Error::InvalidArgument(
                 "this device talks to no neighbours: open it with the option `nearby`".into(),
             )
