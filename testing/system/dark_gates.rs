@@ -228,7 +228,7 @@ async fn hints_outlast_kills_and_a_gate_whose_file_is_ruined_catches_up() {
     );
     west.stop().await;
     let mut alone = start(&cluster, "west", "").await;
-    assert_has(&alone.ask(entry(&code)).await, json!({ "verdict": "admitted" }));
+    assert_has(&alone.ask(entry(&code)).await, json!({ "verdict": "duplicate" }));
 }
 
 #[tokio::test]

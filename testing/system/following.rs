@@ -19,7 +19,7 @@ use crate::stolen_tills::{spend_on_nothing, until_alarms};
 struct Festival {
     office: Staff,
     till: Device,
-    /// It may write and remove anything.
+    /// It may write anything.
     meddler: Device,
     /// What the till's sale `old` has spent.
     old: Spend,
@@ -73,7 +73,7 @@ impl Festival {
 
     async fn remove_first(&self, prefix: &str) {
         let row = self.meddler.fetch(north(), &[], &[prefix]).await.unwrap().entries.remove(0);
-        receipt(&self.meddler.transact(|it| it.remove_seen(&row)).await.unwrap()).await;
+        self.cluster.order(&format!("remove-row north {} --accept-losing-edits", row.key)).await;
     }
 
     async fn free(&self, spend: &Spend) {
