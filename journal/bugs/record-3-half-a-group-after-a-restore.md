@@ -6,6 +6,6 @@
 
 **Cause.** A view lays the outbox over the cut, as if nobody could have replaced those writes. That is false of groups that went back into the outbox.
 
-**Fix.** A host sends a device no cut until it has merged all that device's late groups. That holds after the operator's flag and after lost history too. The device keeps its old view meanwhile.
+**Fix.** A host sends a device no cut until it has merged all that device's late groups. That holds after the operator's flag too, and after lost history unless the device makes a detached read. The device keeps its old view meanwhile.
 
 **Tests.** The scene `a_till_that_returns_after_the_flag_gets_no_cut_without_its_own_edits`, and the case `record-3`.

@@ -6,6 +6,6 @@
 
 **Cause.** They waited behind a refund, whose 20 s of patience began afresh at each opening.
 
-**Fix.** The wait is deleted. During [a recovery](../decisions/recovering-from-a-restore.md) every group gets its receipt at once, and each connection skips what is merged.
+**Fix.** A device no longer waits after a restore. During [a recovery](../decisions/recovering-from-a-restore.md) every group gets its receipt at once, and each connection skips what is merged.
 
 **Tests.** `recovery::a_refund_has_its_receipt_and_is_shown_to_nobody_until_its_sales_till_is_back`, and the case `record-4`, which also destroys the desk's server.

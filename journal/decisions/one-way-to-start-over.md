@@ -25,7 +25,7 @@ That deleted the branch between a restore and a lost cut, and the rounds in whic
 
 ## A refund before its sale
 
-A device's last cut stands for all the causes of its groups, and starting over gives that cut up. A sale and its refund may come back from two devices, in either order. The last of these was built, and [a recovery](recovering-from-a-restore.md) has since replaced it.
+A device's last cut stands for all the causes of its groups, and starting over gives that cut up. A sale and its refund may come back from two devices, in either order. The last of these was built, and [a recovery](recovering-from-a-restore.md) has since replaced it for restores.
 
 - *Order groups by the cuts that they followed.* Cuts of different lanes cannot be compared without the lost logs.
 - *Hold every late group until all devices are back.* One dead till stops the cluster.

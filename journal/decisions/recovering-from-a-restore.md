@@ -1,6 +1,6 @@
 # Recovering from a restore: take everything, show nothing, call the roll
 
-This replaces "A refund before its sale" in [one way to start over](one-way-to-start-over.md). A larger design came first, which commit `0dc1495b` has, and it was [attacked on paper](../runs/attacking-the-recovery-design.md). Numbers in brackets are that attack's counter-examples. Paths are under `crates/`.
+For a restore, this replaces "A refund before its sale" in [one way to start over](one-way-to-start-over.md). A larger design came first, which commit `0dc1495b` has, and it was [attacked on paper](../runs/attacking-the-recovery-design.md). Numbers in brackets are that attack's counter-examples. Paths are under `crates/`.
 
 ## The problem
 
@@ -28,7 +28,7 @@ The test pass on clients' records saw a refund without its sale (K15), two ticke
 4. **The host removes the device's own row** behind its last late group. It does not for a barred device [6], nor for a library of format 33 or 34.
 5. **Any server whose cut has no such row ends the recovery,** with a group in its own lane. `cluster recovery --accept-losing-edits` has one server do so anyway. The rows that are left raise `LostHistory`. No timer ends anything.
 
-Outside a recovery too, a device gets no cut until its late groups are merged. A device that was on no roll, and calls after a recovery ended by itself, delivers into quarantine [7].
+Outside a recovery too, a device gets no cut until its late groups are merged, unless it reads from a cluster that was never restored. A device that was on no roll, and calls after a recovery ended by itself, delivers into quarantine [7].
 
 Lost history opens no recovery [2 to 5, 15]. It only [puts stock in doubt](../bugs/K28-lost-grant-sells-again.md).
 
@@ -44,6 +44,7 @@ Lost history opens no recovery [2 to 5, 15]. It only [puts stock in doubt](../bu
 | A device keeps stock requests until a backup has them. | It keeps the last 64, and `restore` copies the backup's outcomes to the root. | A backup is one cut, so the latest stand for the earlier [17]. |
 | `ToServer::Retire`, after which hosts refuse the device. | A former self says that it has moved. Nothing is refused. | A move that fails must leave the till working [16]. |
 | `--unused`, wants that clear, and `restore` merging the importer's groups. | None. | Each only spared the operator the flag. |
+| `rest_on` and its wait of 20 s are deleted. | They stay, for lost history alone. | That opens no recovery, so without them a refund would show first even with its till in touch [5]. |
 | Stock requests are refused meanwhile. | They get no answer. | A request that is repeated across the restore may be in the backup, so a refusal could be false. |
 
 ## Wrong guesses
@@ -64,4 +65,4 @@ A device whose late groups are in quarantine gets no cut until they are accepted
 - When an absent till has the only copy of a cause, promises 4 and 23 cannot both hold. The right answer wins.
 - A till that lies, or went back with its whole disk, counts as back. If two copies of a till ran after the backup and only the original returns, nothing knows of the other.
 - With an old copy of the directory, a command's later change is not named. Nor is a stock change by a library of format 34, if that app is updated before it calls, or by a device that is closed before its full disk has room.
-- After lost history without a restore, late groups still show in the order in which their devices call. `rest_on` no longer holds a refund back there for 20 s.
+- After lost history without a restore, late groups still show in the order in which their devices call.

@@ -31,7 +31,7 @@ pub(crate) enum Table {
     Seals = b'S',
     /// How many of the covered groups a backup has.
     BackedUp = b'T',
-    /// The rows that groups rested on in format 34. They are deleted at open.
+    /// For some of the device's groups, the rows that they rest on.
     Causes = b'U',
     /// The last covered group that is no longer kept.
     Dropped = b'V',

@@ -13,8 +13,6 @@ use syn::{Attribute, Fields, Item, Visibility};
 use super::golden;
 
 const PART_SEPARATOR: &str = "\n    ";
-/// Only a device's own files had this, and it deletes those records without decoding them.
-const DELETED_UNREAD: &str = "Causes: struct";
 
 #[derive(Default)]
 struct Listing(Vec<String>);
@@ -110,8 +108,7 @@ fn every_shared_type_of_a_released_format_is_unchanged() {
     }
     for format in [33, 34] {
         let released = fs::read_to_string(golden(&format!("{format}/types.txt"))).unwrap();
-        let is_changed = |entry: &&str| !current.has(entry) && !entry.starts_with(DELETED_UNREAD);
-        let changed: Vec<_> = released.trim_end().split("\n\n").filter(is_changed).collect();
+        let changed: Vec<_> = released.trim_end().split("\n\n").filter(|entry| !current.has(entry)).collect();
         assert!(
             changed.is_empty(),
             "These are no longer as format {format} has them. Append a variant, or add a new type:\n\n{}",

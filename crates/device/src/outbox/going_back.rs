@@ -8,7 +8,7 @@ use std::ops::Range;
 use seamline_core::protocol::OwnGroup;
 use seamline_core::{Dot, WriterId, codec};
 
-use super::{GroupNumber, Outbox, Queued, Recent, Requeued};
+use super::{Causes, GroupNumber, Outbox, Queued, Recent, Requeued};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
 impl Outbox {
@@ -59,6 +59,7 @@ fn put_stand_ins(
     })?;
     for run in stand_ins.chunk_by(|(_, one), (_, other)| one.run == other.run) {
         for (place, (number, stand_in)) in run.iter().enumerate() {
+            Causes::delete(storage, stand_in.dot, batch)?;
             if place == 0 || place + 1 == run.len() {
                 batch.put(Queued::key(*number), stand_in);
                 bytes += Recent::bytes_of(codec::encoded_len(stand_in));

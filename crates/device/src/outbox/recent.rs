@@ -17,7 +17,7 @@ use seamline_core::codec;
 use seamline_core::protocol::OwnGroup;
 use serde::{Deserialize, Serialize};
 
-use super::{GroupNumber, Queued};
+use super::{Causes, GroupNumber, Queued};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
 /// Some thousands of sales. So much is kept even once a backup has it.
@@ -142,7 +142,12 @@ impl Recent {
             None => self.numbers.start,
         };
         let read_bytes = records.iter().map(|(_, value)| value.len()).sum();
-        records.into_iter().for_each(|(key, _)| batch.delete(key));
+        for (key, value) in records {
+            if let Ok(group) = codec::decode::<Queued>(&value) {
+                Causes::delete(storage, group.dot, batch)?;
+            }
+            batch.delete(key);
+        }
         Ok(read_bytes)
     }
 
@@ -163,7 +168,10 @@ impl Recent {
                     None => self.numbers.end,
                 };
             }
-            Ok(group) => batch.put(Table::Dropped.key(), &group.name()),
+            Ok(group) => {
+                Causes::delete(storage, group.dot, batch)?;
+                batch.put(Table::Dropped.key(), &group.name());
+            }
             Err(_) => {}
         }
         self.bytes = self.bytes.saturating_sub(Self::bytes_of(value.len()));

@@ -110,6 +110,12 @@ impl<S: Storage> Replica<S> {
         self.append_all(now, groups).map(drop)
     }
 
+    /// Whether it was a restore of the cluster that last had the device start over.
+    pub(super) fn follows_a_restore(&self) -> Result<bool, StorageError> {
+        let requeued: Option<Requeued> = storage::load(self.io.storage(), &Table::Requeued.key())?;
+        Ok(requeued.is_some_and(|requeued| requeued.from < self.topology.incarnation))
+    }
+
     /// None once those groups have left the outbox again.
     fn requeued(&self) -> Result<Option<Requeued>, StorageError> {
         let requeued: Option<Requeued> = storage::load(self.io.storage(), &Table::Requeued.key())?;

@@ -8,6 +8,7 @@ use seamline_core::protocol::ToDevice;
 use seamline_core::{Dot, Moment};
 
 use super::Replica;
+use crate::Error;
 use crate::storage::{Storage, StorageError};
 
 /// So much of those groups may be laid on top of a cut.
@@ -53,6 +54,19 @@ impl<S: Storage> Replica<S> {
             first = self.outbox.next_with_edits(end);
         }
         Ok(bytes > LAID_BYTES_MAX)
+    }
+
+    /// Drops what builds on a cut that was not shown. But the search for [causes](super::causes) needs its answers, and a
+    /// server sends each only after a cut, for which the device must make room.
+    pub(super) fn pass_over(&mut self, now: Moment, message: ToDevice) -> Result<(), Error> {
+        match message {
+            ToDevice::Read(id, _) if self.causes.has_asked(id) => return self.route(now, message),
+            ToDevice::Cut(_) | ToDevice::Stage(_) if self.causes.first_held().is_some() => {
+                self.uplink.note_passed_over()
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Ends a session whose cuts were passed over, once its server has the repeated groups.

@@ -19,11 +19,11 @@ use rand::Rng;
 use seamline_core::{LifeId, Moment, Position, RunId, Topology};
 
 use super::Replica;
-use crate::Error;
 use crate::outbox::{HolderEpoch, NamedRuns, Outbox};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::view::ViewState;
 use crate::wallet::Holder;
+use crate::{Error, GroupNumber};
 
 /// What restores have left behind.
 pub(super) struct Restores {
@@ -51,6 +51,11 @@ impl Restores {
     /// Whether this run found the database to be a restored copy.
     pub fn is_restored_copy(&self) -> bool {
         self.is_restored_copy
+    }
+
+    /// The last late group in the outbox, or else one that has left it.
+    pub fn last_late_group(&self, outbox: &Outbox) -> GroupNumber {
+        outbox.last_of_runs(|run| self.late_runs.contains(&run))
     }
 
     pub fn late_runs(&self) -> &[RunId] {
@@ -89,14 +94,6 @@ impl<S: Storage> Replica<S> {
             batch.put(Table::Gap.key(), &true);
             batch.delete(Table::Healed.key());
         }
-        storage::for_each_record(
-            self.io.storage(),
-            Table::Causes.key()..vec![Table::Causes as u8 + 1],
-            |(key, _)| {
-                batch.delete(key);
-                Ok(())
-            },
-        )?;
         let rights = &self.wallet.holder().rights;
         if self.view.read(self.io.storage()).shape_id(rights).is_some() {
             return self.io.write(&batch);
@@ -149,7 +146,8 @@ impl<S: Storage> Replica<S> {
         self.dial_by(&topology);
         self.set_topology(topology);
         self.lost = lost;
-        match self.wallet.change_holder(now, holder, &self.view.read(self.io.storage())) {
+        let awaited = self.await_causes().map_err(Error::from);
+        match self.wallet.change_holder(now, holder, &self.view.read(self.io.storage())).and(awaited) {
             Ok(()) => self.leave(now, reason),
             Err(error) => self.stop(now, error.to_string()),
         }

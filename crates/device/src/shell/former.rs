@@ -28,7 +28,7 @@ const PREFIX: &str = "former-";
 /// In place of that id, while the folder is being deleted.
 const DELETED: &str = "deleted";
 /// All that it takes to offer the kept groups, and to answer a roll.
-const TABLES: [Table; 19] = [
+const TABLES: [Table; 20] = [
     Table::Credentials,
     Table::SpareCredentials,
     Table::Certificate,
@@ -44,6 +44,7 @@ const TABLES: [Table; 19] = [
     Table::LeftOut,
     Table::LateRuns,
     Table::Seals,
+    Table::Causes,
     Table::Gap,
     Table::Healed,
     Table::SentRequests,

@@ -3,6 +3,7 @@
 use std::ops::Deref;
 
 use seamline_core::erasure::{Erasure, PUT_AWAY_KEY};
+use seamline_core::protocol::Read;
 use seamline_core::rights::{Return, Spend};
 use seamline_core::{
     Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, Topology, Units, check_edits, fail_point, key, register,
@@ -12,6 +13,7 @@ use serde::Serialize;
 use super::finite::Finite;
 use super::{Entry, Kind, View};
 use crate::Error;
+use crate::outbox::Causes;
 use crate::storage::{self, Table, WriteBatch};
 
 /// Edits, in any scopes, that every replica will show all at once.
@@ -32,6 +34,8 @@ pub struct Transaction<'a> {
     edits: Vec<Edit>,
     /// Memos, and the record of the device's own writes.
     local: WriteBatch,
+    /// The rows that its edits rest on.
+    causes: Vec<(Scope, String)>,
 }
 
 impl<'a> Deref for Transaction<'a> {
@@ -49,8 +53,18 @@ impl<'a> Transaction<'a> {
         (dot, version): (Dot, Dot),
         unix_ms: u64,
     ) -> Self {
-        let (edits, local) = Default::default();
-        Self { view, topology, dot, version, unix_ms, format: seamline_core::Format::OLDEST, edits, local }
+        let (edits, local, causes) = Default::default();
+        Self {
+            view,
+            topology,
+            dot,
+            version,
+            unix_ms,
+            format: seamline_core::Format::OLDEST,
+            edits,
+            local,
+            causes,
+        }
     }
 
     /// The latest format that the device's cluster has shown. Write nothing that only a later one has.
@@ -187,6 +201,17 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// Says that these edits make sense only after a row that the device has read, as a refund does after its sale.
+    ///
+    /// A group always shows after all that its device had seen, so this matters only if the servers lose history with no
+    /// restore. Devices then bring their groups back in any order, and this one waits up to 20 seconds for that row.
+    pub fn rest_on(&mut self, scope: Scope, key: &str) -> Result<(), Error> {
+        let read = Read { scope, keys: vec![key.to_owned()], prefixes: Vec::new(), after: None };
+        read.check().map_err(|error| Error::InvalidArgument(error.to_string()))?;
+        self.causes.push((scope, key.to_owned()));
+        Ok(())
+    }
+
     /// Checks the edits that a later transaction would make, as its commit would for their number and size. It keeps none.
     /// They do not see this transaction's.
     pub fn check_later(
@@ -231,7 +256,10 @@ impl<'a> Transaction<'a> {
     }
 
     /// Its group, and what must be written to this device's disk along with it.
-    pub(crate) fn into_parts(self) -> (Vec<Edit>, WriteBatch) {
+    pub(crate) fn into_parts(mut self) -> (Vec<Edit>, WriteBatch) {
+        if !self.causes.is_empty() {
+            Causes { dot: self.dot, rows: self.causes }.store(&mut self.local);
+        }
         (self.edits, self.local)
     }
 

@@ -138,6 +138,14 @@ impl Feed {
         }
     }
 
+    /// Whether its cuts wait for the recovery's end, or for its late groups. Laid over a cut, those would bring back what others
+    /// have since replaced. But after lost history a device holds a refund back until it has read its sale, which takes a cut.
+    pub fn must_wait(&self, current: &Current) -> bool {
+        let awaits_answer = !self.after_cut.is_empty() && !current.topology.incarnation.is_restored();
+        self.is_withheld
+            || !(self.late.are_all_merged() || awaits_answer || fail_point!("cut-before-late-groups"))
+    }
+
     pub fn tell_enrolments(&mut self, count: i64, outbox: &mut Outbox) {
         if let Some(told) = self.enrolments.as_mut().filter(|told| **told != count) {
             *told = count;

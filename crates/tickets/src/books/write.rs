@@ -89,7 +89,7 @@ impl Writer<'_, '_> {
         &mut self,
         Exchange { order, ended, sold, day, stamp }: Exchange<'_>,
     ) -> Result<Receipt, Error> {
-        crate::void::note_change(self.transaction, self.sale)?;
+        self.rest_on(ended.iter().map(|(line, _)| &line.id))?;
         let lists = self.lists(order, sold.as_ref());
         let parts = ended.iter().map(|(line, places)| line.part(places)).collect();
         let receipt = self.receipt(Vec::from_iter(sold), parts);
@@ -152,7 +152,7 @@ impl Writer<'_, '_> {
         holder: (&Customer, bool),
         stamp: &Name,
     ) -> Result<Receipt, Error> {
-        crate::void::note_change(self.transaction, self.sale)?;
+        self.rest_on([&line.id].into_iter())?;
         let lists = self.lists(order, None);
         let ended =
             Ended { line, ending: Ending::of(line, &heir.places), heir: Some(&heir.id), is_replaced: true };
@@ -160,6 +160,15 @@ impl Writer<'_, '_> {
         self.add_line(&heir, holder, &lists)?;
         let part = line.part(&heir.places);
         Ok(self.receipt(vec![heir], vec![part]))
+    }
+
+    /// Says that the group makes sense only after these lines, and that the sale is no longer one to void.
+    fn rest_on<'a>(&mut self, lines: impl Iterator<Item = &'a Name>) -> Result<(), Error> {
+        for slot in lines.filter(|id| !id.is_of_basket()).cloned().map(Slot::Added).chain([Slot::Sale]) {
+            let (scope, key) = Book::Orders.place(self.sale, &slot);
+            self.transaction.rest_on(scope, &key)?;
+        }
+        crate::void::note_change(self.transaction, self.sale)
     }
 
     /// The gate lists that an order is on, once it has one more line.
