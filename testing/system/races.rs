@@ -130,7 +130,7 @@ async fn two_upgrades_both_stand_though_they_chose_one_line_id() {
     let [one, other] =
         if parts["order"]["lines"][1]["seats"][0] == "2A" { ["2A", "2B"] } else { ["2B", "2A"] };
     assert_books(&parts, &[("1A", true), (one, false), (other, false)], 450);
-    race.assert_alarm("ada at north took 150, ben at north took 200").await;
+    race.assert_alarm("ada at north took 1.50, ben at north took 2.00").await;
     assert_eq!(race.ada.error(upgrade("2C", 400)).await, "conflict");
     assert_has(
         &parts["order"]["lines"],
