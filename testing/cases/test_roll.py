@@ -22,7 +22,7 @@ def expect_no_effect_alone(desk):
     expect(not (desk.syncs(30) and desk.keys("kv/") == {"kv/effect"}), "with no flag, an edit shows without its cause")
 
 
-@mark.bug("roll-1")
+@mark.fixed("roll-1")
 def test_a_wiped_till_that_enrols_again_does_not_answer_for_its_former_self():
     cluster = Cluster()
     desk, backup, token = cluster.device("member", "desk"), cluster.backup(), cluster.token("till", "member")
@@ -36,7 +36,7 @@ def test_a_wiped_till_that_enrols_again_does_not_answer_for_its_former_self():
     expect_no_effect_alone(desk)
 
 
-@mark.bug("roll-2")
+@mark.fixed("roll-2")
 def test_a_resale_that_is_back_before_its_refund_is_no_double_spend():
     cluster = Cluster()
     cluster.office(arena=["14C"])
@@ -59,7 +59,7 @@ def test_a_resale_that_is_back_before_its_refund_is_no_double_spend():
     expect(not eventually(counted, 5), "nothing was lost, and the servers count a double spend")
 
 
-@mark.bug("roll-4")
+@mark.fixed("roll-4")
 def test_a_recovery_notices_a_copy_that_lacks_only_plain_edits():
     cluster = Cluster()
     desk, till = cluster.device("member", "desk"), cluster.device("member", "till", options=["--witness", "till.witness"])

@@ -80,8 +80,8 @@ class Trade:
         self.item = item
         self.spare_seats = iter(SPARE_SEATS)
 
-    def look(self, till: Till) -> bool:
-        if not (answer := till.call("read", prefixes=till.shapes(), timeout_ms=2000)):
+    def look(self, till: Till, timeout_ms: int = 60_000) -> bool:
+        if not (answer := till.call("read", prefixes=till.shapes(), timeout_ms=timeout_ms)):
             return False
         shown = set(map(part_of, answer["rows"]))
         till.note("view", scopes=[ROOT, till.home], added=sorted(shown - till.shown), gone=sorted(till.shown - shown))
@@ -106,16 +106,16 @@ class Trade:
         answer = self.do(till, f"sale{number}", [till.home], request)
         return answer["sale"] if answer.get("outcome") == "confirmed" else None
 
-    def refund(self, till: Till, sale: str) -> bool:
+    def refund(self, till: Till, sale: str, timeout_ms: int = 60_000) -> bool:
         deed = "refund" + sale.split("/")[-1].split("~")[0]
-        return bool(self.do(till, deed, [till.home], {"op": "refund", "sale": sale, "timeout_ms": 2000}))
+        return bool(self.do(till, deed, [till.home], {"op": "refund", "sale": sale, "timeout_ms": timeout_ms}))
 
     def work(self, till: Till) -> None:
         draw = random.Random(till.draw.random())
         while not self.is_over:
             time.sleep(draw.uniform(0.05, 0.6))
             with till.turn:
-                if not self.look(till):
+                if not self.look(till, 2000):
                     continue
                 sales = self.refundable[till.home]
                 kind = draw.choice(["mark", "sale", "sale", "refund"])
@@ -123,7 +123,7 @@ class Trade:
                     self.mark(till)
                 elif kind == "refund":
                     with contextlib.suppress(IndexError):
-                        self.refund(till, sales.pop(0))
+                        self.refund(till, sales.pop(0), 2000)
                 elif self.item and (sale := self.sell(till, draw.choice(SEATS), 300)):
                     sales.append(sale)
 
