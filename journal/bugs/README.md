@@ -2,21 +2,47 @@
 
 `scripts/journal-index` writes this list.
 
+- [K1: a sale was gone with no alarm once its cluster and its till were both restored](K1-cluster-and-till-restored.md)
 - [K2: a till confirmed sales after a backup had been copied over its files](K2-backup-over-a-running-till.md)
 - [K3: a plain restore lost the sales of a till that had moved](K3-moved-till-loses-its-sales.md)
 - [K4: a till of 0.1.0 threw its sales away at a restore, and the alarm could be lost](K4-old-till-drops-its-sales.md)
+- [K5: a restore lost operators' changes, and said nothing](K5-restore-loses-operators-changes.md)
 - [K7: an intact decision waited for a cause that no log had (partly fixed)](K7-decision-outlives-its-cut.md)
 - [K9: damage lost saved sales that no server had](K9-one-copy-of-unsent-sales.md)
 - [K10: a 202 whose sale is on one silent server](K10-a-202-on-one-silent-server.md)
 - [K13: a watch, a `settled` event or a reservation was lost unnoticed](K13-watches-events-and-reservations.md)
+- [K15: after a restore, a refund showed without its sale](K15-refund-without-its-sale.md)
+- [K16: after a restore, a seat had two valid tickets](K16-resale-before-its-refund.md)
 - [K17: a sale was uploaded before its last sync](K17-uploaded-before-its-last-sync.md)
+- [An exit that two gates read let a second person in](K18-exit-read-at-two-gates.md)
+- [Revoking a gate let its guests in again](K19-revocation-dropped-honest-hints.md)
+- [K20: a second refund of an archived ticket raised no alarm](K20-second-refund-after-archive.md)
+- [K21: `set-roles` missed an archive that ran meanwhile](K21-roles-set-during-an-archive.md)
 - [K23: a restore in place after a power cut went unnoticed](K23-restore-after-a-power-cut.md)
 - [K25: a gateway's files were put back unnoticed, and a key sold again (partly fixed)](K25-unlimited-sale-and-the-witness.md)
 - [K26: a retry at another gateway sells again](K26-retry-at-another-gateway.md)
 - [K27: a vouch took a file system that had been rolled back](K27-vouch-after-a-rollback.md)
 - [K28: the units of a lost grant sell again until their till is back](K28-lost-grant-sells-again.md)
 - [K30: an item that was created again as the other kind was oversold](K30-item-made-again-as-the-other-kind.md)
+- [K32: a hold of a closed item said `none_now`](K32-hold-of-a-closed-item.md)
+- [K33: a code from on site undid a later `reinstate`](K33-reinstate-before-the-code-arrived.md)
+- [An exit on a transferred code did not count](K34-exit-on-the-old-code.md)
+- [Devices of 0.1.0 misjudge some transfers, exits and spellings](K35-devices-of-0.1.0.md)
 - [K39: alarms past the first 50 were never listed](K39-acknowledged-alarms-keep-places.md)
+- [K41: a server's old key outlived its renewal](K41-old-key-outlived-its-renewal.md)
+- [K42: a shut-out server's key still poses to some devices (open)](K42-shut-out-key-poses-to-devices.md)
+- [K43: a removed server stays a peer (partly fixed)](K43-removed-server-stays-a-peer.md)
+- [K44: a till of format 33 makes up sales (open)](K44-unsealed-sales-are-booked.md)
+- [K45: a `member` erased another device's sale](K45-member-erased-a-sale.md)
+- [K46: a tampered till replaced its own sale (partly fixed)](K46-own-sale-replaced-in-flight.md)
+- [K47, K49 and K50: what an offline store cannot prevent (open)](K47-K49-K50-honesty-within-a-role.md)
+- [K48: `refund` frees a seat whose ticket stays valid (open)](K48-seat-freed-with-a-valid-ticket.md)
+- [K51, K52, K53, K56 and K58 to K61: forgeries and floods (open)](K51-to-K61-forgeries-and-floods.md)
+- [K54: a stolen sealing key makes up sales after a restore (open)](K54-sealing-key-on-the-roll.md)
+- [K55: a used token enrolled again after a restore](K55-token-used-twice.md)
+- [K57: erased details stayed in a quiet cluster's files](K57-erased-details-in-quiet-logs.md)
+- [A gate that first watched a day offline refused every code](K94-gate-with-no-list.md)
+- [No audit ran a restore with default flags](K99-no-audit-of-a-plain-restore.md)
 - [K122: a till whose disk takes no change sells rights that it gave up (not fixed)](K122-disk-that-takes-no-change.md)
 - [again4-1: the gateway's record of changes was readable by other users](again4-1-feed-open-to-others.md)
 - [again-1: a closure that returned its edits unmade committed half a group](again-1-lazy-edits.md)
@@ -47,6 +73,8 @@
 - [bounds-6: a pending sale that was settled after a restart kept its pending version](bounds-6-pending-row.md)
 - [boxoffice-1: an upgrade to a listed item takes days away](boxoffice-1-upgrade-takes-days.md)
 - [boxoffice-2: a till voids a sale that it has shown as refunded](boxoffice-2-void-of-a-sale-shown-as-refunded.md)
+- [boxoffice-3: a note with a mistyped stamp made its sale ambiguous](boxoffice-3-note-hides-its-sale.md)
+- [A seat after a huge free line had no code](boxoffice-4-places-ran-out.md)
 - [Ending a watch took the till's catalog (boxoffice-5)](boxoffice-5-unwatch-drops-catalog.md)
 - [boxoffice-6: a gateway on a new disk denies a confirmed sale](boxoffice-6-new-gateway-denies-a-sale.md)
 - [boxoffice-7: an expired reservation passes for confirmed](boxoffice-7-expired-passes-for-confirmed.md)
@@ -55,26 +83,40 @@
 - [census-1: after going back and a later restore, a restarted till never delivered again](census-1-till-stuck-at-a-stand-in.md)
 - [census-2: a reinstated importer was refused for good](census-2-reinstated-importer-refused.md)
 - [census-3: a till that was upgraded offline refused what it held](census-3-upgraded-till-refuses-holdings.md)
+- [census-4: a moved till's `sync` waited, while its status said that it was synced](census-4-moved-till-waits-unexplained.md)
 - [census-5: a new price for an unlimited item needed its seam](census-5-unlimited-price-needs-seam.md)
+- [census-6: a restore after `--go-back` raised a false `LostHistory`](census-6-false-gap-after-going-back.md)
 - [churn-1: a till that had restarted kept its share for good](churn-1-demand-outlives-restart.md)
 - [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
+- [clients-1: a retried change to the catalog undid a later one](clients-1-catalog-retry-acts-twice.md)
 - [clients-3 and operator-13: an archived sale is `ended`](clients-3-archived-sale-is-ended.md)
 - [clients-4: a cancelled `settle` lost its answer](clients-4-cancelled-settle.md)
+- [Gates whose role reads one day heard nothing](clients-5-day-gates-got-no-hints.md)
+- [An entry on a transferred code was not flagged](clients-6-entry-on-the-old-code.md)
 - [clients-7: TypeScript's `setItem` changed another item](clients-7-options-replace-arguments.md)
 - [clients-8, clients-2: cancelling ended the work halfway](clients-8-cancel-halves-work.md)
 - [clients-9: an empty list of seats sold a seat](clients-9-empty-list-of-seats.md)
 - [clients-10: `forget_day` forgets a pending sale](clients-10-forgotten-pending-sells-twice.md)
 - [A watch with an earlier one's id ended its events](clients-11-watch-id-used-again.md)
+- [clients-12 and ledger-4: creating a once-deleted item did nothing, and succeeded](clients-12-creation-judged-by-an-old-count.md)
+- [clients-13: `hand_back` of an item missed a reserved seat](clients-13-hand-back-misses-reserved.md)
 - [A rejected watch left a shape watched](clients-14-rejected-watch-stays.md)
+- [clients-15: a counter wrapped with no error](clients-15-counter-wraps.md)
 - [clock-1: a wrong clock raised an alarm](clock-1-alarm-for-an-allowed-fault.md)
 - [copies-1: putting covered groups back took many times their size in memory](copies-1-requeued-in-memory.md)
 - [copies-2: a till that held nothing was told that it held too many](copies-2-false-too-many.md)
 - [copies-3: a hold that was still waiting handed its own grant back](copies-3-hold-gives-back-its-own-grant.md)
 - [copies-4: one flipped bit destroyed both copies of a till's key, and stranded its whole outbox](copies-4-key-in-one-record.md)
 - [counter-1: a clean exit confirms pending sales, and tells nobody](counter-1-clean-exit-loses-settlements.md)
+- [Events never ended a void transfer](counter-2-events-missed-void-transfer.md)
+- [A party's exit counted only for those whom its gate had seen](counter-3-party-exit-cut-short.md)
+- [Admitting a buyer by name used the ticket that she had transferred](counter-4-name-took-a-transferred-place.md)
+- [TypeScript's `gate.ticket` threw for an upgrade](counter-5-typescript-ticket-threw.md)
 - [counter-6: an upgrade credits a ticket that its desk has shown as refunded](counter-6-upgrade-credits-a-refunded-ticket.md)
 - [counter-7: a `confirm` that ends as `failed` is a sale](counter-7-failed-confirm-is-a-sale.md)
 - [counter-8: an expired till cannot void](counter-8-expired-till-cannot-void.md)
+- [An offline gate refused the codes of a new role](counter-9-gate-refused-a-new-role.md)
+- [The longest code was unreadable](counter-10-longest-code-unreadable.md)
 - [cuts-1: a long catch-up started again, for ever](cuts-1-endless-pass.md)
 - [cuts-2: pieces chased the writers, and never reached a cut](cuts-2-chasing-pieces.md)
 - [cuts-3: a group that touched many spilled rows threw away every watcher's progress](cuts-3-unread-rows.md)
@@ -96,13 +138,17 @@
 - [design-3: commands destroyed an archive](design-3-outputs-destroy-an-archive.md)
 - [design-4: a restored till pays twice, and sells a retry again](design-4-restored-till-repeats.md)
 - [design-5: `restore --config` took an unreadable `cluster.toml` for none](design-5-unreadable-file-is-none.md)
+- [design-6: a gate forgot a revocation that was made on site](design-6-gate-forgot-a-revocation.md)
+- [An offline gate refused another site's transfer](design-7-code-from-another-sites-gateway.md)
 - [A line with a price skipped another site's listing](design-8-price-skips-listing.md)
+- [design-9: `erase SALE` succeeded, and the buyer stayed](design-9-erase-left-the-buyer.md)
 - [design-10: a search failed after an archive](design-10-search-after-archive.md)
 - [design-11: the stream reported archived sales as lost](design-11-archive-given-up.md)
 - [design-12: a search for `shirt` hid `t-shirt`](design-12-search-hides-items.md)
 - [design-13: an alarm wrote 4500 for 45.00](design-13-alarm-in-cents.md)
 - [design-14: a second outage raised no alarm](design-14-second-outage.md)
 - [design-15: the console's tables exceeded its headline](design-15-tables-and-headline.md)
+- [design-16: two tills in contact both paid one refund](design-16-two-tills-pay-one-refund.md)
 - [design-17: `restore --config` wrote a `cluster.toml` with no roles](design-17-restored-file-has-no-roles.md)
 - [device-1: the 17th write of a create-only key blocked the outbox](device-1-seventeenth-creation.md)
 - [device-2: a sale over many scattered seat maps blocked the outbox](device-2-scattered-seat-maps.md)
@@ -134,7 +180,11 @@
 - [disks-7: a power cut took `cluster.toml` back](disks-7-cluster-toml-goes-back.md)
 - [disks-8: a flipped bit made the stream skip a sale](disks-8-damaged-feed.md)
 - [disks-9: a repeated `add-server` kept an empty identity](disks-9-empty-identity.md)
+- [disks-10: a salvaged till kept erased names](disks-10-salvaged-till-kept-names.md)
 - [disks-11: a catalog of 0.1.0 could not be imported again](disks-11-old-catalog-refused.md)
+- [disks-12: `backup` succeeded without the list of erasures](disks-12-backup-skipped-the-erasures.md)
+- [doors-9: an erasure destroyed later notes and holders](doors-9-erasure-takes-later-rows.md)
+- [doors-10: a restore brought back an erased buyer whose sale had been pending](doors-10-pending-in-the-backup.md)
 - [erasing-1: a revoked till's uploads keep a customer's name](erasing-1-quarantine.md)
 - [erasing-2: the stored tail of the log kept erased names](erasing-2-stored-tail.md)
 - [erasing-3: erasing an archived customer left copies behind](erasing-3-after-an-archive.md)
@@ -145,7 +195,9 @@
 - [F1: the example till charged twice after Back](f1-stale-step.md)
 - [F4: a reload brought back a cleared basket](f4-stale-basket.md)
 - [famine-1: under heavy slowness, doomed pending sales queued for another line's last unit](famine-1-doomed-sales-queue.md)
+- [fetch-1: a slow `fetch` lacked rows that a later one had shown](fetch-1-overtaken-fetch.md)
 - [files-1: after a salvage, a sale stayed pending](files-1-salvaged-sale-stays-pending.md)
+- [files-2: an upgraded till refused every edit if its witness's disk was full](files-2-full-disk-at-an-upgrade.md)
 - [files-3: after a salvage, `void` took back an old sale](files-3-second-copy-out-of-order.md)
 - [forcing-1: "the log cannot be pruned" was raised for logs that were pruned seconds later](forcing-1-hasty-pruning-alarm.md)
 - [forcing-2: a force could give one dot to two decisions](forcing-2-replaced-proposal.md)
@@ -171,8 +223,11 @@
 - [guards-6: the test of the scrub could wait for damage that it had not done](guards-6-missed-flip.md)
 - [Ending a watch took the till's catalog (handheld-1)](handheld-1-unwatch-drops-catalog.md)
 - [handheld-3 and handheld-2: requests take effect out of order](handheld-3-requests-out-of-order.md)
+- [handheld-4: a device could not replace its own `greatest` write after a restart](handheld-4-greatest-outlives-own-removal.md)
+- [handheld-5: a removal missed what the read before it had shown](handheld-5-write-misses-what-a-read-showed.md)
 - [Narrowing a watch offline lost its rows](handheld-8-narrowed-watch.md)
 - [A second watch slowed the first](handheld-9-second-watch-slows-first.md)
+- [Neighbours never heard of what came before `nearby` was on](handheld-11-no-hints-from-before-nearby.md)
 - [hostile-1: a hand-back that no lender was told of](hostile-1-lone-hand-back.md)
 - [hostile-2: `remove-server` shut out the last copy of edits with receipts](hostile-2-shut-out-too-soon.md)
 - [hostile-3: three more ways to take stock off sale with no alarm](hostile-3-off-sale-unnoticed.md)
@@ -208,6 +263,10 @@
 - [late-1: a postponed sale that could never be booked froze its seat, and nothing showed why](late-1-postponed-sale-freezes-a-seat.md)
 - [late-2: each small made-up sale could have 64 MB of postponed ones read again](late-2-large-sales-read-again.md)
 - [late-3: just after an election, a seat whose sale is postponed can be put on sale](late-3-postponed-sale-after-an-election.md)
+- [A grant that had waited out a till's outage was kept for five more seconds](late-grant-kept-after-an-outage.md)
+- [ledger-1: a pending sale was declined by a state older than its till had shown](ledger-1-declined-by-an-older-state.md)
+- [ledger-2: two overlapping holds held twice](ledger-2-overlapping-holds.md)
+- [ledger-3: a refused basket counted against its till](ledger-3-refused-basket-still-counts.md)
 - [ledger-6: losing the leader's region stopped a seam that had two voters left](ledger-6-lost-region-stops-a-seam.md)
 - [ledger-7: a force with one voter missing sold a seat twice](ledger-7-force-drops-a-decision.md)
 - [limits-1: a refund or an upgrade showed without its lost sale (partly fixed)](limits-1-refund-without-its-sale.md)
@@ -228,6 +287,9 @@
 - [limits-17: a server's state grows with every start of a server or a device (open)](limits-17-marks-and-lanes.md)
 - [limits-18: after lost history, an alarm said that an honest till had used a right twice](limits-18-honest-till-used-twice.md)
 - [limits-19: two devices can share the tag that makes a key their own](limits-19-shared-tag.md)
+- [listings-1: an offline till refused another site's item that it held](listings-1-held-item-of-another-site.md)
+- [listings-2: a till whose catalog had yet to arrive sold a pass with no code](listings-2-pass-with-no-code.md)
+- [listings-3: an offline till forgot that an item has stock](listings-3-stock-forgotten-offline.md)
 - [lostcut-1: an early removal in a scope that its server did not host made hosts differ](lostcut-1-unchecked-versions.md)
 - [lostcut-2: a seat that an outbox had sold on a lost grant was sold again](lostcut-2-lost-grant.md)
 - [lostcut-3: a device that enrolled under a lost topology started over at every open](lostcut-3-lost-topology.md)
@@ -251,6 +313,7 @@
 - [operator-7: `backup` replaced a backup that it did not cover](operator-7-backup-replaces-a-fuller-one.md)
 - [An old price beat a later import](operator-9-old-price-beats-import.md)
 - [operator-10: a sale stayed pending for good after going back](operator-10-pending-after-going-back.md)
+- [operator-11: a restore made `erase` forget an archive](operator-11-restore-forgot-an-archive.md)
 - [operator-12: a failed export left files of two cuts](operator-12-export-of-two-cuts.md)
 - [ops-1: after every disk was rolled back, the cluster took no order again](ops-1-rollback-locks-operator-out.md)
 - [ops-2: `/readyz` said 200 of servers that sent their devices away](ops-2-ready-without-its-sites.md)
@@ -277,6 +340,8 @@
 - [outside-5: a workbook's numbers were read as stored](outside-5-numbers-as-stored.md)
 - [outside-6: the seats `20-Jan` were sold](outside-6-cell-made-a-date.md)
 - [outside-7: `12€50` sold for 1,250.00](outside-7-sign-as-decimal-mark.md)
+- [outside-11: a reader of `changes.db` kept an erased name](outside-11-reader-kept-an-erased-name.md)
+- [True codes were refused with some keyboard layouts](outside-13-keyboard-layouts.md)
 - [outside-14: a second alarm of one kind never paged](outside-14-second-alarm-never-pages.md)
 - [outside-15: a missed scrape paged for an old failure](outside-15-missed-scrape-pages.md)
 - [outside-16: `backup` replaced a named pipe](outside-16-backup-replaces-a-pipe.md)
@@ -297,12 +362,17 @@
 - [promises-7: a lone customer heard "none now" because the sites were slow](promises-7-gathering-ends-too-soon.md)
 - [promises-8: a seam went on deciding in an epoch that a force then overruled](promises-8-force-beside-a-takeover.md)
 - [promises-9: a till showed a sale before it was saved](promises-9-shown-before-saved.md)
+- [questions-1: a refund of a visible sale timed out](questions-1-refund-times-out.md)
 - [quoted-1: `"k"` and `k` were two idempotency keys](quoted-1-two-spellings-of-a-key.md)
 - [reach-1: customers waited out `wait_ms` for a seam that had no leader in reach](reach-1-one-voter-heard.md)
 - [recheck-1: four more lies of a stolen server key kept a till's sales from the members for good](recheck-1-a-stolen-server-key-strands-a-till.md)
 - [recheck-2: refunds overtook their sales, and old devices lost groups in silence](recheck-2-offering-again.md)
 - [record-1: adding lost stock again after a restore oversold it](record-1-restock-oversells.md)
+- [A gate forgot voids and entries after a restore](record-2-gate-forgets-after-restore.md)
+- [record-3: after a restore, a device showed half of another's group](record-3-half-a-group-after-a-restore.md)
+- [record-4: after a restore, a desk that ran briefly delivered nothing](record-4-brief-desk-never-delivers.md)
 - [record-5: after a restore, `sync` succeeded with sales on no server](record-5-sync-ends-on-a-lost-clusters-word.md)
+- [A ticket was paid back again after a restore](record-6-refund-of-a-lost-upgrade.md)
 - [recovery-1: one death during a move left a seam with no leader](recovery-1-death-in-a-handover.md)
 - [recovery-2: a scope that is added after a restore did not know of it](recovery-2-scope-added-after-a-restore.md)
 - [recovery-3: a forced keeper went on selling twice after it had healed](recovery-3-forced-keeper-sells-twice.md)
@@ -321,6 +391,7 @@
 - [resales-1: a best-seller said "none now" for a minute after it had sold out](resales-1-never-sold-out.md)
 - [restore-1: the stream skipped archived changes in silence](restore-1-stream-skips-archived-changes.md)
 - [restore-2: a counted item that was imported again ignored its sales](restore-2-counted-item-sold-again.md)
+- [restore-3: an archive parted a note from its sale](restore-3-archive-parted-note-from-sale.md)
 - [restore-4: after a restore, the stream called an archived sale lost](restore-4-stream-deletes-archived-sale.md)
 - [restore-5: after going back, a till no longer kept what the backup had](restore-5-going-back-hides-a-gap.md)
 - [restore-6: going back gave up sales from before its backup](restore-6-going-back-drops-earlier-sales.md)
@@ -328,6 +399,7 @@
 - [restore-8: a second `archive` emptied the finished file](restore-8-second-run-empties-the-archive.md)
 - [restore-9: `release-frozen` freed units whose sales were in the books](restore-9-release-of-delivered-sales.md)
 - [restore-9: the keeper missed sales whose word waited at a site with no leader](restore-9-word-waits-at-a-site.md)
+- [restore-10: erasing by name missed an unfinished archive](restore-10-erase-missed-unfinished-archive.md)
 - [restore-under-1: a database that was put back under a running device passed for the original](restore-under-1-database-replaced-while-open.md)
 - [restoring-1: a forced seam's recall hid that a right was retired](restoring-1-recall-hides-retirement.md)
 - [restoring-2: late sales that two epochs had booked cancelled each other](restoring-2-late-sales-in-two-epochs.md)
@@ -341,20 +413,46 @@
 - [rests-4: a sale on trust that was accepted from quarantine moved no counter](rests-4-accepted-sale-not-counted.md)
 - [rests-5: a salvaged till's sold seat stayed on sale if its outbox went through quarantine](rests-5-salvaged-sale-in-quarantine.md)
 - [rings-1: a ring that was lost together with the note dropped saved edits in silence](rings-1-ring-lost-with-the-note.md)
+- [roll-1: a wiped till answered the roll for its former self](roll-1-wiped-till-answers-the-roll.md)
+- [roll-2: a resale that came back before its refund counted as a double spend](roll-2-resale-counted-as-a-double-spend.md)
+- [roll-4: a copy that lacked only plain edits counted as back](roll-4-copy-that-lacks-plain-edits.md)
+- [rollout-1: a moved till lost its earlier sales once servers had moved too](rollout-1-former-device-addresses.md)
+- [rollout-2: lost stock that was added again after `finalize` was oversold](rollout-2-lost-stock-added-after-finalize.md)
+- [rollout-3: an older office app gave an unlimited item stock](rollout-3-older-app-stocks-an-unlimited-item.md)
+- [rollout-4: `salvage` passed over a damaged former device](rollout-4-damaged-former-device.md)
+- [rollout-5: `seamline move` locked an earlier app out](rollout-5-move-of-an-earlier-app.md)
+- [rollout-6: during an upgrade, old servers called the new ones dead](rollout-6-old-servers-call-new-ones-dead.md)
+- [rollout-7: with a server down, every sale at a gateway took 3.5 or 5 s](rollout-7-dead-server-slows-every-sale.md)
+- [rollout-9: an online supervisor oversold another site's item as unlimited](rollout-9-forbidden-read-is-no-stock.md)
 - [room-1: a late sale that came just after its item was created again never reached a stock scope](room-1-sale-just-after-a-creation.md)
+- [runbook-1: `revoke` told only one side of a split](runbook-1-revoke-told-one-side.md)
+- [runbook-2: erasing in an archive took every sale of that name](runbook-2-erase-took-namesakes.md)
+- [runbook-3: an archived order's notes stayed](runbook-3-archived-notes-stayed.md)
 - [runbook-4: `archive` missed a stopped gateway of 0.1.0](runbook-4-stopped-old-gateway.md)
 - [runbook-5: a restore discarded a reinstated till again](runbook-5-restore-discards-again.md)
+- [runbook-6: an old erasure destroyed sales that were discarded later](runbook-6-old-erasure-shredded-later-discards.md)
 - [runbook-7: `discard` gave up a gate's scans with no flag](runbook-7-discard-dropped-scans.md)
 - [runbook-8: a moved gateway invented lost sales](runbook-8-moved-gateway.md)
 - [`import` blamed the cluster for its own expired device](runbook-9-importer-expires.md)
+- [runbook-10: `accept` stopped at a gap](runbook-10-accept-stops-at-a-gap.md)
+- [runbook-11: after a restore, a scan showed before its sale](runbook-11-scan-before-its-sale.md)
 - [rush-1: a rush sold almost nothing once commits outlasted its customers](rush-1-every-grant-is-late.md)
 - [rush-2: refunded seats were kept from a crowd that was all slow](rush-2-refunds-kept-from-everybody.md)
 - [sales-1: a restored till took a new sale for a retry](sales-1-new-sale-taken-for-a-retry.md)
 - [sales-2: a restored till refused offline sales and refunds](sales-2-restored-till-refuses-offline.md)
+- [sales-3: after `finalize`, a refunded seat counted as sold](sales-3-refunded-sale-booked-after-finalize.md)
+- [sales-4: a second gateway made each sale take 0.2 s](sales-4-sibling-slows-every-sale.md)
+- [sales-5: requests waited behind a void's or a restored till's questions](sales-5-requests-wait-behind-questions.md)
+- [sales-6: a till voided a sale that a watch had shown as refunded](sales-6-void-after-a-watch-showed-the-refund.md)
+- [sales-7: a restored till that had synced sold a retry again offline](sales-7-synced-till-repeats-offline.md)
 - [sales-8: a restored till sold a retried reservation again](sales-8-retried-reservation.md)
+- [sales-9: a replacement till said `ended` of an archived sale](sales-9-bare-id-denies-an-archived-sale.md)
+- [sales-10: a once-restored till could not void offline after its upgrade](sales-10-upgraded-till-cannot-void.md)
 - [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
 - [screens-2: a hung console looked healthy](screens-2-a-hung-console-looked-healthy.md)
 - [screens-3: the console's search box lost keystrokes](screens-3-a-search-box-lost-keystrokes.md)
+- [F2, F3, F5 and F7 to F9: the example app misled its cashier](screens-F2-F9-example-dead-ends.md)
+- [S3 and S6 to S12: the console's pages misled an operator](screens-S3-S12-console-pages.md)
 - [seals-1: a claim that had just been granted was refused when its till sent it again](seals-1-granted-claim-is-refused.md)
 - [seals-2: after a restore, a true right could be spent on any seat](seals-2-late-sale-names-any-seat.md)
 - [seals-3: after a server was replaced, restoring an earlier backup quarantined honest tills](seals-3-restore-after-a-shut-out.md)
@@ -363,7 +461,20 @@
 - [seals-6: a device stayed offline for 20 s after its site came back to its only host](seals-6-twenty-seconds-between-asking.md)
 - [seals-7: a device can fail edits for up to a second after its disk has room again](seals-7-stale-full-disk.md)
 - [seam-1: a reinstated till sold a seat that had been released](seam-1-reinstated-till-sells-released-seat.md)
+- [seam-2: a pending sale kept a till's units from its customers](seam-2-pending-sale-keeps-held-units.md)
+- [seam-3: a restart forgot the end of a shift](seam-3-shift-end-forgotten.md)
+- [seam-4: a pending sale of a closed item was confirmed](seam-4-pending-sale-of-a-closed-item.md)
 - [seam-5: a released seat stayed on sale after servers had its sale](seam-5-released-seat-stays-on-sale.md)
+- [seam-6: a till was never told to offer its own units again](seam-6-own-units-not-offered-again.md)
+- [seam-7: deleted seats counted against the limit](seam-7-deleted-seats-count.md)
+- [seam-8: a refused deletion broke `create_items`](seam-8-refused-delete-breaks-create.md)
+- [seam-9: a deleted item was `sold_out`](seam-9-deleted-item-sold-out.md)
+- [seam-10: an `on_demand` item stayed on tills](seam-10-on-demand-stays-on-tills.md)
+- [seam-11: a pending sale overtook its own till's refund](seam-11-pending-sale-ahead-of-its-refund.md)
+- [seam-12: a pending sale was declined while its own till held the units](seam-12-declined-with-units-in-hand.md)
+- [seam-13: a released till was never topped up again](seam-13-released-till-not-topped-up.md)
+- [seam-14: an idle site kept its share](seam-14-idle-site-keeps-its-share.md)
+- [seam-15: a till's own forecast refused its hold](seam-15-own-forecast-refuses-a-hold.md)
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
 - [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
 - [second-1: under steady writes, a forged row stayed at hosts and gates until a lull](second-1-forgery-under-load.md)
@@ -396,6 +507,21 @@
 - [server-6: one server that makes no progress keeps all from pruning](server-6-pinned-floor.md)
 - [server-7: a large group never got through a thin uplink (partly fixed)](server-7-thin-uplink.md)
 - [server-8: a server that had been deaf stayed isolated for good](server-8-deaf-below-the-floor.md)
+- [A pending sale failed to settle just after its till was reinstated](settlement-fails-after-a-reinstatement.md)
+- [sheets-1: a merged cell of seats sold 14C twice](sheets-1-merged-stock.md)
+- [sheets-2: the stream still skipped payments in silence](sheets-2-missed-miscounted.md)
+- [sheets-3: a computed stock of 62.375 became 62,375](sheets-3-computed-stock.md)
+- [sheets-4: an import that parted a row changed nothing](sheets-4-parted-row.md)
+- [sheets-5: a failure at a restart never paged](sheets-5-second-failure-never-pages.md)
+- [sheets-6: an old alarm paged again](sheets-6-old-alarm-pages.md)
+- [sheets-7: erasing Kir also erased Kır](sheets-7-erase-folds-too-much.md)
+- [sheets-8: an unquoted `2,500` still shifted its line](sheets-8-shifted-stock.md)
+- [sheets-9: a NUL let a formula through](sheets-9-nul-before-a-formula.md)
+- [sheets-10: a gateway that was upgraded and moved at once invented lost sales](sheets-10-upgraded-and-moved.md)
+- [sheets-11: a flipped bit kept a gateway from starting](sheets-11-damaged-marker.md)
+- [sheets-12: other ranges and dates were still taken as names](sheets-12-more-dates.md)
+- [sheets-13: a workbook with two lines of remarks was refused](sheets-13-merged-beside-remarks.md)
+- [sheets-14: a search for `vip` buried `vip`](sheets-14-search-buries-its-item.md)
 - [shown-1: with its note damaged too, a device dropped its last saved edit in silence](shown-1-lost-note.md)
 - [shown-2: a salvage stored a stand-in for every group that the run had ever made](shown-2-stand-ins-unbounded.md)
 - [shown-3: the scrub passed over rot under a cached block](shown-3-scrub-and-cache.md)
@@ -445,7 +571,17 @@
 - [stress-1: two rows made servers abort at each request for takings](stress-1-takings-abort-servers.md)
 - [stress-6: a semicolon could start a formula in an export](stress-6-formula-after-a-semicolon.md)
 - [stress-7: a till's text cleared the operator's screen](stress-7-export-to-a-terminal.md)
+- [stress-8: a very large order could not be erased](stress-8-order-too-large-to-erase.md)
+- [stress-11: a till's top-ups got its customers refused](stress-11-top-ups-use-up-claims.md)
+- [An inspector printed codes that gates refuse](stress-12-inspector-printed-dead-codes.md)
 - [struck-1: a copy waited for ever while other bulk kept arriving](struck-1-copy-amid-other-bulk.md)
+- [tally-1: an answered `watch` was forgotten after a kill](tally-1-answered-watch-forgotten.md)
+- [tally-2: one slow answer let a till sell stock as unlimited](tally-2-slow-answer-is-no-stock.md)
+- [tally-3: a restored till waited 5 to 10 s for every sale](tally-3-restored-till-waits-for-each-sale.md)
+- [tally-4: a restored till that was catching up sold and refunded twice](tally-4-restored-till-catching-up.md)
+- [tally-5: another site's weekend seat, sold offline, admitted on the wrong day](tally-5-seat-admits-on-the-wrong-day.md)
+- [tally-6: a restore put on sale a unit that a late sale had taken](tally-6-release-frees-a-unit-that-is-owed.md)
+- [tally-7: a pending sale of another site's unlimited item is declined as `unknown_item`](tally-7-pending-unlimited-item-declined.md)
 - [taps-1: each repeated tap waited its whole time again](taps-1-each-repeat-waits-again.md)
 - [thief-1: a till could grow a row without limit, which every host rewrote at each use](thief-1-unbounded-notes.md)
 - [thief-2: a till could sell a seat twice with no alarm](thief-2-ticket-on-a-hand-back.md)
@@ -522,6 +658,8 @@
 - [unseen-1: a blind write replaced a value that its device had never shown](unseen-1-blind-write-replaces-unshown-value.md)
 - [unseen-2: three answers did not fit a disk that had yet to sync](unseen-2-answers-and-an-unsynced-disk.md)
 - [upgrade-1: a till whose servers were all replaced could never deliver](upgrade-1-stranded-till.md)
+- [upgrade-3: `revoke --on-site` named the honest till](upgrade-3-code-named-the-honest-till.md)
+- [An upgraded device kept a row that nobody wrote](upgrade-4-restated-row-stayed.md)
 - [uploads-1: a restore lost the edition that a device had saved under](uploads-1-lost-edition.md)
 - [uploads-2: a group was refused if no one edition of its role allowed it all](uploads-2-mixed-editions.md)
 - [uploads-3: one small upload held the store's thread for over a second](uploads-3-dear-groups.md)
@@ -545,6 +683,17 @@
 - [waiting-3: late sales of thousands of seats that had moved were booked slowly](waiting-3-moved-seats-booked-slowly.md)
 - [waiting-4: made-up sales of lost seats take megabytes, and one decision took them all](waiting-4-made-up-single-sales.md)
 - [waiting-5: the alarm for a seat with two buyers did not lead to its tickets](waiting-5-alarm-names-no-seat.md)
+- [webshop-1: after a blip, a retry of a 200 sold again at a sibling gateway](webshop-1-retry-after-a-blip.md)
+- [webshop-2: a busy online till sold a stocked item as unlimited](webshop-2-busy-till-oversells.md)
+- [webshop-3: the stream kept quiet about a lost sale of an archived day](webshop-3-lost-late-sale.md)
+- [webshop-4: two sites' gateways of one name shared their keys for stock](webshop-4-gateways-share-stock-keys.md)
+- [webshop-5: `refund 1 #1` refunded the whole sale](webshop-5-prompt-drops-words.md)
+- [webshop-6: the prompt's `upgrade` ignored `+gate`](webshop-6-prompt-upgrade.md)
+- [webshop-7: the prompt booked a refund to its sale's day](webshop-7-prompt-day.md)
+- [webshop-9: a follower kept a sale that was only a note](webshop-9-phantom-sale.md)
+- [webshop-10: a pipelined `erase` took effect after later requests](webshop-10-erase-out-of-order.md)
+- [webshop-11: a pipelined `confirm` answered for a later sale](webshop-11-confirm-answers-for-a-later-sale.md)
+- [webshop-12: a slow reader got `received` before `settled`](webshop-12-receipt-before-settled.md)
 - [writeoff-1: a server that restarted after a large removal took its own rows for damaged](writeoff-1-stale-digest.md)
 - [writeoff-2: a right that was surely made up was written off, and then took any number of uses](writeoff-2-made-up-right-written-off.md)
 - [writeoff-3: after a restore, a right that had been written off could grow again, and block an outbox for good](writeoff-3-written-off-once.md)

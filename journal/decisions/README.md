@@ -6,6 +6,7 @@
 - [The witness's marker is synced with each sale](a-durable-marker.md)
 - [A hot site: the cost of each sale](a-hot-site.md)
 - [A tampered till, and the rights that it can lie about](a-tampered-till.md)
+- [A till's questions](a-tills-questions.md)
 - [Acknowledging alarms](acknowledging-alarms.md)
 - [Addresses are hints](addresses-are-hints.md)
 - [Archiving a day, and erasing a customer](archiving-and-erasing.md)
@@ -45,6 +46,7 @@
 - [After a disk error, start afresh in the same process](disk-errors.md)
 - [Faults in pairs: three planted bugs that the lab missed](double-faults.md)
 - [Every pending sale must be able to end](ending-pending-sales.md)
+- [Erasures that bind later rows](erasures-that-bind.md)
 - [Knowing that one has every receipt](every-receipt.md)
 - [Every server copies every batch](every-server-copies.md)
 - [An exit follows its entry, whatever the clocks say](exits-and-clocks.md)
@@ -59,6 +61,7 @@
 - [One format number, and golden files that guard it](formats.md)
 - [Gates that hear each other](gates-that-hear-each-other.md)
 - [A gateway that adds no promises of its own](gateway.md)
+- [Generations of a server's keys](generations-of-keys.md)
 - [The grant policy](grant-policy.md)
 - [Idempotent changes of stock](idempotent-stock.md)
 - [Identity: who may connect, and as whom](identity.md)
@@ -97,6 +100,7 @@
 - [Servers that waited for a core while they had one](real-time.md)
 - [A new leader counts loans within a budget](recounting-loans.md)
 - [Recovering from a restore: take everything, show nothing, call the roll](recovering-from-a-restore.md)
+- [A final refusal follows all that its till had seen](refusals-follow-their-causes.md)
 - [Releasing stranded and frozen units](releasing-units.md)
 - [Reservations](reservations.md)
 - [The restart rule](restart-rule.md)
@@ -145,6 +149,7 @@
 - [Vouching for a disk](vouching.md)
 - [Waking only for what a customer waits for](waking.md)
 - [What a gate costs](what-a-gate-costs.md)
+- [What a gate remembers after a restore](what-a-gate-remembers.md)
 - [What a vouch can check](what-a-vouch-can-check.md)
 - [What servers refuse, and why no honest device meets it](what-servers-refuse.md)
 - [Noticing a backup that is put back in place](witness-marker.md)

@@ -125,7 +125,7 @@ def test_another_sites_weekend_seat_admits_on_each_of_its_listed_days(how):
         for day in ["fri", "sat", "sun"]:
             gate.ask("watch_gate", day=day)
             verdicts[day] = gate.scan(codes, day)
-        expect([day for day in verdicts if verdicts[day] == "admitted"] == ["sat", "sun"], f"a seat for Saturday and Sunday gets {verdicts}")
+        expect([day for day in verdicts if verdicts[day] == "admitted"] == ["sat", "sun"], f"a weekend seat gets {verdicts}")
 
 
 @mark.bug("tally-6")

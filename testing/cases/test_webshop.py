@@ -72,7 +72,7 @@ def test_a_retry_of_a_200_at_another_gateway_outwaits_a_blip():
     if (away_s := time.monotonic() - began) > 4:
         skip("the gateway could not have heard the servers within 5 s")
     status, again = receive(retry)
-    expect(status == 503 or again == answer, f"servers answered after {away_s:.1f} s, yet one key sold {answer['sale']} and {again.get('sale')}")
+    expect(status == 503 or again == answer, f"servers answered after {away_s:.1f} s: one key sold {answer['sale']}, {again.get('sale')}")
 
 
 @mark.bug("webshop-2")
@@ -112,7 +112,7 @@ def test_the_gateways_of_two_sites_share_no_key():
     for number, home in enumerate(["north", "south"]):
         gateway = NamedGateway(cluster, number, f"web-{home}" if CONTROL else "web", "shop", home)
         assert gateway.call("/v1/stock/additions", {"scope": "tour", "items": [{"item": "shirt", "count": 100}]}, "delivery-1")[0] == 200
-    expect(eventually(lambda: office.sync().ask("stock", scope="tour")["items"][0]["stock"] == 250, 5), "a restock got a 200, and added nothing")
+    expect(eventually(lambda: office.sync().ask("stock", scope="tour")["items"][0]["stock"] == 250, 5), "a 200 added no stock")
 
 
 @mark.fixed("webshop-5")
@@ -177,8 +177,8 @@ def test_an_erasure_takes_effect_before_the_next_request():
     desk.ask("watch_orders", day="fri", events=False)
     for id in range(20):
         sale = desk.offline().sell(id, BEER, customer={"name": "Ada"})["sale"]
-        requests = [{"op": "note", "sale": sale, "text": "asked to be erased"}, {"op": "erase", "sale": sale}, {"op": "order", "sale": sale}]
-        _, erased, read = [desk.ask(**it) for it in requests] if CONTROL else desk.pipeline(requests)
+        asked = [{"op": "note", "sale": sale, "text": "asked to be erased"}, {"op": "erase", "sale": sale}, {"op": "order", "sale": sale}]
+        _, erased, read = [desk.ask(**it) for it in asked] if CONTROL else desk.pipeline(asked)
         assert erased["people"] == 1
         expect(not read["order"]["customer"], "a read that follows the erasure still has the buyer")
 
