@@ -6,6 +6,6 @@
 
 **Cause.** A scan by name took the lowest of all valid places.
 
-**Fix.** It takes the buyer's own, unless she has none or staff ask for more. A gate still cannot know whose code a guest without one would have shown.
+**Fix.** It takes the buyer's own first, and others only if she has none or staff give a count that hers cannot fill. A gate still cannot know whose code a guest without one would have shown.
 
 **Test.** `scripts/test-cases counter-4`.

@@ -6,6 +6,6 @@
 
 **Cause.** A hint was made only in its transaction, and only with the option.
 
-**Fix.** On joining the gates' channel, a device makes hints of its outbox and of the last day's kept groups. That reads its kept groups once in each run, in the background.
+**Fix.** On joining the gates' channel, a device makes hints of its outbox, in the background. Hinting its kept groups too was tried, and told gates of a refund that `--go-back` had undone.
 
 **Test.** `scripts/test-cases handheld-11`.

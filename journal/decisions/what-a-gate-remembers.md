@@ -16,7 +16,7 @@ These were reasoned about. Only the last was built.
 
 The first cut keeps the layers that it replaces, and tidying files the rows that the view lacks as memos. A desk notes the endings that it fetches, which count only once it has started over. Scans and refunds add both to what they read.
 
-After `--go-back` nothing is remembered, since the operator meant to undo it. So a device now asks whether its cluster went back even if it has no groups to offer.
+After `--go-back` all is forgotten, since the operator means the backup to be the truth. So a device now asks whether its cluster went back even if it has no groups to offer.
 
 ## What it cannot do
 

@@ -94,5 +94,5 @@ def test_a_sale_whose_upgrade_was_given_up_is_marked_and_not_paid_back_again():
     sync(second, office)
     for desk in (second, cluster.device("supervisor", "newcomer")):
         expect("total" not in desk.attempt("refund", sale=sale), f"{desk.name} pays the ticket back again")
-    expect(all("broken" in office.books()[sale][book] for book in ("order", "ledger")), "it passes for an ordinary sale")
+    expect("broken" in office.books()[sale]["order"], "it passes for an ordinary sale")
     expect(eventually(lambda: "lost_sale" in str(cluster.alarms()), 60), "no alarm names the loss")

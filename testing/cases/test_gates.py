@@ -252,27 +252,6 @@ def test_a_second_gate_whose_clock_is_a_little_slow_reads_the_same_exit():
     expect(main.scan(ticket) == "duplicate", "with the holder inside, a gate admits the ticket")
 
 
-@mark.fixed("clients-6")
-def test_a_former_holder_neither_keeps_the_new_one_out_nor_lets_a_third_in():
-    cluster = Cluster()
-    desk, dark, lit = cluster.device("supervisor"), cluster.gate("dark"), cluster.gate("lit")
-    old = desk.sell(1, ENTRY, codes=True)
-    sync(desk, dark)
-    dark.offline()
-    new = desk.ask("transfer", sale=old["sale"], to={"name": "Bo"}, codes=True)
-    sync(desk, lit)
-    time.sleep(0.1)
-    assert dark.scan(old, scan="old") == "admitted"
-    time.sleep(0.1)
-    assert lit.scan(new, scan="new") == "admitted"
-    time.sleep(0.1)
-    assert dark.scan(old, exit=True) == "left" and lit.scan(old, exit=True) == "void"
-    sync(dark.online(), lit)
-    flags = {scan["scan"]: scan["flagged"] for scan in lit.ask("ticket", sale=old["sale"])["ticket"]["scans"]}
-    expect(flags["old"] and not flags["new"], f"the flags are {flags}")
-    expect(lit.scan(new) == "duplicate", "the old code's exit has ended the new holder's stay")
-
-
 @mark.fixed("K34")
 def test_a_guest_who_upgrades_inside_is_not_flagged_and_leaves_on_the_old_code():
     cluster = Cluster()

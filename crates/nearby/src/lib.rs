@@ -32,7 +32,7 @@ mod writer;
 pub use links::{LINKS_MAX, LinkId};
 pub use mesh::{CHANNELS_MAX, Mesh, Output, Setup};
 pub use page::{HINT_BYTES_MAX, Heard, Hint, Papers};
-pub use pages::{HELD_BYTES_MAX, PAGE_LIFE};
+pub use pages::HELD_BYTES_MAX;
 pub use record::Record;
 pub use revocations::{BadRevocation, read_revocation_code, revocation_code};
 pub use seamline_link::Neighbour;

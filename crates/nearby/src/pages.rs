@@ -27,8 +27,7 @@ const PAGE_COST_BYTES: usize = 1536;
 /// What a hint counts for besides its bytes, for its place in the index.
 const HINT_COST_BYTES: usize = 16;
 pub(crate) const PAGES_MAX: usize = HELD_BYTES_MAX / PAGE_COST_BYTES;
-/// For how much of its running time a device holds a page after that last grew.
-pub const PAGE_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
+pub(crate) const PAGE_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
 /// A lookup reads only so many of each author's pages, the latest, which bounds the time that a forger can make it take.
 const TOPIC_PAGES_MAX: usize = 64;
 /// Likewise, it returns only each author's latest hints.

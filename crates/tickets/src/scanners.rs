@@ -11,8 +11,13 @@ const KEYS: &str = "ABCDEFGHIJKLMNOPQRSTUVWXYZ1234567";
 
 /// What those keys type, with a line for each layout. `scripts/scanner-layouts` makes it.
 const XKB_LAYOUTS: &str = include_str!("scanner-layouts.txt");
-/// On Windows, Caps Lock shifts every key of AZERTY.
-const AZERTY_WITH_SHIFT_LOCK: &str = "qbcdefghijkl,noparstuvzxyw1234567";
+/// Other systems differ in which keys of AZERTY their Caps Lock shifts.
+const MORE_AZERTY: [&str; 4] = [
+    "qbcdefghijkl,noparstuvzxyw1234567",
+    "qbcdefghijkl?noparstuvzxyw1234567",
+    "qbcdefghijkl,noparstuvzxyw&é\"'(-è",
+    "qbcdefghijkl,noparstuvzxyw&é\"'(§è",
+];
 
 /// What may have followed `prefix` in the code that was scanned, by each layout that can have typed the text.
 pub(crate) fn readings(typed: &str, prefix: &str) -> impl Iterator<Item = String> {
@@ -29,7 +34,7 @@ pub(crate) fn readings(typed: &str, prefix: &str) -> impl Iterator<Item = String
 
 /// The plainest first.
 fn layouts() -> impl Iterator<Item = &'static str> {
-    [KEYS, AZERTY_WITH_SHIFT_LOCK].into_iter().chain(XKB_LAYOUTS.lines())
+    [KEYS].into_iter().chain(MORE_AZERTY).chain(XKB_LAYOUTS.lines())
 }
 
 /// The key that types a character, or failing that the same letter in the other case.

@@ -1,25 +1,19 @@
 //! Reading back the groups that earlier runs have left, a few at a time.
 
-use std::time::Duration;
-
-use seamline_core::{Moment, codec};
+use seamline_core::codec;
 
 use super::Replica;
-use crate::outbox::{Queued, Recent};
+use crate::outbox::Queued;
 use crate::storage::{Storage, Table};
 use crate::{Error, GroupNumber};
 
 const STEP_GROUPS: usize = 32;
 
 impl<S: Storage> Replica<S> {
-    /// Of the next groups from a number on, those that are in the outbox or are young enough, and the number to go on from.
-    pub(crate) fn groups_of_earlier_runs(
-        &self,
-        now: Moment,
-        first: u64,
-        age_max: Duration,
-    ) -> Result<(Vec<Queued>, Option<u64>), Error> {
-        let first = first.max(Recent::load(self.io.storage())?.numbers.start);
+    /// The outbox's next groups from a number on, and the number to go on from. Those that a restore has put back are left
+    /// out, since the operator may have undone them.
+    pub(crate) fn groups_of_earlier_runs(&self, first: u64) -> Result<(Vec<Queued>, Option<u64>), Error> {
+        let first = first.max(self.outbox.covered().max(self.view.repeated().unwrap_or_default()).0 + 1);
         let [from, end] = [first, u64::MAX].map(|number| Queued::key(GroupNumber(number)));
         let (mut groups, mut next) = (Vec::new(), None);
         for (key, value) in self.io.storage().scan(&from..&end, STEP_GROUPS)? {
@@ -27,8 +21,7 @@ impl<S: Storage> Replica<S> {
             if group.dot.writer == self.writer() {
                 return Ok((groups, None));
             }
-            let age = Duration::from_millis(self.outbox.unix_ms(now).saturating_sub(group.committed_unix_ms));
-            groups.extend((number > self.outbox.covered().0 || age < age_max).then_some(group));
+            groups.push(group);
             next = Some(number + 1);
         }
         Ok((groups, next))

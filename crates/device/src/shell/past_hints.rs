@@ -1,13 +1,12 @@
 //! Hints of what a device did in earlier runs, in which it may have had no neighbours.
 //!
-//! They are made from the groups that it still has. A neighbour may lack even those that servers have, so the last day's count
-//! too. The mesh is given none that it holds already.
+//! They are made from its outbox. The mesh is given none that it holds already.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use seamline_core::{Op, Scope, register};
-use seamline_nearby::{Hint, PAGE_LIFE};
+use seamline_nearby::Hint;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::yield_now;
 use tokio::time::sleep;
@@ -37,9 +36,8 @@ async fn publish_groups(shared: &Shared, nearby: &Nearby, topic_of: TopicOf) -> 
     let identity = shared.look(|replica| Ok::<_, Error>(replica.identity().clone()))?;
     let mut next = Some(0);
     while let Some(first) = next {
-        let now = shared.now();
         let groups;
-        (groups, next) = shared.look(|replica| replica.groups_of_earlier_runs(now, first, PAGE_LIFE))?;
+        (groups, next) = shared.look(|replica| replica.groups_of_earlier_runs(first))?;
         for hint in groups.iter().flat_map(|group| hints_of(group, identity.home, topic_of)) {
             nearby.publish_once(identity.device, &hint);
             yield_now().await;

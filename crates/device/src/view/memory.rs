@@ -10,14 +10,14 @@
 //! | that the app has fetched, and [noted](Memory::note_fetched) | once the device has started over. Until then a fetch is the whole truth. |
 //! | of the device's own, in a shape that has yet to arrive | from the cut that takes their group out of the outbox |
 //!
-//! Nothing is remembered of the time that an operator has chosen to undo. A row is forgotten when a server says that it was
+//! All is forgotten if an operator chooses to go back. A row is forgotten when a server says that it was
 //! removed. No erasure would find a remembered row, so only those that [none could change](erasable) are kept.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use seamline_core::erasure::erasable;
-use seamline_core::{Incarnation, Row, Scope, Units, codec, key};
+use seamline_core::{Incarnation, Row, Scope, Shape, Units, codec, key};
 use serde::{Deserialize, Serialize};
 
 use super::shapes::Layer;
@@ -25,6 +25,7 @@ use super::{Entry, View};
 use crate::Error;
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
+const DROPPED_MEMO_PREFIX: &str = "$dropped-list/";
 const ERAS_MEMO: &str = "$eras";
 
 #[derive(Debug, Clone, Default)]
@@ -38,7 +39,8 @@ pub(crate) struct Memory {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Eras {
     current: u64,
-    undone: BTreeSet<u64>,
+    /// An operator has undone all before this one.
+    first: u64,
     /// From starting over until the next cut: the incarnation of the last one.
     ended_in: Option<Incarnation>,
 }
@@ -46,7 +48,8 @@ struct Eras {
 #[derive(Serialize, Deserialize)]
 struct Remembered {
     row: Row,
-    fetched_in_era: Option<u64>,
+    era: u64,
+    is_fetched: bool,
 }
 
 impl Memory {
@@ -79,9 +82,24 @@ impl Memory {
         self.save(batch);
     }
 
-    pub(super) fn undo_era(&mut self, batch: &mut WriteBatch) {
-        self.eras.undone.insert(self.eras.current);
+    /// Whether no first cut has been noted. An earlier release may then have started over without a word.
+    pub(super) fn is_blank(&self) -> bool {
+        self.eras.current == 0
+    }
+
+    /// Notes that a held shape is dropped, if it had a whole gate list.
+    pub fn note_dropped(Shape { scope, prefix }: &Shape, batch: &mut WriteBatch) {
+        if "gate/".starts_with(prefix) || prefix.starts_with("gate/") && prefix.matches('/').count() <= 2 {
+            batch.put(Table::Memos.key_at(0, &format!("{DROPPED_MEMO_PREFIX}{scope}:{prefix}")), &());
+        }
+    }
+
+    /// Returns the layers that it no longer needs.
+    pub(super) fn undo_era(&mut self, batch: &mut WriteBatch) -> Vec<Layer> {
+        self.eras.first = self.eras.current + 1;
+        let former = std::mem::take(&mut self.former);
         self.begin_era(Vec::new(), batch);
+        former.into_iter().map(|(_, layer)| layer).collect()
     }
 
     pub(super) fn next_to_file(&self) -> Option<(Scope, Layer)> {
@@ -93,11 +111,11 @@ impl Memory {
         self.save(batch);
     }
 
-    pub(super) fn keep(scope: Scope, key: &str, row: Row, batch: &mut WriteBatch) {
+    pub(super) fn keep(&self, scope: Scope, key: &str, row: Row, batch: &mut WriteBatch) {
         if row.is_empty() {
             batch.delete(memo_key(scope, key));
         } else if is_indelible(key, &row) {
-            batch.put(memo_key(scope, key), &Remembered { row, fetched_in_era: None });
+            batch.put(memo_key(scope, key), &Remembered { row, era: self.eras.current, is_fetched: false });
         }
     }
 
@@ -108,9 +126,11 @@ impl Memory {
         batch: &mut WriteBatch,
     ) -> Result<(), StorageError> {
         let known: Option<Remembered> = storage::load(storage, &memo_key(*scope, key))?;
-        let fetched_in_era = Some(self.eras.current);
-        if is_indelible(key, row) && known.is_none_or(|known| known.fetched_in_era != fetched_in_era) {
-            batch.put(memo_key(*scope, key), &Remembered { row: row.clone(), fetched_in_era });
+        if is_indelible(key, row) && known.is_none_or(|known| known.era < self.eras.first) {
+            batch.put(
+                memo_key(*scope, key),
+                &Remembered { row: row.clone(), era: self.eras.current, is_fetched: true },
+            );
         }
         Ok(())
     }
@@ -124,8 +144,8 @@ impl Memory {
         }
     }
 
-    fn counts(&self, Remembered { fetched_in_era, .. }: &Remembered) -> bool {
-        fetched_in_era.is_none_or(|era| era < self.eras.current && !self.eras.undone.contains(&era))
+    fn counts(&self, &Remembered { era, is_fetched, .. }: &Remembered) -> bool {
+        era >= self.eras.first && (!is_fetched || era < self.eras.current)
     }
 
     fn save(&self, batch: &mut WriteBatch) {
@@ -139,6 +159,12 @@ impl Memory {
 }
 
 impl View<'_> {
+    /// Whether the device once held a gate list, and dropped it by unwatching or in a salvage.
+    pub fn has_dropped_list(&self, scope: Scope, prefix: &str) -> Result<bool, Error> {
+        let name = format!("{DROPPED_MEMO_PREFIX}{scope}:{prefix}");
+        Ok(self.memos(DROPPED_MEMO_PREFIX, usize::MAX)?.iter().any(|(dropped, _)| name.starts_with(dropped)))
+    }
+
     /// The rows of the ticket books under a prefix that the device knows of, and that [`Self::scan`] may not give. A restore
     /// has lost them, or the device wrote them before their shape arrived. The prefix need not be held.
     ///

@@ -127,6 +127,9 @@ impl Shapes {
 
     pub fn remove(&mut self, id: ShapeId, batch: &mut WriteBatch) {
         let Some(stack) = self.stacks.remove(&id) else { return };
+        if stack.is_held() {
+            Memory::note_dropped(&stack.shape, batch);
+        }
         self.discarded.extend(stack.layers.into_iter().chain(stack.staged.map(|staged| staged.layer)));
         self.save(batch);
     }
@@ -192,6 +195,11 @@ impl Shapes {
         self.save(batch);
     }
 
+    pub fn undo_era(&mut self, batch: &mut WriteBatch) {
+        self.discarded.extend(self.memory.undo_era(batch));
+        self.save(batch);
+    }
+
     pub fn is_tidy(&self) -> bool {
         self.discarded.is_empty()
             && self.memory.next_to_file().is_none()
@@ -238,7 +246,7 @@ impl Shapes {
                 let key = Table::split(&record)?.1;
                 let shown = self.holding(scope, key).map(|stack| stack.row(storage, key)).transpose()?;
                 if shown.is_none_or(|row| row.is_empty()) {
-                    Memory::keep(scope, key, codec::decode(&value)?, batch);
+                    self.memory.keep(scope, key, codec::decode(&value)?, batch);
                 }
                 batch.delete(record);
             }

@@ -117,8 +117,7 @@ fn pass_admission(
         let is_seen =
             |seen: &ExitsSeen| seen.get(exit.tag).is_some_and(|&last_ms| exit.row.clock_ms <= last_ms);
         // A party's exit also names those who had yet to come.
-        let is_of_party =
-            exit.is_timed && !exit.entered.is_subset(places) && (&exit.entered & places).is_empty();
+        let is_of_party = !exit.entered.is_subset(places) && (&exit.entered & places).is_empty();
         seen.is_none_or(is_seen) || exit.outside != exit.row.places || exit.is_repeat || is_of_party
     };
     let theirs = exits.iter_mut().rev().filter(|exit| !(&exit.outside & places).is_empty());

@@ -54,7 +54,13 @@ pub(crate) fn with_hints(
     remembered: &[Entry],
     hints: &[Heard],
 ) -> Vec<Entry> {
-    let known = remembered.iter().filter(|entry| counts(list.site, &entry.key)).chain(entries);
+    // A lost transfer may have been made again, and must not win over the one that the list has.
+    let is_added = |entry: &Entry| matches!(parse(list.site, &entry.key), Some((_, Slot::Added(_))));
+    let has_added = entries.iter().any(is_added);
+    let known = remembered
+        .iter()
+        .filter(|entry| counts(list.site, &entry.key) && !(has_added && is_added(entry)))
+        .chain(entries);
     let mut rows = BTreeMap::from_iter(known.map(|entry| (entry.key.clone(), entry.row.clone())));
     for (key, value) in hints.iter().flat_map(|heard| heard.hint.entries()) {
         if counts(list.site, &key) {

@@ -3,7 +3,7 @@
 //! Each sale, refund and upgrade writes one row, under a key of its own, so no merge drops a payment and the rows add up
 //! to the cash. Two tills that are out of contact can both credit one line. The ledger then shows both, as the drawers do.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use seamline_core::byline::Byline;
 use seamline_core::codec::Malformed;
@@ -227,10 +227,7 @@ impl Account {
         let mut later: Vec<_> = rows.map(|(stamp, row)| payment(Slot::Payment(stamp), row)).collect();
         later.sort_by_key(|payment| (payment.clock_ms, payment.group));
         let later = after_their_causes(later);
-        let added = BTreeSet::from_iter(later.iter().flat_map(|payment| payment.added.keys()));
-        let mut ended = later.iter().flat_map(|payment| payment.ended.keys());
-        let is_whole = ended.all(|line| line.is_of_basket() || added.contains(line));
-        match page.head().and_then(|row| if is_whole { Ok(row) } else { Err(page.lacking_a_line()) }) {
+        match page.head() {
             Ok(row) => Ok(Self { sale: payment(Slot::Sale, row), later }),
             Err(broken) => Err(Broken { payments: later.into(), ..broken }),
         }

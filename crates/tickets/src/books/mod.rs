@@ -16,12 +16,12 @@ mod ledger;
 mod line;
 mod news;
 mod newsreader;
+mod old_codes;
 mod order;
 mod pages;
 mod parts;
 mod people;
 pub(crate) mod row;
-mod stays;
 mod transfers;
 pub(crate) mod write;
 

@@ -1,0 +1,27 @@
+//! Entries on a code whose place has gone to another line, by a transfer or an upgrade.
+//!
+//! Whoever is inside on the old code is inside on the new one too. But an entry after the change was made on a void code, at a
+//! gate that had not heard, so it is flagged. No till sees the gate list, so only the clocks can say which came first.
+//! Clocks can be wrong, so that never changes who is inside.
+
+use std::collections::BTreeMap;
+
+use super::pages::{Handover, Page};
+use crate::Name;
+
+/// When one sale's codes became void.
+pub(super) struct OldCodes(BTreeMap<Name, Vec<Handover>>);
+
+impl OldCodes {
+    pub fn of(page: &Page) -> Self {
+        Self(page.handovers())
+    }
+
+    /// Whether the code of an ended place was void at some time. None if its ending has no clock, as before format 35.
+    pub fn was_void(&self, line: &Name, place: u64, clock_ms: u64) -> Option<bool> {
+        let handovers = self.0.get(line).into_iter().flatten();
+        let of_place = handovers.filter(|it| it.ending.part().is_none_or(|part| part.contains(place)));
+        // No row ends a transfer that has lost to a rival edit. It was never valid.
+        of_place.map(|it| it.clock_ms).min().map_or(Some(true), |ended_ms| Some(ended_ms? < clock_ms))
+    }
+}
