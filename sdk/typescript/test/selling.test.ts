@@ -97,8 +97,11 @@ test("a gate with no network admits by a signed code, and the takings agree", as
   {
     await using device = await enrol("gate", where);
     await Gate.open(device, day);
+    await Gate.open(device, `${day}-dropped`);
   }
   await using offline = await Device.open(where, NO_NETWORK);
+  offline.unwatch("north", `gate/${day}-dropped/`);
+  await assert.rejects(Gate.open(offline, `${day}-dropped`, { timeout_ms: 50 }), { code: "unavailable" });
   const listless = await Gate.open(offline, `${day}-after`);
   await assert.rejects(listless.scanSale(`north/${day}/box/1`), { code: "not_held" });
   await using device = await enrol("supervisor", directory(), "box");
