@@ -98,11 +98,15 @@ impl Calls {
             let (dialogue, request) = (self.dialogue()?, Request::from_object(request)?);
             return match request.op {
                 // The SDK's methods for these return no promise, so they cannot wait for their turn.
-                Op::Status {}
-                | Op::SetOffline { .. }
-                | Op::Unwatch { .. }
-                | Op::Holdings {}
-                | Op::Shortages {} => dialogue.carry_out(&id.into(), request).await,
+                Op::Status {} | Op::SetOffline { .. } | Op::Holdings {} | Op::Shortages {} => {
+                    dialogue.carry_out(&id.into(), request).await
+                }
+                Op::Unwatch { .. } => {
+                    // It waits only for the disk.
+                    let reply = dialogue.carry_out(&id.into(), request).now_or_never();
+                    dialogue.commands.device.block_until_shown();
+                    reply.unwrap_or_else(|| Ok(done(())))
+                }
                 _ => dialogue.carry_out_in_order(&id.into(), request).await,
             };
         }

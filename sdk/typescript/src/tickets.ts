@@ -183,7 +183,9 @@ export class Gate {
 
   /** Watches the day's list, and resolves once the device holds it. A gate that has never had it and has no server goes by signatures. */
   static async open(device: Device<any>, day: string, options?: Timeout): Promise<Gate> {
-    await within(options, device.native.ask({ call: "watch_list", day }));
+    // This watch keeps the list when a follower ends.
+    const held = device.native.ask({ op: "watch_gate", day, events: false });
+    await within(options, Promise.race([held, device.native.ask({ call: "watch_list", day })]));
     return new Gate(device, day);
   }
 
