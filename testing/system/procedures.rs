@@ -61,7 +61,8 @@ async fn a_cluster_whose_disks_were_all_rolled_back_takes_orders_and_gets_its_re
 async fn a_removed_server_is_not_ready() {
     let cluster = Cluster::start(4).await;
     until_readiness(&cluster, 4, StatusCode::OK, "ok").await;
-    cluster.order("replace 4 --no-wait").await;
+    cluster.order("drain 4").await;
+    cluster.order("remove-server 4 --no-wait").await;
     until_readiness(&cluster, 4, StatusCode::SERVICE_UNAVAILABLE, "not a member").await;
 }
 
