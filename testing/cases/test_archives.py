@@ -13,7 +13,7 @@ from cases.rig.disks import full, small_disk
 from cases.rig.rows import penny, text
 
 
-@mark.bug("K20")
+@mark.fixed("K20")
 def test_a_second_refund_that_arrives_after_the_archive_raises_an_alarm():
     cluster = Cluster()
     cluster.office(arena=["14C"])
@@ -77,7 +77,7 @@ def test_an_archive_that_was_given_up_deletes_nothing_from_the_stream():
     expect(not any(row.get("gone") and "/main/" in row["key"] for row in rows["rows"]), "the stream reports archived rows as gone")
 
 
-@mark.bug("restore-3")
+@mark.fixed("restore-3")
 def test_an_archive_keeps_a_note_with_its_sale():
     """The note names its sale without the stamp, as staff would type it."""
     cluster, note = Cluster(), "Ada Lovelace needs step-free access"

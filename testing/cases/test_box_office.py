@@ -11,7 +11,7 @@ from cases.rig.disks import fail_second_sync
 from cases.rig.processes import shifted_clock
 
 
-@mark.bug("boxoffice-3")
+@mark.fixed("boxoffice-3")
 def test_a_note_with_a_mistyped_stamp_does_not_hide_its_sale():
     cluster = Cluster()
     till, desk = cluster.device("till"), cluster.device("supervisor")
@@ -116,7 +116,7 @@ def test_the_consoles_tables_add_up_to_its_headline():
     assert readings > 50
 
 
-@mark.bug("counter-2")
+@mark.fixed("counter-2")
 def test_events_end_a_transfer_that_a_refund_has_made_void():
     cluster = Cluster()
     desk, other, screen = (cluster.device("supervisor", name) for name in ("desk", "other", "screen"))

@@ -51,7 +51,7 @@ def test_a_pipelined_watch_and_read_miss_no_change():
         expect(is_told(watch, {f"job/own/{turn}b"}), "a commit that was sent after the watch has no event")
 
 
-@mark.bug("handheld-5", race=True)
+@mark.fixed("handheld-5", race=True)
 def test_a_pipelined_removal_removes_what_the_read_before_it_showed():
     cluster = Cluster()
     van, office = cluster.device("member"), cluster.office()
@@ -67,7 +67,7 @@ def test_a_pipelined_removal_removes_what_the_read_before_it_showed():
         expect(not (before["rows"] and office.ask("fetch", keys=[key])["rows"]), "a value outlived its removal")
 
 
-@mark.bug("handheld-4")
+@mark.fixed("handheld-4")
 def test_edits_replace_the_devices_own_greatest_write_from_before_a_restart():
     cluster = Cluster()
     van, office = cluster.device("member"), cluster.office()
@@ -126,7 +126,7 @@ def test_a_rejected_watch_leaves_nothing_watched():
     expect("error" in till.attempt("read", prefixes=[{"prefix": "order/fri/main/"}]), "the orders are watched")
 
 
-@mark.bug("clients-15")
+@mark.fixed("clients-15")
 def test_a_counter_does_not_wrap():
     van = Cluster().device("member")
     van.ask("watch", prefix="visits")
@@ -227,7 +227,7 @@ def test_a_pending_sale_ends_after_a_salvage():
     expect(eventually(lambda: office.order(sale).get("state") not in (None, "pending"), 30), "the sale stays pending")
 
 
-@mark.bug("files-2")
+@mark.fixed("files-2")
 @mark.needs("namespaces")
 def test_an_upgraded_till_sells_although_its_witnesss_disk_is_full():
     disk = small_disk(1)

@@ -16,7 +16,7 @@ BUYER = {"email": ADA}
 ERASE_HER = ("erase", "--matching", f"email={ADA}")
 
 
-@mark.bug("design-9", race=True)
+@mark.fixed("design-9", race=True)
 def test_the_till_of_an_abandoned_sale_does_not_put_its_erased_buyer_back():
     cluster = Cluster(is_proxied=True)
     office, till = cluster.office(), cluster.device("till")
@@ -49,7 +49,7 @@ def test_the_till_of_an_abandoned_sale_does_not_put_its_erased_buyer_back():
         expect(eventually(lambda: ADA not in str(office.sync().ask("order", sale=sale)), 20), "the servers have the buyer again")
 
 
-@mark.bug("design-9")
+@mark.fixed("design-9")
 def test_erasing_an_archived_sale_that_has_a_later_note_does_not_pass_for_done():
     cluster = Cluster()
     till = cluster.device("till")
@@ -68,7 +68,7 @@ def expect_gone_or_named(cluster, erased):
         expect(ADA not in str(cluster.export(archive="fri.archive")), "`erase` named no archive, and one still has the buyer")
 
 
-@mark.bug("restore-10", race=True)
+@mark.fixed("restore-10", race=True)
 def test_erasing_names_an_archive_that_was_interrupted():
     cluster = Cluster()
     till = cluster.device("supervisor")
@@ -83,7 +83,7 @@ def test_erasing_names_an_archive_that_was_interrupted():
     expect_gone_or_named(cluster, erased)
 
 
-@mark.bug("operator-11")
+@mark.fixed("operator-11")
 def test_erasing_names_an_archive_that_was_made_after_the_restored_backup():
     cluster = Cluster()
     till = cluster.device("till")
@@ -111,7 +111,7 @@ def test_erasing_finds_a_received_order_of_a_site_that_is_cut_off_or_fails():
         expect(eventually(lambda: ADA not in str(cluster.export()), 10, 1), "an order that had a receipt still names her")
 
 
-@mark.bug("stress-8")
+@mark.fixed("stress-8")
 def test_an_order_whose_people_have_many_small_fields_can_be_erased():
     cluster = Cluster()
     gateway = cluster.gateway()
@@ -127,7 +127,7 @@ def test_an_order_whose_people_have_many_small_fields_can_be_erased():
     expect(eventually(lambda: ADA not in str(cluster.export()), 5, 1), erased.said)
 
 
-@mark.bug("disks-12")
+@mark.fixed("disks-12")
 @mark.needs("namespaces")
 def test_a_backup_that_succeeds_has_noted_the_erasures_for_a_restore():
     cluster = Cluster()
@@ -148,7 +148,7 @@ def test_a_backup_that_succeeds_has_noted_the_erasures_for_a_restore():
     expect(ADA not in str(order), "the erased buyer is back after the restore")
 
 
-@mark.bug("disks-10")
+@mark.fixed("disks-10")
 def test_an_erased_buyer_leaves_the_files_of_a_salvaged_till():
     cluster = Cluster()
     till = cluster.device("till")
@@ -164,7 +164,7 @@ def test_an_erased_buyer_leaves_the_files_of_a_salvaged_till():
     expect(eventually(lambda: not files_with(ADA, till.folder), 40, 1), f"she is still in {files_with(ADA, till.folder)}")
 
 
-@mark.bug("outside-11", race=True)
+@mark.fixed("outside-11", race=True)
 def test_an_erased_buyer_leaves_the_files_of_a_gateway_that_another_program_was_reading():
     cluster = Cluster()
     gateway = cluster.gateway()
@@ -181,7 +181,7 @@ def test_an_erased_buyer_leaves_the_files_of_a_gateway_that_another_program_was_
     expect(eventually(lambda: not files_with(ADA, gateway.folder), 60, 1), f"she is still in {files_with(ADA, gateway.folder)}")
 
 
-@mark.bug("runbook-2")
+@mark.fixed("runbook-2")
 def test_erasing_a_sale_in_an_archive_spares_another_of_the_same_name():
     cluster = Cluster()
     one, other = cluster.device("till", "one"), cluster.device("till", "other")
@@ -194,7 +194,7 @@ def test_erasing_a_sale_in_an_archive_spares_another_of_the_same_name():
     expect(first["customer"] or second["customer"], "both buyers are gone for good")
 
 
-@mark.bug("runbook-3")
+@mark.fixed("runbook-3")
 def test_erasing_an_archived_order_that_has_no_buyer_erases_its_notes():
     cluster = Cluster()
     till = cluster.device("till")
@@ -208,7 +208,7 @@ def test_erasing_an_archived_order_that_has_no_buyer_erases_its_notes():
         expect(ADA not in str(cluster.export(archive="fri.archive")), "the archive still has the note")
 
 
-@mark.bug("K57")
+@mark.fixed("K57")
 def test_an_erased_buyer_leaves_the_files_of_a_quiet_clusters_servers():
     cluster, name = Cluster(), noise(24)  # Compression leaves it as it is.
     till = cluster.device("till")

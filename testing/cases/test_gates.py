@@ -10,7 +10,7 @@ from cases.rig.cluster import SHIPPED_ROLES
 from cases.rig.processes import shifted_clock
 
 
-@mark.bug("K18")
+@mark.fixed("K18")
 def test_an_exit_that_two_gates_read_lets_no_second_person_in():
     cluster = Cluster()
     till, main, side, dark = cluster.device("till"), cluster.gate("main"), cluster.gate("side"), cluster.gate("dark")
@@ -31,7 +31,7 @@ def test_an_exit_that_two_gates_read_lets_no_second_person_in():
     expect(scan(main) != "admitted", "with the holder inside, a gate that has every scan admits the ticket")
 
 
-@mark.bug("K34")
+@mark.fixed("K34")
 def test_a_new_holder_gets_in_once_the_old_one_has_left_on_the_old_code():
     cluster = Cluster()
     desk, gate = cluster.device("supervisor"), cluster.gate()
@@ -52,7 +52,7 @@ def test_a_new_holder_gets_in_once_the_old_one_has_left_on_the_old_code():
     expect(verdict == "admitted", f"the new holder is told {verdict}")
 
 
-@mark.bug("clients-6")
+@mark.fixed("clients-6")
 def test_an_entry_on_a_code_that_a_transfer_had_voided_is_flagged():
     cluster = Cluster()
     desk, dark, lit = cluster.device("supervisor"), cluster.gate("dark"), cluster.gate("lit")
@@ -88,7 +88,7 @@ def test_a_slow_watch_that_has_ended_does_not_delay_a_gates_list():
     expect(gate.scan(ticket) == "void", "an online gate has not heard of a refund of 10 s ago")
 
 
-@mark.bug("design-7")
+@mark.fixed("design-7")
 def test_the_code_of_a_transfer_at_another_sites_gateway_admits_offline():
     cluster = Cluster(south=[1, 2, 3])
     till, gate = cluster.device("till"), cluster.gate()
@@ -104,7 +104,7 @@ def test_the_code_of_a_transfer_at_another_sites_gateway_admits_offline():
     expect(gate.scan(ticket) == "admitted", "the holder's code is refused")
 
 
-@mark.bug("stress-12")
+@mark.fixed("stress-12")
 def test_no_role_reprints_a_code_that_gates_refuse():
     cluster = Cluster()
     till, gate = cluster.device("till"), cluster.gate()
@@ -114,7 +114,7 @@ def test_no_role_reprints_a_code_that_gates_refuse():
     expect(not reprint.get("codes") or gate.sync().scan(reprint) == "admitted", "the reprint of a valid ticket is refused")
 
 
-@mark.bug("outside-13")
+@mark.fixed("outside-13")
 def test_a_code_admits_whatever_the_layout_of_the_keyboard_that_a_scanner_types_on():
     american = "ABCDEFGHIJKLMNOPQRSTUVWXYZ1234567:"
     # What libxkbcommon gives for those keys.
@@ -130,7 +130,7 @@ def test_a_code_admits_whatever_the_layout_of_the_keyboard_that_a_scanner_types_
         expect(gate.ask("scan", code=typed, day="fri")["verdict"] == "admitted", f"with the layout {layout}, a true code is refused")
 
 
-@mark.bug("upgrade-4")
+@mark.fixed("upgrade-4")
 def test_a_gate_that_is_upgraded_after_a_transfer_crossed_a_refund_agrees_with_others():
     cluster = Cluster()
     one, other = cluster.device("supervisor", "one"), cluster.device("supervisor", "other")
@@ -155,7 +155,7 @@ def test_a_gate_that_is_upgraded_after_a_transfer_crossed_a_refund_agrees_with_o
     expect(eventually(lambda: len(lists_at_rest()) == 1, 20), "two gates of this release differ at rest")
 
 
-@mark.bug("counter-3")
+@mark.fixed("counter-3")
 def test_a_partys_exit_counts_for_those_whose_entry_its_gate_missed():
     cluster = Cluster()
     till, lit, dark = cluster.device("till"), cluster.gate("lit"), cluster.gate("dark")
@@ -172,7 +172,7 @@ def test_a_partys_exit_counts_for_those_whose_entry_its_gate_missed():
     expect(set(verdicts) == {"admitted"}, f"four guests who were scanned out are told {verdicts}")
 
 
-@mark.bug("counter-4")
+@mark.fixed("counter-4")
 def test_admitting_a_buyer_by_name_spares_the_ticket_that_she_transferred():
     cluster = Cluster()
     desk, gate = cluster.device("supervisor"), cluster.gate()
@@ -183,7 +183,7 @@ def test_admitting_a_buyer_by_name_spares_the_ticket_that_she_transferred():
     expect(gate.scan(transfer) == "admitted", "Bo, who has never been in, is refused")
 
 
-@mark.bug("counter-9")
+@mark.fixed("counter-9")
 def test_an_offline_gate_admits_the_codes_of_a_role_that_is_newer_than_its_last_sync():
     cluster = Cluster()
     gate = cluster.gate().offline()
@@ -194,7 +194,7 @@ def test_an_offline_gate_admits_the_codes_of_a_role_that_is_newer_than_its_last_
     expect(gate.scan(ticket) == "admitted", "a genuine code is refused")
 
 
-@mark.bug("counter-10")
+@mark.fixed("counter-10")
 def test_the_longest_code_that_a_till_signs_admits():
     cluster = Cluster()
     till, gate = cluster.device("till"), cluster.device("gate")
@@ -206,7 +206,7 @@ def test_the_longest_code_that_a_till_signs_admits():
         expect(gate.scan(ticket, days[0]) == "admitted", "a genuine code is refused")
 
 
-@mark.bug("K94")
+@mark.fixed("K94")
 def test_an_offline_gate_admits_a_genuine_code_of_a_day_that_it_first_watches_then():
     cluster = Cluster()
     till, gate = cluster.device("till"), cluster.gate()

@@ -135,7 +135,7 @@ def test_a_flipped_bit_in_the_streams_file_skips_no_sale_in_silence():
             expect(second in [it["sale"] for it in event["sales"]], "the stream skipped a sale")
 
 
-@mark.bug("clients-1", race=True)
+@mark.fixed("clients-1", race=True)
 @mark.parametrize("cut", ["connection", "gateway"])
 def test_a_change_of_the_catalog_that_is_retried_acts_once(cut):
     role = SHIPPED_ROLES[SHIPPED_ROLES.index("[role.gateway]"):].replace("role.gateway", "role.office")
@@ -171,7 +171,7 @@ def test_a_change_of_the_catalog_that_is_retried_acts_once(cut):
             expect(price() == 650, "a retry undid the manager's later price")
 
 
-@mark.bug("boxoffice-4")
+@mark.fixed("boxoffice-4")
 def test_a_seat_that_follows_a_huge_free_line_has_a_code():
     cluster = Cluster()
     cluster.load("scope,item,stock,seats,price\nnorth,arena,,1A 1B,45.00\nnorth,map,unlimited,,0.00\n").must()

@@ -16,7 +16,7 @@ def revoke_on_site(cluster, stolen, witness):
     witness.ask("revoke", code=max(cluster.must("cluster", "revoke", stolen.id, "--on-site").split(), key=len))
 
 
-@mark.bug("design-16")
+@mark.fixed("design-16")
 def test_two_tills_that_are_in_contact_pay_a_refund_once():
     cluster = Cluster()
     one, other = (cluster.device("supervisor", name, options=cluster.nearby) for name in ("one", "other"))
@@ -42,7 +42,7 @@ def test_two_tills_that_are_in_contact_pay_a_refund_once():
     expect(is_paid_once(sales[0], 5), "as neighbours with no uplink, and 5 s apart, both paid")
 
 
-@mark.bug("K19")
+@mark.fixed("K19")
 def test_revoking_a_gate_keeps_the_entries_that_it_had_told_of():
     cluster = Cluster()
     till, stolen, other = cluster.device("till"), *(cluster.gate(name, options=cluster.nearby) for name in ("stolen", "other"))
@@ -70,7 +70,7 @@ def wait_for_hints(sender, receiver, tickets):
     raise AssertionError("no hint arrives")
 
 
-@mark.bug("handheld-11")
+@mark.fixed("handheld-11")
 def test_neighbours_hear_of_scans_and_refunds_from_before_nearby_was_on():
     cluster = Cluster()
     desk = cluster.device("supervisor", options=cluster.nearby)
@@ -96,7 +96,7 @@ def test_neighbours_hear_of_scans_and_refunds_from_before_nearby_was_on():
     expect(west.scan(refunded) != "admitted", "a ticket that a neighbour had refunded gets in")
 
 
-@mark.bug("clients-5")
+@mark.fixed("clients-5")
 def test_gates_whose_role_reads_only_one_day_hear_each_other():
     readable = "gate/" if CONTROL else "gate/fri/"
     cluster = Cluster(roles=f'[role.friday]\nread = ["@home:{readable}"]\ncreate = ["@home:gate/fri/*/*/*/*/scan/*{{device}}"]\n')
@@ -121,7 +121,7 @@ def expect_one_entry(one, other, ticket):
     expect(other.scan(ticket) != "admitted", "two gates on one network both admit the ticket")
 
 
-@mark.bug("design-6")
+@mark.fixed("design-6")
 def test_a_revocation_on_site_outlives_a_restart_without_nearby():
     cluster = Cluster(is_proxied=True)
     stolen, gate = cluster.device("till", "stolen"), cluster.gate(options=cluster.nearby)
@@ -142,7 +142,7 @@ def test_a_revocation_on_site_outlives_a_restart_without_nearby():
     expect(eventually(lambda: stolen.online().status("barred"), 30), "the servers never hear of the revocation")
 
 
-@mark.bug("K33")
+@mark.fixed("K33")
 def test_reinstate_works_or_fails_while_a_revocation_is_still_on_site():
     cluster = Cluster()
     till, gate = cluster.device("till"), cluster.gate(options=cluster.nearby)

@@ -30,7 +30,7 @@ def test_a_restore_beside_an_unreadable_configuration_keeps_its_revocations():
     expect(eventually(lambda: stolen.status("barred"), 5), "the revoked till is let in again")
 
 
-@mark.bug("upgrade-3")
+@mark.fixed("upgrade-3")
 def test_revoking_on_site_does_not_pick_the_replacement_of_a_till_of_the_same_name():
     cluster = Cluster(binary=NEW if CONTROL else OLD)
     stolen = cluster.device("member", "till-1")

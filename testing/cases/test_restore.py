@@ -29,7 +29,7 @@ def payments(books, sale):
     return sorted(payment["amount"] for payment in (books.get(sale, {}).get("ledger") or {}).get("payments", []))
 
 
-@mark.bug("K1")
+@mark.fixed("K1")
 def test_a_received_sale_outlives_restores_of_both_cluster_and_till():
     """If it cannot come back, its last reader must keep it, and a lasting alarm must name the loss."""
     cluster = Cluster()
@@ -84,7 +84,7 @@ def test_a_till_of_the_old_release_brings_its_sales_back():
     expect(eventually(lambda: sales <= cluster.confirmed(), 25, 1), "received sales are lost, although their till has synced")
 
 
-@mark.bug("K5")
+@mark.fixed("K5")
 def test_an_item_comes_back_with_the_device_that_created_it():
     """If it cannot, an alarm must name it, and no answer may deny it."""
     cluster = Cluster()
@@ -226,7 +226,7 @@ def test_release_frozen_spares_delivered_sales_whose_seam_has_no_leader():
     expect(sold <= 1000, f"{sold} of 1000 are sold")
 
 
-@mark.bug("K28")
+@mark.fixed("K28")
 def test_servers_that_know_their_disks_went_back_sell_no_seat_again():
     cluster = Cluster()
     cluster.office(arena=ARENA)
@@ -249,7 +249,7 @@ def test_servers_that_know_their_disks_went_back_sell_no_seat_again():
     expect(result(cluster.device("till", "other").offer(2, seat("14C"))) != "confirmed", "14C is sold twice")
 
 
-@mark.bug("record-2")
+@mark.fixed("record-2")
 def test_a_gate_remembers_the_refunds_and_entries_that_it_had_shown():
     cluster = Cluster()
     cluster.office(arena=ARENA)
@@ -269,7 +269,7 @@ def test_a_gate_remembers_the_refunds_and_entries_that_it_had_shown():
     expect(verdicts == ["void", "duplicate"], f"a refunded ticket and a used one are {verdicts}")
 
 
-@mark.bug("record-3")
+@mark.fixed("record-3")
 def test_a_removed_row_never_shows_beside_the_rest_of_its_removal():
     cluster = Cluster()
     office, till, desk = cluster.office(), cluster.device("till"), cluster.device("member")
@@ -289,7 +289,7 @@ def test_a_removed_row_never_shows_beside_the_rest_of_its_removal():
     expect(not eventually(lambda: len(desk.keys("permit/")) == 2, 30), "the permit shows beside the note of its removal")
 
 
-@mark.bug("record-4")
+@mark.fixed("record-4")
 def test_a_desk_that_is_only_briefly_open_delivers():
     """Its sales follow a refund whose own sale is away. They may stay hidden meanwhile, if an alarm says for whom they wait."""
     cluster = Cluster()
@@ -316,7 +316,7 @@ def test_a_desk_that_is_only_briefly_open_delivers():
     expect(eventually(lambda: sales <= (books := office.books()).keys() and payments(books, sale) == [-500, 500], 30), "an edit is lost")
 
 
-@mark.bug("record-6")
+@mark.fixed("record-6")
 def test_the_refund_of_an_upgrade_never_shows_without_it():
     cluster = Cluster()
     office, till = cluster.office(arena=ARENA, box=["B1"]), cluster.device("till")
@@ -342,7 +342,7 @@ def test_the_refund_of_an_upgrade_never_shows_without_it():
     expect(eventually(lambda: payments(office.books(), sale) == [-9000, 4500, 4500], 30), "a payment is lost")
 
 
-@mark.bug("K15")
+@mark.fixed("K15")
 def test_a_refund_never_shows_without_its_sale():
     cluster = Cluster()
     office, till, desk = cluster.office(arena=ARENA), cluster.device("till"), cluster.device("supervisor")
@@ -365,7 +365,7 @@ def test_a_refund_never_shows_without_its_sale():
     expect(eventually(lambda: payments(office.books(), sale) == [-4500, 4500], 30), "the sale or its refund is lost")
 
 
-@mark.bug("K16")
+@mark.fixed("K16")
 def test_a_resale_never_shows_before_the_refund_that_freed_its_seat():
     cluster = Cluster()
     office, till, desk = cluster.office(arena=ARENA), cluster.device("till"), cluster.device("supervisor")
@@ -478,7 +478,7 @@ def test_a_scan_by_name_never_shows_before_its_sale():
     expect("broken" not in first_seen, f"another gate reads {first_seen}")
 
 
-@mark.bug("K55")
+@mark.fixed("K55")
 def test_a_used_token_does_not_enrol_again():
     cluster = Cluster()
     backup, token = cluster.backup(), cluster.token("till", "till")
@@ -538,7 +538,7 @@ def test_a_till_that_restarts_during_a_restore_delivers_after_an_earlier_going_b
     expect(eventually(lambda: cluster.confirmed() == kept, 25, 1), "the books differ from what the tills sold")
 
 
-@mark.bug("census-4")
+@mark.fixed("census-4")
 def test_a_moved_till_syncs_after_a_restore_without_its_old_site():
     """If it must wait for that site, its status must say so."""
     cluster = Cluster(is_proxied=True, north=[4, 5, 6], south=[1, 2, 3])

@@ -47,7 +47,7 @@ def test_a_restored_till_sells_another_basket_offline_under_a_forgotten_id():
     expect(result(answer) == "confirmed", str(answer))
 
 
-@mark.bug("sales-7")
+@mark.fixed("sales-7")
 def test_a_restored_till_that_has_synced_sells_no_retry_again_offline():
     cluster = Cluster()
     till = cluster.device("till")
@@ -78,7 +78,7 @@ def test_a_restored_till_knows_a_reservation_whose_confirmation_added_to_its_cus
     expect(len(cluster.confirmed()) == 1, "the retry is sold again")
 
 
-@mark.bug("sales-9")
+@mark.fixed("sales-9")
 def test_a_replacement_till_does_not_deny_an_archived_sale():
     cluster = Cluster()
     till, name = cluster.device("till"), "north/fri/main/1"

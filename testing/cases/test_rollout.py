@@ -57,7 +57,7 @@ def test_a_new_token_brings_back_the_sales_from_before_a_move_too(change):
     expect(has_synced, "`sync` never ends")
 
 
-@mark.bug("rollout-2")
+@mark.fixed("rollout-2")
 def test_lost_stock_that_is_added_again_after_finalize_is_not_oversold():
     """CHANGELOG.md: once finalized, "Add all of it, and not only what is unsold"."""
     cluster = Cluster(binary=V34)
@@ -79,7 +79,7 @@ def test_lost_stock_that_is_added_again_after_finalize_is_not_oversold():
     expect(sold <= 10, f"{sold} of 10 shirts are sold. Alarms: {cluster.alarms()}")
 
 
-@mark.bug("rollout-3")
+@mark.fixed("rollout-3")
 @mark.parametrize("change", [{"op": "set_item", "unlimited": False}, {"op": "delete_item"}], ids=["unset", "delete"])
 def test_an_office_of_format_34_gives_no_stock_to_an_unlimited_item(change):
     cluster = Cluster(binary=V34)
@@ -163,7 +163,7 @@ def test_a_server_of_format_34_tells_the_truth_during_the_upgrade():
     expect(eventually(lambda: alarms() == ["quarantined_upload"], 20, 1), f"every server serves, and the auditor's alarms are {alarms()}")
 
 
-@mark.bug("rollout-7")
+@mark.fixed("rollout-7")
 @mark.parametrize("is_finalized", [False, True], ids=["unfinalized", "finalized"])
 def test_one_server_that_is_down_holds_up_no_sale_at_a_gateway(is_finalized):
     cluster = Cluster(binary=NEW if is_finalized else V34)
@@ -199,7 +199,7 @@ def test_after_a_restore_a_backup_replaces_those_that_it_has_all_of(release, res
     expect(ran.worked, ran.said)
 
 
-@mark.bug("rollout-9")
+@mark.fixed("rollout-9")
 def test_an_online_supervisor_sells_no_stocked_item_of_another_site_as_unlimited():
     """CHANGELOG.md: "That line is now refused." The shipped role sells `*:`, and reads `$item/` only at home and at the root."""
     cluster = Cluster(south=[1, 2, 3])

@@ -26,7 +26,7 @@ def test_forget_day_keeps_the_name_of_a_pending_sale():
     expect(total <= 4500, f"a sale of 4500 and its retry took {total}")
 
 
-@mark.bug("seam-4")
+@mark.fixed("seam-4")
 def test_a_pending_sale_of_an_item_that_was_closed_is_declined():
     cluster = Cluster()
     office, till = cluster.office(show=500, parking=500), cluster.device("till")
@@ -40,7 +40,7 @@ def test_a_pending_sale_of_an_item_that_was_closed_is_declined():
     expect(result(till.online().settlement(sale)) != "confirmed", "a ticket was confirmed online, after its item was closed")
 
 
-@mark.bug("seam-11", race=True)
+@mark.fixed("seam-11", race=True)
 def test_a_pending_sale_gets_the_seat_that_its_own_till_refunded():
     cluster = Cluster(is_proxied=True)
     cluster.network.delay_s["supervisor"] = 0.05
@@ -62,7 +62,7 @@ def test_a_pending_sale_gets_the_seat_that_its_own_till_refunded():
         expect(answer["outcome"] != "declined", f"a seat that nobody else wants is {result(answer)}")
 
 
-@mark.bug("seam-12", race=True)
+@mark.fixed("seam-12", race=True)
 def test_a_pending_sale_gets_the_units_that_its_own_till_holds():
     cluster = Cluster(is_proxied=True)
     cluster.network.delay_s["till"] = 0.05
@@ -81,7 +81,7 @@ def test_a_pending_sale_gets_the_units_that_its_own_till_holds():
         until(lambda: not till.status("pending"))
 
 
-@mark.bug("seam-2")
+@mark.fixed("seam-2")
 def test_a_pending_sale_keeps_no_held_unit_from_other_customers():
     cluster = Cluster(depot=[3, 4, 5])
     seats = [f"A{number}" for number in range(100)]
@@ -100,7 +100,7 @@ def test_a_pending_sale_keeps_no_held_unit_from_other_customers():
         expect(answer == "confirmed" or not held, f"with {held} seats in hand, a sale of one is {answer}")
 
 
-@mark.bug("seam-3", race=True)
+@mark.fixed("seam-3", race=True)
 def test_the_end_of_a_shift_outlives_a_restart():
     """A claim is left with a paused seam. `sync` must then wait for it, or the grant is stranded on a till that was put away."""
     cluster = Cluster(depot=[4, 5, 6])
@@ -126,7 +126,7 @@ def test_the_end_of_a_shift_outlives_a_restart():
     expect(not office.ask("stock", scope="tour", item="arena")["items"][0]["held"], "after `hand_back` and `sync`, the till holds 14C")
 
 
-@mark.bug("clients-13")
+@mark.fixed("clients-13")
 def test_handing_an_item_back_covers_a_seat_that_is_reserved():
     cluster = Cluster()
     cluster.office(arena=ARENA)
@@ -142,7 +142,7 @@ def test_handing_an_item_back_covers_a_seat_that_is_reserved():
     expect(eventually(lambda: result(till.offer(2, seat("14C"))) == "confirmed", 15), "nobody else can sell the seat")
 
 
-@mark.bug("seam-10")
+@mark.fixed("seam-10")
 def test_an_item_that_is_made_on_demand_leaves_the_tills():
     cluster = Cluster()
     office, till = cluster.office(vip=500), cluster.device("till")
@@ -157,7 +157,7 @@ def test_an_item_that_is_made_on_demand_leaves_the_tills():
     expect(result(till.offline().offer(1, line("vip"), wait_ms=0)) != "confirmed", "the item sells offline")
 
 
-@mark.bug("K32")
+@mark.fixed("K32")
 def test_a_hold_of_a_closed_item_says_that_it_is_closed():
     cluster = Cluster()
     office, till = cluster.office(shirt=100), cluster.device("till")
@@ -168,7 +168,7 @@ def test_a_hold_of_a_closed_item_says_that_it_is_closed():
     expect("closed" in str(answer), f"the till answers {answer}")
 
 
-@mark.bug("seam-9", race=True)
+@mark.fixed("seam-9", race=True)
 def test_a_deleted_item_that_never_sold_is_not_sold_out():
     cluster = Cluster()
     office, till = cluster.office(cap=3), cluster.device("till")
@@ -180,7 +180,7 @@ def test_a_deleted_item_that_never_sold_is_not_sold_out():
         expect(result(till.offer(id, line("cap"))) != "sold_out", "an item with no sale is sold out")
 
 
-@mark.bug("clients-12", "ledger-4")
+@mark.fixed("clients-12", "ledger-4")
 def test_creating_a_once_deleted_item_with_another_stock_acts_or_fails():
     office = Cluster().office()
     if not CONTROL:
@@ -193,7 +193,7 @@ def test_creating_a_once_deleted_item_with_another_stock_acts_or_fails():
     expect(same == {}, "creating the same again failed")
 
 
-@mark.bug("seam-7")
+@mark.fixed("seam-7")
 def test_the_seats_of_a_deleted_item_do_not_count_against_its_successor():
     office = Cluster().office()
     rows = range(40 if CONTROL else 60)
@@ -204,7 +204,7 @@ def test_the_seats_of_a_deleted_item_do_not_count_against_its_successor():
         expect(answer == {}, str(answer))
 
 
-@mark.bug("seam-8")
+@mark.fixed("seam-8")
 def test_a_refused_deletion_changes_nothing_in_a_stock_scope():
     cluster = Cluster() if CONTROL else Cluster(depot=[1, 2, 3])
     office, till = cluster.office(), cluster.device("till")
@@ -218,7 +218,7 @@ def test_a_refused_deletion_changes_nothing_in_a_stock_scope():
     expect(answer == {}, f"creating the same again now fails: {answer}")
 
 
-@mark.bug("seam-15", race=True)
+@mark.fixed("seam-15", race=True)
 def test_a_tills_own_forecast_does_not_refuse_its_hold():
     cluster, scope = Cluster(south=[1, 2, 3]), "north" if CONTROL else "tour"
     cluster.office(scope, shirt=1000)
@@ -229,7 +229,7 @@ def test_a_tills_own_forecast_does_not_refuse_its_hold():
     expect(is_held, "the only till is refused 200 of 1000")
 
 
-@mark.bug("seam-6", race=True)
+@mark.fixed("seam-6", race=True)
 def test_a_till_offers_again_the_held_units_that_a_cancel_frees():
     cluster = Cluster()
     cluster.office(camping=4)
@@ -245,7 +245,7 @@ def test_a_till_offers_again_the_held_units_that_a_cancel_frees():
     till.sell(3, line("camping"))
 
 
-@mark.bug("seam-13", race=True)
+@mark.fixed("seam-13", race=True)
 def test_a_till_that_is_released_and_reinstated_is_topped_up():
     cluster = Cluster()
     cluster.office(shirt=1000)
@@ -263,7 +263,7 @@ def test_a_till_that_is_released_and_reinstated_is_topped_up():
     expect(eventually(lambda: till.held("shirt"), 80), "the till has a forecast, and holds nothing")
 
 
-@mark.bug("seam-14", race=True)
+@mark.fixed("seam-14", race=True)
 def test_a_site_whose_tills_have_gone_gives_its_share_back():
     cluster = Cluster(south=[1, 2, 3])
     cluster.office("tour", shirt=1000)
@@ -280,7 +280,7 @@ def test_a_site_whose_tills_have_gone_gives_its_share_back():
     expect(north.held("shirt") >= 300, f"the only till with a forecast, of 300, holds {north.held('shirt')}")
 
 
-@mark.bug("stress-11", race=True)
+@mark.fixed("stress-11", race=True)
 def test_top_ups_of_sold_out_items_leave_claims_for_customers():
     cluster = Cluster()
     office, prints = cluster.office(arena=[str(number) for number in range(5000)]), [f"print-{number}" for number in range(2000)]
@@ -296,7 +296,7 @@ def test_top_ups_of_sold_out_items_leave_claims_for_customers():
         time.sleep(0.05)
 
 
-@mark.bug("ledger-1", race=True)
+@mark.fixed("ledger-1", race=True)
 @mark.parametrize("change", ["refund", "opening"])
 def test_a_pending_sale_is_not_judged_without_what_its_till_had_seen_in_an_outage(change):
     """A change at the site puts 14C back on sale. When the uplink returns, the claim overtakes that change's backlog."""
@@ -327,7 +327,7 @@ def test_a_pending_sale_is_not_judged_without_what_its_till_had_seen_in_an_outag
     expect(settled == "confirmed", f"a seat that nobody else wants is {settled}")
 
 
-@mark.bug("ledger-2", race=True)
+@mark.fixed("ledger-2", race=True)
 def test_a_hold_that_is_repeated_before_its_answer_holds_once():
     cluster = Cluster(is_proxied=True)
     cluster.office(shirt=20, arena=ARENA)
@@ -344,7 +344,7 @@ def test_a_hold_that_is_repeated_before_its_answer_holds_once():
     expect(hold_twice(item="arena", seats=["14C"]) == ["held", "held"], "14C is refused to the till that holds it")
 
 
-@mark.bug("ledger-3", race=True)
+@mark.fixed("ledger-3", race=True)
 def test_a_basket_that_was_refused_as_too_large_does_not_count_against_its_till():
     cluster = Cluster(roles='[role.kiosk]\nread = ["*:"]\nwrite = ["*:"]\nsell = ["*:"]\nunits_max = 20\n')
     cluster.office(adult=1000, child=1000)
@@ -355,7 +355,7 @@ def test_a_basket_that_was_refused_as_too_large_does_not_count_against_its_till(
         time.sleep(1)
 
 
-@mark.bug("ledger-5", race=True)
+@mark.fixed("ledger-5", race=True)
 def test_a_sale_with_no_price_of_a_far_sites_item_keeps_to_its_wait():
     cluster = Cluster(is_proxied=True, south=[4, 5, 6])
     cluster.load("scope,item,stock,price\nsouth,camping,100,45.00\n").must()

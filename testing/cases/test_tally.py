@@ -9,7 +9,7 @@ from pytest import mark
 from cases.rig import BEER, CONTROL, Cluster, expect, line, result, seat, sync, until
 
 
-@mark.bug("tally-1", race=True)
+@mark.fixed("tally-1", race=True)
 def test_a_watch_that_was_answered_outlives_a_kill():
     """A wider shape has the rows, so the answer comes before the new shape is saved."""
     device = Cluster().device("member")
@@ -24,7 +24,7 @@ def test_a_watch_that_was_answered_outlives_a_kill():
         expect("rows" in answer, f"try {number}: the device has forgotten the shape: {answer}")
 
 
-@mark.bug("tally-2")
+@mark.fixed("tally-2")
 def test_one_slow_answer_does_not_let_a_till_sell_stock_as_unlimited():
     cluster = Cluster(is_proxied=True)
     cluster.office(shirt=2)
@@ -38,7 +38,7 @@ def test_one_slow_answer_does_not_let_a_till_sell_stock_as_unlimited():
     expect("confirmed" not in answers, f"an online till that holds 1 of 2 shirts says {answers}")
 
 
-@mark.bug("tally-3")
+@mark.fixed("tally-3")
 def test_a_restored_till_sells_promptly_while_it_cannot_hear_every_receipt():
     cluster = Cluster()
     till = cluster.device("till")
@@ -56,7 +56,7 @@ def test_a_restored_till_sells_promptly_while_it_cannot_hear_every_receipt():
     expect(took_s < 12, f"five beers took {took_s:.0f} s")
 
 
-@mark.bug("tally-3")
+@mark.fixed("tally-3")
 def test_a_restored_till_that_has_synced_sells_promptly_at_a_large_stall():
     """Every server is well. The stall's orders take over 6 s at 400 kbit/s, so each sale begins to fetch them again."""
     cluster = Cluster(is_proxied=True)
@@ -75,7 +75,7 @@ def test_a_restored_till_that_has_synced_sells_promptly_at_a_large_stall():
     expect(took_s < 15, f"five beers took {took_s:.0f} s")
 
 
-@mark.bug("tally-4")
+@mark.fixed("tally-4")
 @mark.parametrize("op", ["sell", "refund"])
 def test_a_restored_till_that_is_online_and_catching_up_does_nothing_twice(op):
     """It has a megabyte to catch up on, at 400 kbit/s. Its questions about its past wait behind that, and give up after 6 s."""
@@ -103,7 +103,7 @@ def test_a_restored_till_that_is_online_and_catching_up_does_nothing_twice(op):
     expect(total == 500, f"two beers and one refund come to {total}: {answer}")
 
 
-@mark.bug("tally-5")
+@mark.fixed("tally-5")
 @mark.parametrize("how", ["held", "pending"])
 def test_another_sites_weekend_seat_admits_on_each_of_its_listed_days(how):
     cluster = Cluster(south=[1, 2, 3])
@@ -128,7 +128,7 @@ def test_another_sites_weekend_seat_admits_on_each_of_its_listed_days(how):
         expect([day for day in verdicts if verdicts[day] == "admitted"] == ["sat", "sun"], f"a weekend seat gets {verdicts}")
 
 
-@mark.bug("tally-6")
+@mark.fixed("tally-6")
 def test_a_restore_puts_no_unit_on_sale_that_a_late_sale_had_taken():
     """Before the restore, the late sale has taken the other shirt. The restore forgets the release, and leaves both sales on one."""
     cluster = Cluster()

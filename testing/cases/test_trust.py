@@ -16,7 +16,7 @@ def quarantine(cluster, device):
     until(lambda: "1 groups" in cluster.must("cluster", "quarantine"), 1)
 
 
-@mark.bug("runbook-1", race=True)
+@mark.fixed("runbook-1", race=True)
 def test_a_revocation_reaches_both_sides_of_a_split_that_the_operator_reaches():
     cluster = Cluster(is_proxied=True, north=[3, 4, 5], south=[1, 2, 3])
     cluster.office(arena=["14C"])
@@ -53,7 +53,7 @@ def test_a_restore_does_not_silently_discard_a_till_that_was_reinstated():
     expect(eventually(lambda: sale in cluster.confirmed(), 20, 1) or is_told(), "its received sale is lost with no word")
 
 
-@mark.bug("runbook-6", race=True)
+@mark.fixed("runbook-6", race=True)
 def test_an_earlier_erasure_does_not_destroy_what_is_discarded_later():
     cluster = Cluster()
     till, other = cluster.device("till"), cluster.device("till", "other")
@@ -90,7 +90,7 @@ def test_discard_gives_up_no_scan_without_its_flag():
         expect(gate.sync().scan(ticket) != "admitted", "a used ticket admits again")
 
 
-@mark.bug("runbook-10")
+@mark.fixed("runbook-10")
 def test_accept_merges_all_that_has_arrived_after_going_back():
     cluster = Cluster()
     till = cluster.device("till")
@@ -110,7 +110,7 @@ def test_accept_merges_all_that_has_arrived_after_going_back():
     expect(eventually(lambda: last in cluster.confirmed(), 10, 1), f"a received sale stays out after: {said}")
 
 
-@mark.bug("K45")
+@mark.fixed("K45")
 def test_a_member_cannot_destroy_another_devices_received_sale():
     cluster = Cluster()
     till, member = cluster.device("till"), cluster.device("member")
@@ -123,7 +123,7 @@ def test_a_member_cannot_destroy_another_devices_received_sale():
     expect(not eventually(lambda: sale not in cluster.confirmed(), 30, 1), "the sale is gone")
 
 
-@mark.bug("K41")
+@mark.fixed("K41")
 def test_renewing_a_servers_key_ends_the_old_one():
     cluster = Cluster()
     identity = cluster.folder / "server-3.pem"

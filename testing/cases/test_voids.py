@@ -8,7 +8,7 @@ from pytest import mark
 from cases.rig import BEER, CONTROL, ENTRY, NEW, Cluster, expect, run, sync, until
 
 
-@mark.bug("sales-6")
+@mark.fixed("sales-6")
 @mark.parametrize("op", ["watch_orders", "watch_gate"])
 def test_a_till_voids_no_sale_that_a_watch_has_shown_as_refunded(op):
     cluster = Cluster()
@@ -31,7 +31,7 @@ def test_a_till_voids_no_sale_that_a_watch_has_shown_as_refunded(op):
     expect(not until(desk.books)[sale]["ledger"]["overpaid"], f"the sale is paid back twice: {answer}")
 
 
-@mark.bug("sales-5", race=True)
+@mark.fixed("sales-5", race=True)
 def test_a_void_on_a_silent_link_does_not_hold_up_the_next_sale():
     """The void waits 3 s for a server."""
     cluster = Cluster()

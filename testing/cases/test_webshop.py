@@ -56,7 +56,7 @@ def two_gateways():
     return cluster, *gateways
 
 
-@mark.bug("webshop-1", race=True)
+@mark.fixed("webshop-1", race=True)
 def test_a_retry_of_a_200_at_another_gateway_outwaits_a_blip():
     cluster, first, second = two_gateways()
     usual = cluster.network.allows
@@ -75,7 +75,7 @@ def test_a_retry_of_a_200_at_another_gateway_outwaits_a_blip():
     expect(status == 503 or again == answer, f"servers answered after {away_s:.1f} s: one key sold {answer['sale']}, {again.get('sale')}")
 
 
-@mark.bug("webshop-2")
+@mark.fixed("webshop-2")
 def test_a_till_with_many_reads_under_way_sells_no_stocked_item_as_unlimited():
     cluster = Cluster(is_proxied=True)
     cluster.office(shirt=1).sell("only", line("shirt"))
@@ -104,7 +104,7 @@ def test_the_stream_takes_back_a_lost_sale_that_came_after_its_days_archive():
     expect(eventually(lambda: late not in follow(gateway, first), 10), "the stream never said that the sale was lost")
 
 
-@mark.bug("webshop-4")
+@mark.fixed("webshop-4")
 def test_the_gateways_of_two_sites_share_no_key():
     role = SHIPPED_ROLES[SHIPPED_ROLES.index("[role.gateway]"):].replace("role.gateway", "role.shop") + "change_stock = true\n"
     cluster = Cluster(roles=role, south=[1, 2, 3])
@@ -144,7 +144,7 @@ def test_the_prompt_books_a_payment_to_its_trading_day(command, cash):
     expect(till.ask("takings", day="sat", site="north")["total"] == before + cash, "Saturday's payment is in Friday's takings")
 
 
-@mark.bug("webshop-8")
+@mark.fixed("webshop-8")
 @mark.parametrize(("edit", "values"), [({"remove": "job/1"}, []), ({"set": "job/1", "value": "1 open", "greatest": True}, ["1 open"])])
 def test_an_edit_replaces_the_devices_own_greatest_write_after_a_restart(edit, values):
     device = Cluster().device("member")
@@ -171,7 +171,7 @@ def test_the_stream_leaves_no_stand_in_for_a_note_that_came_before_its_sale():
     expect(copy == {it["sale"] for it in gateway.sales()}, f"there is one sale, and the follower has {copy}")
 
 
-@mark.bug("webshop-10")
+@mark.fixed("webshop-10")
 def test_an_erasure_takes_effect_before_the_next_request():
     desk = Cluster().device("supervisor")
     desk.ask("watch_orders", day="fri", events=False)
@@ -183,7 +183,7 @@ def test_an_erasure_takes_effect_before_the_next_request():
         expect(not read["order"]["customer"], "a read that follows the erasure still has the buyer")
 
 
-@mark.bug("webshop-11", race=True)
+@mark.fixed("webshop-11", race=True)
 def test_a_confirmation_does_not_answer_for_a_later_sale():
     till = Cluster().device("till").offline()
     for id in range(100):
@@ -195,7 +195,7 @@ def test_a_confirmation_does_not_answer_for_a_later_sale():
         expect(confirmed["error"].get("state") == "ended", f"the app is told to keep the charge for a cancelled reservation: {confirmed}")
 
 
-@mark.bug("webshop-12", race=True)
+@mark.fixed("webshop-12", race=True)
 def test_a_slow_reader_hears_of_a_settlement_before_its_receipt():
     cluster = Cluster()
     cluster.office(shirt=5000)
