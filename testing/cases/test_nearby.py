@@ -28,12 +28,13 @@ def test_two_tills_that_are_in_contact_pay_a_refund_once():
 
     def is_paid_once(sale, apart_s):
         one.ask("refund", sale=sale)
+        until(lambda: apart_s or one.sync())  # The first till alone: every host then has the refund.
         time.sleep(apart_s)
         if CONTROL:
             sync(one, other)
         return "error" in other.attempt("refund", sale=sale)
 
-    expect(all(is_paid_once(sale, 0.1) for sale in sales[1:]), "online and 100 ms apart, both paid")
+    expect(all(is_paid_once(sale, 0) for sale in sales[1:]), "online and just after the servers had it, both paid")
     for till in (one, other):
         till.ask("watch_gate", day="fri")  # Now each hears the other's hints too.
     sync(one, other)
