@@ -28,7 +28,8 @@ def test_two_tills_that_are_in_contact_pay_a_refund_once():
 
     def is_paid_once(sale, apart_s):
         one.ask("refund", sale=sale)
-        until(lambda: apart_s or one.sync())  # The first till alone: every host then has the refund.
+        if not apart_s:
+            one.sync()  # The first till alone: every host then has the refund.
         time.sleep(apart_s)
         if CONTROL:
             sync(one, other)
