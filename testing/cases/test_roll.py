@@ -2,11 +2,12 @@
 
 import contextlib
 import shutil
+from pathlib import Path
 
 from pytest import mark
 
 from audit.rig.hardware import frozen
-from cases.rig import CONTROL, Cluster, Device, Refused, eventually, expect, result, seat, sync, until
+from cases.rig import CONTROL, ENTRY, Cluster, Device, Refused, eventually, expect, result, seat, sync, until
 
 
 def write_cause_and_effect(till, desk):
@@ -36,8 +37,7 @@ def test_a_wiped_till_that_enrols_again_does_not_answer_for_its_former_self():
     expect_no_effect_alone(desk)
 
 
-@mark.fixed("roll-2")
-def test_a_resale_that_is_back_before_its_refund_is_no_double_spend():
+def bring_a_resale_back_before_its_refund():
     cluster = Cluster()
     cluster.office(arena=["14C"])
     till, desk = cluster.device("till"), cluster.device("supervisor")
@@ -50,6 +50,19 @@ def test_a_resale_that_is_back_before_its_refund_is_no_double_spend():
     till.sync()
     cluster.restore(cluster.backup() if CONTROL else backup)
     until(lambda: len(cluster.recovery()["missing"]) == 1)
+    return cluster, till, desk
+
+
+@mark.bug("roll-3")
+def test_a_resale_that_is_back_before_its_refund_logs_no_alarm():
+    bring_a_resale_back_before_its_refund()
+    logs = list(Path().glob("server-*.log"))
+    expect(not eventually(lambda: any("alarm: these units" in log.read_text() for log in logs), 30), "a seam logs a false alarm")
+
+
+@mark.fixed("roll-2")
+def test_a_resale_that_is_back_before_its_refund_is_no_double_spend():
+    cluster, till, desk = bring_a_resale_back_before_its_refund()
 
     def counted():
         return sum(cluster.status(number)["counters"]["double_spends"] for number in cluster.servers)
@@ -74,3 +87,22 @@ def test_a_recovery_notices_a_copy_that_lacks_only_plain_edits():
     cluster.restore(backup)
     till.open()
     expect_no_effect_alone(desk)
+
+
+@mark.bug("roll-7")
+def test_the_ledger_keeps_the_payment_of_a_sale_whose_upgrade_was_given_up():
+    cluster = Cluster()
+    office, first, second = cluster.office(), cluster.device("supervisor", "first"), cluster.device("supervisor", "second")
+    sale = first.sell(1, ENTRY)["sale"]
+    sync(first, second)
+    backup = cluster.backup()
+    assert result(first.ask("upgrade", sale=sale, to=ENTRY | {"item": "vip", "price": 9000})) == "confirmed"
+    sync(first, second)
+    second.ask("refund", sale=sale)
+    second.sync()
+    away = [] if CONTROL else [first.close().name]
+    cluster.restore(backup)
+    cluster.accept_losses(*away)
+    sync(second, office)
+    amounts = [payment["amount"] for payment in office.books()[sale]["ledger"]["payments"]]
+    expect(sum(amounts) == office.ask("takings", day="fri", site="north")["total"], f"the ledger lists only {amounts}")
