@@ -182,6 +182,7 @@ async fn a_device_that_no_list_has_shows_nothing_without_the_operators_word() {
     back_up(&cluster).await;
     sell_and_refund(&cluster).await.stop().await;
     fs::remove_file(cluster.path("ids")).unwrap();
+    fs::remove_file(cluster.path("names")).unwrap();
     restore(&mut cluster, "old").await;
     until_recovery(&cluster, "whole", &[]).await;
 
@@ -199,12 +200,13 @@ async fn a_desk_that_has_heard_of_a_till_which_no_list_has_keeps_the_recovery_op
     let mut cluster = Cluster::start(3).await;
     let mut desk = Staff::join(&cluster, "desk", north()).await;
     back_up(&cluster).await;
-    let ids = fs::read(cluster.path("ids")).unwrap();
+    let [ids, names] = ["ids", "names"].map(|list| fs::read(cluster.path(list)).unwrap());
     let mut till = Staff::join(&cluster, "till", north()).await;
     till.sell("s", &[beer()]).await;
     desk.until(json!({ "op": "refund", "sale": sale("s") }), json!({})).await;
     till.stop().await;
     fs::write(cluster.path("ids"), ids).unwrap();
+    fs::write(cluster.path("names"), names).unwrap();
     restore(&mut cluster, "old").await;
     until_recovery(&cluster, "open", &["desk: unlisted"]).await;
 }

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use seamline_core::{Incarnation, Position};
 use seamline_device::Device;
-use seamline_server::{NotedChange, OperatorChange};
+use seamline_server::{NotedChange, OperatorChange, Records};
 
 use crate::config::{ClusterDirectory, read_list};
 use crate::errand;
@@ -43,6 +43,15 @@ impl ClusterDirectory<'_> {
             self.note_change(&change, device.topology()?.incarnation, device.last_cut()?)?;
         }
         outcome
+    }
+
+    /// What the directory knows, and a backup may not.
+    pub fn records(&self) -> Result<Records> {
+        Ok(Records {
+            tokens: self.tokens()?,
+            names_without_ids: self.names_without_ids()?,
+            changes: self.changes()?,
+        })
     }
 
     /// A line that a crash cut short is left out. If that was a first line, its command never acted.

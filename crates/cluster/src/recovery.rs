@@ -30,13 +30,12 @@ use seamline_core::{
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Frontier, State};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Current;
 
 pub const ENROLMENT_COUNT_KEY: &str = "$enrolment-count";
 pub const MOVED_PREFIX: &str = "$moved/";
-/// A key names a change by so many characters of its text.
-const KEY_SUBJECT_CHARS: usize = 100;
 
 /// What a restore began from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,9 +192,9 @@ impl Missing {
 
     pub fn key(&self) -> String {
         let prefix = if self.reason.is_hindrance() { Self::HINDERED_PREFIX } else { Self::PREFIX };
-        let subject: String = match self.device {
+        let subject = match self.device {
             Some(device) => device.to_string(),
-            None => self.subject.escape_default().take(KEY_SUBJECT_CHARS).collect(),
+            None => format!("{:x}", xxh3_128(self.subject.as_bytes())),
         };
         format!("{prefix}{}/{subject}/{}", self.incarnation, <&str>::from(&self.reason))
     }

@@ -22,7 +22,7 @@ const OPEN: &str = "The cluster is recovering from a restore. It shows no edit a
 Let every device sync. If the rest will not come back, add --accept-losing-edits. A refund may then show without
 its sale, and a seat may have two tickets.";
 const ACCEPTED: &str = "The recovery has ended, and whatever is missing was given up. A device that returns still delivers its edits.
-Revoke those that will not, and unused tokens, or the next restore will wait for them again.";
+Revoke those that will not, and unused tokens, by their ids, or the next restore will wait for them again.";
 const IN_DOUBT: &str = "No stock is granted until they have. If they stay away, withdraw what they sold, and add --accept-selling-twice.";
 
 #[derive(clap::Args)]

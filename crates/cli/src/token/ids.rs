@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use seamline_core::{DeviceId, Identity};
+use seamline_core::{DeviceId, Identity, Scope};
 
 use super::names::{append_lines, name_line};
 use crate::config::{ClusterDirectory, read_list};
@@ -24,6 +24,25 @@ impl ClusterDirectory<'_> {
             Some((id.parse().ok()?, named.split_once(' ')?.1.trim_matches('"').to_owned()))
         };
         Ok(read_list(&self.ids_path())?.unwrap_or_default().lines().filter_map(parse).collect())
+    }
+
+    /// The home and name of each token whose id is unknown, since release 0.1.0 made it.
+    pub fn names_without_ids(&self) -> Result<Vec<(Scope, String)>> {
+        let ids = read_list(&self.ids_path())?.unwrap_or_default();
+        let names = read_list(&self.names_path())?.unwrap_or_default();
+        let mut counts = BTreeMap::<&str, usize>::new();
+        for named in names.lines() {
+            *counts.entry(named).or_default() += 1;
+        }
+        for (_, named) in ids.lines().filter_map(|line| line.split_once(' ')) {
+            counts.entry(named).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        let parse = |(named, count): (&str, usize)| {
+            let (home, name) = named.split_once(' ')?;
+            let name = serde_json::from_str(name).unwrap_or_else(|_| name.to_owned());
+            Some(std::iter::repeat_n((home.parse::<Scope>().ok()?, name), count))
+        };
+        Ok(counts.into_iter().filter_map(parse).flatten().collect())
     }
 
     /// The device that an id, `SITE/NAME` or a name means, among those that this directory has made a token for.

@@ -31,7 +31,27 @@ const EDITS_PER_GROUP: usize = 1024;
 pub struct Records {
     /// Each device that a token was made for, with its name.
     pub tokens: BTreeMap<DeviceId, String>,
+    /// The home and name of each other token. Release 0.1.0 noted no more.
+    pub names_without_ids: Vec<(Scope, String)>,
     pub changes: Vec<NotedChange>,
+}
+
+impl Records {
+    /// The tokens that no roll can call, since neither the directory nor the backup has their ids.
+    fn unlisted(&self, enrolled: &BTreeMap<DeviceId, Identity>) -> Vec<String> {
+        let mut counts = BTreeMap::<(Scope, &str), i64>::new();
+        for (home, name) in &self.names_without_ids {
+            *counts.entry((*home, name.as_str())).or_default() += 1;
+        }
+        for identity in enrolled.values().filter(|it| !self.tokens.contains_key(&it.device)) {
+            *counts.entry((identity.home, identity.name.as_str())).or_default() -= 1;
+        }
+        counts
+            .into_iter()
+            .filter(|&(_, count)| count > 0)
+            .map(|((home, name), _)| format!("{home}/{name}"))
+            .collect()
+    }
 }
 
 /// Something that a command did to the cluster, and that no device would bring back.
@@ -133,6 +153,8 @@ impl Backup {
                 missing.push((None, command.clone(), Reason::LostChange));
             }
         }
+        let unlisted = self.records.unlisted(&enrolled).into_iter().filter(|_| !self.goes_back);
+        missing.extend(unlisted.map(|name| (None, name, Reason::Unlisted)));
         missing.extend(self.label().extent.has_old_rows.then(|| (None, "the backup".into(), Reason::Torn)));
 
         for (device, subject, reason) in missing {

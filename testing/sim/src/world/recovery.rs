@@ -25,6 +25,7 @@ impl World {
             (self.handhelds.iter().map(|it| &it.identity), self.plan.topology.incarnation);
         let admitted = identities.clone().map(|it| OperatorChange::Admitted(it.device));
         Records {
+            names_without_ids: Vec::new(),
             tokens: identities.map(|it| (it.device, it.name.clone())).collect(),
             changes: admitted.map(|change| NotedChange { change, incarnation, cut: None }).collect(),
         }
