@@ -60,6 +60,7 @@
 - [audit-1: the audit could fail by chance](audit-1-first-read.md)
 - [audit-2: two more tests could fail by chance](audit-2-killed-in-a-sync.md)
 - [audit-3: the audit took a copy to have a group that was not yet saved](audit-3-unsaved-in-a-copy.md)
+- [A backup failed just after a server had died](backup-just-after-a-death.md)
 - [basket-1: a prepared till got nothing, for good, beside one whose demand had passed](basket-1-lapsed-demand-keeps-its-share.md)
 - [blind-1: a basket with more lines than its role's rate of claims was never sold](blind-1-basket-above-the-rate.md)
 - [blind-2: pending sales at a role's limit could keep each other pending for ever](blind-2-pending-sales-at-the-limit.md)
@@ -415,7 +416,11 @@
 - [rings-1: a ring that was lost together with the note dropped saved edits in silence](rings-1-ring-lost-with-the-note.md)
 - [roll-1: a wiped till answered the roll for its former self](roll-1-wiped-till-answers-the-roll.md)
 - [roll-2: a resale that came back before its refund counted as a double spend](roll-2-resale-counted-as-a-double-spend.md)
+- [roll-3: a seam logs a false alarm during a recovery](roll-3-false-alarm-in-a-seams-log.md)
 - [roll-4: a copy that lacked only plain edits counted as back](roll-4-copy-that-lacks-plain-edits.md)
+- [roll-7: the ledger omits the payment of a sale whose upgrade was given up](roll-7-ledger-omits-a-kept-payment.md)
+- [rollcall-3: a token of release 0.1.0 was on no roll](rollcall-3-token-of-the-first-release.md)
+- [rollcall-11: of two lost changes that began alike, one was named](rollcall-11-changes-that-begin-alike.md)
 - [rollout-1: a moved till lost its earlier sales once servers had moved too](rollout-1-former-device-addresses.md)
 - [rollout-2: lost stock that was added again after `finalize` was oversold](rollout-2-lost-stock-added-after-finalize.md)
 - [rollout-3: an older office app gave an unlimited item stock](rollout-3-older-app-stocks-an-unlimited-item.md)
@@ -641,6 +646,7 @@
 - [twice-1: a sold seat that a restore had lost was sold again when it was added again](twice-1-seat-added-again.md)
 - [twice-2: a copy from the middle of a sale brought back what a power cut had undone](twice-2-copy-from-the-middle-of-a-sale.md)
 - [twice-3: a pending sale that insisted could still miss its recalled seats for ever](twice-3-insisting-turn-too-short.md)
+- [TypeScript's `device.unwatch` threw a `TypeError`](typescript-unwatch-threw.md)
 - [uncovered-1: hosts that start with a newer file all delete their scope](uncovered-1-newer-file.md)
 - [uncovered-2: a host is replaced when its site's uplink returns](uncovered-2-uplink-returns.md)
 - [uncovered-3: a salvage lost a sale from quarantine](uncovered-3-stand-in-hides-quarantine.md)

@@ -24,7 +24,7 @@ def watch_afresh(gate):
     gate.answer(gate.send("watch_gate", day="fri"), 1)
 
 
-@mark.bug("doors-1")
+@mark.fixed("doors-1")
 @mark.parametrize("op", ["refund", "upgrade"])
 def test_the_ledger_is_whole_once_a_desk_of_0_1_0_has_ended_a_transferred_ticket(op):
     cluster = Cluster()
@@ -39,7 +39,7 @@ def test_the_ledger_is_whole_once_a_desk_of_0_1_0_has_ended_a_transferred_ticket
     expect("broken" not in ledger, f"nothing was lost, and the ledger has {ledger}")
 
 
-@mark.bug("doors-2")
+@mark.fixed("doors-2")
 @mark.parametrize("wrong", ["desk", "gate"])
 def test_a_ticket_that_is_transferred_from_inside_admits_nobody_else_whatever_the_clocks(wrong):
     cluster = Cluster()
@@ -56,7 +56,7 @@ def test_a_ticket_that_is_transferred_from_inside_admits_nobody_else_whatever_th
     expect(verdict == "duplicate", f"the gate that let the first holder in says {verdict}, and the alarms are {cluster.alarms()}")
 
 
-@mark.bug("doors-3")
+@mark.fixed("doors-3")
 def test_a_new_holder_is_admitted_by_name_once_the_buyer_has_used_her_own_ticket():
     cluster = Cluster()
     desk, gate = cluster.device("supervisor"), cluster.gate()
@@ -69,7 +69,7 @@ def test_a_new_holder_is_admitted_by_name_once_the_buyer_has_used_her_own_ticket
     expect(verdicts == ["admitted"] * 2, f"two guests with two tickets are told {verdicts}, and the alarms are {cluster.alarms()}")
 
 
-@mark.bug("doors-4")
+@mark.fixed("doors-4")
 def test_an_exit_by_name_ends_the_stay_of_a_ticket_that_was_transferred_meanwhile():
     cluster = Cluster()
     desk, gate = cluster.device("supervisor"), cluster.gate()
@@ -82,7 +82,7 @@ def test_an_exit_by_name_ends_the_stay_of_a_ticket_that_was_transferred_meanwhil
     expect(gate.scan(new) == "admitted", f"nobody is inside, and Bo is refused. The exit was {left}")
 
 
-@mark.bug("doors-5")
+@mark.fixed("doors-5")
 @mark.parametrize("way_in", ["name", "old gate"])
 def test_a_void_code_does_not_end_the_new_holders_stay(way_in):
     cluster = Cluster()
@@ -98,7 +98,7 @@ def test_a_void_code_does_not_end_the_new_holders_stay(way_in):
     expect(verdicts == ["void", "duplicate"], f"with Bo inside, the old code's exit and a copy of the new code are {verdicts}")
 
 
-@mark.bug("doors-6")
+@mark.fixed("doors-6")
 @mark.parametrize("known", ["refund", "entry", "own entry", "archive"])
 def test_a_gate_that_has_had_its_list_does_not_guess(known):
     cluster = Cluster()
@@ -121,7 +121,7 @@ def test_a_gate_that_has_had_its_list_does_not_guess(known):
     expect(answer.get("verdict") != "admitted", f"the gate had shown the {known}, and admits")
 
 
-@mark.bug("doors-6")
+@mark.fixed("doors-6")
 def test_a_salvaged_gate_that_had_shown_a_refund_does_not_guess():
     cluster = Cluster()
     desk, gate = cluster.device("supervisor"), cluster.gate()
@@ -137,7 +137,7 @@ def test_a_salvaged_gate_that_had_shown_a_refund_does_not_guess():
     expect(gate.attempt("scan", code=code_of(ticket), day="fri").get("verdict") != "admitted", "a refunded ticket gets in")
 
 
-@mark.bug("doors-7")
+@mark.fixed("doors-7")
 def test_a_gate_forgets_at_go_back_what_it_remembered_from_a_plain_restore():
     cluster = Cluster()
     desk, gate = cluster.device("supervisor"), cluster.gate()
@@ -153,7 +153,7 @@ def test_a_gate_forgets_at_go_back_what_it_remembered_from_a_plain_restore():
     expect(gate.sync().scan(ticket) == "admitted", "the gate goes by a refund that was undone")
 
 
-@mark.bug("doors-8")
+@mark.fixed("doors-8")
 def test_a_lost_transfer_that_is_made_again_admits():
     cluster = Cluster()
     first, second, gate = cluster.device("supervisor", "first"), cluster.device("supervisor", "second"), cluster.gate()
@@ -244,7 +244,7 @@ def test_an_erasure_that_succeeds_without_a_deleted_archive_clears_the_till():
         expect(eventually(lambda: till.sync() and not files_with(ADA, till.folder), 30, 1), "the till still has the buyer")
 
 
-@mark.bug("doors-12")
+@mark.fixed("doors-12")
 @mark.parametrize("op", ["upgrade", "transfer"])
 def test_a_transfer_does_not_undo_an_earlier_exit(op):
     cluster = Cluster()
@@ -262,7 +262,7 @@ def test_a_transfer_does_not_undo_an_earlier_exit(op):
     expect(gate.scan(third) == "admitted", "nobody is inside, and Cy is refused")
 
 
-@mark.bug("doors-13")
+@mark.fixed("doors-13")
 def test_azerty_codes_that_the_last_release_read_still_admit():
     cluster = Cluster()
     till, gate = cluster.device("till"), cluster.gate(binary=V34 if CONTROL else NEW)
@@ -272,7 +272,7 @@ def test_azerty_codes_that_the_last_release_read_still_admit():
         expect(gate.ask("scan", code=typed, day="fri")["verdict"] == "admitted", f"typed as {keys}, a true code is refused")
 
 
-@mark.bug("doors-14")
+@mark.fixed("doors-14")
 def test_a_gate_that_is_updated_during_a_recovery_remembers():
     cluster = Cluster()
     desk, gate = cluster.device("supervisor"), cluster.gate(binary=V34)
@@ -292,7 +292,7 @@ def test_a_gate_that_is_updated_during_a_recovery_remembers():
     expect(gate.sync().scan(ticket) == "void", "the gate admits a code that it has just called void")
 
 
-@mark.bug("doors-15")
+@mark.fixed("doors-15")
 def test_a_partys_exit_at_a_slow_gate_gives_a_latecomer_no_second_entry():
     cluster = Cluster()
     till, lit, dark = cluster.device("till"), cluster.gate("lit"), cluster.gate("dark")
@@ -329,7 +329,7 @@ def test_no_hint_brings_back_a_refund_that_go_back_undid(nearby_since):
     expect(gate.scan(ticket) == "admitted", "a valid ticket is void by a hint")
 
 
-@mark.bug("doors-17")
+@mark.fixed("doors-17")
 def test_whoever_came_in_on_the_loser_of_two_transfers_is_inside():
     cluster = Cluster()
     desks, gate = [cluster.device("supervisor", name) for name in ("one", "other")], cluster.gate()
@@ -361,7 +361,7 @@ def test_gates_of_two_releases_flag_the_same_scans():
     expect(flags[0] == flags[1], f"the flags are {flags}")
 
 
-@mark.bug("doors-19")
+@mark.fixed("doors-19")
 def test_a_former_holders_exit_hides_no_second_scan_from_the_alarms():
     cluster = Cluster()
     desk, lit, dark, darker = cluster.device("supervisor"), cluster.gate("lit"), cluster.gate("dark"), cluster.gate("darker")

@@ -463,7 +463,7 @@ def test_a_restore_with_the_founding_file_can_make_tokens():
     expect(*cluster.command("token", "--home", "north", "--name", "new", "--role", "till"))
 
 
-@mark.bug("runbook-11", race=True)
+@mark.fixed("runbook-11", race=True)
 def test_a_scan_by_name_never_shows_before_its_sale():
     cluster = Cluster(is_proxied=True)
     till, gate, reader = cluster.device("till"), cluster.gate(), cluster.device("gate", "reader")
@@ -557,7 +557,7 @@ def test_a_moved_till_syncs_after_a_restore_without_its_old_site():
     expect(till.syncs(60) or till.status("waiting_for"), "`sync` does not end, and the till says that it waits for nothing")
 
 
-@mark.bug("census-6", race=True)
+@mark.fixed("census-6", race=True)
 def test_what_going_back_gave_up_is_no_lost_history_at_the_next_restore():
     cluster = Cluster()
     tills = [cluster.device("till", f"till-{number}") for number in range(3)]

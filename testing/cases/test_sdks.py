@@ -92,7 +92,7 @@ def test_typescript_set_item_changes_the_item_that_it_names():
     expect(not eventually(has_changed, 10), "setting `child` changed the price of `adult`")
 
 
-@mark.bug("counter-5")
+@mark.fixed("counter-5")
 @mark.needs(TYPESCRIPT)
 def test_typescript_gate_looks_up_a_ticket_that_was_upgraded_to_its_day():
     cluster = Cluster()
