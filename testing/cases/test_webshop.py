@@ -6,7 +6,7 @@ import threading
 import time
 from pathlib import Path
 
-from pytest import mark, skip, skip
+from pytest import mark, skip
 
 from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, Cluster, Gateway, eventually, expect, line, result, until
 from cases.rig.cluster import SHIPPED_ROLES
