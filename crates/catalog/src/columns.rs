@@ -207,7 +207,8 @@ impl Header {
         };
         let rejoined = format!("{},{}", text(stock, 0), text(stock, 1));
         // A price of 500 may follow a stock of 2, but no second price then follows that.
-        let has_second_price = text(price, 1).contains('.') && text(price, 1).parse::<f64>().is_ok();
+        let has_second_price =
+            text(price, 1).contains('.') && terms::read_price(text(price, 1), Some(3)).is_ok();
         let is_parted = count::doubtful_mark(&rejoined).is_some()
             && (rejoined.ends_with("000") || (has_second_price && !text(price, 0).contains('.')));
         if cells.len() > self.cells {

@@ -21,7 +21,7 @@ pub fn read([title, price, admits, days]: [&str; 4], decimals: Option<u32>) -> R
 }
 
 /// `45` may be pounds or pence, and a workbook keeps `45.00` as `45`. So only the operator can say what that is.
-fn read_price(text: &str, decimals: Option<u32>) -> Result<Money, String> {
+pub fn read_price(text: &str, decimals: Option<u32>) -> Result<Money, String> {
     let unreadable = || format!("the price {text:?} is not an amount: write it as in 45.00");
     let is_around = |c: char| c.is_whitespace() || matches!(c, '£' | '€' | '$' | '¥');
     let number = text.trim_matches(is_around);

@@ -180,7 +180,8 @@ impl Roles {
         self.defined().flat_map(|(_, it)| &it.create).any(|area| area.gives_to(device, key))
     }
 
-    /// Checks that a group of a built-in role destroys nothing that another device has [written once](Self::is_written_once).
+    /// Checks that a group of a built-in role destroys no row of the ticket books that another device has
+    /// [written once](Self::is_written_once).
     /// Only archiving may remove that.
     pub fn check_others_rows(&self, identity: &Identity, edits: &[Edit]) -> Result<(), Forbidden> {
         if matches!(identity.role, Role::Defined(_)) {
@@ -193,7 +194,12 @@ impl Roles {
                 Op::Remove { replaces } => !replaces.is_empty() && !is_archiving,
                 _ => false,
             };
-            replaces_any && self.is_written_once(key) && !self.gives_to(Some(identity.device), key)
+            let is_of_books = key.contains('~')
+                && matches!(key.split_once('/'), Some(("order" | "stock" | "ledger" | "gate", _)));
+            replaces_any
+                && is_of_books
+                && self.is_written_once(key)
+                && !self.gives_to(Some(identity.device), key)
         };
         edits
             .iter()

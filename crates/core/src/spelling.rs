@@ -38,11 +38,16 @@ pub fn others(name: &str) -> Vec<String> {
 
 /// Whether two names differ only in case or spelling. Capitals hide some differences: `KIR` is both `Kir` and `Kır`, which differ.
 pub fn is_same_in_any_case(one: &str, other: &str) -> bool {
-    if [one, other].iter().all(|name| name.contains(char::is_lowercase)) {
-        is_same(&one.to_lowercase(), &other.to_lowercase())
-    } else {
-        caseless(one) == caseless(other)
-    }
+    let lower = |word: &str| composed(word).to_lowercase().replace("i\u{307}", "i");
+    let is_same_word = |(one, other): (&str, &str)| {
+        if [one, other].iter().all(|word| word.contains(char::is_lowercase)) {
+            is_same(&lower(one), &lower(other))
+        } else {
+            caseless(one) == caseless(other)
+        }
+    };
+    let [one, other] = [one, other].map(|name| name.split(' '));
+    one.clone().count() == other.clone().count() && one.zip(other).all(is_same_word)
 }
 
 /// What all spellings of a name share, in any case. It goes by way of capitals, so `Weiß` is `WEISS`, and `Yıldız` is `YILDIZ`.
