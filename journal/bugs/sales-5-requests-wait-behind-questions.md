@@ -8,6 +8,6 @@
 
 **Fix.** All the questions before a call share one allowance of 1.25 s. A void takes its memo first, so a later sale can pass it. A sale's questions come out of its wait. [The decision](../decisions/a-tills-questions.md) has the options.
 
-**What is left.** A restored till's sale can still take 1.5 s with `wait_ms` 0, while the till has a server and cannot recall its sales.
+**What is left.** A restored till's sale can still take 1.5 s with `wait_ms` 0, while the till has a server and cannot recall its sales. [drawer-1](drawer-1-slow-link-sells-a-retry-again.md) made that longer on a silent link.
 
 **Test.** The two cases of `sales-5`, and `the_questions_of_all_earlier_calls_share_one_allowance`.

@@ -11,7 +11,7 @@ use seamline_core::{Shape, Units};
 use seamline_device::{DetachedRows, Device, Entry, View};
 
 use crate::archive::{is_marked, marker_of_day};
-use crate::books::hints::with_hints;
+use crate::books::hints::{end_as_hinted, with_hints};
 use crate::books::{Book, Slot, parse};
 use crate::later_rows::LaterRows;
 use crate::order_of_calls::asking_in_turn;
@@ -88,18 +88,27 @@ impl OpenOrder {
 
     /// The order with all that the device has been shown of it, for a transaction that ends some of its places.
     pub(crate) fn read_to_change(&self, view: &View<'_>) -> Result<Order, Error> {
+        self.read_with_hints(view, false)
+    }
+
+    /// The same for a transfer, which must not pass on what a neighbour has passed on already.
+    pub(crate) fn read_to_transfer(&self, view: &View<'_>) -> Result<Order, Error> {
+        self.read_with_hints(view, true)
+    }
+
+    fn read_with_hints(&self, view: &View<'_>, do_transfers_count: bool) -> Result<Order, Error> {
         let entries = self.later.added_to(self.entries(view)?);
-        let mut entries = crate::memory::with_endings(view, &Book::Orders.shape(&self.sale), entries)?;
-        let order = self.order_in(&entries)?;
+        let entries = crate::memory::with_endings(view, &Book::Orders.shape(&self.sale), entries)?;
+        let mut order = self.order_in(&entries)?;
+        let first_valid = order.valid_lines().next().map(|line| line.id.clone());
         let mut hinted = hinted_endings(&self.device, &order.sale, &order.gate_lists());
         hinted.retain(|hint| entries.binary_search_by(|entry| entry.key.cmp(&hint.key)).is_err());
-        if hinted.is_empty() {
-            return Ok(order);
+        end_as_hinted(&mut order, &hinted, do_transfers_count);
+        // It need not be refunded in full: no hint brings the line that an upgrade or a transfer added.
+        match first_valid.filter(|_| order.valid_lines().next().is_none()) {
+            Some(line) => Err(Error::LineEnded(line)),
+            None => Ok(order),
         }
-        entries.extend(hinted);
-        entries.sort_by(|one, other| one.key.cmp(&other.key));
-        entries.dedup_by(|one, other| one.key == other.key);
-        self.order_in(&entries)
     }
 
     /// The order's rows as they stand now.

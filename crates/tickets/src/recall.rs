@@ -12,7 +12,7 @@ use seamline_core::protocol::Read;
 use seamline_core::summary::{ANSWER_BYTES, Parts, Summary};
 use seamline_core::{Entry, codec};
 use seamline_device::{Basket, Device, Error as DeviceError, Whose};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::books::parse;
 use crate::marks::Marks;
@@ -27,8 +27,9 @@ pub(crate) const RECALLED_MEMO_PREFIX: &str = "till/recalled/";
 pub(crate) const FRESH_MEMO_PREFIX: &str = "till/fresh/";
 /// How long a call waits for the till's past. It outlasts a server's wait for a silent peer.
 const PATIENCE: Duration = Duration::from_secs(6);
-/// A sale spends half its wait on that, and at least this, since a retry must sell nothing more however hasty it is.
+/// A sale spends half its wait on silent peers, and at least this, since a retry must sell nothing more however hasty it is.
 const SALE_PATIENCE_MIN: Duration = Duration::from_millis(1500);
+const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Its detail is a device's tag. Its answer is the keys of that device's confirmed orders.
 pub(crate) const SALES_OF_TILL: Summary = Summary { name: "sales-of-till", condense, answer };
@@ -76,16 +77,12 @@ impl Till {
         if !device.may_have_forgotten_groups()? || self.has_forgotten(&name.day)? {
             return Ok(Standing::Unsold);
         }
-        if !is_done(device, &all_recalled_memo(device))? && !device.is_offline()? {
-            let prefixes = [memo_name(name)];
-            let at_last = async {
-                hear_past(device).await?;
-                recall(device, &prefixes).await
-            };
+        if !is_done(device, &all_recalled_memo(device))?
+            && (device.is_connecting_since_opening(PATIENCE)? || !device.is_offline()?)
+        {
             let patience = (sale.wait.unwrap_or(Basket::new([]).wait) / 2).clamp(SALE_PATIENCE_MIN, PATIENCE);
-            // Its own server may have the first try, although others are silent. With no answer it may be a new sale, which a
-            // till never refuses for want of a network.
-            asking(ASKING_TIME, patiently(device, patience, join(recall(device, &prefixes), at_last))).await;
+            // With no answer it may be a new sale, which a till never refuses for want of a network.
+            asking(ASKING_TIME, recall_one(device, name, patience)).await;
         }
         let asked = Marks::of_sale(sale, is_reservation);
         let recalled = device.peek(|view| view.memos(&recalled_memo(name), usize::MAX))?;
@@ -102,6 +99,20 @@ pub(crate) fn begin_recalling(device: &Device) {
     if is_done(device, &all_recalled_memo(device)) == Ok(false) {
         device.begin_chore("recall", |device| Box::pin(recall_all(device)));
     }
+}
+
+/// Asks the till's own server about one name, however hasty the sale is, since a slow link must sell no retry again.
+/// `patience` is for the other servers, which may be down.
+async fn recall_one(device: &Device, name: &SaleName, patience: Duration) {
+    while device.is_connecting_since_opening(PATIENCE) == Ok(true) {
+        sleep(CONNECTION_CHECK_INTERVAL).await;
+    }
+    let prefixes = [memo_name(name)];
+    let at_last = async {
+        hear_past(device).await?;
+        recall(device, &prefixes).await
+    };
+    join(patiently(device, PATIENCE, recall(device, &prefixes)), patiently(device, patience, at_last)).await;
 }
 
 /// Gives a question up after `patience`. Its answer comes behind the till's catch-up, so the time for that does not count.

@@ -45,7 +45,7 @@ impl Till {
             return Err(seamline_device::Error::NotFinalized.into());
         }
         // It must not void a code that it cannot replace. The transaction reports any other fault.
-        if let Ok(order) = self.device.peek(|view| order.read_to_change(view))
+        if let Ok(order) = self.device.peek(|view| order.read_to_transfer(view))
             && let Ok((line, places)) = transfer.chosen(&order)
             && let Err(error @ Error::MayNotSell(..)) =
                 check_signer(&self.device, &order.sale, &order.gate, &[line.part(&places)])
@@ -55,7 +55,7 @@ impl Till {
         let is_dated = self.device.format()? >= Format::V35;
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
-            let order = order.read_to_change(transaction)?;
+            let order = order.read_to_transfer(transaction)?;
             check_line_unused(&order, transfer.new_line.as_ref())?;
             if order.transfers.len() >= TRANSFERS_MAX {
                 return Err(Error::TooManyTransfers);

@@ -100,6 +100,11 @@ impl<S: Storage> Replica<S> {
         self.uplink.is_offline(now)
     }
 
+    /// Whether it has no server, and some host may yet answer.
+    pub fn is_connecting(&self) -> bool {
+        self.uplink.is_connecting()
+    }
+
     /// Whether it has a server, and all its shapes as of that server's last cut. See [`crate::Signal::Shapes`].
     pub fn is_caught_up(&self) -> bool {
         self.uplink.is_up_to_date() && self.view.is_whole() && self.syncs.of_catch_up.is_none()

@@ -33,6 +33,14 @@ impl Device {
             && self.shared().look(|replica| Ok::<_, Error>(!replica.is_caught_up()))?)
     }
 
+    /// Whether the device was opened less than `time` ago, and is still trying for a server. On a slow link it counts as
+    /// [offline](Self::is_offline) before it has one.
+    pub fn is_connecting_since_opening(&self, time: std::time::Duration) -> Result<bool, Error> {
+        let is_early = self.shared().now() < seamline_core::Moment::default() + time;
+        let mut state = self.shared().lock();
+        Ok(is_early && !state.is_switched_offline && state.open_replica()?.is_connecting())
+    }
+
     /// Whether a request to a server would fail at once with [`Error::Offline`].
     pub fn is_offline(&self) -> Result<bool, Error> {
         let now = self.shared().now();

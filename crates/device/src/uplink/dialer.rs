@@ -352,7 +352,7 @@ impl Dialer {
             host.is_unreachable = true;
             host.insist_at = None;
         }
-        if self.hosts.iter().all(|host| host.is_unreachable) {
+        if self.are_all_unreachable() {
             self.offline_at = self.offline_at.min(now);
         }
         Some(server)
@@ -411,6 +411,10 @@ impl Dialer {
     pub fn note_welcome(&mut self, outputs: &mut Vec<Output>) {
         outputs.extend(self.attempts.drain(..).map(|attempt| Output::Close(attempt.connection)));
         self.hosts.iter_mut().for_each(|host| host.insist_at = None);
+    }
+
+    pub fn are_all_unreachable(&self) -> bool {
+        self.hosts.iter().all(|host| host.is_unreachable)
     }
 
     /// From when a device that has no welcome counts as offline, and stops keeping customers waiting.

@@ -6,11 +6,13 @@
 //! that hint's author in its own row.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use seamline_core::{DeviceId, Dot, Row, Scope, Version, WriterId};
 use seamline_device::{Device, Entry, Heard, Transaction};
 
-use super::{Book, GateList, Landmark, ScanRow, Slot, Verdict, parse, row};
+use super::line::EndRowWithHeir;
+use super::{Book, Ending, GateList, Landmark, Order, ScanRow, Slot, Verdict, parse, row};
 use crate::SaleName;
 
 /// How many devices one scan names.
@@ -71,6 +73,38 @@ pub(crate) fn with_hints(
         }
     }
     rows.into_iter().map(|(key, row)| Entry { scope: list.site, key, row }).collect()
+}
+
+/// Ends the places of an order that some hinted `end/` rows end. Those may be of lines that the order has yet to get.
+///
+/// A refund or an upgrade can ignore a transfer, since it ends a place in the [whole family](super::transfers).
+pub(crate) fn end_as_hinted(order: &mut Order, hinted: &[Entry], do_transfers_count: bool) {
+    let (mut endings, mut parents) = (Vec::new(), BTreeMap::new());
+    for entry in hinted {
+        let heir = entry.row.value().and_then(|value| EndRowWithHeir::read(value).heir);
+        for ending in Ending::all_in(entry) {
+            parents.extend(heir.clone().map(|heir| (heir, ending.clone())));
+            endings.push((ending, heir.is_some()));
+        }
+    }
+    for (ending, is_transfer) in endings.iter().filter(|(_, is_transfer)| do_transfers_count || !is_transfer)
+    {
+        // An heir that the order lacks stands for the places that it took from its parent. Only a forger makes a cycle.
+        let mut part = None;
+        let mut ancestry = successors(Some(ending), |(id, _)| parents.get(id)).take(parents.len() + 1);
+        let known = ancestry.find_map(|(id, ending)| {
+            part = part.or(ending.part());
+            order.lines.iter().find(|line| line.id == *id)
+        });
+        let Some(line) = known else { continue };
+        let places = part.unwrap_or(&line.places).clone();
+        let are_ended = Vec::from_iter(order.lines.iter().map(|other| {
+            other.id == line.id || (!is_transfer && order.origin_of(other).id == order.origin_of(line).id)
+        }));
+        for (line, _) in order.lines.iter_mut().zip(are_ended).filter(|(_, is_ended)| *is_ended) {
+            line.end_places(&(&line.places & &places));
+        }
+    }
 }
 
 /// The authors of the hints whose rows are not among these.
