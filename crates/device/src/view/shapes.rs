@@ -192,6 +192,10 @@ impl Shapes {
         self.save(batch);
     }
 
+    pub fn has_held_shape(&self) -> bool {
+        self.stacks.values().any(Stack::is_held)
+    }
+
     pub fn is_tidy(&self) -> bool {
         self.discarded.is_empty()
             && self.memory.next_to_file().is_none()
