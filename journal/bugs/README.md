@@ -291,6 +291,9 @@
 - [listings-1: an offline till refused another site's item that it held](listings-1-held-item-of-another-site.md)
 - [listings-2: a till whose catalog had yet to arrive sold a pass with no code](listings-2-pass-with-no-code.md)
 - [listings-3: an offline till forgot that an item has stock](listings-3-stock-forgotten-offline.md)
+- [locks-1, locks-2: an honest member's sales went into quarantine](locks-1-member-held-back.md)
+- [locks-3: an erasure missed a name with a surname in capitals](locks-3-mixed-case.md)
+- [locks-8: `2,500,$12.50` still shifted its line](locks-8-shifted-price-with-a-sign.md)
 - [lostcut-1: an early removal in a scope that its server did not host made hosts differ](lostcut-1-unchecked-versions.md)
 - [lostcut-2: a seat that an outbox had sold on a lost grant was sold again](lostcut-2-lost-grant.md)
 - [lostcut-3: a device that enrolled under a lost topology started over at every open](lostcut-3-lost-topology.md)
@@ -419,6 +422,7 @@
 - [roll-3: a seam logs a false alarm during a recovery](roll-3-false-alarm-in-a-seams-log.md)
 - [roll-4: a copy that lacked only plain edits counted as back](roll-4-copy-that-lacks-plain-edits.md)
 - [roll-7: the ledger omits the payment of a sale whose upgrade was given up](roll-7-ledger-omits-a-kept-payment.md)
+- [rollcall-1: a gate that was updated during a recovery forgot its voids](rollcall-1-gate-updated-during-a-recovery.md)
 - [rollcall-3: a token of release 0.1.0 was on no roll](rollcall-3-token-of-the-first-release.md)
 - [rollcall-11: of two lost changes that began alike, one was named](rollcall-11-changes-that-begin-alike.md)
 - [rollout-1: a moved till lost its earlier sales once servers had moved too](rollout-1-former-device-addresses.md)

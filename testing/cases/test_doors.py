@@ -167,7 +167,7 @@ def test_a_lost_transfer_that_is_made_again_admits():
     sync(first, gate)
     first.close()
     restore_and_accept(cluster, backup, second, gate)
-    until(lambda: second.close().open().sync().sell(next(cluster.serial) + 100, BEER)["sale"].split("~")[1] > stamps[first])  # Each run has new ids.
+    until(lambda: second.close().open().sync().sell(next(cluster.serial) + 100, BEER)["sale"].split("~")[1] > stamps[first])
     tickets = [second.ask("transfer", sale=sale, to=BO, codes=True) for sale in sales]
     sync(second, gate)
     verdicts = [gate.scan(ticket) for ticket in tickets]

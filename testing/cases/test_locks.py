@@ -47,7 +47,8 @@ def test_a_member_edits_its_own_row_in_a_scope_where_no_role_creates_it(app):
 
 
 @mark.fixed("locks-3")
-@mark.parametrize(("name", "typed"), [("İpek Kaya", "ipek kaya"), ("Ayşe YILDIZ", "Ayşe Yıldız"), ("Anna WEISS", "Anna Weiß")], ids=["dot", "surname", "ss"])
+@mark.parametrize(("name", "typed"), [("İpek Kaya", "ipek kaya"), ("Ayşe YILDIZ", "Ayşe Yıldız"), ("Anna WEISS", "Anna Weiß")],
+                  ids=["dot", "surname", "ss"])
 def test_an_erasure_finds_a_name_in_mixed_case(name, typed):
     cluster = Cluster()
     till = cluster.device("supervisor")
