@@ -73,7 +73,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A degraded server hands its seams to a healthy voter.
     Guard::scene("degraded-server-keeps-the-lead", leads::a_leader_that_is_only_degraded_hands_its_site_over, &[Progress]),
     // Voters replace a leader that is late, although its heartbeats still come.
-    Guard::scene("late-leader-is-followed", leads::a_site_is_quick_to_leave_a_leader_with_a_slow_lossy_link, &[Progress]),
+    Guard::scene("late-leader-is-followed", leads::voters_desert_a_leader_whose_messages_fall_ever_further_behind, &[Progress]),
     // A host that is cut off from a site's other hosts takes a device only as a last resort.
     Guard::scene("minority-takes-newcomers", leads::devices_that_were_offline_when_the_servers_split_join_the_side_with_the_quorum, &[Progress]),
     // A server is healthy only once it is level with its neighbours.

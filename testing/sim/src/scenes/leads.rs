@@ -1,9 +1,13 @@
 //! A site's devices, and the host that leads its seam. The oracle judges none of this, since it costs only time.
 
+use std::collections::VecDeque;
+
 use seamline_core::ServerId;
 
-use super::{catch_moment, ids, machine, ms, one_site, put, server_of, show, stage, trade};
-use crate::machine::{SlowLink, Starvation};
+use super::{all_but, catch_moment, ids, machine, ms, one_site, put, server_of, show, stage, trade};
+#[cfg(test)]
+use crate::machine::SlowLink;
+use crate::machine::Starvation;
 use crate::plan::scope;
 use crate::steps::FOR_GOOD;
 use crate::violation::{Rule, Verdict};
@@ -79,8 +83,8 @@ pub(crate) fn a_leader_that_is_only_degraded_hands_its_site_over() -> Verdict {
 }
 
 /// Whatever the leader has to say of it comes late, and its heartbeats keep coming.
-#[cfg_attr(test, test)]
-pub(crate) fn a_site_is_quick_to_leave_a_leader_with_a_slow_lossy_link() -> Verdict {
+#[test]
+fn a_site_is_quick_to_leave_a_leader_with_a_slow_lossy_link() -> Verdict {
     for (seed, round_trip_ms) in (0..).zip([120, 250, 400, 500, 500, 500, 900]) {
         let mut world = gathered(6, seed)?;
         let struck_at = world.now;
@@ -96,6 +100,27 @@ pub(crate) fn a_site_is_quick_to_leave_a_leader_with_a_slow_lossy_link() -> Verd
         require_elsewhere(&mut world)?;
         Rule::Progress
             .require(longest < ms(1500), || format!("a receipt took {longest:?}, at {round_trip_ms} ms"))?;
+    }
+    Ok(())
+}
+
+/// All that the leader sends trickles out at a fifth of its pace. Heartbeats come often enough for its lease, but an offer
+/// to hand over is stuck behind them. So the others must decide to leave it.
+#[cfg_attr(test, test)]
+pub(crate) fn voters_desert_a_leader_whose_messages_fall_ever_further_behind() -> Verdict {
+    let mut world = gathered(3, 0)?;
+    let (struck_at, others, mut queue) = (world.now, all_but(&world, FIRST), VecDeque::new());
+    while !others.iter().any(|&id| show(&mut world, id).present[&id].leading.contains(&scope("north"))) {
+        Rule::Progress
+            .require(world.now < struck_at + ms(1000), || "the late leader is still followed".into())?;
+        let due_at = struck_at + (world.now - struck_at) * 5;
+        for &to in &others {
+            queue.extend(world.links.take_held(FIRST, to).into_iter().map(|message| (due_at, to, message)));
+            world.links.hold(FIRST, to);
+        }
+        let due = queue.partition_point(|(at, ..)| *at <= world.now);
+        queue.drain(..due).for_each(|(_, to, message)| world.deliver_to_peer(FIRST, to, message));
+        world.run_for(ms(1))?;
     }
     Ok(())
 }

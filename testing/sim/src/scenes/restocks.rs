@@ -1,5 +1,7 @@
 //! An item is restocked while a customer's server still takes it to be sold out. The oracle judges each refusal.
 
+use std::time::Duration;
+
 use seamline_core::ServerId;
 use seamline_core::rights::Refusal;
 
@@ -85,6 +87,11 @@ pub(crate) fn nobody_hears_sold_out_from_a_router_that_is_behind() -> Verdict {
 /// So it sends the claim to the root, which only lists the item.
 #[cfg_attr(test, test)]
 pub(crate) fn a_new_item_sells_although_the_tills_server_has_yet_to_hear_of_its_keeper() -> Verdict {
+    // Only over quick links is the claim sure to reach the root while the listing is held back.
+    [ms(0), ms(400)].into_iter().try_for_each(sell_ahead_of_the_listing)
+}
+
+fn sell_ahead_of_the_listing(round_trip: Duration) -> Verdict {
     let (mut plan, keeper) = (Plan::calm(2), scope(STOCK_SCOPES[0]));
     plan.topology.scopes.insert(scope("root"), ids(&[4, 5, 6]));
     plan.topology.scopes.insert(keeper, ids(&[4, 5, 6]));
@@ -93,8 +100,7 @@ pub(crate) fn a_new_item_sells_although_the_tills_server_has_yet_to_hear_of_its_
     let mut world = stage(plan, 0)?;
     world.run_for(ms(10_000))?;
     for server in ids(&[1, 2, 3]) {
-        machine(&mut world, server).slow_link =
-            SlowLink { until: FOR_GOOD, round_trip: ms(400), lost_percent: 0 };
+        machine(&mut world, server).slow_link = SlowLink { until: FOR_GOOD, round_trip, lost_percent: 0 };
     }
     // The listing is held back until the claim has reached the till's server.
     let northward = [4, 5, 6].map(|from| [1, 2, 3].map(|to| (ServerId(from), ServerId(to)))).concat();
