@@ -1,11 +1,11 @@
 # rollcall-1: a gate that was updated during a recovery forgot its voids
 
-**Found by** a tester of the new recovery.
+**Found by** the test pass over the recovery. It is also doors-14.
 
-**How it showed.** After the flag, the gate admitted a refunded ticket and a used one.
+**How it showed.** After the flag it admitted tickets that it had shown as refunded or used.
 
-**Cause.** The old library had started over, and notes no end of an era. So the first cut discarded the old rows, and none was remembered.
+**Cause.** Its earlier library had started over, and noted nothing of that.
 
-**Fix.** A device that hears of a recovery while it holds rows and has no bookmark ends the era then. One that is updated only after the recovery has ended is not helped.
+**Fix.** A cut that finds held rows of no cut remembers them, whichever library gave the cut up.
 
-**Test.** The case `rollcall-1`.
+**Tests.** The cases `rollcall-1` and `doors-14`.

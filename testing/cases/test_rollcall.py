@@ -28,7 +28,7 @@ def expect_no_refund_alone(cluster, desk, sale):
         expect("broken" not in order, f"with no flag, a refund shows without its sale. Missing: {missing(cluster)}")
 
 
-@mark.bug("rollcall-1")
+@mark.fixed("rollcall-1")
 @mark.parametrize("app", [V34, OLD], ids=["34", "33"])
 def test_a_gate_whose_app_is_updated_during_the_recovery_remembers(app):
     """`cluster recovery` says "Update the app". The control does so before the restore."""
@@ -78,7 +78,7 @@ def test_a_till_that_went_back_is_not_whole_for_a_later_backup():
     expect_no_refund_alone(cluster, desk.open(), sale)
 
 
-@mark.bug("rollcall-3")
+@mark.fixed("rollcall-3")
 def test_a_token_that_the_first_release_made_is_on_the_roll():
     """Its directory has no `ids`, but `names` and `tags` list the token."""
     cluster = Cluster(binary=V34 if CONTROL else OLD)
@@ -215,7 +215,7 @@ def test_going_back_into_a_recovery_accuses_no_till_that_never_made_an_edit():
     expect(ends_by_itself(cluster), f"the recovery waits for {missing(cluster)}")
 
 
-@mark.bug("rollcall-11")
+@mark.fixed("rollcall-11")
 def test_lost_changes_that_begin_alike_are_each_named():
     cluster = Cluster()
     desk, keys = cluster.device("member"), [f"permit/{'x' * (1 if CONTROL else 64)}/{end}" for end in "ab"]

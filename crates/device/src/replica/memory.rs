@@ -1,7 +1,5 @@
 //! What the rest of a replica tells its [`Memory`](crate::view::Memory).
 
-use seamline_core::Moment;
-
 use super::Replica;
 use crate::storage::{Storage, WriteBatch};
 use crate::{Entry, Error};
@@ -12,12 +10,6 @@ impl<S: Storage> Replica<S> {
         let (memory, mut batch) = (self.view.stacks().memory(), WriteBatch::default());
         entries.iter().try_for_each(|entry| memory.note_fetched(self.io.storage(), entry, &mut batch))?;
         if batch.changes.is_empty() { Ok(false) } else { self.io.save(&batch).map(|()| true) }
-    }
-
-    /// Takes a server's word that the cluster is recovering. The app may have been updated since the restore.
-    pub(super) fn hear_of_recovery(&mut self, now: Moment) -> Result<(), Error> {
-        self.uplink.note_recovering(now);
-        self.view.end_era(&mut self.io, self.topology.incarnation)
     }
 
     /// Takes a server's word that the operator of a restore has chosen to undo what came after its backup.
