@@ -11,7 +11,7 @@ These were reasoned about. Only the last was built.
 | option | verdict |
 | --- | --- |
 | Keep the old rows in the view. | Replicas with the same changes would differ. |
-| Remember all rows, and ask servers which were merged and then removed, as [first designed](recovering-from-a-restore.md#views). | It needs a new message, a salvage's stand-in passes for a merged void, and erasures must find the copies. |
+| Remember all rows, and ask servers which were merged and then removed, as first designed. | It needs a new message, a salvage's stand-in passes for a merged void, and erasures must find the copies. |
 | **Remember the rows that no erasure can change, until a server sends their removal.** | Chosen. It needs no message, and keeps no customer's details. |
 
 The first cut keeps the layers that it replaces, and tidying files the rows that the view lacks as memos. A desk notes the endings that it fetches, which count only once it has started over. Scans and refunds add both to what they read.

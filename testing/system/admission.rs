@@ -146,7 +146,7 @@ async fn a_guessed_altered_or_foreign_code_is_refused_with_its_reason_and_leaves
     // An inspector can read the order, and has a key under the same authority. Its role does not sell.
     let mut inspector = Staff::join_as(&festival.cluster, "inspector", north(), "inspector").await;
     inspector.until(json!({ "op": "order", "sale": name }), json!({})).await;
-    assert_eq!(inspector.error(json!({ "op": "codes", "sale": name })).await, "forbidden");
+    assert_eq!(inspector.error(json!({ "op": "codes", "sale": name })).await, "rejected");
     let tampered = festival.cluster.device_as("tampered", north(), "inspector").await;
     let pass = (name.as_str().unwrap(), "1", 1_u64, "north", "arena", Some("1A"), "north", vec!["fri"]);
     let signed = tampered.sign("ticket", &seamline_core::codec::encode(&pass));
