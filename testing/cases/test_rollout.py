@@ -114,7 +114,7 @@ def test_damage_to_the_edits_from_before_a_move_is_no_silent_loss():
     cluster.restore(backup)
     cluster.accept_losses("till")
     till.sync()
-    expect(eventually(lambda: sales <= cluster.confirmed(), 20, 1), f"sales are lost. Alarms: {cluster.alarms()}. `salvage` said: {said[:60]}")
+    expect(eventually(lambda: sales <= cluster.confirmed(), 20, 1), f"sales are lost. Alarms: {cluster.alarms()}. Said: {said[:60]}")
 
 
 @mark.fixed("rollout-5")

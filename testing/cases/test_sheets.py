@@ -28,7 +28,8 @@ def test_seats_that_are_written_once_in_a_merged_cell_are_sold_once():
 @mark.fixed("sheets-1")
 def test_a_stock_that_is_written_once_in_a_merged_cell_is_sold_once():
     cluster = Cluster()
-    rows = [["scope", "item", "stock", "price"], ["north", "adult", 9 if CONTROL else 10, 60], ["north", "child", 1 if CONTROL else None, 25]]
+    rows = [["scope", "item", "stock", "price"], ["north", "adult", 9 if CONTROL else 10, 60],
+            ["north", "child", 1 if CONTROL else None, 25]]
     if is_taken(import_workbook(cluster, rows, merged=None if CONTROL else "C2:C3")):
         till = cluster.device("till")
         sold = [result(till.offer(item, {"item": item, "count": 8})) for item in ("adult", "child")]
