@@ -44,7 +44,7 @@ pub(crate) fn desertion(world: &mut World) -> Verdict {
 }
 
 /// In a cluster with no faults, only an outvoted host copies a site or lacks one. The root has hosts to spare.
-fn outvoted(world: &World) -> Option<(ServerId, Scope)> {
+pub(crate) fn outvoted(world: &World) -> Option<(ServerId, Scope)> {
     world.hosts.values().filter_map(|host| host.status(world.now)).find_map(|status| {
         let kept_whole = |scope: &Scope| {
             status.scopes.iter().any(|it| it.scope == *scope && it.hosted && it.copying_bytes.is_none())

@@ -2,9 +2,9 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks, goodput, hints,
-    last_copies, last_units, latecomers, leads, legacies, lost_cuts, lost_regions, orders, outboxes,
-    patience, plenty, pruning, rates, rebuilding, recoveries, restocks, schisms, shifts, slow_sites,
+    backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks, goodput,
+    hints, last_copies, last_units, latecomers, leads, legacies, lost_cuts, lost_regions, orders, outboxes,
+    patience, pieces, plenty, pruning, rates, rebuilding, recoveries, restocks, schisms, shifts, slow_sites,
     slowness, standstills, thin_links, voters,
 };
 use crate::theme::Theme::*;
@@ -115,7 +115,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A host that is outvoted copies the scope afresh.
     Guard::seeds("outvoted-host-never-yields", Forgery, &[Convergence]),
     // An outvoted host keeps its rows until it has the new ones.
-    Guard::seeds("outvoted-host-drops-rows-first", Forgery, &[Progress]),
+    Guard::scene("outvoted-host-drops-rows-first", busy_forgeries::an_outvoted_host_serves_on_when_the_others_fail_amid_its_copy, &[Progress]),
     // After that, devices are sent their shapes afresh, whichever host they use.
     Guard::seeds("devices-keep-mended-rows", Forgery, &[Convergence]),
 
@@ -153,7 +153,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // Accepted groups are queued for the lane only once the last are merged.
     Guard::scene("accept-queues-again", outboxes::accepted_groups_go_into_the_lane_once_however_often_the_operator_asks, &[LiveFirst]),
     // A device that knows that it is revoked confirms no sale.
-    Guard::seeds("revoked-device-confirms", Access, &[RevokedStops]),
+    Guard::scene("revoked-device-confirms", barred_tills::a_till_that_knows_of_its_revocation_sells_nothing_that_it_holds, &[RevokedStops]),
     // A device is never sent a cut that lacks its position.
     Guard::seeds("cut-behind-device", General, &[Causality, Exactness]),
     // A new shape gets all its rows, not just those changed since the device's last cut.
@@ -165,11 +165,11 @@ pub(super) const GUARDS: &[Guard] = &[
     // A detached read is answered only after a cut that includes it.
     Guard::seeds("read-before-cut", General, &[Causality, Exactness]),
     // A piece of a catch-up has each row as it is now, not as it was at the piece's end.
-    Guard::seeds("piece-has-stale-rows", Chase, &[Causality, Exactness]),
+    Guard::scene("piece-has-stale-rows", pieces::a_gate_keeps_no_older_row_from_a_host_that_it_visits_amid_its_catch_up, &[Causality, Exactness]),
     // A look back goes only as far as there are tombstones.
     Guard::scene("look-back-past-horizon", devices::a_gate_that_missed_forgotten_removals_is_not_served_from_anothers_scan, &[Exactness]),
     // A piece moves a device's bookmark on only as far as the piece goes.
-    Guard::seeds("bookmark-ahead-of-piece", Chase, &[Causality, Exactness]),
+    Guard::scene("bookmark-ahead-of-piece", pieces::a_gate_that_resumes_after_a_piece_misses_no_cut, &[Causality, Exactness]),
     // A device is resumed from the last seconds' changes only if none of those that it needs has been dropped.
     Guard::seeds("resume-past-dropped-changes", General, &[Causality, Exactness, Convergence]),
     // A shape's changes are kept while a device is catching up on it.
@@ -211,7 +211,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A run's id is drawn at random at every open. A counter on the disk would go back with the disk.
     Guard::seeds("run-id-from-disk", General, &[Durability]),
     // A database that is behind its witness gives up its rights.
-    Guard::seeds("witness-ignored", General, &[NoOversell]),
+    Guard::scene("witness-ignored", barred_tills::a_till_that_is_restored_from_before_a_sale_does_not_make_it_again, &[NoOversell]),
     // A device shows its own group only once that is saved.
     Guard::scene("shown-before-saved", devices::what_a_device_has_shown_of_its_own_outlasts_a_power_cut, &[Causality]),
     // And a cut only once a power cut cannot take it back.

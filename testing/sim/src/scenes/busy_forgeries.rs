@@ -4,9 +4,10 @@ use seamline_core::protocol::{ToServer, Upload};
 use seamline_core::{Edit, Op, RunId, ServerId, Shape};
 
 use super::last_copies::status;
-use super::{ids, ms, one_site, put, stage};
+use super::{catch_moment, ids, ms, one_site, put, stage};
+use crate::forgery::outvoted;
 use crate::plan::{Plan, scope};
-use crate::steps::FOR_GOOD;
+use crate::steps::{FOR_GOOD, STANDOFF_SETTLING_TIME, require_spreading};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
@@ -41,15 +42,9 @@ enum Fate {
     RestartsInDoubt,
 }
 
-/// One host is given another group than the rest, and shows it.
-fn require_forgery_gone(plan: Plan, gap_ms: u64, odd: u16, fate: Fate) -> Verdict {
-    let (mut world, north, run) = (stage(plan, gap_ms)?, scope("north"), RunId(1));
-    for (device, host) in ids(&HOSTS).into_iter().enumerate() {
-        world.handhelds[device].confined_to = Some(host);
-        world.take_offline(device, world.now);
-        world.with_app(device, |app| app.watch(Shape::new(north, "forged/")))?;
-    }
-    write_for(&mut world, gap_ms, 2)?;
+/// Splits one host off, and gives each side another group under one name. Returns the other side's servers.
+fn forge_across_a_split(world: &mut World, odd: u16) -> Vec<u16> {
+    let (north, run) = (scope("north"), RunId(1));
     let rest = Vec::from_iter([1, 2, 3, 5].into_iter().filter(|&host| host != odd));
     world.links.divide(&ids(&[odd, 4]), &ids(&rest), false, FOR_GOOD);
     for host in [odd, rest[0]] {
@@ -57,6 +52,19 @@ fn require_forgery_gone(plan: Plan, gap_ms: u64, odd: u16, fate: Fate) -> Verdic
         let upload = ToServer::Upload(Upload { run, first: 1, groups });
         world.say_as_forger((ServerId(host), north), run, upload);
     }
+    rest
+}
+
+/// One host is given another group than the rest, and shows it.
+fn require_forgery_gone(plan: Plan, gap_ms: u64, odd: u16, fate: Fate) -> Verdict {
+    let (mut world, north) = (stage(plan, gap_ms)?, scope("north"));
+    for (device, host) in ids(&HOSTS).into_iter().enumerate() {
+        world.handhelds[device].confined_to = Some(host);
+        world.take_offline(device, world.now);
+        world.with_app(device, |app| app.watch(Shape::new(north, "forged/")))?;
+    }
+    write_for(&mut world, gap_ms, 2)?;
+    let rest = forge_across_a_split(&mut world, odd);
     write_for(&mut world, gap_ms, 8)?;
     assert_eq!(shown(&mut world)?[usize::from(odd) - 1], [odd], "the odd host shows its row");
     if fate == Fate::LosesDisk {
@@ -100,4 +108,30 @@ pub(crate) fn so_it_does_although_its_host_restarts_before_it_is_outvoted() -> V
         let plan = Plan { near_delay: ms(delay_ms), ..one_site(5, HOSTS.len()) };
         require_forgery_gone(plan, gap_ms, odd, Fate::RestartsInDoubt)
     })
+}
+
+/// The logs are pruned, so it cannot replay the scope. And the pages that are on their way are too few to complete the copy.
+#[cfg_attr(test, test)]
+pub(crate) fn an_outvoted_host_serves_on_when_the_others_fail_amid_its_copy() -> Verdict {
+    let (mut plan, north) = (one_site(5, 1), scope("north"));
+    plan.tuning.page_bytes = 1024;
+    plan.tuning.segment_bytes = 256;
+    plan.tuning.log_bytes_min = 1;
+    plan.tuning.checkpoint_interval = ms(1000);
+    let mut world = stage(plan, 0)?;
+    for row in 0..300 {
+        put(&mut world, 0, &format!("row/{row}"), 1000)?;
+        world.run_for(ms(100))?;
+    }
+    assert!(status(&world, 3).floor > 0, "the logs are pruned");
+    forge_across_a_split(&mut world, 3);
+    world.run_for(ms(8000))?;
+    world.links.rejoin();
+    catch_moment(&mut world, "the odd host is outvoted", |world| {
+        outvoted(world) == Some((ServerId(3), north))
+    })?;
+    ids(&[1, 2]).into_iter().for_each(|host| world.cut_server_power(host, FOR_GOOD));
+    world.run_for(STANDOFF_SETTLING_TIME)?;
+    // Two new devices, since one shows its own edit with no server.
+    require_spreading(&mut world, &ids(&[3, 4]), &[north; 2])
 }
