@@ -186,6 +186,10 @@
 - [disks-12: `backup` succeeded without the list of erasures](disks-12-backup-skipped-the-erasures.md)
 - [doors-9: an erasure destroyed later notes and holders](doors-9-erasure-takes-later-rows.md)
 - [doors-10: a restore brought back an erased buyer whose sale had been pending](doors-10-pending-in-the-backup.md)
+- [drawer-1: a restored till on a slow link sold a retry again](drawer-1-slow-link-sells-a-retry-again.md)
+- [drawer-2: a restarted gateway did not serve while the root's seam was down](drawer-2-gateway-waits-for-a-seam-to-start.md)
+- [drawer-3: a neighbour's hint blocked a refund, or gave a false reason](drawer-3-hint-blocks-a-refund.md)
+- [drawer-6: a pending pass that said `admits` got no days](drawer-6-pending-pass-without-days.md)
 - [erasing-1: a revoked till's uploads keep a customer's name](erasing-1-quarantine.md)
 - [erasing-2: the stored tail of the log kept erased names](erasing-2-stored-tail.md)
 - [erasing-3: erasing an archived customer left copies behind](erasing-3-after-an-archive.md)
@@ -650,6 +654,7 @@
 - [twice-1: a sold seat that a restore had lost was sold again when it was added again](twice-1-seat-added-again.md)
 - [twice-2: a copy from the middle of a sale brought back what a power cut had undone](twice-2-copy-from-the-middle-of-a-sale.md)
 - [twice-3: a pending sale that insisted could still miss its recalled seats for ever](twice-3-insisting-turn-too-short.md)
+- [Two fail points survived their scenes, and others needed lucky seeds](two-fail-points-survived.md)
 - [TypeScript's `device.unwatch` threw a `TypeError`](typescript-unwatch-threw.md)
 - [uncovered-1: hosts that start with a newer file all delete their scope](uncovered-1-newer-file.md)
 - [uncovered-2: a host is replaced when its site's uplink returns](uncovered-2-uplink-returns.md)
