@@ -614,6 +614,7 @@
 - [tickets-7: Python sometimes aborted as it exited](tickets-7-python-aborts-at-exit.md)
 - [tickets-8: a retried upgrade charged twice in Python and Kotlin](tickets-8-upgrade-charged-twice.md)
 - [tickets-9: a refund of no lines refunded everything](tickets-9-empty-list-refunds-all.md)
+- [tickets-10, again: a receipt came before its sale's answer](tickets-10-again-receipt-first.md)
 - [tickets-10: a receipt came before the answer that named its group](tickets-10-receipt-before-answer.md)
 - [tickets-11: the stream said that a sale was lost, with no restore](tickets-11-stream-reports-a-loss.md)
 - [tickets-12: the gateways `web` and `web/eu` shared keys](tickets-12-gateways-share-keys.md)

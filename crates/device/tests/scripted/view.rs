@@ -173,7 +173,9 @@ fn dropping_a_shape_drops_its_rows_and_ignores_late_ones() {
     bench.cut(&[], vec![(FIRST_SHAPE, vec![register("late", "x")])]);
     bench.idle_ms(200);
     assert!(bench.sent.contains(&ToServer::Unwatch(FIRST_SHAPE)));
-    assert_eq!(bench.backup().len(), records);
+    // All that stays is the note that it has had the gate lists.
+    assert!(bench.replica.view().has_dropped_list(home(), "gate/fri/").unwrap());
+    assert_eq!(bench.backup().len(), records + 1);
 }
 
 #[test]
