@@ -425,7 +425,7 @@
 - [roll-2: a resale that came back before its refund counted as a double spend](roll-2-resale-counted-as-a-double-spend.md)
 - [roll-3: a seam logs a false alarm during a recovery](roll-3-false-alarm-in-a-seams-log.md)
 - [roll-4: a copy that lacked only plain edits counted as back](roll-4-copy-that-lacks-plain-edits.md)
-- [roll-7: the ledger omits the payment of a sale whose upgrade was given up](roll-7-ledger-omits-a-kept-payment.md)
+- [roll-7: the ledger omitted a payment after an upgrade was given up](roll-7-ledger-omits-a-payment.md)
 - [rollcall-1: a gate that was updated during a recovery forgot its voids](rollcall-1-gate-updated-during-a-recovery.md)
 - [rollcall-3: a token of release 0.1.0 was on no roll](rollcall-3-token-of-the-first-release.md)
 - [rollcall-11: of two lost changes that began alike, one was named](rollcall-11-changes-that-begin-alike.md)

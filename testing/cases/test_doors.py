@@ -311,8 +311,16 @@ def test_a_partys_exit_at_a_slow_gate_gives_a_latecomer_no_second_entry():
 
 
 @mark.bug("doors-16")
-@mark.parametrize("nearby_since", ["always", "the restore"])
-def test_no_hint_brings_back_a_refund_that_go_back_undid(nearby_since):
+def test_no_hint_brings_back_a_refund_that_go_back_undid():
+    scan_after_an_undone_refund("always")
+
+
+@mark.fixed("doors-16")
+def test_a_desk_that_turns_nearby_on_later_tells_of_no_undone_refund():
+    scan_after_an_undone_refund("the restore")
+
+
+def scan_after_an_undone_refund(nearby_since):
     cluster = Cluster()
     nearby = [] if CONTROL else cluster.nearby
     desk, gate = cluster.device("supervisor", options=nearby if nearby_since == "always" else []), cluster.gate(options=nearby)

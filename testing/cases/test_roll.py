@@ -89,7 +89,7 @@ def test_a_recovery_notices_a_copy_that_lacks_only_plain_edits():
     expect_no_effect_alone(desk)
 
 
-@mark.bug("roll-7")
+@mark.fixed("roll-7")
 def test_the_ledger_keeps_the_payment_of_a_sale_whose_upgrade_was_given_up():
     cluster = Cluster()
     office, first, second = cluster.office(), cluster.device("supervisor", "first"), cluster.device("supervisor", "second")
