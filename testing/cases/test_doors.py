@@ -179,7 +179,7 @@ def test_an_erasure_spares_what_a_desk_of_format_34_writes_later():
     write_after_an_erasure("old desk")
 
 
-@mark.bug("doors-9-clock")
+@mark.fixed("doors-9-clock")
 def test_an_erasure_by_a_fast_clock_spares_what_is_written_later():
     write_after_an_erasure("fast eraser")
 

@@ -90,7 +90,7 @@ def test_a_neighbours_refund_of_a_ticket_that_it_transferred_is_not_paid_again()
     expect(answer.get("total") == 2 * ENTRY["price"], f"two of the three tickets are left: {answer}")
 
 
-@mark.bug("drawer-4", race=True)
+@mark.fixed("drawer-4")
 @mark.parametrize("scope, counts", [("south", [5]), ("north", [5, 10])])
 def test_a_hold_that_is_under_way_does_not_outlive_the_shift(scope, counts):
     cluster = Cluster(south=[1, 2, 3])
@@ -105,7 +105,7 @@ def test_a_hold_that_is_under_way_does_not_outlive_the_shift(scope, counts):
     expect(not held, f"it holds {held} after `hand_back` and `sync`")
 
 
-@mark.bug("drawer-5")
+@mark.fixed("drawer-5")
 def test_a_pending_sale_with_a_closed_unlimited_line_is_declined():
     cluster = Cluster()
     cluster.load("scope,item,stock,price\nnorth,cap,10,45.00\nnorth,party,unlimited,45.00\n").must()
@@ -130,7 +130,7 @@ def test_a_pass_that_says_it_admits_and_is_left_pending_gets_its_days():
     expect(sold.get("days") == ["fri", "sat"], f"the weekend pass is sold as {sold}")
 
 
-@mark.bug("drawer-7")
+@mark.fixed("drawer-7")
 @mark.parametrize("way", ["corrected", "erased"])
 def test_a_restored_till_knows_a_retry_whose_customer_has_changed_in_the_books(way):
     cluster, name = Cluster(), "north/fri/main/1"

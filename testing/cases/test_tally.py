@@ -155,7 +155,7 @@ def test_a_restore_puts_no_unit_on_sale_that_a_late_sale_had_taken():
     expect(result(till.sync().offer(3, line("shirt"))) != "confirmed", "a third of two shirts is sold")
 
 
-@mark.bug("tally-7")
+@mark.fixed("tally-7")
 def test_a_pending_sale_of_another_sites_unlimited_item_is_not_declined_as_unknown():
     cluster = Cluster(south=[1, 2, 3])
     office = cluster.office()

@@ -44,7 +44,7 @@ fn named_texts(slot: &str, value: &[u8], named: &Units) -> Option<Units> {
 }
 
 /// The clock of the device that wrote a note or a transfer. It is 0 in a row from before format 35.
-pub(crate) fn written_at_ms(slot: &str, value: &[u8]) -> u64 {
+pub fn written_at_ms(slot: &str, value: &[u8]) -> u64 {
     let row = [value, &PADDING].concat();
     let clock = texts_in(slot, &row).and_then(|(_, rest)| codec::decode_front(rest).ok());
     clock.map_or(0, |(clock_ms, _)| clock_ms)

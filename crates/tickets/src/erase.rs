@@ -7,6 +7,7 @@ use seamline_core::{Dot, Format, Op, Row, Units, codec, spelling};
 use seamline_device::{Entry, Transaction};
 
 use crate::books::{Book, Details, Landmark, Slot, parse};
+use crate::dates::{date_of_erasure, leave_marker};
 use crate::till::check_customer;
 use crate::{Books, Customer, Error, OpenOrder, Order, SaleName, State, Till};
 
@@ -47,8 +48,9 @@ impl Till {
             return Err(Error::MatchesNobody);
         }
         let mut entries = self.device.read_latest(|view| order.entries(view)).await?;
-        let erased =
-            self.erase_rows(order.sale(), &mut entries, matching.unwrap_or(&Customer::new())).await?;
+        let is_in_books = has_order(order.sale(), &entries);
+        let matching = matching.cloned().unwrap_or_default();
+        let erased = self.erase_from(order.sale(), &mut entries, &matching, is_in_books).await?;
         match self.device.read(|view| order.read(view)) {
             Err(archived @ Error::Archived(_)) => Err(archived),
             _ => Ok(erased),
@@ -63,6 +65,16 @@ impl Till {
         rows: &mut [Entry],
         matching: &Customer,
     ) -> Result<Erased, Error> {
+        self.erase_from(sale, rows, matching, self.order(sale).await.is_ok()).await
+    }
+
+    async fn erase_from(
+        &self,
+        sale: &SaleName,
+        rows: &mut [Entry],
+        matching: &Customer,
+        is_in_books: bool,
+    ) -> Result<Erased, Error> {
         check_customer(matching)?;
         if matching.values().any(|text| text.trim().is_empty()) {
             return Err(Error::MatchesNobody);
@@ -73,14 +85,14 @@ impl Till {
         };
         let entries = Vec::from_iter(rows.iter().filter(is_its).cloned());
         let is_pending = Order::read_all(&entries).flatten().any(|order| order.state == State::Pending);
-        let targets = targets(entries, matching);
+        let targets = targets(&entries, matching);
         if is_pending && !targets.is_empty() {
             return Err(Error::NamePending(sale.clone()));
         }
         let mut group = None;
         if matching.is_empty() || !targets.is_empty() {
             let has_buyer = matching.is_empty() || targets.iter().any(|it| it.slot == Slot::Sale);
-            group = self.bind_later_rows(sale, has_buyer, matching.is_empty()).await?;
+            group = self.bind_later_rows((sale, &entries, is_in_books), has_buyer, matching.is_empty()).await?;
         }
         for part in in_groups(&targets) {
             let erase = |transaction: &mut Transaction<'_>| {
@@ -103,7 +115,7 @@ impl Till {
 
     async fn bind_later_rows(
         &self,
-        sale: &SaleName,
+        (sale, rows, is_in_books): (&SaleName, &[Entry], bool),
         has_buyer: bool,
         has_holders: bool,
     ) -> Result<Option<Dot>, Error> {
@@ -111,8 +123,14 @@ impl Till {
             return Ok(None);
         }
         let (scope, key) = Book::Orders.place(sale, &Slot::Sale);
+        let (topology, identity) = (self.device.topology()?, self.device.identity());
         let bind = |transaction: &mut Transaction<'_>| {
-            let clock_ms = transaction.clock_ms();
+            let clock_ms = date_of_erasure(transaction, sale, rows)?;
+            // An archived day gets no new row.
+            if is_in_books {
+                let may_write = |key: &str| topology.permit(identity).may_write(scope, key);
+                leave_marker(identity.device, may_write, transaction, (sale, clock_ms))?;
+            }
             let version =
                 LastingErasure { scope, key: key.clone(), clock_ms, has_buyer, has_holders }.version();
             transaction.erase(&Entry { scope, key, row: Row::default() }, version, Units::default())
@@ -182,7 +200,7 @@ pub fn may_be_erased(entry: &Entry) -> bool {
 }
 
 /// Those that name a person come last, so that a repeat still finds the person if only some of the groups were saved.
-fn targets(entries: Vec<Entry>, matching: &Customer) -> Vec<Target> {
+fn targets(entries: &[Entry], matching: &Customer) -> Vec<Target> {
     let mut targets = Vec::new();
     for entry in entries {
         let Some((_, slot)) = parse(entry.scope, &entry.key) else { continue };

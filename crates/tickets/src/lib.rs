@@ -22,6 +22,7 @@ mod books;
 mod catalog;
 mod code;
 mod customers;
+mod dates;
 mod erase;
 mod error;
 mod gate;

@@ -11,10 +11,11 @@ use seamline_core::spelling::composed;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Customer, GateList, Offer, Order, Sale};
+use crate::{Customer, GateList, Line, Offer, Purchase, Sale};
 
 /// No erasure reaches a memo, so the mark of a customer's field is too short to single anybody out.
 const CUSTOMER_MARK_BITS: u32 = 16;
+const ERASED: &str = "erased";
 
 /// The marks of one sale or order.
 #[derive(Serialize, Deserialize)]
@@ -36,15 +37,17 @@ impl Marks {
         Self(marks)
     }
 
-    pub fn of_order(order: &Order) -> Self {
-        let basket = Vec::from_iter(order.lines.iter().filter(|line| line.id.is_of_basket()));
-        let mut marks = Self::of_head(&order.gate, basket.len(), &order.customer, true);
+    /// There is no customer if that has been erased.
+    pub fn of_order(gate: &GateList, lines: &[Line<Purchase>], customer: Option<&Customer>) -> Self {
+        let basket = Vec::from_iter(lines.iter().filter(|line| line.id.is_of_basket()));
+        let mut marks = Self::of_head(gate, basket.len(), customer.unwrap_or(&Customer::new()), customer.is_some());
+        marks.extend(customer.is_none().then(|| mark(ERASED)));
         for (index, sold) in basket.into_iter().map(|line| &line.detail).enumerate() {
             let item = sold.item().map(|(scope, item)| (scope, composed(item)));
             marks.insert(mark((index, "item", item, sold.count())));
             marks.insert(mark((index, "price", sold.price)));
             marks.insert(mark((index, "admits", sold.admits)));
-            marks.insert(mark((index, "days", BTreeSet::from_iter(sold.days_at(&order.gate)))));
+            marks.insert(mark((index, "days", BTreeSet::from_iter(sold.days_at(gate)))));
             marks.extend(sold.seats().iter().map(|seat| mark((index, "seat", composed(seat)))));
         }
         Self(marks)
@@ -52,6 +55,13 @@ impl Marks {
 
     pub fn may_repeat(&self, order: &Self) -> bool {
         self.0.is_subset(&order.0)
+    }
+
+    /// Whether it has a customer, and may repeat an order but for that, since the order's has been erased.
+    pub fn may_repeat_erased(&self, order: &Self) -> bool {
+        let (fields, rest): (Vec<u32>, Vec<u32>) = self.0.iter().partition(|it| **it < 1 << CUSTOMER_MARK_BITS);
+        let fits = |it: &u32| order.0.contains(it) || *it == mark(("fields", fields.len()));
+        order.0.contains(&mark(ERASED)) && !fields.is_empty() && rest.iter().all(fits)
     }
 
     fn of_head(gate: &GateList, lines: usize, customer: &Customer, is_whole: bool) -> BTreeSet<u32> {

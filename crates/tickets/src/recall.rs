@@ -14,12 +14,12 @@ use seamline_core::{Entry, codec};
 use seamline_device::{Basket, Device, Error as DeviceError, Whose};
 use tokio::time::{sleep, timeout};
 
-use crate::books::parse;
+use crate::books::{Book, Details, Slot, parse};
 use crate::marks::Marks;
 use crate::order_of_calls::{ASKING_TIME, asking};
 use crate::standing::{Standing, forgotten_day_memo};
 use crate::till::memo_name;
-use crate::{Books, Error, Order, Sale, SaleName, State, Till};
+use crate::{Books, Doubt, Error, Order, Sale, SaleName, State, Till};
 
 /// Before the name of a sale's memo, this says that the till made that sale and forgot it. It has the sale's [`Marks`].
 pub(crate) const RECALLED_MEMO_PREFIX: &str = "till/recalled/";
@@ -84,13 +84,22 @@ impl Till {
             // With no answer it may be a new sale, which a till never refuses for want of a network.
             asking(ASKING_TIME, recall_one(device, name, patience)).await;
         }
-        let asked = Marks::of_sale(sale, is_reservation);
-        let recalled = device.peek(|view| view.memos(&recalled_memo(name), usize::MAX))?;
-        let first_try = recalled
-            .iter()
-            .find(|(_, marks)| codec::decode(marks).is_ok_and(|order| asked.may_repeat(&order)))
-            .and_then(|(memo, _)| parse(name.site, &memo[RECALLED_MEMO_PREFIX.len()..]));
-        Ok(first_try.map_or(Standing::Unsold, |(sale, _)| Standing::Confirmed(sale)))
+        self.standing_as_recalled(name, &Marks::of_sale(sale, is_reservation))
+    }
+
+    /// The same by what the till has recalled so far.
+    pub(crate) fn standing_as_recalled(&self, name: &SaleName, asked: &Marks) -> Result<Standing, Error> {
+        let recalled = self.device.peek(|view| view.memos(&recalled_memo(name), usize::MAX))?;
+        let first_try = |fits: fn(&Marks, &Marks) -> bool| {
+            let is_it = |(_, marks): &&(_, Vec<u8>)| codec::decode(marks).is_ok_and(|order| fits(asked, &order));
+            let (memo, _): &(String, _) = recalled.iter().find(is_it)?;
+            Some(parse(name.site, &memo[RECALLED_MEMO_PREFIX.len()..])?.0)
+        };
+        Ok(match (first_try(Marks::may_repeat), first_try(Marks::may_repeat_erased)) {
+            (Some(sale), _) => Standing::Confirmed(sale),
+            (None, Some(sale)) => Standing::InDoubt(Error::InDoubt(sale, Doubt::Erased)),
+            (None, None) => Standing::Unsold,
+        })
     }
 }
 
@@ -176,11 +185,20 @@ async fn recall(device: &Device, prefixes: &[String]) -> Result<(), DeviceError>
         let entries = device.fetch(device.home(), &[], &part).await?.entries;
         for order in Order::read_all(&entries).flatten() {
             if order.state == State::Confirmed && order.sale.id.device_tag() == tag {
-                device.save_memo_with(&recalled_memo(&order.sale), &Marks::of_order(&order))?;
+                let customer = (!is_buyer_erased(&order.sale, &entries)).then_some(&order.customer);
+                let marks = Marks::of_order(&order.gate, &order.lines, customer);
+                device.save_memo_with(&recalled_memo(&order.sale), &marks)?;
             }
         }
     }
     Ok(())
+}
+
+fn is_buyer_erased(sale: &SaleName, entries: &[Entry]) -> bool {
+    let (_, key) = Book::Orders.place(sale, &Slot::Sale);
+    let value = entries.iter().find(|entry| entry.key == key).and_then(|entry| entry.row.value());
+    let buyer = value.and_then(|value| Details::of((&key, &Slot::Sale), value));
+    buyer.is_some_and(|buyer| buyer.person.is_empty() && !buyer.bytes.is_empty())
 }
 
 fn needs_recalling(device: &Device, sale: &SaleName) -> Result<bool, DeviceError> {

@@ -5,6 +5,7 @@ use seamline_core::{Format, Units};
 use crate::books::hints::tell_gates;
 use crate::books::write::{Writer, stamp};
 use crate::code::check_signer;
+use crate::dates::date_of_row;
 use crate::open::valid_places;
 use crate::till::{check_customer, check_line_unused};
 use crate::{Customer, Drawer, Error, Line, Name, OpenOrder, Order, Purchase, Receipt, Till};
@@ -52,9 +53,9 @@ impl Till {
         {
             return Err(error);
         }
-        let is_dated = self.device.format()? >= Format::V35;
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
+            let date_ms = date_of_row(transaction, order.sale(), &order.entries(transaction)?)?;
             let order = order.read_to_transfer(transaction)?;
             check_line_unused(&order, transfer.new_line.as_ref())?;
             if order.transfers.len() >= TRANSFERS_MAX {
@@ -71,7 +72,7 @@ impl Till {
                 drawer: &Drawer::default(),
             };
             let receipt =
-                books.transfer(&order, (line, line.heir(id, &places)), (&transfer.to, is_dated), &stamp)?;
+                books.transfer(&order, (line, line.heir(id, &places)), (&transfer.to, date_ms), &stamp)?;
             books.check_refundable(&order.lines, &receipt)?;
             tell_gates(&self.device, transaction, &order.sale, &order.gate_lists());
             also(transaction, &receipt)?;

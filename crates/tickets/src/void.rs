@@ -184,6 +184,7 @@ impl Till {
 /// Takes rows that the device is shown. Remembers it if they end a place of the till's last sale, and says whether they do.
 pub(crate) fn note_shown(device: &Device, entries: &[Entry]) -> Result<bool, DeviceError> {
     LaterRows::pass_on(device, entries);
+    crate::dates::note_markers(device, entries);
     if !entries.iter().any(|entry| entry.key.contains(Landmark::Ending.key_part())) {
         return Ok(false);
     }

@@ -563,6 +563,15 @@ impl<S: Storage> Replica<S> {
         Ok(committed)
     }
 
+    /// How often this run has handed back a need's item, alone or at the end of a shift.
+    pub(crate) fn hand_backs_of(&self, need: &Need) -> u64 {
+        self.wallet.hand_backs_of(need)
+    }
+
+    pub(crate) fn settle_by(&mut self, rules: crate::PendingRules) {
+        self.wallet.settle_by(rules);
+    }
+
     /// Whether a right from the last shift may still arrive, or has arrived and is not yet handed back.
     pub fn is_ending_shift(&self) -> bool {
         self.wallet.is_cancelling()

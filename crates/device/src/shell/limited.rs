@@ -189,6 +189,16 @@ impl Device {
         self.saved(self.shared().call(abandon)).await
     }
 
+    /// Has a library's rules apply to pending transactions for the rest of the run.
+    pub fn settle_by(&self, rules: crate::PendingRules) {
+        let set = |replica: &mut Replica<Store>, _| {
+            replica.settle_by(rules);
+            Ok::<_, Error>(())
+        };
+        // A device that has stopped settles nothing.
+        self.shared().call(set).ok();
+    }
+
     /// This device's transactions that are still pending, oldest first.
     pub fn pendings(&self) -> Result<Vec<Pending>, Error> {
         self.shared().look(Replica::pendings)
@@ -248,10 +258,15 @@ impl Device {
     /// The answer is saved before it is returned, so a grant that comes too late always goes back. If the disk fails, this
     /// returns [`Error::Storage`] instead, and the units may be among the [`Self::holdings`] after a restart.
     pub async fn hold(&self, need: Need, wait: Duration) -> Result<Result<(), Refused>, Error> {
+        let hand_backs = self.shared().look(|replica| Ok::<_, Error>(replica.hand_backs_of(&need)))?;
         let wait = self.save_listing_to_hold(&need, wait).await?;
         let asked_at = self.shared().now();
-        let deciding =
-            self.decide(|replica, now| replica.hold(now, need, wait), |_, _, _, decision| decision);
+        let open = |replica: &mut Replica<Store>, now| {
+            // A hand-back that came after this call has the last word, and with no wait no seam is asked.
+            let wait = if replica.hand_backs_of(&need) == hand_backs { wait } else { Duration::ZERO };
+            replica.hold(now, need, wait)
+        };
+        let deciding = self.decide(open, |_, _, _, decision| decision);
         let decision = self.unless_hung(asked_at, wait, deciding).await??;
         match decision {
             Ok(()) => self.holdings_saved().await?,
@@ -279,7 +294,7 @@ impl Device {
         self.shared().until(Signal::Offers, is_over).await
     }
 
-    /// Puts this device's unsold units of an item back on sale, and stops topping it up.
+    /// Puts this device's unsold units of an item back on sale, and stops topping it up. A hold that is under way is refused.
     pub async fn hand_back(&self, scope: Scope, item: &str) -> Result<Commit, Error> {
         self.saved(self.shared().call(|replica, now| replica.hand_back(now, scope, item))).await
     }

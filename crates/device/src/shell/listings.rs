@@ -27,6 +27,12 @@ impl View<'_> {
         let rows = memo.map(|(_, rows)| codec::decode::<Vec<(String, Row)>>(&rows)).transpose()?;
         Ok(rows.map(|rows| rows.into_iter().map(|(key, row)| Entry { scope, key, row }).collect()))
     }
+
+    /// Whether the device [wants](Device::want_listings) an item's listing, and has yet to get it.
+    pub(crate) fn awaits_listing(&self, scope: Scope, item: &str) -> Result<bool, Error> {
+        let listing = listing_of(scope, item);
+        Ok(!self.holds(scope, &listing.prefix) && self.has_memo(&memo_name(WANTED_MEMO_PREFIX, &listing))?)
+    }
 }
 
 impl Device {
@@ -68,8 +74,12 @@ impl Device {
     async fn save_listings(&self) -> Result<(), Error> {
         let mut listings =
             BTreeSet::from_iter(self.holdings()?.iter().map(|it| listing_of(it.scope, &it.item)));
-        for (_, listing) in self.peek(|view| view.memos(WANTED_MEMO_PREFIX, usize::MAX))? {
-            listings.insert(codec::decode(&listing)?);
+        for (memo, listing) in self.peek(|view| view.memos(WANTED_MEMO_PREFIX, usize::MAX))? {
+            match self.lacked([codec::decode(&listing)?].into())?.pop() {
+                Some(listing) => drop(listings.insert(listing)),
+                // No pending sale may wait for one that will never be fetched.
+                None => self.forget_memos_at_once(&memo)?,
+            }
         }
         let lacked = self.lacked(listings)?;
         let mut fetches = Vec::new();

@@ -12,13 +12,11 @@ use std::time::Duration;
 use seamline_core::rights::{Refusal, catalog_prefix_of};
 use seamline_core::{Scope, spelling};
 use seamline_device::{
-    Basket, Error as DeviceError, Need, Outcome, Refused, Spends, Transaction, View, WaitingFor, Want,
+    Basket, Error as DeviceError, Need, Outcome, Refused, Spends, Transaction, WaitingFor, Want,
 };
 use tokio::time::{Instant, timeout_at};
 
 use super::{Catalog, Listing, PATIENCE, held};
-use crate::books::Intent;
-use crate::books::row::Nested;
 use crate::open::once_saved;
 use crate::order_of_calls::{ASKING_TIME, asking};
 use crate::{Error, Name, Offer};
@@ -217,22 +215,6 @@ impl Stockless {
     fn lock(&self) -> MutexGuard<'_, BTreeMap<(Scope, String), Instant>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-/// Gives the lines of a pending sale that were rung up with no listing what the catalog now says of whether they admit.
-pub(crate) fn complete_pending(view: &View<'_>, intent: &mut Intent, spends: &Spends) -> Result<(), Error> {
-    let limited = intent.lines.iter_mut().filter(|terms| terms.0.unlimited.is_none());
-    for (Nested(terms), spends) in limited.zip(spends) {
-        let is_open = terms.admits != Some(false) && terms.days.is_empty();
-        let Some(grant) = spends.first().filter(|_| is_open).map(|spend| &spend.grant) else { continue };
-        let saved = view.saved_listing(grant.scope, &grant.item)?.as_deref().map(Listing::read_all);
-        let listings = held(view, grant.scope, &catalog_prefix_of(&grant.item))?.or(saved);
-        if let Some(listing) = listings.unwrap_or_default().into_values().next() {
-            terms.admits = terms.admits.or(listing.admits);
-            terms.days = listing.days.unwrap_or_default();
-        }
-    }
-    Ok(())
 }
 
 /// Has the till remember that the items which it sells by rights have stock, also once it holds no more of them.

@@ -6,6 +6,7 @@
 
 mod listing;
 mod lookup;
+mod pending;
 mod shelf;
 
 use std::collections::BTreeMap;
@@ -15,7 +16,8 @@ use std::time::Duration;
 use futures::TryFutureExt;
 pub use listing::Listing;
 pub(crate) use listing::TITLE_BYTES_MAX;
-pub(crate) use lookup::{complete_pending, note_stocked};
+pub(crate) use lookup::note_stocked;
+pub(crate) use pending::{complete_pending, intent_of};
 use seamline_core::limits::{GROUP_EDITS_MAX, READ_TARGETS_MAX};
 use seamline_core::rights::{CATALOG_PREFIX, Item, Switch, catalog_prefix_of};
 use seamline_core::{Format, Scope, Shape, spelling};
@@ -46,6 +48,7 @@ impl Catalog {
         let catalog = Self { device, first_wait: Arc::default(), stockless: Arc::default() };
         catalog.watch();
         catalog.device.begin_saving_listings();
+        catalog.device.settle_by(pending::RULES);
         catalog
     }
 
@@ -286,7 +289,7 @@ impl Catalog {
     }
 }
 
-fn held(view: &View<'_>, scope: Scope, prefix: &str) -> Result<Option<BTreeMap<String, Listing>>, Error> {
+fn held(view: &View<'_>, scope: Scope, prefix: &str) -> Result<Option<BTreeMap<String, Listing>>, DeviceError> {
     let entries = view.holds(scope, prefix).then(|| view.scan(scope, prefix)).transpose()?;
     Ok(entries.as_deref().map(Listing::read_all))
 }

@@ -1,0 +1,69 @@
+//! Holding a pending sale to what the catalog has come to say since it was rung up.
+
+use seamline_core::Scope;
+use seamline_core::rights::catalog_prefix_of;
+use seamline_device::{Error, Pending, PendingRules, Spends, View, Want};
+
+use super::{Listing, held};
+use crate::books::row::{self, Nested};
+use crate::books::{Book, Intent, Slot, Terms, Unlimited};
+
+pub(super) const RULES: PendingRules = PendingRules { is_closed, without_need };
+
+/// None if the transaction is not a sale.
+pub(crate) fn intent_of(pending: &Pending) -> Option<Intent> {
+    let is_ours = |intent: &Intent| Book::Orders.place(&intent.sale, &Slot::Pending).1 == pending.key;
+    row::decode(&pending.intent).ok().filter(is_ours)
+}
+
+/// Gives the lines of a pending sale that were rung up with no listing what the catalog now says of whether they admit.
+pub(crate) fn complete_pending(view: &View<'_>, intent: &mut Intent, spends: &Spends) -> Result<(), Error> {
+    let limited = intent.lines.iter_mut().filter(|terms| terms.0.unlimited.is_none());
+    for (Nested(terms), spends) in limited.zip(spends) {
+        if let Some(grant) = spends.first().map(|spend| &spend.grant) {
+            last_known(view, grant.scope, &grant.item)?.complete_terms(terms);
+        }
+    }
+    Ok(())
+}
+
+fn is_closed(view: &View<'_>, pending: &Pending) -> Result<bool, Error> {
+    let lines = intent_of(pending).map(|intent| intent.lines).unwrap_or_default();
+    for Unlimited { scope, item, .. } in lines.into_iter().filter_map(|terms| terms.0.unlimited) {
+        let listings = held(view, scope, &catalog_prefix_of(&item))?.unwrap_or_default();
+        if listings.values().any(|listing| listing.closed == Some(true)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// A line that was rung up with no listing counts as limited, until the listing says that it is not.
+fn without_need(view: &View<'_>, pending: &Pending, index: usize) -> Result<Option<Pending>, Error> {
+    let Some(mut intent) = intent_of(pending) else { return Ok(None) };
+    let mut needs = pending.needs.clone();
+    let need = needs.remove(index);
+    let listing = last_known(view, need.scope, &need.item)?;
+    let is_on_sale = listing.unlimited == Some(true) && listing.closed != Some(true);
+    let mut limited = intent.lines.iter_mut().filter(|terms| terms.0.unlimited.is_none());
+    let Some(Nested(terms)) = limited.nth(index).filter(|_| is_on_sale) else { return Ok(None) };
+    let Want::Count(count) = need.want else { return Ok(None) };
+    terms.unlimited = Some(Unlimited { scope: need.scope, item: need.item, count });
+    listing.complete_terms(terms);
+    Ok(Some(Pending { key: pending.key.clone(), needs, intent: row::encode(&intent).into() }))
+}
+
+fn last_known(view: &View<'_>, scope: Scope, item: &str) -> Result<Listing, Error> {
+    let saved = view.saved_listing(scope, item)?.as_deref().map(Listing::read_all);
+    let listings = held(view, scope, &catalog_prefix_of(item))?.or(saved);
+    Ok(listings.unwrap_or_default().into_values().next().unwrap_or_default())
+}
+
+impl Listing {
+    fn complete_terms(self, terms: &mut Terms) {
+        if terms.admits != Some(false) && terms.days.is_empty() {
+            terms.admits = terms.admits.or(self.admits);
+            terms.days = self.days.unwrap_or_default();
+        }
+    }
+}
