@@ -8,6 +8,6 @@
 
 **Fix.** It spares a row with no date. Details that stay can be erased again, and destroyed ones cannot come back.
 
-**What is left.** The fast clock: `doors-9-clock`. A desk that only fetched the order keeps nothing by which to say that it saw the erasure, and the record does not have the host's time.
+**What is left.** The fast clock has [a fix of its own](doors-9-clock-erasure-takes-later-rows.md).
 
 **Tests.** The case `doors-9`.

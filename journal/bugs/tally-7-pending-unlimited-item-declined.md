@@ -1,9 +1,11 @@
-# tally-7: a pending sale of another site's unlimited item is declined as `unknown_item`
+# tally-7: a pending sale of another site's unlimited item was declined as `unknown_item`
 
 **Found by** the check of clients' records.
 
-**Cause.** With no listing the line is saved as limited, and the seam's refusal is final.
+**How it showed.** An offline till left the sale pending, and the seam then said that it had no such item.
 
-**It is open,** and no fix has been tried. The wallet would have to drop that need from a pending basket once the listing has come.
+**Cause.** With no listing the line is saved as limited, and the seam's refusal was final.
 
-**Test.** The case `tally-7`, which is expected to fail.
+**Fix.** That refusal is not final while the listing is on its way. If the listing says unlimited, the till drops the need from the saved basket, and claims the rest again.
+
+**Test.** The case `tally-7`.

@@ -180,14 +180,31 @@ def test_an_erasure_spares_what_a_desk_of_format_34_writes_later():
 
 
 @mark.fixed("doors-9-clock")
-def test_an_erasure_by_a_fast_clock_spares_what_is_written_later():
-    write_after_an_erasure("fast eraser")
+@mark.parametrize("fault", ["fast eraser", "slow desk"])
+def test_an_erasure_spares_what_is_written_later_whatever_the_clocks_say(fault):
+    write_after_an_erasure(fault)
+
+
+@mark.fixed("doors-9-clock")
+def test_a_second_erasure_binds_a_late_note_that_followed_a_fast_one():
+    cluster = Cluster()
+    eraser, desk = cluster.device("supervisor", "eraser", under=shifted_clock("+1h")), cluster.device("supervisor")
+    sale = desk.sell(1, ENTRY, customer={"email": ADA})["sale"]
+    sync(desk, eraser)
+    eraser.ask("erase", sale=sale)
+    sync(eraser, desk)
+    assert ADA not in str(desk.order(sale))
+    desk.offline().ask("note", sale=sale, text="ring Ada")
+    cluster.must("erase", sale)
+    desk.online().sync()
+    expect(eventually(lambda: "ring Ada" not in str(cluster.export()), 15, 2), "the note outlives the second erasure")
 
 
 def write_after_an_erasure(fault):
     cluster = Cluster()
     eraser = cluster.device("supervisor", "eraser", under=shifted_clock("+1h") if fault == "fast eraser" and not CONTROL else ())
-    desk = cluster.device("supervisor", binary=V34 if fault == "old desk" and not CONTROL else NEW)
+    clock = shifted_clock("-1h") if fault == "slow desk" and not CONTROL else ()
+    desk = cluster.device("supervisor", binary=V34 if fault == "old desk" and not CONTROL else NEW, under=clock)
     sale = desk.sell(1, ENTRY, customer={"email": ADA})["sale"]
     sync(desk, eraser)
     eraser.ask("erase", sale=sale)

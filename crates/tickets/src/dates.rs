@@ -18,7 +18,11 @@ pub(crate) const ERASED_MEMO_PREFIX: &str = "till/erased/";
 const MARKER_ID: &str = "erased";
 
 /// The date for a note or a holder, or 0 if the cluster's format has none. `rows` are those of the sale that are at hand.
-pub(crate) fn date_of_row(transaction: &Transaction<'_>, sale: &SaleName, rows: &[Entry]) -> Result<u64, Error> {
+pub(crate) fn date_of_row(
+    transaction: &Transaction<'_>,
+    sale: &SaleName,
+    rows: &[Entry],
+) -> Result<u64, Error> {
     if transaction.format() < Format::V35 {
         return Ok(0);
     }
@@ -26,7 +30,11 @@ pub(crate) fn date_of_row(transaction: &Transaction<'_>, sale: &SaleName, rows: 
 }
 
 /// The date for an erasure. It binds what was dated by an earlier one.
-pub(crate) fn date_of_erasure(transaction: &Transaction<'_>, sale: &SaleName, rows: &[Entry]) -> Result<u64, Error> {
+pub(crate) fn date_of_erasure(
+    transaction: &Transaction<'_>,
+    sale: &SaleName,
+    rows: &[Entry],
+) -> Result<u64, Error> {
     Ok(transaction.clock_ms().max(last_erased_ms(transaction, sale, rows)? + 1))
 }
 

@@ -92,7 +92,8 @@ impl Till {
         let mut group = None;
         if matching.is_empty() || !targets.is_empty() {
             let has_buyer = matching.is_empty() || targets.iter().any(|it| it.slot == Slot::Sale);
-            group = self.bind_later_rows((sale, &entries, is_in_books), has_buyer, matching.is_empty()).await?;
+            group =
+                self.bind_later_rows((sale, &entries, is_in_books), has_buyer, matching.is_empty()).await?;
         }
         for part in in_groups(&targets) {
             let erase = |transaction: &mut Transaction<'_>| {

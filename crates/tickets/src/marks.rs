@@ -40,7 +40,8 @@ impl Marks {
     /// There is no customer if that has been erased.
     pub fn of_order(gate: &GateList, lines: &[Line<Purchase>], customer: Option<&Customer>) -> Self {
         let basket = Vec::from_iter(lines.iter().filter(|line| line.id.is_of_basket()));
-        let mut marks = Self::of_head(gate, basket.len(), customer.unwrap_or(&Customer::new()), customer.is_some());
+        let mut marks =
+            Self::of_head(gate, basket.len(), customer.unwrap_or(&Customer::new()), customer.is_some());
         marks.extend(customer.is_none().then(|| mark(ERASED)));
         for (index, sold) in basket.into_iter().map(|line| &line.detail).enumerate() {
             let item = sold.item().map(|(scope, item)| (scope, composed(item)));
@@ -59,7 +60,8 @@ impl Marks {
 
     /// Whether it has a customer, and may repeat an order but for that, since the order's has been erased.
     pub fn may_repeat_erased(&self, order: &Self) -> bool {
-        let (fields, rest): (Vec<u32>, Vec<u32>) = self.0.iter().partition(|it| **it < 1 << CUSTOMER_MARK_BITS);
+        let (fields, rest): (Vec<u32>, Vec<u32>) =
+            self.0.iter().partition(|it| **it < 1 << CUSTOMER_MARK_BITS);
         let fits = |it: &u32| order.0.contains(it) || *it == mark(("fields", fields.len()));
         order.0.contains(&mark(ERASED)) && !fields.is_empty() && rest.iter().all(fits)
     }

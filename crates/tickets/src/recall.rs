@@ -91,7 +91,8 @@ impl Till {
     pub(crate) fn standing_as_recalled(&self, name: &SaleName, asked: &Marks) -> Result<Standing, Error> {
         let recalled = self.device.peek(|view| view.memos(&recalled_memo(name), usize::MAX))?;
         let first_try = |fits: fn(&Marks, &Marks) -> bool| {
-            let is_it = |(_, marks): &&(_, Vec<u8>)| codec::decode(marks).is_ok_and(|order| fits(asked, &order));
+            let is_it =
+                |(_, marks): &&(_, Vec<u8>)| codec::decode(marks).is_ok_and(|order| fits(asked, &order));
             let (memo, _): &(String, _) = recalled.iter().find(is_it)?;
             Some(parse(name.site, &memo[RECALLED_MEMO_PREFIX.len()..])?.0)
         };

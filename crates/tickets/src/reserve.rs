@@ -15,6 +15,7 @@ use sha2::{Digest, Sha256};
 
 use crate::books::Intent;
 use crate::books::row::{self, Nested};
+use crate::marks::Marks;
 use crate::standing::{Purpose, Standing, reserved_memos};
 use crate::till::{check_customer, memo_name, write_sale};
 use crate::turns::Turn;
@@ -136,6 +137,13 @@ impl Till {
         }
         let name = sale.unstamped().to_string();
         let live = self.live_intent(sale)?;
+        if let Some(customer) = customer.as_ref().filter(|_| live.is_some())
+            && let Standing::Confirmed(first_try) = self.standing_with(sale, customer)?
+        {
+            self.device.cancel_reservation_at_once(&name)?;
+            drop(turn);
+            return Err(Error::NameInUse(first_try));
+        }
         let fresh = live.as_ref().map(|intent| self.fresh_memo(&intent.sale)).transpose()?.flatten();
         let commit = self.device.spend_reserved(&name, |transaction, reserved| {
             drop(turn);
@@ -210,6 +218,18 @@ impl Till {
             Err(DeviceError::ReservationLost(_)) => Ok(None),
             found => Ok(found?),
         }
+    }
+
+    /// Whether a reservation repeats a sale that a restore took, which may show only once its customer is known.
+    fn standing_with(&self, sale: &SaleName, customer: &Customer) -> Result<Standing, Error> {
+        if self.device.may_have_forgotten_groups()?
+            && let Some(reserved) = self.live_reservation(sale)?
+        {
+            let (Reservation { lines, .. }, kept) = Reservation::of(&reserved)?;
+            let asked = Marks::of_order(&kept.intent.0.gate, &lines, Some(customer));
+            return self.standing_as_recalled(&sale.unstamped(), &asked);
+        }
+        Ok(Standing::Unsold)
     }
 
     fn live_intent(&self, sale: &SaleName) -> Result<Option<Intent>, Error> {

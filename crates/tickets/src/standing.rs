@@ -43,7 +43,9 @@ pub enum Doubt {
     Namesake,
     #[error("it has stopped or cannot save, so open it again, or make room on its disk, and ask again")]
     Unsaved,
-    #[error("it sold these lines under that name before it was restored, to somebody since erased, so use a new name for a new sale")]
+    #[error(
+        "it sold these lines under that name before it was restored, to somebody since erased, so use a new name for a new sale"
+    )]
     Erased,
 }
 

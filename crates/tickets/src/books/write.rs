@@ -118,7 +118,7 @@ impl Writer<'_, '_> {
             self.end(endings, &stamp, &lists, is_large)?;
         }
         for line in &receipt.sold {
-            self.add_line(line, (&Customer::new(), false), &lists)?;
+            self.add_line(line, (&Customer::new(), 0), &lists)?;
             payment.added.insert(line.id.clone(), line.detail.cost());
         }
         payment.day = day.filter(|day| **day != self.sale.day).cloned();
@@ -149,7 +149,7 @@ impl Writer<'_, '_> {
         &mut self,
         order: &Order,
         (line, heir): (&Line<Purchase>, Line<Purchase>),
-        holder: (&Customer, bool),
+        holder: (&Customer, u64),
         stamp: &Name,
     ) -> Result<Receipt, Error> {
         self.rest_on([&line.id].into_iter())?;
@@ -227,7 +227,7 @@ impl Writer<'_, '_> {
     fn add_line(
         &mut self,
         line: &Line<Purchase>,
-        (holder, is_dated): (&Customer, bool),
+        (holder, date_ms): (&Customer, u64),
         lists: &[Listing],
     ) -> Result<(), Error> {
         let Line { id, places, detail, .. } = line;
@@ -244,11 +244,7 @@ impl Writer<'_, '_> {
         self.put(
             Book::Orders,
             &slot,
-            &(
-                AddedRow { places: places.clone(), detail, basket_day: None },
-                holder,
-                written_at_ms(self.transaction, is_dated),
-            ),
+            &(AddedRow { places: places.clone(), detail, basket_day: None }, holder, date_ms),
         )
     }
 
@@ -321,15 +317,10 @@ pub fn write_note(
     sale: &SaleName,
     id: &Name,
     text: &str,
-    is_dated: bool,
+    date_ms: u64,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Orders.place(sale, &Slot::Note(id.stamped(&stamp(author, transaction))));
-    transaction.put_unrecorded(scope, &key, row::encode(&(text, written_at_ms(transaction, is_dated))))
-}
-
-/// From format 35, a note or a holder is followed by the clock, which a [lasting erasure](seamline_core::lasting_erasure) goes by.
-fn written_at_ms(transaction: &Transaction<'_>, is_dated: bool) -> u64 {
-    if is_dated { transaction.clock_ms() } else { 0 }
+    transaction.put_unrecorded(scope, &key, row::encode(&(text, date_ms)))
 }
 
 pub fn write_scan(

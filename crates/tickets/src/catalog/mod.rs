@@ -289,7 +289,11 @@ impl Catalog {
     }
 }
 
-fn held(view: &View<'_>, scope: Scope, prefix: &str) -> Result<Option<BTreeMap<String, Listing>>, DeviceError> {
+fn held(
+    view: &View<'_>,
+    scope: Scope,
+    prefix: &str,
+) -> Result<Option<BTreeMap<String, Listing>>, DeviceError> {
     let entries = view.holds(scope, prefix).then(|| view.scan(scope, prefix)).transpose()?;
     Ok(entries.as_deref().map(Listing::read_all))
 }

@@ -1,0 +1,13 @@
+# drawer-5: a pending sale was confirmed with a closed unlimited line
+
+**Found by** the check of the fixes of tills and stock.
+
+**How it showed.** A basket of a cap and a party ticket was confirmed after the party had been closed.
+
+**Cause.** The device looks for closings among a basket's needs, and an unlimited line has none.
+
+**Fix.** Ticketing gives the device a rule that reads the sale's other lines.
+
+**What is left.** A till goes by the catalogs that it watches, so it does not see another site's unlimited item close.
+
+**Test.** The case `drawer-5`.
