@@ -115,7 +115,7 @@ def test_an_archive_has_all_that_was_received_before_it_began():
     expect(sum(sale["ledger"]["balance"] for sale in cluster.export("ledger", "fri.archive")) == 500, "the archive lacks a refund")
 
 
-@mark.bug("stress-3")
+@mark.fixed("stress-3")
 def test_payments_with_very_long_cashiers_do_not_wedge_an_archive():
     cluster = Cluster()
     till, office = cluster.device("till"), cluster.device("member")
@@ -134,7 +134,7 @@ def test_payments_with_very_long_cashiers_do_not_wedge_an_archive():
     expect(left == 0, f"{left} honest sales of 1000 can never be archived")
 
 
-@mark.bug("stress-14")
+@mark.fixed("stress-14")
 def test_an_order_that_admits_to_no_known_site_does_not_block_an_archive():
     cluster = Cluster(south=[1, 2, 3])
     till = cluster.device("till")
@@ -148,7 +148,7 @@ def test_an_order_that_admits_to_no_known_site_does_not_block_an_archive():
     expect(not till.sync().order(honest), archived.said)
 
 
-@mark.bug("stress-2")
+@mark.fixed("stress-2")
 def test_payments_with_very_long_cashiers_do_not_hide_the_takings():
     cluster = Cluster()
     till, desk = cluster.device("till"), cluster.device("supervisor", "desk")

@@ -184,7 +184,7 @@ def test_a_seat_that_follows_a_huge_free_line_has_a_code():
         expect("Without" not in str(cluster.alarms()), "the sale raises an alarm")
 
 
-@mark.bug("stress-9")
+@mark.fixed("stress-9")
 def test_the_gateway_refunds_and_confirms_an_order_at_the_stated_limits():
     cluster = Cluster()
     office = cluster.office()
@@ -200,7 +200,7 @@ def test_the_gateway_refunds_and_confirms_an_order_at_the_stated_limits():
         expect(status in (200, 202), f"the confirmation fails: {answer}")
 
 
-@mark.bug("stress-4", race=True)
+@mark.fixed("stress-4")
 def test_streams_that_take_a_reset_hold_no_other_up():
     cluster = Cluster()
     till, gateway = cluster.device("till"), cluster.gateway()
@@ -223,7 +223,7 @@ def test_streams_that_take_a_reset_hold_no_other_up():
     expect(waited_s <= 5, f"12 new streams held a follower up for {waited_s:.0f} s")
 
 
-@mark.bug("stress-5", race=True)
+@mark.fixed("stress-5")
 def test_streams_that_nobody_reads_give_up_their_places():
     cluster = Cluster()
     till, gateway = cluster.device("till"), cluster.gateway()
@@ -243,7 +243,7 @@ def test_streams_that_nobody_reads_give_up_their_places():
     expect(eventually(can_follow, 200, 5), "after 200 s in which nobody read a byte, a new follower is still refused")
 
 
-@mark.bug("stress-13")
+@mark.fixed("stress-13")
 def test_an_order_with_a_long_chain_of_upgrades_stops_nothing():
     cluster = Cluster()
     desk, gateway = cluster.device("supervisor"), cluster.gateway()

@@ -5,8 +5,8 @@ use seamline_device::{
     Dot, Entry, HolderUnits, Holding, ItemReport, Refused, Shortage, Spend, Spends, Status,
 };
 use seamline_tickets::{
-    Account, Admission, Answer, Broken, Code, Drawer, Line, Name, Order, Parts, Pass, Payment, Purchase,
-    Receipt, Reservation, Scan, Scanned, State, Sum, Taken, Takings, Ticket,
+    Account, Admission, Answer, Broken, Code, Customer, Drawer, Line, Name, Order, Parts, Pass, Payment,
+    Purchase, Receipt, Reservation, Scan, Scanned, State, Sum, Taken, Takings, Ticket,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
@@ -179,8 +179,9 @@ fn purchase(Line { id, places, detail, .. }: &Line<Purchase>) -> Value {
 }
 
 pub fn order(order: Order) -> Value {
-    let holder = |line| order.holder_of(line).map(|holder| json!({ "holder": holder })).unwrap_or_default();
-    let lines = list(&order.lines, |line| merged(merged(purchase(line), ending(line)), holder(line)));
+    let lines = list(order.lines.iter().zip(order.holders()), |(line, held)| {
+        merged(merged(purchase(line), ending(line)), held.map(holder).unwrap_or_default())
+    });
     let Order { sale, state, gate, customer, notes, .. } = order;
     let state = match state {
         State::Confirmed => json!({ "state": "confirmed" }),
@@ -189,6 +190,10 @@ pub fn order(order: Order) -> Value {
     };
     let order = json!({ "sale": sale, "gate_site": gate.site, "gate_day": gate.day, "customer": customer, "lines": lines, "notes": notes });
     merged(order, state)
+}
+
+fn holder((line, details): (&Name, Option<&Customer>)) -> Value {
+    details.map_or_else(|| json!({ "holder": {}, "holder_on": line }), |details| json!({ "holder": details }))
 }
 
 fn ending<Detail>(line: &Line<Detail>) -> Value {

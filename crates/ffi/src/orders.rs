@@ -240,9 +240,10 @@ impl From<tickets::Order> for Order {
             State::Declined(reason) => (OrderState::Declined, Some(reason)),
             State::Confirmed => (OrderState::Confirmed, None),
         };
-        let holders = Vec::from_iter(
-            order.lines.iter().map(|line| order.holder_of(line).cloned().map(HashMap::from_iter)),
-        );
+        let details = |(_, details): (_, Option<&tickets::Customer>)| {
+            HashMap::from_iter(details.cloned().unwrap_or_default())
+        };
+        let holders = Vec::from_iter(order.holders().into_iter().map(|holder| holder.map(details)));
         Self {
             sale: order.sale,
             state,

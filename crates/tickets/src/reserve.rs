@@ -69,6 +69,17 @@ impl Till {
         sale: Sale,
         lasts: Option<Duration>,
     ) -> Result<Result<Reservation, Refused>, Error> {
+        self.reserve_with(sale, lasts, |_, _| Ok(())).await
+    }
+
+    /// Like [`Self::reserve`], for an app that will [add edits](Self::confirm_with) to the sale's group. `also` rehearses
+    /// those, and nothing that it writes is kept. If they would not fit, nothing is reserved, and so no card is charged.
+    pub async fn reserve_with(
+        &self,
+        sale: Sale,
+        lasts: Option<Duration>,
+        also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), DeviceError>,
+    ) -> Result<Result<Reservation, Refused>, Error> {
         let (name, request_digest) = (sale.name.unstamped(), digest(&sale));
         self.check_sites(&name, &sale.gate)?;
         let turn = self.turn(&name).await;
@@ -93,7 +104,10 @@ impl Till {
         let earlier = self.replace_reserved_memo(&name, Some(self.reserved_memo(&kept.intent.0.sale)))?;
         let mut turn = Some(turn);
         let reserving = self.device.reserve(basket, reserve, |transaction, spends| {
-            write_sale(transaction, self.device.identity(), &kept.intent.0, spends).map(|_| drop(turn.take()))
+            let receipt = write_sale(transaction, self.device.identity(), &kept.intent.0, spends)?;
+            also(transaction, &receipt)?;
+            drop(turn.take());
+            Ok::<_, Error>(())
         });
         let outcome = reserving.await;
         // If nothing was reserved, the memo must hide no earlier reservation, remembered or not.

@@ -10,14 +10,19 @@ use crate::request::{Confirm, NamedSale, Sell, milliseconds};
 use crate::show;
 
 impl Commands {
-    pub async fn reserve(&self, sell: Sell) -> Reply {
+    /// `also` rehearses the edits that a confirmation will add to the sale's group.
+    pub async fn reserve(
+        &self,
+        sell: Sell,
+        also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
+    ) -> Reply {
         if sell.pending == Some(true) || sell.codes == Some(true) {
             return Err(Failure::bad_request(
                 "a reservation is never `pending`, and has no `codes` until it is confirmed",
             ));
         }
         let lasts = sell.lasts_ms.map(milliseconds);
-        let outcome = self.till.reserve(self.sale(sell)?, lasts).await?;
+        let outcome = self.till.reserve_with(self.sale(sell)?, lasts, also).await?;
         Ok(outcome.map_or_else(show::refused, |reservation| show::reservation(&reservation)))
     }
 

@@ -13,11 +13,22 @@ use crate::errand::{Meter, Rows};
 /// Each is a search on the server's thread, so a read asks for far fewer than it may.
 const READ_PREFIXES_MAX: usize = 128;
 
-/// How many sales were written, and how many stay for each reason.
+/// How many of the sales that stay for one reason are named.
+const NAMED_MAX: usize = 10;
+
+/// The sales that stay for one reason.
+#[derive(Default)]
+pub struct Staying {
+    pub count: u64,
+    /// The first few.
+    pub names: Vec<SaleName>,
+}
+
+/// How many sales were written, and which stay for each reason.
 #[derive(Default)]
 pub struct Gathered {
     pub sales: u64,
-    pub staying: BTreeMap<Stays, u64>,
+    pub staying: BTreeMap<Stays, Staying>,
     /// The lists that the written sales are on.
     pub lists: BTreeSet<GateList>,
 }
@@ -73,34 +84,39 @@ impl<IsPast: Fn(&Name) -> bool> Gatherer<'_, IsPast> {
     ) -> Result<()> {
         let (loose_notes, sales): (Vec<_>, Vec<_>) =
             sales.into_iter().partition(|(sale, _)| *sale == sale.unstamped());
+        let topology = self.device.topology()?;
         let sales = Vec::from_iter(
-            sales.into_iter().map(|(sale, rows)| (sale, Whole::of_order(rows, &self.is_past))),
+            sales.into_iter().map(|(sale, rows)| (sale, Whole::of_order(rows, &topology, &self.is_past))),
         );
         let mut others = self.read_other_books(&sales, neighbours).await?;
         let mut are_all_archived = BTreeMap::new();
         for (sale, whole) in sales {
             let rows = whole.and_then(|whole| whole.with(others.remove(&sale).unwrap_or_default()));
-            let is_archived = self.add(rows)?;
+            let is_archived = self.add(&sale, rows)?;
             self.gathered.sales += u64::from(is_archived);
             *are_all_archived.entry(sale.unstamped()).or_insert(true) &= is_archived;
         }
         for (name, rows) in loose_notes {
             if are_all_archived.get(&name) == Some(&true) {
-                self.add(Ok(rows))?;
+                self.add(&name, Ok(rows))?;
             }
         }
         Ok(())
     }
 
     /// Returns whether the rows are archived.
-    fn add(&mut self, rows: Result<Vec<Entry>, Stays>) -> Result<bool> {
+    fn add(&mut self, sale: &SaleName, rows: Result<Vec<Entry>, Stays>) -> Result<bool> {
         match rows.and_then(|rows| Ok((lists_in(&rows), self.lot.add(rows)?))) {
             Ok((lists, full)) => {
                 self.gathered.lists.extend(lists);
                 full.map_or(Ok(()), |lot| self.writer.add_lot(&lot)).map(|()| true)
             }
             Err(reason) => {
-                *self.gathered.staying.entry(reason).or_default() += 1;
+                let staying = self.gathered.staying.entry(reason).or_default();
+                staying.count += 1;
+                if staying.names.len() < NAMED_MAX {
+                    staying.names.push(sale.clone());
+                }
                 Ok(false)
             }
         }

@@ -157,7 +157,11 @@ async fn write(
     let cannot_write = || format!("cannot write {}", path.display());
     let mut writer = Writer::create(path, &label).with_context(cannot_write)?;
     let gathered = gather::gather(device, &label.archive, is_past, &mut writer).await?;
-    gathered.staying.iter().for_each(|(reason, count)| println!("{count} sale(s) stay, since {reason}."));
+    for (reason, gather::Staying { count, names }) in &gathered.staying {
+        println!("{count} sale(s) stay, since {reason}.");
+        let which = if *count > names.len() as u64 { "Among them" } else { "They" };
+        println!("  {which} are: {}", Vec::from_iter(names.iter().map(ToString::to_string)).join(", "));
+    }
     if gathered.sales > 0 {
         // A refusal at this point leaves no file to grow stale.
         check_gates(&gathered.lists).await?;

@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use seamline_api::show;
+use seamline_core::codec::Malformed;
 use seamline_device::{Entry, Shape};
-use seamline_tickets::{Account, Broken, Money, Name, Payment, Roster, SaleName};
+use seamline_tickets::{Account, Books, Broken, Money, Name, Paid, Payment, Roster, SaleName};
 use serde_json::{Value, json};
 
 use super::sheet::Sheet;
@@ -59,9 +60,12 @@ pub fn write_takings(
             payment.till = roster.name(&payment.tag, payment.till);
             write(sheet, sale, part_of_account(&[&payment]))
         }
-        Some(Err(malformed)) => {
-            write(sheet, None, json!({ "broken": format!("{}: {malformed}", entry.key) }))
-        }
+        Some(Err(malformed)) => write(sheet, None, unreadable(&entry, &malformed)),
+        // A sale's own row breaks its account, which says so. Any other is left out of that.
+        None if !entry.key.ends_with('/') => match Paid::of(&entry) {
+            Some(Err(malformed)) => write(sheet, Books::sale_of(&entry), unreadable(&entry, &malformed)),
+            _ => Ok(()),
+        },
         _ => Ok(()),
     })
 }
@@ -72,6 +76,10 @@ fn accounts(entries: &[Entry], roster: &Roster) -> impl Iterator<Item = (SaleNam
         roster.name_tills(sale.site, &mut account);
         (sale, account)
     })
+}
+
+fn unreadable(entry: &Entry, malformed: &Malformed) -> Value {
+    json!({ "broken": format!("{}: {malformed}", entry.key) })
 }
 
 fn part_of_account(payments: &[&Payment]) -> Value {

@@ -12,6 +12,9 @@ use super::ledger;
 use super::sheet::Sheet;
 use super::source::Source;
 
+/// How much of one order's customer and notes its records of CSV repeat. Devices can add any number of lines and of notes.
+const REPEATED_BYTES_MAX: usize = 32 << 20;
+
 pub enum Table {
     Rows,
     Orders,
@@ -98,7 +101,13 @@ fn flat_row(mut row: Value) -> Vec<Value> {
 
 /// A record for each line, or one for an order that has none. Each repeats the order, so they are made one at a time.
 fn flat_order(mut order: Value) -> impl Iterator<Item = Value> {
-    records(order["lines"].take(), order)
+    let details = json!({ "customer": order["customer"].take(), "notes": order["notes"].take() });
+    let repeats_max = REPEATED_BYTES_MAX / details.to_string().len();
+    let left_out =
+        json!({ "broken": "its customer and notes are too large to repeat: see its first record" });
+    records(order["lines"].take(), order).enumerate().map(move |(index, record)| {
+        show::merged(record, if index <= repeats_max { details.clone() } else { left_out.clone() })
+    })
 }
 
 /// A record for each payment, so that the amounts add up to the balance. Those that outlived their sale say so.

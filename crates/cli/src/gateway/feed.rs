@@ -19,13 +19,16 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::Result;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, Params, params};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
 use seamline_core::codec;
 use seamline_device::{Changes, Entry, Row, Scope};
 use seamline_tickets::archive::{Standing, day_of_sales, marker_for};
-use seamline_tickets::{Books, Name, Roster, may_be_erased};
+use seamline_tickets::{Books, Roster, may_be_erased};
+
+use super::snapshot::{self, Snapshot};
 
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
@@ -50,9 +53,10 @@ const RENUMBER_ROWS_OF_TAG: &str = "
 
 pub struct Feed {
     database: Connection,
+    path: PathBuf,
     scope: Scope,
     position: Position,
-    roster: Roster,
+    roster: Arc<Roster>,
     /// Whether the files may have erased details, until SQLite's log has been copied and emptied.
     is_purge_due: bool,
 }
@@ -60,8 +64,8 @@ pub struct Feed {
 /// One state of the feed. As text, it is a resume token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Position {
-    run: i64,
-    number: i64,
+    pub run: i64,
+    pub number: i64,
 }
 
 impl Feed {
@@ -89,19 +93,34 @@ impl Feed {
         }
         Ok(Self {
             database,
+            path: path.clone(),
             scope,
             position: Position { run: rand::random(), number },
-            roster,
+            roster: roster.into(),
             is_purge_due: false,
         })
     }
 
-    pub fn roster(&self) -> &Roster {
-        &self.roster
+    /// A connection with which to take snapshots. It has opened its files, so it outlives their deletion as the feed does.
+    pub fn reader(&self) -> Result<Connection> {
+        let mut reader = Connection::open(&self.path)?;
+        reader.pragma_update(None, "query_only", true)?;
+        self.snapshot(&mut reader)?;
+        Ok(reader)
     }
 
+    /// The present state.
+    pub fn snapshot<'a>(&self, reader: &'a mut Connection) -> Result<Snapshot<'a>> {
+        Snapshot::begin(reader, self.scope, self.position, Arc::clone(&self.roster))
+    }
+
+    #[cfg(test)]
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    pub fn is_purge_due(&self) -> bool {
+        self.is_purge_due
     }
 
     /// Rows that come again unchanged, as all do after a restart, keep their numbers.
@@ -157,7 +176,7 @@ impl Feed {
         for (marker, number) in archived {
             transaction.execute(NOTE_FORGOTTEN, params![marker, number])?;
         }
-        let mut roster = Cow::Borrowed(&self.roster);
+        let mut roster = Cow::Borrowed(&*self.roster);
         for (tag, name) in tills {
             if !roster.has_named(&tag, &name) {
                 transaction.execute("INSERT INTO tills VALUES (?1, ?2)", [&tag, &name])?;
@@ -177,7 +196,7 @@ impl Feed {
         transaction.commit()?;
         self.position = next;
         if let Some(grown) = grown {
-            self.roster = grown;
+            self.roster = grown.into();
         }
         self.is_purge_due |= *reset || entries.iter().any(may_be_erased);
         Ok(())
@@ -215,65 +234,8 @@ impl Feed {
         Ok(archived)
     }
 
-    /// The days of the site that were archived with changes which a follower at some position has not had. `changes` are
-    /// those after it.
-    pub fn missed_after(&self, position: Position, changes: &Changes) -> Result<BTreeSet<Name>> {
-        let mut missed = BTreeSet::new();
-        let mut has_all =
-            self.database.prepare_cached("SELECT 1 FROM forgotten WHERE marker = ?1 AND number <= ?2")?;
-        for marker in changes.entries.iter().filter(|entry| !entry.is_removed()) {
-            if let Some((site, day)) = day_of_sales(marker.scope, &marker.key)
-                && site == self.scope
-                && (changes.reset || !has_all.exists(params![marker.key, position.number])?)
-            {
-                missed.insert(day);
-            }
-        }
-        Ok(missed)
-    }
-
-    /// What leads from a position to the present. Without one that this feed has been at, that is a reset.
-    pub fn changes_after(&self, position: Option<Position>) -> Result<Changes> {
-        match position {
-            Some(position) if self.has_been_at(position)? => {
-                Ok(Changes { reset: false, entries: self.select("number > ?1", [position.number])? })
-            }
-            _ => Ok(Changes { reset: true, entries: self.scan("")? }),
-        }
-    }
-
-    /// The rows that there are now under a prefix.
-    pub fn scan(&self, prefix: &str) -> Result<Vec<Entry>> {
-        // No UTF-8 has the byte FF, so this comes after every key with the prefix.
-        let mut entries = self.select("key >= ?1 AND key < ?1 || x'ff'", [prefix])?;
-        entries.retain(|entry| !entry.is_removed());
-        Ok(entries)
-    }
-
-    /// An empty one if there is none.
-    pub fn row(&self, key: &str) -> Result<Row> {
-        Ok(self.select("key = ?1", [key])?.pop().map(|entry| entry.row).unwrap_or_default())
-    }
-
-    fn has_been_at(&self, Position { run, number }: Position) -> Result<bool> {
-        let query = "SELECT 1 FROM runs WHERE run = ?1 AND last_number >= ?2";
-        Ok(self.database.prepare_cached(query)?.query_row([run, number], |_| Ok(())).optional()?.is_some())
-    }
-
-    fn select(&self, condition: &str, parameters: impl Params) -> Result<Vec<Entry>> {
-        let mut statement =
-            self.database.prepare_cached(&format!("SELECT key, row FROM rows WHERE {condition}"))?;
-        let entries = statement.query_and_then(parameters, |found| {
-            Ok(Entry {
-                scope: self.scope,
-                key: found.get(0)?,
-                row: codec::decode(found.get_ref(1)?.as_blob()?)?,
-            })
-        })?;
-        let mut entries = entries.collect::<Result<Vec<_>>>()?;
-        // Asked for this order, SQLite would walk every key instead of using the index of numbers.
-        entries.sort_by(|one, other| one.key.cmp(&other.key));
-        Ok(entries)
+    fn row(&self, key: &str) -> Result<Row> {
+        snapshot::row(&self.database, self.scope, key)
     }
 }
 
@@ -364,7 +326,8 @@ mod tests {
     }
 
     fn after(feed: &Feed, position: Position) -> String {
-        let Changes { reset, entries } = feed.changes_after(Some(position)).unwrap();
+        let Changes { reset, entries } =
+            feed.snapshot(&mut feed.reader().unwrap()).unwrap().changes_after(Some(position)).unwrap();
         let rows = entries.iter().map(|entry| format!("{}={}", entry.key, entry.count()));
         Vec::from_iter(reset.then(|| "reset".to_owned()).into_iter().chain(rows)).join(" ")
     }

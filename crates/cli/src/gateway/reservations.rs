@@ -23,7 +23,10 @@ pub(super) async fn reserve(
 ) -> Result<(StatusCode, Json<Value>), Problem> {
     let sell = unkeyed(request).await?;
     check_sale(&sell)?;
-    let answer = definite(gateway.commands.reserve(sell).await?)?;
+    let reserving = gateway
+        .commands
+        .reserve(sell, |transaction, receipt| gateway.once.rehearse(transaction, show::confirmed(receipt)));
+    let answer = definite(reserving.await?)?;
     Ok((if answer["outcome"] == "reserved" { StatusCode::CREATED } else { StatusCode::OK }, Json(answer)))
 }
 

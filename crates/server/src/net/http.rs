@@ -1,5 +1,5 @@
 //! HTTP connections, for the admin port and the gateway. `axum::serve` would take any number, and wait for ever on
-//! one that says nothing.
+//! one that says nothing, or reads nothing.
 //!
 //! A connection is a stranger's, and has a place in a [lobby](super::lobby), until one of its requests shows a secret.
 //! After that no stranger can displace it.
@@ -18,11 +18,14 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
+use tokio_io_timeout::TimeoutWriter;
 
 use super::lobby::{Lobby, Place};
 
 /// Also how long an idle connection is kept.
 const HEADERS_TIME: Duration = Duration::from_secs(10);
+/// How long a caller may take nothing of an answer that waits for it. It then loses its place, and the answer is freed.
+const WRITE_TIME: Duration = Duration::from_secs(120);
 const BUFFER_BYTES_MAX: usize = 32 << 10;
 
 /// An extension of each request, by which a handler vouches for its connection.
@@ -51,6 +54,12 @@ pub fn recognise(request: &Request) {
 
 async fn serve_connection(stream: TcpStream, mut place: Place, router: Router, recognised: Arc<Semaphore>) {
     stream.set_nodelay(true).ok();
+    // Linux would queue megabytes, and report no progress until a slow caller had read a third of them.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(4 * BUFFER_BYTES_MAX as u32).ok();
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(WRITE_TIME));
+    let stream = pin!(stream);
     let (recognition, router) = (Recognition::default(), TowerToHyperService::new(router));
     let service = service_fn(|mut request| {
         request.extensions_mut().insert(recognition.clone());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use seamline_core::limits::{GROUP_BYTES_MAX, GROUP_EDITS_MAX, VALUE_BYTES_MAX};
 use seamline_core::rights::Spend;
-use seamline_core::{Dot, Scope, Shape, codec};
+use seamline_core::{Dot, Scope, Shape, Topology, codec};
 use seamline_device::Entry;
 
 use super::marker_for;
@@ -26,6 +26,8 @@ const SUMMARY_BYTES: usize = 640;
 pub enum Stays {
     #[error("they admit on {0}, which is not known to be past")]
     Admits(Name),
+    #[error("they admit at a site that the cluster does not have")]
+    UnknownSite,
     #[error("they are pending")]
     Pending,
     #[error("they are notes, refunds or upgrades whose orders are archived or lost")]
@@ -62,9 +64,16 @@ struct Size {
 
 impl Whole {
     /// Judges one sale by its rows in the order book.
-    pub fn of_order(rows: Vec<Entry>, is_past: impl Fn(&Name) -> bool) -> Result<Self, Stays> {
+    pub fn of_order(
+        rows: Vec<Entry>,
+        topology: &Topology,
+        is_past: impl Fn(&Name) -> bool,
+    ) -> Result<Self, Stays> {
         let order = Order::read_all(&rows).flatten().next().ok_or(Stays::WithoutOrder)?;
         let (lists, day) = (order.gate_lists(), Sample::day(order.sale.site, order.sale.day));
+        if !topology.scopes.contains_key(&order.gate.site) {
+            return Err(Stays::UnknownSite);
+        }
         if let Some(list) = lists.iter().find(|list| !is_past(&list.day)) {
             return Err(Stays::Admits(list.day.clone()));
         }
@@ -72,6 +81,8 @@ impl Whole {
         match order.state {
             State::Pending => Err(Stays::Pending),
             State::Declined(_) => Ok(Self { rows, books: Vec::new() }),
+            // It has a row in each list, so those need not be read.
+            State::Confirmed if lists.len() > EDITS_MAX => Err(Stays::TooLarge),
             State::Confirmed => Ok(Self { rows, books: books.map(|book| day.shape(book)).collect() }),
         }
     }

@@ -98,8 +98,10 @@ pub(crate) fn end_as_hinted(order: &mut Order, hinted: &[Entry], do_transfers_co
         });
         let Some(line) = known else { continue };
         let places = part.unwrap_or(&line.places).clone();
+        let origins = order.origins();
+        let origin = &origins.get(&line.id).unwrap_or(&line).id;
         let are_ended = Vec::from_iter(order.lines.iter().map(|other| {
-            other.id == line.id || (!is_transfer && order.origin_of(other).id == order.origin_of(line).id)
+            other.id == line.id || (!is_transfer && origins.get(&other.id).unwrap_or(&other).id == *origin)
         }));
         for (line, _) in order.lines.iter_mut().zip(are_ended).filter(|(_, is_ended)| *is_ended) {
             line.end_places(&(&line.places & &places));

@@ -78,9 +78,11 @@ pub struct Paid {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PaymentRow {
     /// Believed only if [its mark is true](Byline::is_in).
+    #[serde(deserialize_with = "super::labels::byline")]
     pub byline: Byline,
     pub amount: Money,
     pub clock_ms: u64,
+    #[serde(deserialize_with = "super::labels::drawer")]
     pub drawer: Drawer,
     pub ended: BTreeMap<Name, (Money, Ending)>,
     pub added: BTreeMap<Name, Money>,

@@ -95,11 +95,12 @@ impl Writer<'_, '_> {
         let receipt = self.receipt(Vec::from_iter(sold), parts);
         let mut payment = self.payment(receipt.total());
         let (mut endings, mut freed, mut credited) = (Vec::new(), Vec::new(), BTreeMap::<_, Units>::new());
+        let origins = order.origins();
         for ((line, places), part) in ended.iter().zip(&receipt.ended) {
             let ending = Ending::of(line, places);
             freed.extend(&if fail_point!("refund-frees-whole-line") { line } else { part }.detail.spends);
             // The ledger knows nothing of transfers. So it also shows a place that two of its holders were paid for.
-            let origin = order.origin_of(line);
+            let origin = *origins.get(&line.id).unwrap_or(line);
             let all = credited.entry(&origin.id).or_default();
             *all = &*all | places;
             let credit = payment.ended.entry(origin.id.clone()).or_default();
