@@ -2,9 +2,14 @@
 #
 # A counter begins again with its server. If an event comes before the first scrape, there is no earlier sample to rise
 # from, and `increase` is 0. The clauses with `unless` fire for such an event. They look back two minutes, past a scrape that failed.
+# After a longer gap they stay quiet only if `seamline_counters_epoch` shows that the counter is still the same one.
 groups:
   - name: seamline
     rules:
+      - record: seamline:same_counters:15m
+        expr: seamline_counters_epoch == last_over_time(seamline_counters_epoch[1d] offset 15m)
+      - record: seamline:same_counters:1h
+        expr: seamline_counters_epoch == last_over_time(seamline_counters_epoch[1d] offset 1h)
       - alert: SeamHasNoLeader
         expr: max by (scope) (seamline_seam_leading) == 0
         for: 30s
@@ -16,6 +21,7 @@ groups:
         expr: >
           seamline_disk_in_trouble == 1 or increase(seamline_disk_failures_total[15m]) > 0
           or (seamline_disk_failures_total > 0 unless last_over_time(seamline_disk_failures_total[2m] offset 15m))
+          unless (seamline_disk_failures_total == last_over_time(seamline_disk_failures_total[1d] offset 15m) and seamline:same_counters:15m)
         labels: { severity: page }
       - alert: DigestsDiverged
         expr: seamline_digests_differed_total > 0
@@ -24,6 +30,7 @@ groups:
         expr: >
           increase(seamline_dead_ends_total[15m]) > 0
           or (seamline_dead_ends_total > 0 unless last_over_time(seamline_dead_ends_total[2m] offset 15m))
+          unless (seamline_dead_ends_total == last_over_time(seamline_dead_ends_total[1d] offset 15m) and seamline:same_counters:15m)
         labels: { severity: page }
       - alert: ServerNotServing
         expr: up{job="seamline"} == 0 or seamline_serving == 0
@@ -52,7 +59,8 @@ groups:
       - alert: DoubleSpend
         expr: >
           (increase(seamline_double_spends_total[1h]) > 0
-          or (seamline_double_spends_total > 0 unless last_over_time(seamline_double_spends_total[2m] offset 1h)))
+          or (seamline_double_spends_total > 0 unless last_over_time(seamline_double_spends_total[2m] offset 1h))
+          unless (seamline_double_spends_total == last_over_time(seamline_double_spends_total[1d] offset 1h) and seamline:same_counters:1h))
           unless on () (min(seamline_audit_age_seconds) < 120 unless on () seamline_alarms{kind="double_spend"} > 0)
         for: 3m
         labels: { severity: ticket }
@@ -60,36 +68,43 @@ groups:
         expr: >
           increase(seamline_lost_cuts_total[1h]) > 0
           or (seamline_lost_cuts_total > 0 unless last_over_time(seamline_lost_cuts_total[2m] offset 1h))
+          unless (seamline_lost_cuts_total == last_over_time(seamline_lost_cuts_total[1d] offset 1h) and seamline:same_counters:1h)
         labels: { severity: ticket }
       - alert: GroupForged
         expr: >
           increase(seamline_forged_groups_total[1h]) > 0
           or (seamline_forged_groups_total > 0 unless last_over_time(seamline_forged_groups_total[2m] offset 1h))
+          unless (seamline_forged_groups_total == last_over_time(seamline_forged_groups_total[1d] offset 1h) and seamline:same_counters:1h)
         labels: { severity: ticket }
       - alert: GroupUnchecked
         expr: >
           increase(seamline_unchecked_groups_total[1h]) > 0
           or (seamline_unchecked_groups_total > 0 unless last_over_time(seamline_unchecked_groups_total[2m] offset 1h))
+          unless (seamline_unchecked_groups_total == last_over_time(seamline_unchecked_groups_total[1d] offset 1h) and seamline:same_counters:1h)
         labels: { severity: ticket }
       - alert: SecondCreation
         expr: >
           increase(seamline_second_creations_total[1h]) > 0
           or (seamline_second_creations_total > 0 unless last_over_time(seamline_second_creations_total[2m] offset 1h))
+          unless (seamline_second_creations_total == last_over_time(seamline_second_creations_total[1d] offset 1h) and seamline:same_counters:1h)
         labels: { severity: ticket }
       - alert: ScatteredRights
         expr: >
           increase(seamline_overscattered_sessions_total[1h]) > 0
           or (seamline_overscattered_sessions_total > 0 unless last_over_time(seamline_overscattered_sessions_total[2m] offset 1h))
+          unless (seamline_overscattered_sessions_total == last_over_time(seamline_overscattered_sessions_total[1d] offset 1h) and seamline:same_counters:1h)
         labels: { severity: ticket }
       - alert: DecisionsOverruled
         expr: >
           increase(seamline_overruled_decisions_total[1h]) > 0
           or (seamline_overruled_decisions_total > 0 unless last_over_time(seamline_overruled_decisions_total[2m] offset 1h))
+          unless (seamline_overruled_decisions_total == last_over_time(seamline_overruled_decisions_total[1d] offset 1h) and seamline:same_counters:1h)
         labels: { severity: ticket }
       - alert: UploadsQuarantined
         expr: >
           increase(seamline_quarantined_groups_total[1h]) > 0
           or (seamline_quarantined_groups_total > 0 unless last_over_time(seamline_quarantined_groups_total[2m] offset 1h))
+          unless (seamline_quarantined_groups_total == last_over_time(seamline_quarantined_groups_total[1d] offset 1h) and seamline:same_counters:1h)
         labels: { severity: ticket }
       # One server at a time audits the books, and exports these two. Most of its alarms stand for good, so a page is for a rise.
       # A server that takes the duty over finds the old alarms anew, so only after an hour does a rise count from a recent low.

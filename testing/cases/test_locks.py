@@ -147,9 +147,14 @@ def test_an_unquoted_thousands_separator_shifts_no_price_with_a_currency(price):
         expect(total == 1250, f"a shirt of 12.50 costs {total}")
 
 
-@mark.bug("locks-9")
+@mark.fixed("locks-9")
 @mark.needs("promtool")
 def test_four_missed_scrapes_do_not_page_for_an_old_failure():
-    """These samples are those of `sheets-5`, which must page. So a fix needs a series of the server's start in both."""
-    series = {'seamline_disk_failures_total{job="seamline",instance="one"}': f"0x10 1x200 {'1x3' if CONTROL else 'stale _x3'} 1x100"}
+    """The counter's samples are those of `sheets-5`, which must page. Only the epoch tells that the server has not restarted."""
+    labels, gap = '{job="seamline",instance="one"}', "1x3" if CONTROL else "stale _x3"
+    series = {f"seamline_disk_failures_total{labels}": f"0x10 1x200 {gap} 1x100", f"seamline_counters_epoch{labels}": f"1x211 {gap} 1x100"}
     expect(not pages(series, 200, 300), "a disk failure of three hours before paged again")
+    failed_again = series | {f"seamline_disk_failures_total{labels}": f"0x10 1x200 {gap} 2x100"}
+    expect(pages(failed_again, 200, 300), "a failure during the gap paged nobody")
+    restarted = series | {f"seamline_counters_epoch{labels}": f"1x211 {gap} 7x100"}
+    expect(CONTROL or pages(restarted, 200, 300), "a failure at a restart paged nobody")

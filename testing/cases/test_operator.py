@@ -105,7 +105,7 @@ def test_add_server_can_be_repeated_after_a_full_disk():
         expect(cluster.servers[4].process.poll() is None, Path("server-4.log").read_text())
 
 
-@mark.bug("upgrade-2")
+@mark.fixed("upgrade-2")
 def test_add_server_keeps_the_new_addresses_of_a_cluster_that_is_not_finalized():
     cluster = Cluster(binary=OLD)
     cluster.upgrade()
@@ -124,7 +124,7 @@ def test_add_server_keeps_the_new_addresses_of_a_cluster_that_is_not_finalized()
     cluster.device("member", "after")
 
 
-@mark.bug("operator-8", race=True)
+@mark.fixed("operator-8")
 def test_finalize_strands_no_removed_server_that_has_the_only_copy_of_a_sale():
     cluster = Cluster(is_proxied=True, binary=OLD, north=[2, 3, 4], spares=[5])
     cluster.binary = NEW
@@ -147,7 +147,7 @@ def test_finalize_strands_no_removed_server_that_has_the_only_copy_of_a_sale():
     expect(eventually(lambda: sales <= cluster.confirmed(), 40, 2), "three received sales never arrive")
 
 
-@mark.bug("outside-17")
+@mark.fixed("outside-17")
 @mark.needs("namespaces", "useradd")
 def test_the_package_makes_its_user_where_the_group_exists():
     etc = Path("root/etc").resolve()

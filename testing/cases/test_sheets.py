@@ -228,7 +228,7 @@ def test_a_search_for_an_items_whole_name_shows_it_on_the_first_page():
     expect("vip" in [it["item"] for it in items], "the first page of a search for vip lacks vip")
 
 
-@mark.bug("sheets-15", race=True)
+@mark.fixed("sheets-15")
 def test_a_server_that_stays_down_after_all_were_killed_is_not_covered_by_an_earlier_acknowledgement():
     cluster = Cluster()
 

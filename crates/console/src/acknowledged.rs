@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use seamline_core::protocol::Read;
-use seamline_core::{Entry, codec};
+use seamline_core::{Entry, ServerId, codec};
 use seamline_link::unix_seconds;
 use seamline_server::Acknowledgement;
 use seamline_stock_report::RowSource;
@@ -110,14 +110,24 @@ impl Console {
 }
 
 /// For how many seconds no peer has heard the server that an alarm is about. What was acknowledged before that was another outage.
+///
+/// If none has heard it since they started, it may have been up until then. So only the time that they have listened counts.
 fn length_of_outage(alarm: &Alarm, roll_call: &RollCall) -> Option<u64> {
     if !matches!(alarm.kind, AlarmKind::DeadServer | AlarmKind::UnfitServer) {
         return None;
     }
+    let is_subject = |server: ServerId| alarm.subject == format!("server {server}");
     let peers = roll_call.statuses().flat_map(|status| &status.peers);
-    let silences =
-        peers.filter(|peer| alarm.subject == format!("server {}", peer.id)).filter_map(|peer| peer.silent_ms);
-    Some(silences.min()? / 1000).filter(|&silent_s| silent_s >= SILENCE_MIN_S)
+    let silences = peers.filter(|peer| is_subject(peer.id)).filter_map(|peer| peer.silent_ms);
+    let listened_s = || {
+        let absences = roll_call.overviews().flat_map(|overview| &overview.absent);
+        absences.filter(|(server, _)| is_subject(**server)).map(|(_, time)| time.as_secs()).max()
+    };
+    silences
+        .min()
+        .map(|silent_ms| silent_ms / 1000)
+        .or_else(listened_s)
+        .filter(|&silent_s| silent_s >= SILENCE_MIN_S)
 }
 
 fn set_apart(attention: &mut Attention, seen: &BTreeMap<&str, Acknowledgement>, unix_s: u64) {

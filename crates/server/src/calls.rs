@@ -53,7 +53,8 @@ impl OperatorCall {
 pub struct Testimony {
     /// Why its own may be an old one.
     pub doubt: Option<String>,
-    /// The latest starts that it has heard of each server, oldest first. Its own begin with the last that was repaired.
+    /// The latest starts that it has heard of each server, oldest first. The last of its own that was repaired is named once
+    /// more, at the front.
     pub starts: BTreeMap<ServerId, Vec<Start>>,
     /// How far its own earlier lanes went on its disk, before it had fetched any of them from another server.
     pub found: Vec<Position>,

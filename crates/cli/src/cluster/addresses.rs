@@ -1,20 +1,12 @@
 //! `seamline cluster set-addresses`: has the cluster agree the addresses in cluster.toml, and so tell every device.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Context, Result, ensure};
-use seamline_core::{Format, ServerId, Topology};
+use seamline_core::{Format, Topology};
 use seamline_server::Order;
 use seamline_server::shell::OperatorCall;
 
 use super::operator::Operator;
-
-/// The members that `configured` has at other addresses than the cluster does.
-pub fn moved(configured: &Topology, agreed: &Topology) -> BTreeMap<ServerId, String> {
-    let is_moved = |server, address: &str| agreed.servers.get(server).is_some_and(|it| it.address != address);
-    let moved = configured.servers.iter().filter(|(server, info)| is_moved(server, &info.address));
-    moved.map(|(&server, info)| (server, info.address.clone())).collect()
-}
+use crate::config::moved;
 
 /// Every server must answer at its new address first. Devices that were told a wrong one could not be told again.
 pub async fn order_for(configured: &Topology, operator: &Operator<'_>) -> Result<Order> {

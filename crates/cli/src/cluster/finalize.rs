@@ -1,5 +1,7 @@
 //! `seamline cluster finalize`. [`seamline_server::UpgradeStep`] has the steps.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use seamline_core::{Format, ServerId};
@@ -32,21 +34,17 @@ pub async fn run(operator: &mut Operator<'_>) -> Result<()> {
     Ok(())
 }
 
-/// With any removed server that still votes.
+/// With any removed server that still votes or is still heard. It may have the only copy of a sale, and members of the new
+/// format would not hear an older release.
 fn members(operator: &Operator<'_>) -> Vec<(ServerId, String)> {
     let overview = operator.overview();
     let placement = &overview.placement;
     let address = |server| {
-        placement.topology.servers.get(server).map(|info| &info.address).or(placement.removed.get(server))
+        placement.topology.servers.get(&server).map(|info| &info.address).or(placement.removed.get(&server))
     };
-    let mut members: Vec<_> = overview
-        .present
-        .keys()
-        .chain(overview.absent.keys())
-        .filter_map(|server| Some((*server, address(server)?.clone())))
-        .collect();
-    members.sort();
-    members
+    let voters = overview.present.keys().chain(overview.absent.keys()).copied();
+    let servers = BTreeSet::from_iter(voters.chain(placement.still_heard()));
+    servers.into_iter().filter_map(|server| Some((server, address(server)?.clone()))).collect()
 }
 
 /// Why a server cannot take part, if it cannot.
@@ -59,6 +57,11 @@ async fn check(operator: &Operator<'_>, server: ServerId, address: &str) -> Opti
         Err(error) if matches!(error.downcast_ref(), Some(LinkError::Version)) => {
             Some(format!("server {server} runs a release without format {TARGET}: upgrade it"))
         }
+        Err(error) if operator.overview().placement.still_heard().any(|it| it == server) => Some(format!(
+            "server {server} is removed, but may hold sales that no member has, and does not answer ({error}): once it is \
+             running and in reach, run `seamline cluster remove-server {server}`. If its disk is gone: `seamline cluster \
+             shut-out {server}`"
+        )),
         Err(error) => Some(format!("server {server} does not answer ({error}): start it, or replace it")),
     }
 }

@@ -1,11 +1,16 @@
 //! A server's report in Prometheus's text format. It is made at each scrape, from figures that are kept anyway.
 
+use std::sync::LazyLock;
+
 use prometheus::core::Collector;
 use prometheus::{GaugeVec, IntCounter, Opts, Registry, Result, TextEncoder};
 use seamline_seam::{SeamCondition, SeamStatus};
 
 use super::{AlarmCounts, Report};
 use crate::shell::Meters;
+
+#[allow(clippy::disallowed_methods, reason = "it names this process, and no state machine sees it")]
+static PROCESS_NUMBER: LazyLock<u32> = LazyLock::new(rand::random);
 
 pub(super) fn render(
     Report { serving, status, disk, traffic, longest_turn_cpu_us }: &Report,
@@ -62,6 +67,9 @@ pub(super) fn render(
         stalls,
     )?;
 
+    // They begin again with the process, and after each disk error.
+    let epoch = f64::from(*PROCESS_NUMBER) + disk.failures as f64;
+    metrics.gauge("counters_epoch", "A number that changes whenever its counters begin again", epoch)?;
     metrics.counter("disk_failures", "Disk errors since the process began", disk.failures)?;
     metrics.counter("peer_sent_bytes", "Bytes sent to other servers", traffic.total_bytes)?;
     // By way of JSON, so that a counter has the same name here as in the report, and none is left out.
