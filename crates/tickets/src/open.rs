@@ -62,7 +62,7 @@ impl OpenOrder {
     pub(crate) async fn find_to_change(device: &Device, name: &SaleName) -> Result<Self, Error> {
         let Shape { scope, prefix } = Book::Orders.shape(name);
         let is_held = device.peek(|view| Ok::<_, Error>(view.holds(scope, &prefix)))?;
-        if is_held && device.status()?.server.is_some() {
+        if is_held && device.may_have_server_soon()? {
             // The answer to any read follows a cut that is at least as new.
             asking_in_turn(NEWS_TIME, device.fetch(scope, &[], &[])).await;
         }

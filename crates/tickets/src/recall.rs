@@ -29,6 +29,7 @@ pub(crate) const FRESH_MEMO_PREFIX: &str = "till/fresh/";
 const PATIENCE: Duration = Duration::from_secs(6);
 /// A sale spends half its wait on silent peers, and at least this, since a retry must sell nothing more however hasty it is.
 const SALE_PATIENCE_MIN: Duration = Duration::from_millis(1500);
+const RECALL_PAUSE_MAX: Duration = Duration::from_secs(60);
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Its detail is a device's tag. Its answer is the keys of that device's confirmed orders.
@@ -107,7 +108,7 @@ impl Till {
 /// Has a till recall its forgotten sales once it has a server.
 pub(crate) fn begin_recalling(device: &Device) {
     if is_done(device, &all_recalled_memo(device)) == Ok(false) {
-        device.begin_chore("recall", |device| Box::pin(recall_all(device)));
+        device.begin_chore("recall", RECALL_PAUSE_MAX, |device| Box::pin(recall_all(device)));
     }
 }
 
@@ -180,16 +181,20 @@ async fn recall_all(device: &Device) -> Result<(), DeviceError> {
 /// Gives a memo to each of the till's confirmed sales under some prefixes. One that is pending is never settled, so neither
 /// it nor a declined one can be made twice.
 async fn recall(device: &Device, prefixes: &[String]) -> Result<(), DeviceError> {
-    let tag = device.identity().device.tag();
     for part in prefixes.chunks(READ_TARGETS_MAX) {
         let part = Vec::from_iter(part.iter().map(String::as_str));
-        let entries = device.fetch(device.home(), &[], &part).await?.entries;
-        for order in Order::read_all(&entries).flatten() {
-            if order.state == State::Confirmed && order.sale.id.device_tag() == tag {
-                let customer = (!is_buyer_erased(&order.sale, &entries)).then_some(&order.customer);
-                let marks = Marks::of_order(&order.gate, &order.lines, customer);
-                device.save_memo_with(&recalled_memo(&order.sale), &marks)?;
-            }
+        recall_among(device, &device.fetch(device.home(), &[], &part).await?.entries)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn recall_among(device: &Device, entries: &[Entry]) -> Result<(), DeviceError> {
+    let tag = device.identity().device.tag();
+    for order in Order::read_all(entries).flatten() {
+        if order.state == State::Confirmed && order.sale.id.device_tag() == tag {
+            let customer = (!is_buyer_erased(&order.sale, entries)).then_some(&order.customer);
+            let marks = Marks::of_order(&order.gate, &order.lines, customer);
+            device.save_memo_with(&recalled_memo(&order.sale), &marks)?;
         }
     }
     Ok(())

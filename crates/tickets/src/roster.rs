@@ -6,7 +6,7 @@ use std::mem;
 use std::sync::Arc;
 
 use seamline_core::rights::Enrolment;
-use seamline_core::{Scope, codec};
+use seamline_core::{Identity, Scope, codec};
 use seamline_device::{Device, Entry};
 
 use crate::books::{payment_of_day, writer_of};
@@ -20,6 +20,8 @@ pub struct Roster {
     by_tag: BTreeMap<String, Vec<String>>,
     /// How many devices have each name.
     names: BTreeMap<String, usize>,
+    /// When the device with each tag was last certified, in seconds since 1970.
+    certified_unix_s: BTreeMap<String, u64>,
 }
 
 impl Roster {
@@ -31,7 +33,8 @@ impl Roster {
             return Ok(roster);
         }
         for entry in device.fetch(site, &[], &[Enrolment::PREFIX]).await?.entries {
-            if let Some(Ok(Enrolment { identity, .. })) = entry.value().map(codec::decode) {
+            if let Some(Ok(Enrolment { identity, certified_unix_s, .. })) = entry.value().map(codec::decode) {
+                roster.certified_unix_s.insert(identity.device.tag(), certified_unix_s);
                 roster.add(identity.device.tag(), identity.name);
             }
         }
@@ -73,6 +76,12 @@ impl Roster {
         self.by_tag.get(tag).is_some_and(|names| names.iter().any(|known| known == name))
     }
 
+    /// A device that is enrolled under a used name takes the place of the earlier ones.
+    pub(crate) fn was_replaced(&self, tag: &str, by: &Identity) -> bool {
+        self.has_named(tag, &by.name)
+            && self.certified_unix_s.get(tag) <= self.certified_unix_s.get(&by.device.tag())
+    }
+
     /// Whether a device of the site has this tag.
     pub fn has(&self, tag: &str) -> bool {
         self.by_tag.contains_key(tag)
@@ -103,7 +112,7 @@ mod tests {
     fn no_device_passes_for_another_on_the_roster() {
         let names = ["bar", "tent"].map(String::from);
         let by_tag = [("shared".into(), names.to_vec())].into();
-        let roster = Roster { by_tag, names: names.map(|name| (name, 1)).into() };
+        let roster = Roster { by_tag, names: names.map(|name| (name, 1)).into(), ..Roster::default() };
         let name = |tag, claimed: &str| roster.name(tag, claimed.into());
         assert_eq!([name("shared", "tent"), name("shared", "gate")], ["tent", "bar"]);
         assert_eq!([name("absent", "gate"), name("absent", "bar")], ["gate", "bar~absent"]);

@@ -10,6 +10,8 @@ use seamline_device::{Error as DeviceError, View, Whose};
 
 use crate::archive::marker_of_day;
 use crate::books::{Book, Slot, parse};
+use crate::open::held_rows;
+use crate::recall::recall_among;
 use crate::till::memo_name;
 use crate::{Error, Name, Order, Roster, Sale, SaleName, State, Till};
 
@@ -88,9 +90,25 @@ impl Till {
             (Standing::Unsold, Purpose::Selling { sale, is_reservation }) => {
                 self.standing_before_restore(name, sale, is_reservation).await
             }
+            (Standing::Confirmed(seen), Purpose::Selling { sale, is_reservation })
+                if self.was_taken_by_restore(&seen)? =>
+            {
+                recall_among(
+                    &self.device,
+                    &self.device.peek(|view| held_rows(view, name))?.unwrap_or_default(),
+                )?;
+                self.standing_before_restore(name, sale, is_reservation).await
+            }
             (standing, Purpose::Selling { .. }) => Ok(standing),
             (standing, Purpose::Settling) => self.standing_of_reservation(name, standing).await,
         }
+    }
+
+    /// Whether the till knows one of its own sales only from the books, although its app has not forgotten that day.
+    fn was_taken_by_restore(&self, sale: &SaleName) -> Result<bool, Error> {
+        Ok(self.device.may_have_forgotten_groups()?
+            && !self.has_forgotten(&sale.day)?
+            && !self.device.peek(|view| view.has_memo(&memo_name(sale)))?)
     }
 
     /// What the memos and the view say.
@@ -137,7 +155,9 @@ impl Till {
         let reservation = self.device.reservation(&asked.unstamped().to_string()).await;
         let has_lost_rights = matches!(reservation, Err(DeviceError::ReservationLost(_)));
         let look = async || self.standing_in_books(name, last.as_ref(), is_day_forgotten).await;
-        if is_anothers || has_lost_rights || (has_gaps && !is_remembered) {
+        // With neither a stamp nor a memo, the reservation may have been another device's too.
+        let is_unknown = last.is_none() && !asked.id.is_stamped();
+        if is_anothers || is_unknown || has_lost_rights || (has_gaps && !is_remembered) {
             let is_lost = has_lost_rights || self.device.status()?.restored;
             let asking = async {
                 if let Some(found) = look().await? {
@@ -153,27 +173,24 @@ impl Till {
                     None => self.standing_outside_books(name, is_lost).await,
                 }
             };
-            // Any other error would tell the app to reverse the charge.
-            return Ok(asking.await.unwrap_or_else(|_| Standing::InDoubt(DeviceError::Offline.into())));
+            return Ok(match asking.await {
+                Ok(standing) => standing,
+                // A role that reads only some stalls cannot tell whether the day is archived.
+                Err(Error::Device(DeviceError::Forbidden(_)))
+                    if is_unknown && !has_gaps && look().await.is_ok_and(|it| it.is_none()) =>
+                {
+                    Standing::Unsold
+                }
+                // Any other error would tell the app to reverse the charge.
+                Err(_) => Standing::InDoubt(DeviceError::Offline.into()),
+            });
         }
         let is_of_this_run = last.as_ref().unwrap_or(asked).id.was_stamped_by(self.device.writer());
-        // With neither a stamp nor a memo, the reservation may have been that of a device which this one replaces.
-        let is_own = last.is_some() || asked.id.is_stamped();
-        if is_of_this_run || (is_own && self.device.status()?.server.is_none()) {
+        if is_of_this_run || !self.device.may_have_server_soon()? {
             return Ok(Standing::Unsold);
         }
         // Nothing says that the memos are incomplete, but a snapshot of a whole disk goes unnoticed.
-        Ok(match look().await {
-            Ok(None) if !is_own => match self.standing_outside_books(name, false).await {
-                Ok(standing) => standing,
-                // A role that reads only some stalls cannot tell whether the day is archived.
-                Err(Error::Device(DeviceError::Forbidden(_))) => Standing::Unsold,
-                Err(_) => Standing::InDoubt(DeviceError::Offline.into()),
-            },
-            Ok(found) => found.unwrap_or(Standing::Unsold),
-            Err(_) if is_own => Standing::Unsold,
-            Err(_) => Standing::InDoubt(DeviceError::Offline.into()),
-        })
+        Ok(look().await.ok().flatten().unwrap_or(Standing::Unsold))
     }
 
     /// What a server's order book says, if it has a confirmed sale that fits. `last` is the till's last known reservation.
@@ -200,7 +217,9 @@ impl Till {
         }
         // The till knows of no reservation of its own, so the app may mean another device's.
         let roster = Roster::fetch(&self.device, self.device.home()).await?;
-        let inherited = sales.into_iter().find(|sale| self.has_replaced_seller_of(sale, &roster));
+        let inherited = sales
+            .into_iter()
+            .find(|sale| roster.has_named(sale.id.device_tag(), &self.device.identity().name));
         Ok(Some(inherited.map_or(namesake, Standing::Confirmed)))
     }
 
@@ -211,19 +230,22 @@ impl Till {
         if !self.device.fetch(scope, &[&marker], &[]).await?.entries.is_empty() {
             return Ok(in_doubt(Doubt::Archived));
         }
-        if !name.id.is_stamped() || self.has_stamped(name) {
-            return Ok(if is_lost { Standing::Lost } else { Standing::Unsold });
+        let unsold = if is_lost { Standing::Lost } else { Standing::Unsold };
+        if self.has_stamped(name) || (!name.id.is_stamped() && self.last_reserved(name)?.is_some()) {
+            return Ok(unsold);
         }
-        let roster = Roster::fetch(&self.device, self.device.home()).await?;
+        let (roster, identity) =
+            (Roster::fetch(&self.device, self.device.home()).await?, self.device.identity());
+        let revoked = Vec::from_iter(self.device.topology()?.revoked.iter().map(|it| it.tag()));
         // A revoked device's sale may be in quarantine.
-        let is_revoked = self.device.topology()?.revoked.iter().any(|it| it.tag() == name.id.device_tag());
-        let is_gone = self.has_replaced_seller_of(name, &roster) && !is_revoked;
-        Ok(if is_gone { Standing::Lost } else { in_doubt(Doubt::ReservedElsewhere) })
-    }
-
-    /// A device that is enrolled under a used name takes the place of the earlier one.
-    fn has_replaced_seller_of(&self, sale: &SaleName, roster: &Roster) -> bool {
-        roster.has_named(sale.id.device_tag(), &self.device.identity().name)
+        let is_gone = |tag: &str| roster.was_replaced(tag, identity) && !revoked.iter().any(|it| it == tag);
+        let mut namesakes =
+            roster.devices().filter(|(tag, name)| *name == identity.name && *tag != identity.device.tag());
+        Ok(match name.id.is_stamped() {
+            true if is_gone(name.id.device_tag()) => Standing::Lost,
+            false if namesakes.all(|(tag, _)| is_gone(tag)) => unsold,
+            _ => in_doubt(Doubt::ReservedElsewhere),
+        })
     }
 
     pub(crate) fn has_stamped(&self, sale: &SaleName) -> bool {

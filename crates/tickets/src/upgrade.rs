@@ -44,7 +44,7 @@ impl Upgrade {
 
     fn check_days(&self, old: &Line<Purchase>, gate: &GateList, asked: &Offer) -> Result<(), Error> {
         let days = old.detail.days_at(gate);
-        let is_said = asked.admits == Some(false) || !asked.days.is_empty();
+        let is_said = asked.admits == Some(false) || (!asked.days.is_empty() && self.does_new_line_admit());
         let new_days = if self.to.days.is_empty() { std::slice::from_ref(&gate.day) } else { &self.to.days };
         let is_kept = self.does_new_line_admit() && days.iter().all(|day| new_days.contains(day));
         if !old.detail.admits || is_said || is_kept {

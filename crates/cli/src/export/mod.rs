@@ -84,6 +84,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             path.display(),
             label.archive.site
         );
+        for job in &mut jobs {
+            // An archived sale may have been refunded on a later day.
+            if let Table::Ledger { day } = &mut job.table {
+                day.get_or_insert_with(|| label.archive.day.clone());
+            }
+        }
         write(Source::Archive(path), &label.roster(), &mut jobs)?;
     } else {
         let work = async |device: &Device, directory: &Path| export(device, directory, &mut jobs).await;

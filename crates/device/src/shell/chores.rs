@@ -15,7 +15,6 @@ use crate::{Error, Event};
 
 /// The pause after a first failure. It doubles, and a new connection ends it.
 const PAUSE_MIN: Duration = Duration::from_secs(1);
-const PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// For each name, what asks its task to do the work once more.
 #[derive(Default)]
@@ -23,8 +22,13 @@ pub(super) struct Chores(Mutex<BTreeMap<&'static str, watch::Sender<()>>>);
 
 impl Device {
     /// Tries some work whenever the device has a server, until a try that began after this call has succeeded, or the
-    /// device has stopped. A name must always mean the same work.
-    pub fn begin_chore(&self, name: &'static str, work: fn(&Self) -> BoxFuture<'_, Result<(), Error>>) {
+    /// device has stopped. A name must always mean the same work. The pause between tries doubles up to `pause_max`.
+    pub fn begin_chore(
+        &self,
+        name: &'static str,
+        pause_max: Duration,
+        work: fn(&Self) -> BoxFuture<'_, Result<(), Error>>,
+    ) {
         if self.shared().is_forked() {
             return;
         }
@@ -34,7 +38,7 @@ impl Device {
             let (device, events) = (self.weak(), self.events());
             self.runtime().spawn(async move {
                 while asked.changed().await.is_ok() {
-                    try_until_done(&device, events.resubscribe(), work).await;
+                    try_until_done(&device, events.resubscribe(), pause_max, work).await;
                 }
             });
             asker
@@ -46,6 +50,7 @@ impl Device {
 async fn try_until_done(
     device: &impl Fn() -> Option<Device>,
     mut events: Receiver<Event>,
+    pause_max: Duration,
     work: fn(&Device) -> BoxFuture<'_, Result<(), Error>>,
 ) {
     let mut pause = PAUSE_MIN;
@@ -60,6 +65,6 @@ async fn try_until_done(
             while !matches!(events.recv().await, Ok(Event::Server(Some(_))) | Err(RecvError::Closed)) {}
         };
         timeout(pause, connected).await.ok();
-        pause = PAUSE_MAX.min(2 * pause);
+        pause = pause_max.min(2 * pause);
     }
 }

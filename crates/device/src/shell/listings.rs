@@ -19,6 +19,8 @@ const SAVED_MEMO_PREFIX: &str = "$listing/";
 const WANTED_MEMO_PREFIX: &str = "$listing-wanted/";
 /// How long a sync waits for another site's hosts.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Pending sales wait for their listings.
+const PAUSE_MAX: Duration = Duration::from_secs(2);
 
 impl View<'_> {
     /// The rows of an item's listing as [`Device::fetch_listing`] last saved them.
@@ -29,7 +31,7 @@ impl View<'_> {
     }
 
     /// Whether the device [wants](Device::want_listings) an item's listing, and has yet to get it.
-    pub(crate) fn awaits_listing(&self, scope: Scope, item: &str) -> Result<bool, Error> {
+    pub fn awaits_listing(&self, scope: Scope, item: &str) -> Result<bool, Error> {
         let listing = listing_of(scope, item);
         Ok(!self.holds(scope, &listing.prefix) && self.has_memo(&memo_name(WANTED_MEMO_PREFIX, &listing))?)
     }
@@ -43,7 +45,7 @@ impl Device {
 
     /// Has the device save the listings of what it holds or has forecast, once it has a server.
     pub fn begin_saving_listings(&self) {
-        self.begin_chore("listings", |device| Box::pin(device.save_listings()));
+        self.begin_chore("listings", PAUSE_MAX, |device| Box::pin(device.save_listings()));
     }
 
     pub(super) async fn save_listings_briefly(&self) {

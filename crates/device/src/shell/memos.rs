@@ -41,6 +41,15 @@ impl Device {
         Ok(is_early && !state.is_switched_offline && state.open_replica()?.is_connecting())
     }
 
+    /// Whether a server is worth a brief question: the device has one, or has been trying for only a moment.
+    pub fn may_have_server_soon(&self) -> Result<bool, Error> {
+        let now = self.shared().now();
+        let is_trying = self
+            .shared()
+            .look(|replica| Ok::<_, Error>(replica.is_connecting() && !replica.is_offline(now)))?;
+        Ok((is_trying && !self.shared().lock().is_switched_offline) || self.status()?.server.is_some())
+    }
+
     /// Whether a request to a server would fail at once with [`Error::Offline`].
     pub fn is_offline(&self) -> Result<bool, Error> {
         let now = self.shared().now();

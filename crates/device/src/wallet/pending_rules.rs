@@ -6,6 +6,8 @@ use crate::{Error, View};
 /// Functions that a device calls, while it is locked, before a pending transaction gets its answer.
 #[derive(Debug, Clone, Copy)]
 pub struct PendingRules {
+    /// Whether it may be claimed for yet.
+    pub is_ready: fn(&View<'_>, &Pending) -> Result<bool, Error>,
     /// Whether it has something that needs no rights, and is closed.
     pub is_closed: fn(&View<'_>, &Pending) -> Result<bool, Error>,
     /// The same transaction without the need at an index, whose item no seam has, if it can do without that.
@@ -14,6 +16,6 @@ pub struct PendingRules {
 
 impl Default for PendingRules {
     fn default() -> Self {
-        Self { is_closed: |_, _| Ok(false), without_need: |_, _, _| Ok(None) }
+        Self { is_ready: |_, _| Ok(true), is_closed: |_, _| Ok(false), without_need: |_, _, _| Ok(None) }
     }
 }

@@ -119,7 +119,9 @@ impl Writer<'_, '_> {
             self.end(endings, &stamp, &lists, is_large)?;
         }
         for line in &receipt.sold {
-            self.add_line(line, (&Customer::new(), 0), &lists)?;
+            let is_passed_on = self.transaction.format() >= Format::V35
+                && ended.iter().any(|(old, _)| order.holder_of(old).is_some());
+            self.add_line(line, (&Customer::new(), 0), &lists, is_passed_on)?;
             payment.added.insert(line.id.clone(), line.detail.cost());
         }
         payment.day = day.filter(|day| **day != self.sale.day).cloned();
@@ -158,7 +160,7 @@ impl Writer<'_, '_> {
         let ended =
             Ended { line, ending: Ending::of(line, &heir.places), heir: Some(&heir.id), is_replaced: true };
         self.end(&[ended], stamp, &lists, lists.len() > OWN_LIST_ROWS_MAX)?;
-        self.add_line(&heir, holder, &lists)?;
+        self.add_line(&heir, holder, &lists, false)?;
         let part = line.part(&heir.places);
         Ok(self.receipt(vec![heir], vec![part]))
     }
@@ -225,11 +227,13 @@ impl Writer<'_, '_> {
         }
     }
 
+    /// `is_passed_on` says that it upgrades a transferred ticket. A list that it adds has no other sign of that.
     fn add_line(
         &mut self,
         line: &Line<Purchase>,
         (holder, date_ms): (&Customer, u64),
         lists: &[Listing],
+        is_passed_on: bool,
     ) -> Result<(), Error> {
         let Line { id, places, detail, .. } = line;
         let slot = Slot::Added(id.clone());
@@ -239,7 +243,7 @@ impl Writer<'_, '_> {
         for (list, basket_day) in lists.iter().filter(|listing| is_on(line, listing)) {
             if let Some(detail) = admission(detail, self.gate, list) {
                 let row = AddedRow { places: places.clone(), detail, basket_day: basket_day.clone() };
-                self.put(Book::Gate(list), &slot, &row)?;
+                self.put(Book::Gate(list), &slot, &(row, is_passed_on))?;
             }
         }
         self.put(

@@ -11,9 +11,7 @@ use std::time::Duration;
 
 use seamline_core::rights::{Refusal, catalog_prefix_of};
 use seamline_core::{Scope, spelling};
-use seamline_device::{
-    Basket, Error as DeviceError, Need, Outcome, Refused, Spends, Transaction, WaitingFor, Want,
-};
+use seamline_device::{Basket, Error as DeviceError, Need, Outcome, Refused, Spends, Transaction, Want};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Catalog, Listing, PATIENCE, held};
@@ -45,17 +43,18 @@ enum Lookup {
 }
 
 impl Catalog {
-    /// Fills in what some offers leave out, or refuses the first that cannot be sold now. `wait` is the sale's.
+    /// Fills in what some offers leave out, or refuses the first that cannot be sold now. `wait` is the sale's. It becomes
+    /// zero if a line that needs a seam may be a pass, for all that the till knows, so that the sale is refused or left pending.
     pub(crate) async fn complete(
         &self,
         offers: &mut [Offer],
-        wait: Option<Duration>,
+        wait: &mut Option<Duration>,
     ) -> Result<Result<(), Refused>, Error> {
         self.arrival().await;
-        let began_at = Instant::now();
+        let (began_at, asked_wait) = (Instant::now(), *wait);
         for (need, offer) in offers.iter_mut().enumerate() {
             if let Err(reason) =
-                once_saved(&self.device, self.complete_one(offer, began_at, wait).await).await?
+                once_saved(&self.device, self.complete_one(offer, (began_at, asked_wait), wait).await).await?
             {
                 self.device.all_saved_in_time().await?;
                 return Ok(Err(Refused { need, reason }));
@@ -67,24 +66,20 @@ impl Catalog {
     async fn complete_one(
         &self,
         offer: &mut Offer,
-        began_at: Instant,
-        wait: Option<Duration>,
+        (began_at, wait): (Instant, Option<Duration>),
+        wait_for_seams: &mut Option<Duration>,
     ) -> Result<Result<(), Refusal>, Error> {
         let mut listing = match self.listing_for(offer, began_at, wait).await? {
             Lookup::Known(listing) if listing.closed == Some(true) => return Ok(Err(Refusal::Closed)),
             Lookup::Known(listing) => listing,
             Lookup::Unknown(_) if says_its_kind(offer) || self.holds_some(&offer.need)? => {
-                if !offer.is_unlimited {
-                    // The sale may be left pending.
-                    self.device.want_listings([(offer.need.scope, offer.need.item.as_str())])?;
-                }
-                Listing::default()
+                self.do_without_listing(offer, wait_for_seams)?
             }
             // The sale may be saved as pending. It is then completed as it is settled.
             Lookup::Unknown(Refusal::Offline)
                 if self.watch().iter().any(|it| it.scope == offer.need.scope) =>
             {
-                Listing::default()
+                self.do_without_listing(offer, wait_for_seams)?
             }
             Lookup::Unknown(reason) => return Ok(Err(reason)),
         };
@@ -95,6 +90,24 @@ impl Catalog {
         }
         let scope = offer.need.scope;
         listing.complete(offer, |entry| self.role_has(scope, entry)).map(Ok)
+    }
+
+    fn do_without_listing(
+        &self,
+        offer: &Offer,
+        wait_for_seams: &mut Option<Duration>,
+    ) -> Result<Listing, Error> {
+        let need @ Need { scope, item, .. } = &offer.need;
+        if !offer.is_unlimited {
+            // The sale may be left pending.
+            self.device.want_listings([(*scope, item.as_str())])?;
+            let may_be_pass = offer.admits != Some(false) && offer.days.is_empty();
+            let was_ever_known = self.device.peek(|view| view.saved_listing(*scope, item))?.is_some();
+            if may_be_pass && !was_ever_known && !self.holds_some(need)? {
+                *wait_for_seams = Some(Duration::ZERO);
+            }
+        }
+        Ok(Listing::default())
     }
 
     async fn listing_for(
@@ -156,12 +169,16 @@ impl Catalog {
         if trusted_until.is_some_and(|until| began_at < until) {
             return Ok(false);
         }
-        if self.device.status()?.waiting_for == Some(WaitingFor::Connection) {
+        if !self.device.may_have_server_soon()? {
             return Ok(false);
         }
         let is_listed = listing.unlimited == Some(true);
         let is_new = !is_listed && trusted_until.is_none();
-        let until = if is_new { deadline(began_at, wait) } else { began_at + PATIENCE };
+        let until = if is_new && self.device.status()?.server.is_some() {
+            deadline(began_at, wait)
+        } else {
+            began_at + PATIENCE
+        };
         let question = async {
             match self.has_ever_had_stock(need.scope, &need.item).await {
                 Err(Error::Device(DeviceError::Forbidden(_))) if !is_listed => {

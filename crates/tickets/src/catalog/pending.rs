@@ -1,4 +1,4 @@
-//! Holding a pending sale to what the catalog has come to say since it was rung up.
+//! Holding a sale that has waited to what the catalog has come to say since it was rung up.
 
 use seamline_core::Scope;
 use seamline_core::rights::catalog_prefix_of;
@@ -6,9 +6,10 @@ use seamline_device::{Error, Pending, PendingRules, Spends, View, Want};
 
 use super::{Listing, held};
 use crate::books::row::{self, Nested};
-use crate::books::{Book, Intent, Slot, Terms, Unlimited};
+use crate::books::{Book, Intent, Slot, Unlimited};
+use crate::{Name, Offer};
 
-pub(super) const RULES: PendingRules = PendingRules { is_closed, without_need };
+pub(super) const RULES: PendingRules = PendingRules { is_ready, is_closed, without_need };
 
 /// None if the transaction is not a sale.
 pub(crate) fn intent_of(pending: &Pending) -> Option<Intent> {
@@ -16,15 +17,33 @@ pub(crate) fn intent_of(pending: &Pending) -> Option<Intent> {
     row::decode(&pending.intent).ok().filter(is_ours)
 }
 
-/// Gives the lines of a pending sale that were rung up with no listing what the catalog now says of whether they admit.
-pub(crate) fn complete_pending(view: &View<'_>, intent: &mut Intent, spends: &Spends) -> Result<(), Error> {
+/// Gives the lines that were rung up with no listing what the catalog says, now that their rights have come, of whether they admit.
+pub(crate) fn complete_lines(view: &View<'_>, intent: &mut Intent, spends: &Spends) -> Result<(), Error> {
     let limited = intent.lines.iter_mut().filter(|terms| terms.0.unlimited.is_none());
     for (Nested(terms), spends) in limited.zip(spends) {
         if let Some(grant) = spends.first().map(|spend| &spend.grant) {
-            last_known(view, grant.scope, &grant.item)?.complete_terms(terms);
+            last_known(view, grant.scope, &grant.item)?.complete_kind(&mut terms.admits, &mut terms.days);
         }
     }
     Ok(())
+}
+
+/// The same for an upgrade's line.
+pub(crate) fn complete_offer(view: &View<'_>, offer: &mut Offer) -> Result<(), Error> {
+    if !offer.is_unlimited {
+        last_known(view, offer.need.scope, &offer.need.item)?
+            .complete_kind(&mut offer.admits, &mut offer.days);
+    }
+    Ok(())
+}
+
+fn is_ready(view: &View<'_>, pending: &Pending) -> Result<bool, Error> {
+    for need in &pending.needs {
+        if view.awaits_listing(need.scope, &need.item)? {
+            return Ok(intent_of(pending).is_none());
+        }
+    }
+    Ok(true)
 }
 
 fn is_closed(view: &View<'_>, pending: &Pending) -> Result<bool, Error> {
@@ -49,7 +68,7 @@ fn without_need(view: &View<'_>, pending: &Pending, index: usize) -> Result<Opti
     let Some(Nested(terms)) = limited.nth(index).filter(|_| is_on_sale) else { return Ok(None) };
     let Want::Count(count) = need.want else { return Ok(None) };
     terms.unlimited = Some(Unlimited { scope: need.scope, item: need.item, count });
-    listing.complete_terms(terms);
+    listing.complete_kind(&mut terms.admits, &mut terms.days);
     Ok(Some(Pending { key: pending.key.clone(), needs, intent: row::encode(&intent).into() }))
 }
 
@@ -60,10 +79,10 @@ fn last_known(view: &View<'_>, scope: Scope, item: &str) -> Result<Listing, Erro
 }
 
 impl Listing {
-    fn complete_terms(self, terms: &mut Terms) {
-        if terms.admits != Some(false) && terms.days.is_empty() {
-            terms.admits = terms.admits.or(self.admits);
-            terms.days = self.days.unwrap_or_default();
+    fn complete_kind(self, admits: &mut Option<bool>, days: &mut Vec<Name>) {
+        if *admits != Some(false) && days.is_empty() {
+            *admits = admits.or(self.admits);
+            *days = self.days.unwrap_or_default();
         }
     }
 }
