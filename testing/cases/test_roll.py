@@ -53,11 +53,23 @@ def bring_a_resale_back_before_its_refund():
     return cluster, till, desk
 
 
-@mark.bug("roll-3")
+def logs_units_twice():
+    return any("alarm: these units" in log.read_text() for log in Path().glob("server-*.log"))
+
+
+@mark.fixed("roll-3")
 def test_a_resale_that_is_back_before_its_refund_logs_no_alarm():
-    bring_a_resale_back_before_its_refund()
-    logs = list(Path().glob("server-*.log"))
-    expect(not eventually(lambda: any("alarm: these units" in log.read_text() for log in logs), 30), "a seam logs a false alarm")
+    _, till, desk = bring_a_resale_back_before_its_refund()
+    expect(not eventually(logs_units_twice, 30), "a seam logs a false alarm")
+    sync(desk.open(), till)
+    expect(not eventually(logs_units_twice, 35), "nothing was lost, and a server logs an alarm")
+
+
+@mark.fixed("roll-3")
+def test_a_resale_whose_refund_is_given_up_logs_the_alarm():
+    cluster, _, desk = bring_a_resale_back_before_its_refund()
+    cluster.accept_losses(desk.name)
+    expect(CONTROL or eventually(logs_units_twice, 60), "a seat has two tickets, and no server logs that")
 
 
 @mark.fixed("roll-2")
