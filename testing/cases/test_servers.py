@@ -36,7 +36,7 @@ class Site:
         return eventually(lambda: self.writer.has_receipt(group) and self.reader.keys(key), limit_s)
 
 
-@mark.bug("core-1", race=True)
+@mark.fixed("core-1")
 def test_a_server_that_takes_no_calls_does_not_stop_another_that_restarts():
     cluster = Cluster(is_proxied=True)
     site = Site(cluster, "north")
@@ -53,7 +53,7 @@ def test_a_server_that_takes_no_calls_does_not_stop_another_that_restarts():
     expect(site.works(60) and eventually(lambda: cluster.serves(1, 2), 10), "servers 1 and 2 are in touch, and do not serve")
 
 
-@mark.bug("core-2")
+@mark.fixed("core-2")
 def test_a_read_of_another_site_crosses_a_thin_link():
     """The link carries its 400 kB in 8 s. The control puts it between the reader and its own servers."""
     cluster = Cluster(is_proxied=True, regions="aaabbb", south=SOUTH)
@@ -73,7 +73,7 @@ def test_a_read_of_another_site_crosses_a_thin_link():
     expect(any(until(is_idle) and reads() for _ in range(3)), "three reads of three fail, over an idle link of 400 kbit/s")
 
 
-@mark.bug("core-3", race=True)
+@mark.fixed("core-3")
 def test_a_slowly_paced_copy_ends():
     """The scope has under 5 MB, which takes 150 s at that pace. The small logs only bring pruning sooner."""
     pace = 40_960 if CONTROL else 32_768
@@ -89,7 +89,7 @@ def test_a_slowly_paced_copy_ends():
     expect(eventually(lambda: cluster.status(3).get("repaired"), 230, 1), "server 3 is never repaired")
 
 
-@mark.bug("core-4", race=True)
+@mark.fixed("core-4")
 def test_a_site_works_after_a_blip_without_waiting_for_its_uplinks_backlog():
     cluster = Cluster(is_proxied=True, regions="aaabbb", south=SOUTH)
     far, site, network = cluster.device("member", "far"), Site(cluster, "south"), cluster.network
@@ -106,7 +106,7 @@ def test_a_site_works_after_a_blip_without_waiting_for_its_uplinks_backlog():
     expect(site.works(60), "after the blip the south's three hosts are in touch, and give no receipt")
 
 
-@mark.bug("core-5", race=True)
+@mark.fixed("core-5")
 def test_a_tiny_peer_timeout_is_refused_or_works():
     cluster = Cluster(tuning={"peer_timeout_ms": 1001})
     writer, config = cluster.device("member"), cluster.folder / "cluster.toml"

@@ -7,7 +7,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use seamline_cluster::Edition;
-use seamline_core::{LaneId, Position, Scope, ServerId, codec, fail_point};
+use seamline_core::{Format, LaneId, Position, Scope, ServerId, codec, fail_point};
 use seamline_store::Frontier;
 use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ use crate::status::Condition;
 /// writes over a megabyte in one round trip of the backbone.
 const NEAR_SEQUEL_BYTES_MAX: usize = 1 << 20;
 const FAR_SEQUEL_BYTES_MAX: usize = 4 << 20;
+/// A supply of batches that is larger than this would hold up what is sent behind it.
+const PROMPT_SUPPLY_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum LaneMessage {
@@ -51,6 +53,16 @@ pub enum LaneMessage {
     Tell { asker: LaneId, lane: LaneId, held: Frontier, edition: Edition },
     /// A pull from a log that cannot continue the chains of the `headless` lanes. Since format 34.
     PullWithHeads { pull: PullId, held: Frontier, lacking: Frontier, headless: BTreeSet<LaneId> },
+    /// The answer to this pull is on its way as bulk, which later messages may pass. Since format 35.
+    Supplying(PullId),
+}
+
+impl LaneMessage {
+    /// Whether it should share no queue with acknowledgements and votes.
+    pub fn is_bulk(&self) -> bool {
+        let Self::Supply { batches, .. } = self else { return false };
+        batches.iter().map(|batch| batch.contents.body.len()).sum::<usize>() > PROMPT_SUPPLY_BYTES_MAX
+    }
 }
 
 impl fmt::Display for LaneMessage {
@@ -75,6 +87,7 @@ impl fmt::Display for LaneMessage {
                     )
                 }
             },
+            Self::Supplying(_) => f.write_str("supplying"),
             Self::Pruned(..) => f.write_str("pruned that part of the log"),
             Self::Lost { .. } => f.write_str("lost that part of the log"),
             Self::Ask(_) => f.write_str("ask-held"),
@@ -127,6 +140,7 @@ impl Lanes {
                 }
                 self.peers.on_supplied(from, pull, more, &self.log, context);
             }
+            LaneMessage::Supplying(pull) => self.peers.on_supplying(from, pull),
             LaneMessage::Pruned(pull, floor) => {
                 let is_safe = floor.covers(&self.forgotten());
                 self.skip_if_safe((from, pull), &floor, is_safe, context)?;
@@ -261,7 +275,11 @@ impl Lanes {
             batches.push(batch);
             unsupplied.retain(|&last| last != position);
         }
-        context.tell_peer(to, LaneMessage::Supply { pull, batches, more: !unsupplied.is_empty() });
+        let supply = LaneMessage::Supply { pull, batches, more: !unsupplied.is_empty() };
+        if supply.is_bulk() && context.state.format >= Format::V35 {
+            context.tell_peer(to, LaneMessage::Supplying(pull));
+        }
+        context.tell_peer(to, supply);
         Ok(())
     }
 }

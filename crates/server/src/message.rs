@@ -3,6 +3,7 @@
 use std::fmt;
 
 use seamline_control::{CopyMessage, PlacementMessage};
+use seamline_core::codec;
 use seamline_log::{LaneMessage, Tap};
 use seamline_seam::SeamMessage;
 use seamline_sync::{CanvassMessage, ReadMessage};
@@ -28,8 +29,8 @@ pub(crate) enum Topic {
     Receipts(ReceiptsMessage),
 }
 
-/// A supply of batches that is larger than this would hold up what is sent behind it.
-const PROMPT_SUPPLY_BYTES_MAX: usize = 64 << 10;
+/// A page of a read that is larger than this would hold up gossip for a second at 128 kbit/s.
+const PROMPT_PAGE_BYTES_MAX: usize = 16 << 10;
 
 impl PeerMessage {
     /// Displays messages, and names the groups of chained batches too. It must be given every message, as it is sent.
@@ -46,11 +47,12 @@ impl PeerMessage {
         matches!(&self.0, Topic::Seam(message) if message.can_wait())
     }
 
-    /// Whether it is a large piece of a catch-up, which should share no queue with acknowledgements and votes.
+    /// Whether it is a large piece of a catch-up or a read, which should share no queue with acknowledgements and votes.
     pub fn is_bulk(&self) -> bool {
         match &self.0 {
-            Topic::Lanes(LaneMessage::Supply { batches, .. }) => {
-                batches.iter().map(|batch| batch.contents.body.len()).sum::<usize>() > PROMPT_SUPPLY_BYTES_MAX
+            Topic::Lanes(message) => message.is_bulk(),
+            Topic::Reads(ReadMessage::Answer { page, .. }) => {
+                codec::encoded_len(page) > PROMPT_PAGE_BYTES_MAX
             }
             Topic::Copies(CopyMessage::Page { .. }) => true,
             _ => false,

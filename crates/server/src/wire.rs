@@ -99,7 +99,8 @@ impl PeerEncoder {
             Topic::Lanes(LaneMessage::Batch { batch, wants_ack }) => self.encode_batch(batch, *wants_ack),
             other => {
                 let plain = codec::encode_onto(vec![TAG_PLAIN], other);
-                let gains = self.is_dense && plain.len() >= COMPRESSED_BYTES_MIN && !message.is_bulk();
+                let is_catch_up = !matches!(other, Topic::Reads(_)) && message.is_bulk();
+                let gains = self.is_dense && plain.len() >= COMPRESSED_BYTES_MIN && !is_catch_up;
                 if gains { self.stream.compress_onto(vec![TAG_COMPRESSED], &plain[1..]) } else { plain }
             }
         };

@@ -9,12 +9,12 @@ use seamline_cluster::Current;
 use seamline_core::{Moment, Scope, ServerId};
 use seamline_store::ScopeSnapshot;
 
-use super::copy::{Ask, CopyMessage, Page};
+use super::copy::{Ask, CopyMessage, Page, patience};
 use crate::bulk::{BulkJob, Job};
 use crate::retention::Outbox;
 
-/// How long a snapshot is kept for a server that has stopped asking. Long enough for it to restart.
-const PATIENCE: Duration = Duration::from_secs(60);
+/// The least time that a snapshot is kept for a server that has stopped asking. Long enough for it to restart.
+const PATIENCE_MIN: Duration = Duration::from_secs(60);
 /// How many pages may be on their way, so that reading, sending and writing them all overlap.
 const PAGES_IN_FLIGHT_MAX: usize = 8;
 
@@ -24,6 +24,7 @@ pub(super) struct Source(BTreeMap<(ServerId, Scope), Giving>);
 
 struct Giving {
     snapshot: Arc<ScopeSnapshot>,
+    began_at: Moment,
     asked_at: Moment,
     /// The last key of each page that was sent and is not known to have arrived.
     in_flight: VecDeque<Bytes>,
@@ -47,6 +48,7 @@ impl Source {
                         key,
                         Giving {
                             snapshot: snapshot.into(),
+                            began_at: current.now,
                             asked_at: current.now,
                             in_flight: VecDeque::new(),
                             next: None,
@@ -102,6 +104,8 @@ impl Source {
     }
 
     pub fn tick(&mut self, now: Moment) {
-        self.0.retain(|_, giving| now - giving.asked_at < PATIENCE);
+        self.0.retain(|_, giving| {
+            now - giving.asked_at < patience(PATIENCE_MIN, giving.asked_at - giving.began_at)
+        });
     }
 }

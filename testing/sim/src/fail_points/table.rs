@@ -482,9 +482,17 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("source-forgets-a-slow-copy", rebuilding::a_copy_gets_through_however_long_a_page_takes, &[Progress]),
     // A pull is not repeated while its answer is arriving.
     Guard::scene("arriving-supply-is-pulled-again", rebuilding::a_catch_up_gets_through_however_long_a_reply_takes, &[Progress]),
-    // But other bulk does not put it off for ever.
-    Guard::scene("lost-pull-waits-for-all-bulk", rebuilding::a_lost_pull_is_repeated_although_a_copy_keeps_arriving, &[Progress]),
-    // Nor does it keep a copy at a source that sends nothing.
+    // But other bulk does not put off one that was lost.
+    Guard::scene("lost-pull-waits-for-all-bulk", rebuilding::a_lost_pull_is_soon_repeated_although_a_copy_keeps_arriving, &[Progress]),
+    // Nor any repeat for ever.
+    Guard::scene("lost-ask-waits-for-all-bulk", rebuilding::a_copy_repeats_a_lost_ask_although_other_bulk_keeps_arriving, &[Progress]),
+    // Both ends of a copy bear a silence for as long as the copy has taken.
+    Guard::scene("long-copy-is-dropped-in-haste", rebuilding::a_slowly_paced_copy_ends_although_its_source_is_away_for_a_while, &[Progress]),
+    // A server that comes back does not wait for a peer that cannot hear it.
+    Guard::scene("deaf-peer-is-waited-for", catching_up::a_deaf_server_does_not_stop_another_that_restarts, &[Progress]),
+    // Nor long for other sites' lanes.
+    Guard::scene("site-waits-for-its-uplink", catching_up::a_site_serves_again_without_waiting_for_its_uplinks_backlog, &[Progress]),
+    // Other bulk does not keep a copy at a source that sends nothing.
     Guard::scene("deaf-source-is-excused-for-ever", rebuilding::a_copy_leaves_a_deaf_source_although_other_bulk_keeps_arriving, &[Progress]),
 
     // == Stock scopes ==

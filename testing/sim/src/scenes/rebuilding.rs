@@ -117,8 +117,8 @@ fn a_copy_leaves_a_silent_source_although_other_bulk_keeps_arriving() -> Verdict
 }
 
 /// Its asks are lost for 3 s, and from then on some frame of bulk is always on its way.
-#[test]
-fn a_copy_repeats_a_lost_ask_although_other_bulk_keeps_arriving() -> Verdict {
+#[cfg_attr(test, test)]
+pub(crate) fn a_copy_repeats_a_lost_ask_although_other_bulk_keeps_arriving() -> Verdict {
     let tuning = Tuning { page_bytes: 4096, copy_bytes_per_s: 200_000, ..Tuning::default() };
     let (mut world, taker) = (begin_rebuild(20, tuning)?, ServerId(3));
     let copied = |world: &World| status(world, 3).scopes.iter().map(|it| it.bytes).sum::<u64>();
@@ -164,21 +164,18 @@ fn lose_pulls_amid_a_copy(limit: Duration) -> Verdict {
     wait(&mut world, limit, |world| is_behind(world).then(|| "a lost pull is not repeated".into()))
 }
 
-#[cfg_attr(test, test)]
-pub(crate) fn a_lost_pull_is_repeated_although_a_copy_keeps_arriving() -> Verdict {
+#[test]
+fn a_lost_pull_is_repeated_although_a_copy_keeps_arriving() -> Verdict {
     lose_pulls_amid_a_copy(ms(400_000))
 }
 
-/// What is left of unread-2.
-#[test]
-#[should_panic(expected = "a lost pull is not repeated")]
-fn a_lost_pull_is_soon_repeated_although_a_copy_keeps_arriving() {
-    lose_pulls_amid_a_copy(ms(30_000)).unwrap();
+#[cfg_attr(test, test)]
+pub(crate) fn a_lost_pull_is_soon_repeated_although_a_copy_keeps_arriving() -> Verdict {
+    lose_pulls_amid_a_copy(ms(30_000))
 }
 
-/// What is left of thin-3. The copy needs 170 s, and its server hears nothing for 40 s after every 100.
+/// The copy needs 170 s, and its server hears nothing for 40 s after every 100.
 #[test]
-#[should_panic(expected = "the copy starts again for ever")]
 fn a_copy_gets_through_although_its_link_keeps_failing() {
     let (mut world, taker) = (begin_rebuild(20, Tuning::default()).unwrap(), ServerId(3));
     world.links.throttle_steadily(taker, 6000);
@@ -191,6 +188,19 @@ fn a_copy_gets_through_although_its_link_keeps_failing() {
         world.run_for(ms(40_000)).unwrap();
     }
     panic!("the copy starts again for ever");
+}
+
+/// The copy needs 250 s, and each window of pages is paid for in 100. Near its end, each peer in turn is out of reach.
+#[cfg_attr(test, test)]
+pub(crate) fn a_slowly_paced_copy_ends_although_its_source_is_away_for_a_while() -> Verdict {
+    let tuning = Tuning { page_bytes: 4096, copy_bytes_per_s: 4000, ..Tuning::default() };
+    for peer in [ServerId(1), ServerId(2)] {
+        let (mut world, taker) = (begin_rebuild(20, tuning.clone())?, ServerId(3));
+        world.run_for(ms(150_000))?;
+        world.links.divide(&[peer], &[taker], false, world.now + ms(90_000));
+        require_fit_within(&mut world, taker, ms(150_000))?;
+    }
+    Ok(())
 }
 
 /// A far server has missed 2 MB, and at 32 kbit/s the least reply takes twice as long as its longest wait.
