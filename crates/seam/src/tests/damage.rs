@@ -175,6 +175,62 @@ fn a_memory_that_lacks_a_synced_entry_says_so() -> Result<()> {
     (0..5000).try_for_each(|seed| play(seed, true))
 }
 
+/// Syncs 100 entries, and then writes as many more and begins a new file. The power fails, and `harm` is given the first file with its
+/// synced length. Returns how many entries the voter then has, unless its memory counts as damaged.
+fn entries_after(harm: impl Fn(&mut Vec<u8>, usize)) -> Result<Option<u64>> {
+    let (disk, group) = (Disk::default(), ("root".parse().unwrap(), Epoch::default()));
+    let open = |start| SeamLog::open(Box::new(disk.clone()), 1 << 20, start, &Frontier::default());
+    let (mut log, mut memory) = (open(0)?.0, Memory::default());
+    for first in 1..=200 {
+        if first <= 101 {
+            log.tick();
+            log.poll([(group, &memory)].into_iter())?;
+            disk.sync();
+            log.on_synced()?;
+        }
+        let entries = vec![Entry { term: 1, data: Bytes::from_static(b"a decision") }];
+        let change = Change::Append { compacted: 0, first, entries, shared: 0 };
+        log.write(group, &change)?;
+        assert!(memory.apply(change));
+    }
+    let (file, _) = disk.end();
+    log.rewrite_soon();
+    log.poll([(group, &memory)].into_iter())?;
+    disk.0.borrow_mut().entry(file).and_modify(|(bytes, synced)| harm(bytes, *synced));
+    let (log, memories) = open(1)?;
+    assert_eq!(log.damage().is_some(), memories[&group].is_damaged);
+    Ok(log.damage().is_none().then(|| memories[&group].log.last_index()))
+}
+
+#[test]
+fn writes_that_never_landed_are_no_damage_although_later_ones_did() -> Result<()> {
+    assert_eq!(entries_after(|bytes, synced| bytes.truncate(synced))?, Some(100));
+    assert_eq!(
+        entries_after(|bytes, synced| bytes[synced..(synced + 16).next_multiple_of(512)].fill(0))?,
+        Some(100)
+    );
+    assert!(
+        entries_after(|bytes, synced| bytes[synced.next_multiple_of(512)..][..512].fill(0))? >= Some(100)
+    );
+    Ok(())
+}
+
+#[test]
+fn the_same_harm_to_what_was_synced_is_damage() -> Result<()> {
+    assert_eq!(entries_after(|bytes, synced| bytes.truncate(synced - 1))?, None);
+    assert_eq!(entries_after(|bytes, synced| bytes[(synced - 16) / 512 * 512..][..512].fill(0))?, None);
+    Ok(())
+}
+
+/// What is left of K65. The same bytes are left by a sync that ended, and then rotted.
+#[test]
+#[should_panic(expected = "a garbled tail passes for damage")]
+fn a_garbled_byte_that_was_never_synced_is_no_damage() {
+    entries_after(|bytes, synced| bytes[synced + 20] ^= 0xff)
+        .unwrap()
+        .expect("a garbled tail passes for damage");
+}
+
 /// Three steps wait for ever, and each start's own steps keep its files for a while. Returns the most that a start would carry.
 fn play_with_waiting_steps(seed: u64) -> Result<usize> {
     let (disk, mut dice) = (Disk::default(), ChaCha8Rng::seed_from_u64(seed));
