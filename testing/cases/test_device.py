@@ -136,7 +136,7 @@ def test_a_counter_does_not_wrap():
         expect(row["count"] >= 0, f"two additions come to {row['count']}")
 
 
-@mark.bug("handheld-10")
+@mark.fixed("handheld-10")
 def test_a_set_whose_key_was_also_used_for_a_counter_can_be_edited():
     cluster = Cluster()
     one, other = cluster.device("member", "one"), cluster.device("member", "other")
@@ -149,7 +149,7 @@ def test_a_set_whose_key_was_also_used_for_a_counter_can_be_edited():
     expect("error" not in answer, str(answer))
 
 
-@mark.bug("handheld-6", race=True)
+@mark.fixed("handheld-6")
 @mark.needs("namespaces")
 def test_unwatching_does_not_fill_the_disk():
     """The device holds 80 MB of rows, and has over 60 MiB free."""
@@ -169,7 +169,7 @@ def test_unwatching_does_not_fill_the_disk():
     expect(eventually(lambda: result(van.offer(1, line("shirt"))) == "confirmed", 20), "the device sells nothing")
 
 
-@mark.bug("handheld-7")
+@mark.fixed("handheld-7")
 @mark.needs("namespaces")
 def test_the_groups_that_are_kept_for_a_backup_do_not_fill_the_disk():
     van = Cluster().device("member", disk=small_disk(400 if CONTROL else 48))
@@ -180,7 +180,7 @@ def test_the_groups_that_are_kept_for_a_backup_do_not_fill_the_disk():
             van.syncs(3)
 
 
-@mark.bug("disks-6")
+@mark.fixed("disks-6")
 def test_salvage_leaves_a_sound_folder_to_an_app_of_the_old_release():
     cluster = Cluster()
     cluster.office(shirt=50)

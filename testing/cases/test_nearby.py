@@ -174,7 +174,7 @@ def open_on(handheld, device, *address):
     return device.open("--nearby", *address)
 
 
-@mark.bug("outside-8", race=True)
+@mark.fixed("outside-8")
 @mark.needs("namespaces")
 def test_gates_that_start_before_their_switch_meet():
     (one, other, ticket), wifi = gates_and_ticket(), Wifi()
@@ -191,7 +191,7 @@ def test_gates_that_start_before_their_switch_meet():
     expect_one_entry(one, other, ticket)
 
 
-@mark.bug("outside-9", race=True)
+@mark.fixed("outside-9")
 @mark.needs("namespaces")
 def test_gates_meet_soon_after_their_access_points_are_joined():
     (one, other, ticket), wifi = gates_and_ticket(), Wifi()
@@ -206,7 +206,7 @@ def test_gates_meet_soon_after_their_access_points_are_joined():
     expect_one_entry(one, other, ticket)
 
 
-@mark.bug("outside-18")
+@mark.fixed("outside-18")
 @mark.needs("namespaces")
 def test_gates_meet_on_a_network_with_only_ipv6():
     (one, other, ticket), wifi = gates_and_ticket(), Wifi()
@@ -218,7 +218,7 @@ def test_gates_meet_on_a_network_with_only_ipv6():
     expect_one_entry(one, other, ticket)
 
 
-@mark.bug("outside-10")
+@mark.fixed("outside-10")
 @mark.needs("namespaces")
 def test_a_till_whose_nearby_address_is_gone_opens_and_sells():
     cluster = Cluster()
@@ -233,3 +233,20 @@ def test_a_till_whose_nearby_address_is_gone_opens_and_sells():
     except Refused as refusal:
         expect(False, str(refusal))
     expect(result(till.offer(2, line("poncho"))) == "confirmed", "the till does not sell what it holds")
+
+
+@mark.fixed("outside-10")
+@mark.needs("namespaces")
+def test_a_gate_that_opened_without_its_nearby_address_meets_the_others_once_it_has_it():
+    (one, other, ticket), wifi = gates_and_ticket(), Wifi()
+    late = wifi.handheld("one", "10.7.0.1/24")
+    if not CONTROL:
+        late.ip("address flush dev wlan")
+    open_on(wifi.handheld("other", "10.7.0.2/24"), other)
+    try:
+        open_on(late, one, "10.7.0.1:0")
+    except Refused as refusal:
+        expect(False, str(refusal))
+    late.ip("address replace 10.7.0.1/24 dev wlan")
+    eventually(lambda: one.status("neighbours"), 38)
+    expect_one_entry(one, other, ticket)

@@ -33,6 +33,12 @@ async fn salvage(Arguments { opening, wait, give_up_unreadable }: Arguments) -> 
         Device::salvage(&options).await?
     };
     match salvaged {
+        None if options.is_of_earlier_release() => {
+            println!(
+                "Nothing is damaged. Its app is of an earlier release, so it is left as it is: open that app to upload its outbox."
+            );
+            return Ok(());
+        }
         None => println!("Nothing is damaged."),
         Some(Salvage { groups_kept, groups_lost, damaged_files }) => println!(
             "Groups that could be read: {groups_kept}. Missing between them: {groups_lost}. More may be missing before or after.

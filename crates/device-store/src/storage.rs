@@ -40,7 +40,7 @@ pub trait Storage {
         Ok(true)
     }
 
-    /// How much more its disk can take, if that is known.
+    /// How much more its disk can take and still leave it room to work, if that is known.
     fn room_bytes(&self) -> Option<u64> {
         None
     }

@@ -48,7 +48,7 @@ pub struct Opening {
     #[arg(long, value_name = "URL")]
     proxy: Option<Proxy>,
     /// Talk directly to the site's other devices, so that gates hear each other with no uplink. It takes their calls on every network, or at the address given
-    #[arg(long, value_name = "IP:PORT", num_args = 0..=1, default_missing_value = "0.0.0.0:0")]
+    #[arg(long, value_name = "IP:PORT", num_args = 0..=1, default_missing_value = "[::]:0")]
     nearby: Option<SocketAddr>,
 }
 

@@ -321,8 +321,11 @@ impl<'a> Transaction<'a> {
         if row.is_empty() && wanted != Kind::Set && self.has_members(scope, key)? {
             return Err(Error::WrongType { key: key.to_owned(), is: Kind::Set, wanted });
         }
-        check_kind(key, &row, wanted)?;
-        Ok(row)
+        match check_kind(key, &row, wanted) {
+            // A set's members are rows of their own, so the key's row does not show that it is a set too.
+            Err(_) if wanted == Kind::Set && self.has_members(scope, key)? => Ok(row),
+            checked => checked.map(|()| row),
+        }
     }
 
     fn has_members(&self, scope: Scope, set: &str) -> Result<bool, Error> {

@@ -9,10 +9,11 @@ use seamline_core::codec;
 use seamline_link::{Doorway, Link, LinkError, Neighbour, Passport};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::interfaces::Interfaces;
+use super::listener::listen;
 use super::multicast::Multicast;
 use super::{Neighbourhood, lock};
 use crate::wire::{FRAME_BYTES_MAX, Message};
@@ -38,6 +39,9 @@ pub(super) struct Driver {
     neighbourhood: Arc<Neighbourhood>,
     doorway: Arc<Doorway>,
     passport: Arc<Passport>,
+    /// None until the device has the address that it was given.
+    listener: Option<TcpListener>,
+    last_port: u16,
     /// None of them while the device is cut off.
     interfaces: Interfaces,
     was_cut_off: bool,
@@ -50,13 +54,15 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub fn new(neighbourhood: Arc<Neighbourhood>, doorway: Doorway, passport: Arc<Passport>) -> Self {
+    pub fn new(neighbourhood: Arc<Neighbourhood>, doorway: Doorway, passport: Arc<Passport>, listener: Option<TcpListener>, last_port: u16) -> Self {
         let (interfaces, links, callers, tasks) = Default::default();
         let doorway = Arc::new(doorway);
         Self {
             neighbourhood,
             doorway,
             passport,
+            listener,
+            last_port,
             interfaces,
             was_cut_off: true,
             multicast: None,
@@ -66,7 +72,7 @@ impl Driver {
         }
     }
 
-    pub async fn run(mut self, listener: TcpListener) {
+    pub async fn run(mut self) {
         let neighbourhood = self.neighbourhood.clone();
         let mut interface_checks = interval(INTERFACES_INTERVAL);
         interface_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -77,10 +83,10 @@ impl Driver {
                 () = sleep_until(wake_at.into()) => {}
                 Some(Ok(id)) = self.tasks.join_next() => self.end(id),
                 _ = interface_checks.tick() => self.follow_interfaces(),
-                Some(addresses) = async { self.multicast.as_ref()?.next().await } => {
+                Some(addresses) = async { self.multicast.as_mut()?.next().await } => {
                     neighbourhood.call(|mesh, _| addresses.into_iter().for_each(|address| mesh.discover(address)));
                 }
-                call = listener.accept() => match call {
+                Some(call) = async { Some(self.listener.as_ref()?.accept().await) } => match call {
                     Ok((stream, from)) => self.answer(stream, from.ip()),
                     Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
                 }
@@ -167,8 +173,21 @@ impl Driver {
         self.neighbourhood.call(|mesh, now| mesh.disconnected(now, id));
     }
 
+    /// Where it listens. If the open could not begin to, this tries again.
+    fn listening_at(&mut self) -> Option<SocketAddr> {
+        if self.listener.is_none() {
+            let listener = listen(self.neighbourhood.address()?, self.last_port).ok()?;
+            let bound = listener.local_addr().ok()?;
+            self.listener = Some(listener);
+            *lock(&self.neighbourhood.address) = Some(bound);
+            let neighbourhood = self.neighbourhood.clone();
+            spawn_blocking(move || lock(&neighbourhood.file).as_mut().map(|file| file.set_port(bound.port())));
+        }
+        self.neighbourhood.address()
+    }
+
     fn follow_interfaces(&mut self) {
-        let Some(bound) = self.neighbourhood.address else { return };
+        let Some(bound) = self.listening_at() else { return };
         let interfaces = if self.was_cut_off { Interfaces::default() } else { Interfaces::of(bound.ip()) };
         if interfaces == self.interfaces {
             return;

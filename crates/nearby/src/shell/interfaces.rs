@@ -14,12 +14,16 @@ pub(super) struct Interfaces(Vec<IpNet>);
 
 impl Interfaces {
     /// Those of a socket that is bound to this address, as they are now. A mobile network or a tunnel has no neighbours.
+    ///
+    /// An interface with no link is left out, as mDNS leaves it out, so that its coming up is a change. A device tells of
+    /// only a few addresses, so those of IPv4 come first, and one stands for all that it has in a network of IPv6.
     pub fn of(bound: IpAddr) -> Self {
         if bound.is_loopback() {
             return Self(vec![bound.into()]);
         }
         let mut interfaces = if_addrs::get_if_addrs().unwrap_or_default();
         interfaces.retain(|interface| match interface.ip() {
+            _ if !interface.is_oper_up() => false,
             address if !bound.is_unspecified() => address == bound,
             IpAddr::V6(_) if bound.is_ipv4() || interface.is_link_local() => false,
             _ => !interface.is_loopback() && !interface.is_p2p(),
@@ -28,7 +32,10 @@ impl Interfaces {
             IfAddr::V4(address) => IpNet::new(address.ip.into(), address.prefixlen).ok(),
             IfAddr::V6(address) => IpNet::new(address.ip.into(), address.prefixlen).ok(),
         });
-        Self(networks.collect())
+        let mut networks = Vec::from_iter(networks);
+        networks.sort_by_key(|network| network.addr().is_ipv6().then(|| network.trunc()));
+        networks.dedup_by(|one, other| one.addr().is_ipv6() && one.trunc() == other.trunc());
+        Self(networks)
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = IpAddr> {

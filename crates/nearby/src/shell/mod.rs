@@ -4,6 +4,7 @@
 mod driver;
 mod file;
 mod interfaces;
+mod listener;
 mod multicast;
 
 use std::collections::BTreeSet;
@@ -17,7 +18,6 @@ use std::time::{Duration, Instant, SystemTime};
 use seamline_core::nearby::CheckIn;
 use seamline_core::{DeviceId, Identity, Moment, Revocation, Topology};
 use seamline_link::{Doorway, Passport, Proxy};
-use tokio::net::TcpListener;
 use tokio::runtime;
 use tokio::sync::{Notify, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -37,7 +37,7 @@ pub const SYNC_INTERVAL: Duration = Duration::from_secs(30);
 /// What a [`Neighbourhood`] must be told when it opens.
 pub struct Options {
     /// Where to take calls. With port 0 it takes that of its last run, if that is free. With none it has no neighbours,
-    /// and only holds what earlier runs have heard.
+    /// and only holds what earlier runs have heard. If the device lacks this address for now, it takes calls once it has it.
     pub address: Option<SocketAddr>,
     /// The file that it keeps.
     pub path: PathBuf,
@@ -61,7 +61,7 @@ pub struct Neighbourhood {
     mesh: Mutex<Mesh>,
     /// None once it is closed. Whoever needs both takes this first.
     file: Mutex<Option<RecordFile>>,
-    address: Option<SocketAddr>,
+    address: Mutex<Option<SocketAddr>>,
     started: Instant,
     is_cut_off: AtomicBool,
     poke_driver: Notify,
@@ -95,22 +95,22 @@ impl Neighbourhood {
         let (mut file, mut mesh) = spawn_blocking(move || RecordFile::open(path, setup)).await?;
         revocations.into_iter().for_each(|revocation| _ = mesh.revoke(revocation));
 
-        let mut listener = None;
-        if let Some(address) = address {
-            let mut last_address = address;
-            if address.port() == 0 {
-                last_address.set_port(file.port());
+        let last_port = file.port();
+        let listener = match address.map(|address| listener::listen(address, last_port)) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+                tracing::warn!(?address, "this device has no neighbours until it has its `nearby` address");
+                None
             }
-            listener = Some(TcpListener::bind(&[last_address, address][..]).await?);
-        }
-        let address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
-        address.inspect(|address| file.set_port(address.port()));
+            outcome => outcome.transpose()?,
+        };
+        let bound = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
+        bound.inspect(|bound| file.set_port(bound.port()));
         let neighbourhood = Arc::new(Self {
             standing: watch::Sender::new(standing_of(&mesh)),
             saved_revoked: Mutex::new(standing_of(&mesh).revoked),
             mesh: Mutex::new(mesh),
             file: Mutex::new(Some(file)),
-            address,
+            address: Mutex::new(bound.or(address)),
             started: Instant::now(),
             is_cut_off: is_cut_off.into(),
             poke_driver: Notify::new(),
@@ -119,9 +119,9 @@ impl Neighbourhood {
         });
         neighbourhood.poke_keeper.notify_one();
         let mut tasks = JoinSet::new();
-        match listener {
-            Some(listener) => {
-                tasks.spawn(Driver::new(neighbourhood.clone(), doorway, passport).run(listener))
+        match address {
+            Some(_) => {
+                tasks.spawn(Driver::new(neighbourhood.clone(), doorway, passport, listener, last_port).run())
             }
             None => tasks.spawn(neighbourhood.clone().age_alone()),
         };
@@ -129,9 +129,9 @@ impl Neighbourhood {
         Ok((neighbourhood, tasks))
     }
 
-    /// Where it takes calls.
+    /// Where it takes calls, or will once the device has that address.
     pub fn address(&self) -> Option<SocketAddr> {
-        self.address
+        *lock(&self.address)
     }
 
     /// Makes a call that may give the mesh something to do.

@@ -81,7 +81,7 @@ class Device:
         With `nearby`, it talks directly to its site's other devices, so that gates hear each other with no uplink. It takes
         their calls on every network, or at the `"IP:PORT"` given.
         """
-        address = "0.0.0.0:0" if nearby is True else None if nearby is False else nearby
+        address = "[::]:0" if nearby is True else None if nearby is False else nearby
         witness = None if witness is None else os.fspath(witness)
         self._raw: native.RawDevice = wait_for(native.raw_open(os.fspath(directory), token, witness, proxy, address))
         self.name: str = self._raw.name()

@@ -31,7 +31,7 @@ class Device private constructor(internal val raw: RawDevice) {
 
     companion object {
         /** For `nearby`: any free port, on every network that the device is on. */
-        const val EVERY_NETWORK = "0.0.0.0:0"
+        const val EVERY_NETWORK = "[::]:0"
 
         /** By directory, the closing of a device whose caller was cancelled as it opened. */
         private val unwanted = ConcurrentHashMap<File, Job>()
