@@ -107,13 +107,74 @@ async fn a_backup_cannot_sell_again_what_was_first_shown_on_a_full_disk() {
     assert_eq!(till.ask(sell("1B")).await["outcome"], "refused");
 }
 
-/// A known bug, limits-14.
 #[tokio::test]
-#[should_panic(expected = "it does not open")]
 async fn a_till_that_was_killed_in_a_sale_opens_where_nothing_can_be_overwritten() {
     let cluster = Cluster::start(3).await;
     kill_in_a_sale(&cluster).await;
-    Staff::reopen_on_full_disk(&cluster, "till", 0).await;
+    assert_shows_the_sale_and_keeps_its_rights(&cluster).await;
+}
+
+/// The till is killed when only the witness has the sale of 1B.
+#[tokio::test]
+async fn a_sale_that_the_journal_lacks_is_shown_where_nothing_can_be_overwritten() {
+    let cluster = Cluster::start(3).await;
+    let mut till = sell_offline(&cluster).await;
+    copy_files(&cluster, "till", "backup");
+    till.sell("1B", &[line("1B", 10)]).await;
+    till.stop().await;
+    copy_files(&cluster, "backup", "till");
+    let mut names = fs::read_dir(cluster.path("")).unwrap().map(|file| file.unwrap().file_name());
+    let number: u64 =
+        names.find_map(|name| name.to_str()?.strip_prefix("till.witness.at-")?.parse().ok()).unwrap();
+    let marker = |number| cluster.path(&format!("till.witness.at-{number}"));
+    fs::rename(marker(number), marker(number - 1)).unwrap();
+    assert_shows_the_sale_and_keeps_its_rights(&cluster).await;
+}
+
+async fn assert_shows_the_sale_and_keeps_its_rights(cluster: &Cluster) {
+    Staff::reopen_on_full_disk(cluster, "till", 0).await.stop().await;
+    let mut till = Staff::reopen_on_full_disk(cluster, "till", 0).await;
+    assert_has(&till.ask(order("1B")).await["order"], json!({ "state": "confirmed" }));
+    let mut till = till.restart(cluster, || {}).await;
+    assert_has(&till.ask(order("1B")).await["order"], json!({ "state": "confirmed" }));
+    assert_eq!(till.ask(sell("1C")).await["outcome"], "confirmed");
+}
+
+#[tokio::test]
+async fn a_backup_cannot_sell_again_what_was_first_shown_where_nothing_can_be_overwritten() {
+    for is_postscript_lost in [false, true] {
+        let cluster = Cluster::start(3).await;
+        kill_in_a_sale(&cluster).await;
+        let mut till = Staff::reopen_on_full_disk(&cluster, "till", 0).await;
+        assert_has(&till.ask(order("1B")).await["order"], json!({ "state": "confirmed" }));
+        let put_back = || {
+            copy_files(&cluster, "backup", "till");
+            for path in fs::read_dir(cluster.path("")).unwrap().map(|file| file.unwrap().path()) {
+                if is_postscript_lost && path.to_string_lossy().contains("witness.says-") {
+                    fs::remove_file(path).unwrap();
+                }
+            }
+        };
+        let mut till = till.restart(&cluster, put_back).await;
+        assert_eq!(till.ask(sell("1B")).await["outcome"], "refused");
+    }
+}
+
+#[tokio::test]
+async fn a_till_whose_sync_has_failed_sells_as_soon_as_there_is_room() {
+    let cluster = Cluster::start(3).await;
+    let mut till = sell_offline(&cluster).await;
+    let edit = json!({ "op": "commit", "edits": [{ "add": "visits", "amount": 1 }] });
+    for seat in ["1B", "1C"] {
+        limit_file_size(till.process_id(), Some(0)).await;
+        till.send(edit.clone()).await;
+        till.until(json!({ "op": "status" }), json!({ "waiting_for": "this device's disk" })).await;
+        // A read waits for the edit's sync, until that fails.
+        till.ask(order("1A")).await;
+        assert_eq!(till.error(edit.clone()).await, "failed");
+        limit_file_size(till.process_id(), None).await;
+        assert_eq!(till.ask(sell(seat)).await["outcome"], "confirmed");
+    }
 }
 
 #[tokio::test]
@@ -194,7 +255,7 @@ async fn assert_rights_stay_given_up(limit_bytes: u64, is_frozen: bool) {
     };
     let mut till = till.restart(&cluster, undo).await;
     assert_eq!(till.ask(sell("1B")).await["outcome"], "refused", "its rights are back");
-    till.event(json!({ "event": "ready", "restored": limit_bytes < SECTOR_BYTES })).await;
+    till.event(json!({ "event": "ready", "restored": false })).await;
     till.go_online(&cluster, &[1, 2, 3]).await;
     till.sync().await;
     assert_has(&till.ask(order("1A")).await["order"], json!({ "state": "confirmed" }));

@@ -103,6 +103,11 @@ impl Marker {
             }
     }
 
+    /// Whether it is at just this mark, and no restore has left another.
+    pub fn stands_at(&self, mark: Mark) -> bool {
+        self.others.is_empty() && self.latest == Some(mark)
+    }
+
     pub fn has_reached(&self, mark: Mark) -> bool {
         self.latest.is_some_and(|latest| latest.number >= mark.number)
     }

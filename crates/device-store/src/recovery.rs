@@ -97,16 +97,16 @@ impl Found {
     pub fn unbroken(&self) -> impl Iterator<Item = &Bytes> {
         (0..).map_while(|distance| self.records.get(&distance))
     }
+}
 
-    /// Makes those records durable in the journal itself. That takes no room, since the last run had reserved it.
-    pub fn finish_last_sync(&self, directory: &Path, frame: &Bytes) -> io::Result<()> {
-        if let Some(Place { ring, sector, turn: Some(turn) }) = self.unfinished {
-            let ring = &journal::open_rings(directory)?[ring];
-            ring.write(sector, turn, frame)?;
-            ring.sync()?;
-        }
-        Ok(())
+/// Makes the witness's frame durable in the journal itself. That takes no room, since the last run had reserved it.
+pub(super) fn finish_last_sync(directory: &Path, place: Place, frame: &Bytes) -> io::Result<()> {
+    if let Place { ring, sector, turn: Some(turn) } = place {
+        let ring = &journal::open_rings(directory)?[ring];
+        ring.write(sector, turn, frame)?;
+        ring.sync()?;
     }
+    Ok(())
 }
 
 /// Has the files of the journal and the database's log read as a power cut would leave them.

@@ -39,7 +39,9 @@ pub(super) fn first_step(
     let mut remainder = Vec::new();
     let mut spent_bytes = 0;
     for Touched { changes, block_bytes } in by_block(connection, changes)? {
-        if spent_bytes < step_bytes || SAVING_MIN * super::block::compress(&encode(&changes)).len() > block_bytes {
+        if spent_bytes < step_bytes
+            || SAVING_MIN * super::block::compress(&encode(&changes)).len() > block_bytes
+        {
             spent_bytes += block_bytes;
             step.extend(changes);
         } else {
@@ -94,8 +96,8 @@ fn encode(changes: &[(Bytes, Option<Bytes>)]) -> Vec<u8> {
 
 /// It only plans, so it checks nothing. The merge meets any damage.
 fn by_block(connection: &Connection, changes: &Changes) -> Result<Vec<Touched>, StorageError> {
-    let mut select =
-        connection.prepare("SELECT last, length(records) FROM blocks WHERE last >= ? ORDER BY last LIMIT 1")?;
+    let mut select = connection
+        .prepare("SELECT last, length(records) FROM blocks WHERE last >= ? ORDER BY last LIMIT 1")?;
     let mut changes = changes.iter().map(|(key, value)| (key.clone(), value.clone())).peekable();
     let mut blocks = Vec::new();
     while let Some(first) = changes.next() {

@@ -26,7 +26,8 @@ fn a_database_alone_has_all_of_a_flush_that_was_cut_short() {
     drop(stop_after_first_step(directory.path()));
     for is_read_only in [true, false] {
         let open = if is_read_only { Disk::open_read_only } else { Disk::open_promising };
-        let (store, ..) = open(directory.path(), &directory.path().join("witness"), |_: &_, it| Ok(it)).unwrap();
+        let (store, ..) =
+            open(directory.path(), &directory.path().join("witness"), |_: &_, it| Ok(it)).unwrap();
         let records = store.scan(&[][..]..END_KEY, usize::MAX).unwrap();
         assert_eq!(Vec::from_iter(records.into_iter().map(|(key, _)| key)), [[200]]);
         assert_eq!(store.database.remainder().unwrap().is_empty(), !is_read_only);

@@ -102,6 +102,22 @@ impl<S: Storage> Replica<S> {
         is_due.then(|| self.outbox.unwritten_witness())
     }
 
+    /// The same, for a sync that repeats one which has failed. None if none has.
+    pub(crate) fn witness_for_retry(&self) -> Option<Option<Witness>> {
+        let is_due = self.outbox.sync_failure().is_some() && !self.io.is_stopped();
+        is_due.then(|| self.outbox.unwritten_witness())
+    }
+
+    /// Reports that such a sync has succeeded.
+    pub(crate) fn note_disk_works(&mut self) {
+        self.outbox.forget_sync_failure();
+    }
+
+    /// The sync that is under way, if one is.
+    pub(crate) fn sync_under_way(&self) -> Option<SavePoint> {
+        self.outbox.awaits_disk().then(|| SavePoint(self.io.next_sync() - 1))
+    }
+
     /// The groups for the [`SecondCopy`](seamline_device_store::SecondCopy), since the last call.
     pub(crate) fn take_uncopied(&mut self) -> Vec<CopiedGroup> {
         self.outbox.take_uncopied()

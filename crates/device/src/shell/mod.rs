@@ -24,6 +24,7 @@ mod open;
 mod past_hints;
 mod patience;
 mod receipts;
+mod recheck;
 mod reservations;
 mod shared;
 mod stock;

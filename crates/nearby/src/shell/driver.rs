@@ -54,7 +54,13 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub fn new(neighbourhood: Arc<Neighbourhood>, doorway: Doorway, passport: Arc<Passport>, listener: Option<TcpListener>, last_port: u16) -> Self {
+    pub fn new(
+        neighbourhood: Arc<Neighbourhood>,
+        doorway: Doorway,
+        passport: Arc<Passport>,
+        listener: Option<TcpListener>,
+        last_port: u16,
+    ) -> Self {
         let (interfaces, links, callers, tasks) = Default::default();
         let doorway = Arc::new(doorway);
         Self {
@@ -181,7 +187,9 @@ impl Driver {
             self.listener = Some(listener);
             *lock(&self.neighbourhood.address) = Some(bound);
             let neighbourhood = self.neighbourhood.clone();
-            spawn_blocking(move || lock(&neighbourhood.file).as_mut().map(|file| file.set_port(bound.port())));
+            spawn_blocking(move || {
+                lock(&neighbourhood.file).as_mut().map(|file| file.set_port(bound.port()))
+            });
         }
         self.neighbourhood.address()
     }

@@ -41,7 +41,8 @@ impl Multicast {
         daemon.0.disable_interface(IfKind::All)?;
         daemon.0.enable_interface(addresses.clone())?;
         let name = marked(&format!("{:016x}", rand::random::<u64>()), &passport);
-        let service = ServiceInfo::new(SERVICE, &name, &format!("{name}.local."), &addresses[..], port, None)?;
+        let service =
+            ServiceInfo::new(SERVICE, &name, &format!("{name}.local."), &addresses[..], port, None)?;
         daemon.0.register(service.clone())?;
         let events = daemon.0.browse(SERVICE)?;
         let heard = BTreeSet::from([service.get_fullname().to_owned()]);
@@ -66,7 +67,8 @@ impl Multicast {
                     self.heard.insert(service.fullname.clone());
                 }
                 // In order, so that those of IPv4 come first.
-                let addresses = BTreeSet::from_iter(service.addresses.iter().map(|address| address.to_ip_addr()));
+                let addresses =
+                    BTreeSet::from_iter(service.addresses.iter().map(|address| address.to_ip_addr()));
                 let addresses = addresses.into_iter().take(ADDRESSES_MAX);
                 return Some(addresses.map(|address| SocketAddr::new(address, service.port)).collect());
             }

@@ -31,7 +31,7 @@ fn with_an_edit(directory: &Path, unix_time: Duration) -> Shared {
         Setup { identity, topology, witness, seed: 0, unix_time, tidy_step_rows: Setup::TIDY_STEP_ROWS };
     let mut replica = Replica::open(Moment::default(), store, setup).unwrap();
     replica.commit(Moment::default(), |transaction| transaction.add(home, "visitors", 1)).unwrap();
-    Shared::new(replica, Instant::now(), false)
+    Shared::new(replica, Instant::now(), false, std::sync::Weak::new())
 }
 
 #[test]
