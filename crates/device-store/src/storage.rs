@@ -40,6 +40,11 @@ pub trait Storage {
         Ok(true)
     }
 
+    /// Fails if a batch of this size would leave too little room to delete it again. Ask before one that can wait.
+    fn check_room_for(&mut self, _bytes: usize) -> Result<(), StorageError> {
+        Ok(())
+    }
+
     /// How much more its disk can take and still leave it room to work, if that is known.
     fn room_bytes(&self) -> Option<u64> {
         None

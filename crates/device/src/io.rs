@@ -105,6 +105,13 @@ impl<S: Storage> Io<S> {
         Ok(())
     }
 
+    /// Like [`Self::take`], for rows that can wait. They must not take the room in which the device would drop them again.
+    pub fn take_unless_cramped(&mut self, batch: WriteBatch) -> Result<(), Error> {
+        self.check_running()?;
+        self.storage.synced.check_room_for(batch.bytes()).inspect_err(|error| self.note_error(error))?;
+        self.take(batch)
+    }
+
     /// Writes a batch, and asks for a sync to follow soon. Answers wait for that sync, since they may go by the batch.
     pub fn save(&mut self, batch: &WriteBatch) -> Result<(), Error> {
         self.write(batch)?;

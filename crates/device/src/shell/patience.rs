@@ -16,13 +16,13 @@ const STEPS_IN_DOUBT: u32 = 40;
 
 impl Device {
     /// Drops any call, and fails, once it has spent 20 seconds beside one sync that neither succeeds nor fails.
-    /// What the call has written is still saved if the disk comes back.
+    /// What the call has written is still saved if the disk comes back. Await it on a tokio runtime.
     pub async fn unless_disk_hangs<T>(&self, call: impl Future<Output = T>) -> Result<T, Error> {
         let hung = async {
             let mut last_sync = None;
             let mut steps = 0;
             while steps < STEPS_IN_DOUBT {
-                self.pause(STEP).await;
+                tokio::time::sleep(STEP).await;
                 let sync = self.shared().lock().replica.as_ref().and_then(Replica::sync_under_way);
                 steps = if sync.is_some() && sync == last_sync { steps + 1 } else { 0 };
                 last_sync = sync;
