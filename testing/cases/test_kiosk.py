@@ -209,7 +209,7 @@ def node(body):
     return run("node", "--input-type=module", "--eval", opening + body)
 
 
-@mark.bug("kiosk-12")
+@mark.fixed("kiosk-12")
 @mark.sdk
 @mark.needs(TYPESCRIPT)
 def test_typescript_tells_of_a_sale_that_a_killed_run_had_settled():
@@ -236,7 +236,7 @@ def test_typescript_tells_of_a_sale_that_a_killed_run_had_settled():
     expect({"settled", "settled_earlier"} & set(events), f"an app that listens from its first moment hears only {events}")
 
 
-@mark.bug("kiosk-13")
+@mark.fixed("kiosk-13")
 @mark.sdk
 @mark.needs(TYPESCRIPT)
 def test_typescript_keeps_a_transaction_ahead_of_later_calls_while_a_refund_is_under_way():

@@ -120,7 +120,11 @@ impl Calls {
             Call::Salvage(opening) => {
                 Ok(Device::salvage(&opening.into_options()?).await?.map(salvaged).into())
             }
-            call @ (Call::Transact {} | Call::Spend { .. } | Call::Close {} | Call::Received { .. }) => {
+            call @ (Call::Transact {}
+            | Call::Spend { .. }
+            | Call::ForgetMemos { .. }
+            | Call::Close {}
+            | Call::Received { .. }) => {
                 let dialogue = self.dialogue()?;
                 dialogue.order.run(self.call(&dialogue.commands, id, call)).await
             }

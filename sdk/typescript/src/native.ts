@@ -23,12 +23,16 @@ export type Request = ({ op: string } | { call: string }) & Record<string, unkno
 /** Reads or edits through the view or transaction that a closure has borrowed. */
 export type Loan = <T>(call: string, fields?: object) => T;
 
+/** The calls that return no promise, and must show every earlier transaction. */
+const READS: readonly string[] = ["read", "rehearse", "ticket"];
+
 /** The closure that is running now. A device is locked meanwhile, so a call on it would hang for ever. */
 let running: Closure<unknown> | undefined;
 
 /** An app's function, as Rust calls it. */
 export class Closure<T> {
   value!: T;
+  hasRun = false;
   #failure?: { thrown: unknown };
 
   /** With `isForRust`, the function's result goes to Rust. Otherwise it is kept in `value`. */
@@ -43,6 +47,7 @@ export class Closure<T> {
       return result(JSON.parse(addon.borrowed(encode({ call, ...fields }))));
     };
     running = this;
+    this.hasRun = true;
     try {
       this.value = this.body(loan, JSON.parse(given));
       checkNotAsync(this.value);
@@ -66,7 +71,14 @@ export class Native {
   readonly #waiting = new Map<number, (answer: Answer) => void>();
   readonly #underWay = new Set<Promise<unknown>>();
   readonly #closures = new Map<number, Closure<unknown>>();
-  readonly #run: Closures = (id, given) => this.#closures.get(id)?.run(given);
+  /** The transactions that wait for their turn, behind a call that is asking a server. */
+  readonly #queued = new Set<number>();
+  readonly #run: Closures = (id, given) => {
+    this.#queued.delete(id);
+    return this.#closures.get(id)?.run(given);
+  };
+  /** What an earlier run has settled, until the app first listens. */
+  #untold?: Event[] = [];
   /** Each listens to one watch, or with `undefined` to the device's own events. */
   readonly #listeners = new Map<Stream<any>, number | undefined>();
   #lastId = 0;
@@ -78,6 +90,7 @@ export class Native {
 
   /** Makes a request that takes no waiting. */
   now<T>(request: Request, closure?: Closure<unknown>): T {
+    if ("call" in request && READS.includes(request.call as string)) this.#blockUntilNoneIsQueued();
     const id = ++this.#lastId;
     try {
       const answer = this.#start(id, request, closure);
@@ -92,6 +105,7 @@ export class Native {
   async ask<T>(request: Request, closure?: Closure<unknown>, id = ++this.#lastId): Promise<T> {
     let answer = this.#start(id, request, closure);
     if (!answer) {
+      if (request.call === "transact" && !closure?.hasRun) this.#queued.add(id);
       const answered = new Promise<Answer>((resolve) => this.#waiting.set(id, resolve));
       this.#underWay.add(answered);
       answer = await answered;
@@ -120,6 +134,14 @@ export class Native {
     const stream: Stream<T> = new Stream(() => this.#listeners.delete(stream));
     this.#listeners.set(stream, undefined);
     if (this.isClosed) stream.end();
+    return stream;
+  }
+
+  /** The same for the app. Its first stream begins with the `settled_earlier` events, which come before it can listen. */
+  listenAsApp<T>(): Stream<T> {
+    const stream = this.listen<T>();
+    for (const event of this.#untold ?? []) stream.push(event as T);
+    this.#untold = undefined;
     return stream;
   }
 
@@ -159,6 +181,15 @@ export class Native {
     return answer === null ? undefined : JSON.parse(answer);
   }
 
+  /** The questions of all earlier calls together take little more than a second. */
+  #blockUntilNoneIsQueued(): void {
+    checkUnlocked();
+    while (this.#queued.size > 0) {
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1);
+      this.#turn();
+    }
+  }
+
   #turn(): void {
     for (const line of this.#raw.turn(this.#run)) {
       const message: Answer | Event = JSON.parse(line);
@@ -167,11 +198,13 @@ export class Native {
       } else {
         this.#waiting.get(message.id)?.(message);
         this.#waiting.delete(message.id);
+        this.#queued.delete(message.id);
       }
     }
   }
 
   #announce(event: Event): void {
+    if (event.event === "settled_earlier") this.#untold?.push(event);
     for (const [stream, watch] of this.#listeners) {
       if (watch !== event.watch) continue;
       if (event.event !== "watch_failed") stream.push(event);

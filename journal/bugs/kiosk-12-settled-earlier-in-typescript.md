@@ -1,0 +1,11 @@
+# kiosk-12: `settled_earlier` never reached a TypeScript app
+
+**Found by** the test pass over clients and connectors.
+
+**How it showed.** An app that listened at once after a kill did not get the event.
+
+**Cause.** It is sent as the device opens, before the app can listen.
+
+**Fix.** The SDK keeps those events for the app's first stream.
+
+**Test.** The case `kiosk-12`.
