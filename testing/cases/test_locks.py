@@ -67,7 +67,7 @@ def test_an_item_of_the_old_release_can_be_given_its_price():
     expect(*cluster.load(f'scope,item,stock,seats,price\nnorth,hall,,"{seats}",30.00\n'))
 
 
-@mark.bug("locks-5")
+@mark.fixed("locks-5")
 @mark.parametrize("way", ["enrols before the restart", "renewed before finalize", "site is cut off"])
 def test_a_renewal_costs_an_honest_till_nothing_at_a_restore(way):
     is_early, is_cut = way == "renewed before finalize", way == "site is cut off"
@@ -100,7 +100,7 @@ def test_a_renewal_costs_an_honest_till_nothing_at_a_restore(way):
     expect(till.syncs(25) and sale in cluster.confirmed(), f"a received sale is not back: {till.status('last_error')}")
 
 
-@mark.bug("locks-6")
+@mark.fixed("locks-6")
 def test_a_reinstated_till_stays_so_when_a_gate_brings_its_old_code_after_a_restore():
     cluster = Cluster()
     till, gate = cluster.device("till").sync(), cluster.gate(options=cluster.nearby)

@@ -50,13 +50,15 @@ def test_a_gate_whose_app_is_updated_during_the_recovery_remembers(app):
     if not CONTROL:
         until(lambda: ("west", "old_library") in missing(cluster))
         update(west)
-    until(lambda: missing(cluster) == {(desk.name, "absent"), (east.name, "absent")})
-    cluster.accept_losses(desk.name, east.name)
+    # Once release 0.1.0 has started over, nothing tells whether it had been put back.
+    named = {(desk.name, "absent"), (east.name, "absent")} | ({("west", "unrecorded")} if app == OLD and not CONTROL else set())
+    until(lambda: missing(cluster) == named)
+    cluster.accept_losses(*(name for name, _ in named))
     verdicts = [west.sync().scan(ticket) for ticket in (refunded, used)]
     expect(verdicts == ["void", "duplicate"], f"a refunded and a used ticket are {verdicts}")
 
 
-@mark.bug("rollcall-2")
+@mark.fixed("rollcall-2")
 def test_a_till_that_went_back_is_not_whole_for_a_later_backup():
     """The operator goes back too far, and then restores the later backup, which knows nothing of that."""
     cluster = Cluster()
@@ -96,7 +98,7 @@ def test_a_token_that_the_first_release_made_is_on_the_roll():
     expect_no_refund_alone(cluster, update(desk), sale)
 
 
-@mark.bug("rollcall-4")
+@mark.fixed("rollcall-4")
 def test_a_till_that_was_moved_just_before_the_backup_needs_no_flag():
     """It is moved in the evening, the backup runs at night, and it is switched on in the morning."""
     cluster = Cluster(south=[1, 2, 3])
@@ -114,26 +116,50 @@ def test_a_till_that_was_moved_just_before_the_backup_needs_no_flag():
     expect(ends_by_itself(cluster), f"every device is back, and the recovery waits for {missing(cluster)}")
 
 
-@mark.bug("rollcall-5")
-def test_retries_of_old_changes_to_stock_hide_no_lost_one():
+@mark.fixed("rollcall-5")
+@mark.parametrize("count", [64, 300])
+def test_retries_of_old_changes_to_stock_hide_no_lost_one(count):
     cluster = Cluster()
     office, till = cluster.office(shirt=5), cluster.device("till")
-    deliveries = [{"op": "add_stock", "items": [{"item": "shirt", "count": 1}], "key": f"note-{number}"} for number in range(64)]
-    assert office.pipeline(deliveries) == [{}] * 64
+    deliveries = [{"op": "add_stock", "items": [{"item": "shirt", "count": 1}], "key": f"note-{number}"} for number in range(count)]
+    assert office.pipeline(deliveries) == [{}] * count
     office.sync()
     backup = cluster.backup()
     office.create("camping", 3)
     till.sell(1, line("camping"))
     till.sync()
     if not CONTROL:
-        assert office.pipeline(deliveries) == [{}] * 64
+        assert office.pipeline(deliveries) == [{}] * count
     cluster.restore(backup)
     if ends_by_itself(cluster):
         answer = office.sync().attempt("stock", item="camping")
         expect(answer.get("items"), f"with no flag, the item is gone: {answer}. Alarms: {cluster.alarms()}")
 
 
-@mark.bug("rollcall-6")
+@mark.fixed("rollcall-5")
+def test_many_keyed_changes_to_stock_that_the_backup_has_need_no_flag():
+    cluster = Cluster()
+    office = cluster.office(shirt=5)
+    for number in range(150):
+        office.ask("add_stock", items=[{"item": "shirt", "count": 1}], key=f"note-{number}")
+    time.sleep(10)  # It finds a cut that has those which it no longer lists.
+    cluster.restore(cluster.backup())
+    expect(ends_by_itself(cluster), f"nothing is lost, and the recovery waits for {missing(cluster)}")
+
+
+@mark.fixed("rollcall-6")
+@mark.parametrize("app", [V34, OLD], ids=["34", "33"])
+def test_a_till_that_was_only_updated_after_the_backup_needs_no_flag(app):
+    cluster = Cluster()
+    till, backup = cluster.device("till", binary=app), cluster.backup()
+    till.sell(1, BEER)
+    assert till.syncs()
+    update(till).sync()
+    cluster.restore(backup)
+    expect(ends_by_itself(cluster), f"nothing is lost, and the recovery waits for {missing(cluster)}")
+
+
+@mark.fixed("rollcall-6")
 def test_updating_a_till_of_the_first_release_that_was_put_back_does_not_make_it_whole():
     cluster = Cluster()
     till, desk = cluster.device("till", binary=V34 if CONTROL else OLD), cluster.device("supervisor")
@@ -174,7 +200,7 @@ def test_a_doubt_about_stock_does_not_wait_for_a_till_that_was_revoked_before():
     expect(sells, f"every device in use is back, and all stock waits for {cluster.recovery()['unheard']}")
 
 
-@mark.bug("rollcall-8")
+@mark.fixed("rollcall-8")
 def test_updating_an_office_during_the_recovery_hides_no_lost_item():
     """`cluster recovery` says "Update the app", and the new library then vouches for what the old one never noted."""
     cluster = Cluster()
@@ -192,7 +218,7 @@ def test_updating_an_office_during_the_recovery_hides_no_lost_item():
         expect(answer.get("items"), f"with no flag, the item is gone: {answer}. Alarms: {cluster.alarms()}")
 
 
-@mark.bug("rollcall-9")
+@mark.fixed("rollcall-9")
 def test_an_import_that_changed_nothing_needs_no_flag():
     cluster, catalog = Cluster(), "scope,item,stock\nnorth,camping,10\n"
     cluster.device("till")
@@ -204,7 +230,17 @@ def test_an_import_that_changed_nothing_needs_no_flag():
     expect(ends_by_itself(cluster), f"nothing is lost, and the recovery waits for {missing(cluster)}")
 
 
-@mark.bug("rollcall-10")
+@mark.fixed("rollcall-9")
+def test_an_import_that_adds_one_item_to_a_catalog_is_named():
+    cluster, catalog = Cluster(), "scope,item,stock\nnorth,camping,10\n"
+    cluster.load(catalog).must()
+    backup = cluster.backup()
+    cluster.load(catalog + "north,parking,10\n").must()
+    cluster.restore(backup)
+    expect(any(reason == "lost_change" for _, reason in missing(cluster)), "an item is lost, and nothing names its import")
+
+
+@mark.fixed("rollcall-10")
 def test_going_back_into_a_recovery_accuses_no_till_that_never_made_an_edit():
     cluster = Cluster()
     till = cluster.device("till").close()
@@ -228,3 +264,31 @@ def test_lost_changes_that_begin_alike_are_each_named():
     cluster.restore(backup)
     named = [subject for subject, reason in missing(cluster) if reason == "lost_change"]
     expect(len(named) == 2, f"two removals are lost, and the recovery names {named}")
+
+
+@mark.bug("rollcall-12")
+@mark.parametrize("use", ["never used", "gave addresses"])
+def test_a_token_that_enrolled_nobody_needs_no_flag(use):
+    cluster = Cluster()
+    till = cluster.device("till")
+    if not CONTROL:
+        token = cluster.token("spare", "till")
+        if use == "gave addresses":
+            till.close().open("--token", token).sync()
+    cluster.restore(cluster.backup())
+    expect(ends_by_itself(cluster), f"every device is back, and the recovery waits for {missing(cluster)}")
+
+
+@mark.bug("rollcall-13")
+def test_a_till_that_went_back_under_an_earlier_library_is_not_whole_for_a_later_backup():
+    cluster = Cluster()
+    till, desk = cluster.device("till", binary=NEW if CONTROL else V34), cluster.device("supervisor")
+    thursday, friday = cluster.backup(), cluster.backup()
+    sale = till.sell(1, BEER)["sale"]
+    sync(till, desk)
+    desk.ask("refund", sale=sale)
+    desk.sync().close()
+    cluster.restore(thursday, "--go-back")
+    update(till.sync()).sync()
+    cluster.restore(friday)
+    expect_no_refund_alone(cluster, desk.open(), sale)

@@ -45,6 +45,12 @@ impl ClusterDirectory<'_> {
         outcome
     }
 
+    /// Whether a command's last run never wrote its second line.
+    pub fn was_cut_short(&self, command: &str) -> Result<bool> {
+        let change = OperatorChange::Made(command.to_owned());
+        Ok(self.changes()?.iter().any(|noted| noted.change == change && noted.cut.is_none()))
+    }
+
     /// What the directory knows, and a backup may not.
     pub fn records(&self) -> Result<Records> {
         Ok(Records {

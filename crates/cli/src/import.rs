@@ -1,5 +1,6 @@
 //! `seamline import`: creates items from a catalog, through a device that it enrols for itself.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -12,7 +13,8 @@ use seamline_api::commands::Reply;
 use seamline_api::failure::{Code, Failure};
 use seamline_api::request::Import;
 use seamline_catalog::{Catalog, Error, Options as ReadOptions};
-use seamline_core::Role;
+use seamline_core::rights::{Head, Item};
+use seamline_core::{Role, Scope};
 use seamline_device::{Bar, Device, Options, SeatMap, WaitingFor};
 use serde_json::json;
 use tokio::task::spawn_blocking;
@@ -21,6 +23,7 @@ use tokio::time::sleep;
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
+const ITEMS_PER_READ: usize = 64;
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -55,10 +58,12 @@ pub async fn run(Arguments { file, dry_run, encoding, sheet, decimals, cluster }
     let device = open_operator(cluster).await?;
     let (creation, command) =
         (create(&catalog, &device, *dry_run), format!("seamline import {}", file.display()));
-    let outcome = if *dry_run {
+    let directory = ClusterDirectory(cluster);
+    let outcome = if *dry_run || (!directory.was_cut_short(&command)? && is_in_place(&catalog, &device).await)
+    {
         creation.await
     } else {
-        ClusterDirectory(cluster).noting(command, &device, creation).await
+        directory.noting(command, &device, creation).await
     };
     device.close().await;
     outcome?;
@@ -76,6 +81,35 @@ pub async fn run(Arguments { file, dry_run, encoding, sheet, decimals, cluster }
     }
     catalog.notes().iter().for_each(|note| eprintln!("{note}"));
     Ok(())
+}
+
+/// Whether importing a catalog is sure to change nothing, so that no restore can lose it. Terms are always written again.
+async fn is_in_place(catalog: &Catalog, device: &Device) -> bool {
+    if catalog.terms().next().is_some() {
+        return false;
+    }
+    let counted = catalog.counts().map(|(scope, item, _)| (scope, item));
+    let mut unread = BTreeMap::<Scope, Vec<String>>::new();
+    for (scope, item) in counted.chain(catalog.seat_maps().map(|(scope, item, _)| (scope, item))) {
+        unread.entry(scope).or_default().push(Item::key(item));
+    }
+    while let Some((scope, keys)) = unread.pop_first() {
+        for keys in keys.chunks(ITEMS_PER_READ) {
+            let keys = Vec::from_iter(keys.iter().map(String::as_str));
+            let fetched = device.fetch(scope, &keys, &[]).await.ok();
+            let Some(fetched) = fetched.filter(|it| it.entries.len() == keys.len()) else { return false };
+            for entry in fetched.entries {
+                match entry.value().and_then(|value| Head::decode(value)).map(|head| head.outline) {
+                    Some(Item { keeper: Some(keeper), .. }) if keeper != scope => {
+                        unread.entry(keeper).or_default().push(entry.key);
+                    }
+                    Some(item) if !item.is_deleted() => {}
+                    _ => return false,
+                }
+            }
+        }
+    }
+    true
 }
 
 /// Carries out the `import` request of `seamline device`.

@@ -114,6 +114,10 @@ pub enum Reason {
         "Some of its edits are in quarantine. `seamline cluster accept` them if they are real, and let it sync."
     )]
     Quarantined,
+    #[error(
+        "Its app was updated after the backup, and the earlier one kept no record of its changes to stock, or of being put back. Check those, and its sales."
+    )]
+    Unrecorded,
 }
 
 impl Recovery {

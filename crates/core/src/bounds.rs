@@ -10,7 +10,7 @@ use crate::limits::{
 };
 use crate::nearby::{ADDRESSES_MAX, CHECK_IN_REVOCATIONS_MAX};
 use crate::protocol::{Bookmark, Hello, Read, ToServer};
-use crate::roll::REPORTED_REQUESTS_MAX;
+use crate::roll::{REPORTED_REQUESTS_MAX, REPORTED_UNDOINGS_MAX};
 use crate::summary::QUESTION_BYTES_MAX;
 
 /// A message with too much of something.
@@ -76,6 +76,7 @@ impl ToServer {
             }
             Self::Report(report) => {
                 at_most(REPORTED_REQUESTS_MAX, "stock requests in a report", report.stock_requests.len())?;
+                at_most(REPORTED_UNDOINGS_MAX, "undone groups in a report", report.blanks.undone.len())?;
                 report
                     .stock_requests
                     .iter()

@@ -5,11 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::RequestId;
+use crate::protocol::{OwnGroup, RequestId};
 use crate::{Identity, Incarnation, Position, Role};
 
-/// How many stock requests a report has. A backup is one cut, so if it has the latest ones, it has those before.
-pub const REPORTED_REQUESTS_MAX: usize = 64;
+/// How many stock requests a report has. [`Blanks::earlier_requests`] stands for those before.
+pub const REPORTED_REQUESTS_MAX: usize = 128;
+/// How many times of going back a report has.
+pub const REPORTED_UNDOINGS_MAX: usize = 16;
 
 /// A device's account of what it cannot bring back. Since format 35.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,17 +24,30 @@ pub struct Report {
     pub enrolments: (Incarnation, i64),
     /// Whether it has been replaced by a move, and so will never make another group.
     pub has_moved: bool,
+    /// What the rest of the report, and the device's groups, leave out.
+    pub blanks: Blanks,
 }
 
-/// Whether a device knows of all the groups that it has made.
+/// The parts of a device's past that it can neither bring back nor list, although its files are sound.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blanks {
+    /// What a library of an earlier release kept no record of: stock requests, and in format 33, being put back.
+    pub before_update: Memory,
+    /// The stock requests that have left the report.
+    pub earlier_requests: Memory,
+    /// For each time that it went back with its cluster, the last group that it gave up, and the incarnation that had covered it.
+    pub undone: Vec<(Incarnation, OwnGroup)>,
+}
+
+/// Whether a device knows all of some part of its past.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Memory {
     /// It does.
     #[default]
     Whole,
-    /// Its files were put back or salvaged.
+    /// It may have forgotten some.
     Broken,
-    /// The same, and this cut has every forgotten group that had a receipt.
+    /// The same, and this cut has all of that which had a receipt or an answer.
     Healed(Landmark),
 }
 
@@ -54,6 +69,8 @@ pub struct SentRequest {
     pub incarnation: Incarnation,
     /// Its [outcome's key](crate::rights::StockRequest::outcome_key).
     pub outcome_key: String,
+    /// Whether it has an idempotency key, so that its outcome may be that of a much earlier request.
+    pub is_keyed: bool,
     /// Its first items, for an operator to read.
     pub items: String,
 }

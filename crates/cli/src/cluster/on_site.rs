@@ -1,12 +1,12 @@
 //! `seamline cluster revoke --on-site`, which needs no server: the authority signs, and the site's devices spread that.
 //!
 //! A reinstatement answers only the revocations that the servers have. So the directory lists its codes, and `reinstate`
-//! brings those to the servers first.
+//! brings those to the servers first. It notes them too, since a restore may lose them while a gate still has one.
 
 use anyhow::{Context, Result};
 use seamline_core::{DeviceId, Format, Revocation};
 use seamline_device::revocation_code;
-use seamline_server::{AccessOrder, Order, Ruling};
+use seamline_server::{AccessOrder, OperatorChange, Order, Ruling};
 
 use super::{Operator, revocation};
 use crate::config::{ClusterDirectory, read_list};
@@ -33,7 +33,7 @@ pub fn revoke(directory: &ClusterDirectory<'_>, name: &str) -> Result<()> {
     )
 }
 
-/// Has the cluster agree each code that this directory has made against a device.
+/// Has the cluster agree each code that this directory has made against a device that is being reinstated.
 pub(super) async fn deliver_codes(operator: &mut Operator<'_>, device: DeviceId) -> Result<()> {
     if operator.format() < Format::V34 {
         return Ok(());
@@ -47,6 +47,8 @@ pub(super) async fn deliver_codes(operator: &mut Operator<'_>, device: DeviceId)
             revocation::deliver(operator, &revocation).await?;
             operator.until_agreed(&Order::Access(AccessOrder::Rule(device, Ruling::Revoked))).await?;
         }
+        let incarnation = operator.overview().placement.topology.incarnation;
+        operator.directory().note_change(&OperatorChange::Lifted(device, number), incarnation, None)?;
     }
     Ok(())
 }

@@ -70,6 +70,8 @@ pub enum OperatorChange {
     Made(String),
     /// A device's groups were let in, although it may be revoked before and after.
     Admitted(DeviceId),
+    /// A reinstatement answers the device's signed revocation of this number.
+    Lifted(DeviceId, u32),
 }
 
 /// The root's rows to write, or with no value, to remove.

@@ -56,15 +56,16 @@ impl<S: Storage> Replica<S> {
         self.forget_undone_rows()?;
         let is_from_before = |requeued: &Requeued| requeued.from < self.topology.incarnation;
         let requeued = self.requeued()?.filter(|it| is_from_before(it) && !self.uplink.is_welcome());
-        let Some(Requeued { last, .. }) = requeued else { return Ok(()) };
+        let Some(Requeued { from, last }) = requeued else { return Ok(()) };
         if let Err(error) = self.repeat_erasures(now, last) {
             self.io.note_error(error);
         }
         let given_up = self.outbox.numbers_after(backed_up, GroupNumber(last));
-        if let Err(error) = self.decline_unsettled(now, given_up) {
+        if let Err(error) = self.decline_unsettled(now, given_up.clone()) {
             self.io.note_error(error);
         }
         let mut batch = WriteBatch::default();
+        self.note_undone(from, given_up, &mut batch)?;
         let rest = self.outbox.give_up(self.io.storage(), backed_up, GroupNumber(last), &mut batch)?;
         self.io.hold_writes(true);
         let written = self.io.save(&batch);

@@ -94,6 +94,7 @@ impl<S: Storage> Replica<S> {
             batch.put(Table::Gap.key(), &true);
             batch.delete(Table::Healed.key());
         }
+        self.begin_blanks(stored_epoch, &mut batch)?;
         let rights = &self.wallet.holder().rights;
         if self.view.read(self.io.storage()).shape_id(rights).is_some() {
             return self.io.write(&batch);

@@ -15,7 +15,7 @@ use seamline_device_store::{Disk, Store};
 use seamline_link::AddressBook;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::open::{sync, unblocked};
 use super::shared::Shared;
@@ -28,7 +28,7 @@ const PREFIX: &str = "former-";
 /// In place of that id, while the folder is being deleted.
 const DELETED: &str = "deleted";
 /// All that it takes to offer the kept groups, and to answer a roll.
-const TABLES: [Table; 20] = [
+const TABLES: [Table; 21] = [
     Table::Credentials,
     Table::SpareCredentials,
     Table::Certificate,
@@ -49,9 +49,12 @@ const TABLES: [Table; 20] = [
     Table::Healed,
     Table::SentRequests,
     Table::Enrolments,
+    Table::Blanks,
 ];
 const BATCH_RECORDS: usize = 128;
 const BACKUP_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// The move has just synced with the same hosts.
+const ANNOUNCING_TIME: Duration = Duration::from_secs(10);
 const DELIVERY_LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -62,7 +65,7 @@ pub(super) struct Formers {
 
 /// Makes the folder of a device that is about to be replaced. One that keeps no group must still answer a roll.
 pub(super) fn leave_behind(store: &Store, directory: &Path, device: DeviceId) -> Result<(), Error> {
-    let options = Options::new(directory.join(format!("{PREFIX}{device}")));
+    let options = options_of(directory, device);
     let (mut copy, disk, _) = Disk::open(&options.directory, &options.witness_path())?;
     let mut batch = WriteBatch::default();
     batch.put(Table::Moved.key(), &true);
@@ -77,6 +80,19 @@ pub(super) fn leave_behind(store: &Store, directory: &Path, device: DeviceId) ->
     }
     copy.write(&batch)?;
     Ok(sync(&disk, None)?)
+}
+
+fn options_of(directory: &Path, device: DeviceId) -> Options {
+    Options::new(directory.join(format!("{PREFIX}{device}")))
+}
+
+/// Has a device that was just replaced tell its home so. The next backup may be the end of its folder, and must excuse it from the roll.
+pub(super) async fn announce_move(successor: &Options, device: DeviceId) -> Result<(), Error> {
+    let options = Options { proxy: successor.proxy.clone(), ..options_of(&successor.directory, device) };
+    let former = Device::open_alone(options).await?;
+    let synced = timeout(ANNOUNCING_TIME, former.sync()).await;
+    former.close_alone().await;
+    synced.unwrap_or(Err(Error::TimedOut))
 }
 
 /// The folders to open. It deletes what an interrupted move or deletion has left.

@@ -122,6 +122,10 @@ impl Requests {
         true
     }
 
+    pub fn has_stock_requests(&self) -> bool {
+        self.waiting.values().any(|request| matches!(request.message, ToServer::Stock(_)))
+    }
+
     pub fn unsent_stock_requests(&self) -> impl Iterator<Item = &StockRequest> {
         self.waiting.values().filter_map(|request| match &request.message {
             ToServer::Stock(stock) if !request.may_have_acted => Some(stock),

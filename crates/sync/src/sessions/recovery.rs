@@ -70,12 +70,17 @@ impl Sessions {
             && !identity.is_errand()
             && !has_row(&RollEntry::key(identity.device))?;
 
+        let goes_back = matches!(verdict, Verdict::GivenUp(_));
         let mut reasons = Vec::from_iter(is_unlisted.then_some(Reason::Unlisted));
         // A second copy of a device may call after the first is back.
         if has_past && (is_absent || (stage == RecoveryStage::Open && entitlement.bar.is_none())) {
-            let gives_up = matches!(verdict, Verdict::GivenUp(_))
+            // A later library's next report says whether it had anything to give up.
+            let gives_up = goes_back
+                && link.agreed < Format::V35
                 && past.requeued_from.is_some_and(|it| recovery.is_about(it));
-            let has_gap = matches!(verdict, Verdict::Gap) || (is_absent && gives_up);
+            let has_gap = matches!(verdict, Verdict::Gap)
+                || (is_absent && gives_up)
+                || lacks_undone_group(identity, report, &recovery, current)?;
             reasons.extend(has_gap.then_some(Reason::Gap));
             reasons.extend(losses(report, &recovery, current)?);
         }
@@ -83,7 +88,7 @@ impl Sessions {
             reasons.push(Reason::Barred);
         } else if is_absent && has_past && link.agreed < Format::V35 {
             reasons.push(Reason::OldLibrary);
-        } else if is_absent && entitlement.enrolled_in() < recovery.incarnation {
+        } else if is_absent && !goes_back && entitlement.enrolled_in() < recovery.incarnation {
             // One that has enrolled since cannot answer for whoever had its token before.
             let op = Op::Remove { replaces: current.state.row(current.topology.root, &key)?.dots() };
             let back = root_group(key, op, current);
@@ -266,26 +271,52 @@ fn missing(recovery: &Recovery, Identity { device, name, .. }: &Identity, reason
     Missing { incarnation: recovery.incarnation, device: Some(*device), subject: name.clone(), reason }
 }
 
+/// Whether the device once went back, and gave up a group that this recovery would have to make good.
+fn lacks_undone_group(
+    identity: &Identity,
+    report: &Report,
+    recovery: &Recovery,
+    current: &Current,
+) -> Result<bool> {
+    for (covered_in, group) in &report.blanks.undone {
+        if recovery.is_about(*covered_in)
+            && !current.state.is_merged(identity.home, group.dot(identity.device))?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// What a report shows to be neither in the backup nor on its device.
 fn losses(report: &Report, recovery: &Recovery, current: &Current) -> Result<Vec<Reason>> {
-    let has_forgotten = match report.memory {
+    let is_lost = |memory: Memory| match memory {
         Memory::Whole => false,
         Memory::Broken => true,
         Memory::Healed(landmark) => recovery.has_lost(landmark),
     };
     let mut lost_items = BTreeSet::new();
+    let mut may_lack_earlier = is_lost(report.blanks.earlier_requests);
     for request in report.stock_requests.iter().filter(|it| recovery.is_about(it.incarnation)) {
         let key = Recovery::kept_outcome_key(&request.outcome_key);
         if !current.state.row(current.topology.root, &key)?.is_written() {
             lost_items.insert(request.items.as_str());
+        } else if !request.is_keyed {
+            // A backup is one cut, so it has those before too.
+            may_lack_earlier = false;
         }
     }
     let others = (lost_items.len() > NAMED_REQUESTS_MAX).then_some("and others");
+    let others = others.or(may_lack_earlier.then_some("perhaps some items that it no longer lists"));
     let named = Vec::from_iter(lost_items.into_iter().take(NAMED_REQUESTS_MAX).chain(others));
     let lost_stock = (!named.is_empty()).then(|| Reason::LostStock(named.join(", ")));
     let (told_in, enrolments) = report.enrolments;
     let knows_strangers = recovery.is_about(told_in) && enrolments > recovery.enrolments_max;
-    let reasons =
-        [has_forgotten.then_some(Reason::PutBack), lost_stock, knows_strangers.then_some(Reason::Unlisted)];
+    let reasons = [
+        is_lost(report.memory).then_some(Reason::PutBack),
+        is_lost(report.blanks.before_update).then_some(Reason::Unrecorded),
+        lost_stock,
+        knows_strangers.then_some(Reason::Unlisted),
+    ];
     Ok(reasons.into_iter().flatten().collect())
 }

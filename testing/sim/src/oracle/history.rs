@@ -222,18 +222,20 @@ impl History {
         shown.next().map_or(Ok(()), |(key, row)| Err(mismatch(reader, reading.bucket, key, row, &empty)))
     }
 
-    /// Requires readings to show all of each group that they show part of, and each group of `past` that cannot be lost.
+    /// Requires readings to show all of each group that they show part of, and each group of `past` but for an excused writer's lost ones.
     pub(super) fn check_tracers(
         &self,
         readings: &[Reading],
         past: &Past,
-        loss: &Loss,
+        (loss, is_excused): (&Loss, &dyn Fn(WriterId) -> bool),
         reader: &dyn fmt::Display,
     ) -> Verdict {
         let rows = readings.iter().flat_map(|reading| &reading.rows);
         let shown = Vec::from_iter(rows.flat_map(|(_, row)| row.dots()));
         let is_due = |write: &&Write| {
-            let is_safe = loss.kept.includes(write.group) || !loss.before.includes(write.group);
+            let is_safe = loss.kept.includes(write.group)
+                || !loss.before.includes(write.group)
+                || !is_excused(write.version.dot.writer);
             (is_safe && past.includes(write.group)) || shown.contains(&write.version.dot)
         };
         for Reading { bucket, rows, stopped_at } in readings {

@@ -52,7 +52,10 @@ pub(crate) struct Oracle {
     was_restored: bool,
     /// After a restore that has lost something, groups may show without those causes, once an operator has accepted that.
     loss: Option<Loss>,
-    is_loss_excused: bool,
+    /// Whether an operator has given up all that came after a backup.
+    has_gone_back: bool,
+    /// The writers of the devices that a recovery named when an operator ended it.
+    given_up: BTreeSet<WriterId>,
 }
 
 /// What happened before a device's next group. It goes back in time when the device's disk does.
@@ -80,7 +83,11 @@ impl Oracle {
     }
 
     pub fn excuse_losses(&mut self) {
-        self.is_loss_excused = true;
+        self.has_gone_back = true;
+    }
+
+    pub fn excuse_losses_of(&mut self, writers: &BTreeSet<WriterId>) {
+        self.given_up.extend(writers);
     }
 
     pub fn on_backup_begun(&mut self) {
@@ -117,8 +124,9 @@ impl Oracle {
 
     /// Requires readings to be the merge of exactly these groups.
     pub fn check_readings(&self, readings: &[Reading], past: &Past, reader: &dyn fmt::Display) -> Verdict {
-        if let Some(loss) = self.loss.as_ref().filter(|_| self.is_loss_excused) {
-            return self.history.check_tracers(readings, past, loss, reader);
+        if let Some(loss) = self.loss.as_ref().filter(|_| self.has_gone_back || !self.given_up.is_empty()) {
+            let is_excused = |writer| self.has_gone_back || self.given_up.contains(&writer);
+            return self.history.check_tracers(readings, past, (loss, &is_excused), reader);
         }
         readings.iter().try_for_each(|reading| self.history.check(reading, past, reader))
     }

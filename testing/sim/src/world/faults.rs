@@ -330,7 +330,7 @@ impl World {
                 self.cut_device_power(device, time);
                 self.handhelds[device].memory.wipe();
                 // A real one would have lost its key too, so no recovery could end without the flag.
-                self.oracle.excuse_losses();
+                self.oracle.excuse_losses_of(&self.handhelds[device].memory.writers);
                 "fault: device wiped"
             }
             Fault::DeviceRestored => return self.restore(device, time / 4),

@@ -39,8 +39,14 @@ impl World {
         Some(Missing::list(rows.iter().map(|keyed| (keyed.0.as_str(), &keyed.1))))
     }
 
+    /// Gives up the devices that a server names, and no other.
     pub fn accept_losses(&mut self, server: ServerId) {
-        self.oracle.excuse_losses();
+        let (_, missing) = self.recovery_at(server).expect("the operator has just been shown the list");
+        for handheld in &self.handhelds {
+            if missing.iter().any(|it| it.device == Some(handheld.identity.device)) {
+                self.oracle.excuse_losses_of(&handheld.memory.writers);
+            }
+        }
         self.call(server, self.plan.topology.root, DeviceCall::AcceptLosses);
     }
 
