@@ -190,15 +190,16 @@ fn a_copy_gets_through_although_its_link_keeps_failing() {
     panic!("the copy starts again for ever");
 }
 
-/// The copy needs 250 s, and each window of pages is paid for in 100. Near its end, each peer in turn is out of reach.
+/// The copy needs over 600 s, and each window of pages is paid for in 100. Half way, each peer in turn is out of reach.
 #[cfg_attr(test, test)]
 pub(crate) fn a_slowly_paced_copy_ends_although_its_source_is_away_for_a_while() -> Verdict {
     let tuning = Tuning { page_bytes: 4096, copy_bytes_per_s: 4000, ..Tuning::default() };
     for peer in [ServerId(1), ServerId(2)] {
-        let (mut world, taker) = (begin_rebuild(20, tuning.clone())?, ServerId(3));
-        world.run_for(ms(150_000))?;
+        let (mut world, taker) = (begin_rebuild(60, tuning.clone())?, ServerId(3));
+        world.run_for(ms(300_000))?;
+        assert!(!world.hosts[&taker].is_fit(world.now), "the copy has ended too soon");
         world.links.divide(&[peer], &[taker], false, world.now + ms(90_000));
-        require_fit_within(&mut world, taker, ms(150_000))?;
+        require_fit_within(&mut world, taker, ms(480_000))?;
     }
     Ok(())
 }
