@@ -17,9 +17,11 @@ A reserve file would have been less code. But it must be as large as a flush, so
 The holder claims nothing until it is on the disk, so it may be forgotten. The old one [must not come back](disk-4-given-up-only-in-memory.md), though. The app may thus be told of several holders, none of which had a right.
 A device whose outbox is empty calls no server until it has room, so only then does it hear of a lost cut.
 
-**What is left.** A device that was killed in the middle of a sale or an open fails to open on a disk that cannot even overwrite, as one that copies on write may not. It loses nothing.
-If it showed the sale, an earlier backup could sell those units again. If it did not, the next open would bring back a sale that the app had been told was not there, since this one can leave no trace.
-That would take every open to drop what is unsaved, and yet keep what the witness has. `a_till_that_was_killed_in_a_sale_opens_where_nothing_can_be_overwritten` is expected to fail.
+**After a kill in a sale (K75).** Such a device did not open on a disk that cannot even overwrite, since it could not end the last sync. There are two states.
+If only the witness has the sale, no backup can pass already. So the frame stays there, and reaches the journal before the first write.
+If the journal is ahead of the witness, the open puts the newer witness in the name of an empty file, a [postscript](../../crates/device-store/src/postscript.rs), and moves the marker past the old one.
+Emptying the witness would have stranded the till's rights at a restart. A disk that takes no new name either still does not open in that second state.
+We tested this with a limit on file sizes, and on no file system that copies on write. The tests are those of `full_disks::` that end in `where_nothing_can_be_overwritten`.
 
 **Cost.** None with room, and no encoding changes. On a disk that is nearly full, each try may merge the whole journal before it fails, and holds the device meanwhile. Each open on a full disk uploads the whole outbox again.
 

@@ -6,4 +6,6 @@
 
 **Why it is open.** We [built](../decisions/retiring-lanes.md) the retiring of lanes. It lost edits, and we took it out. A mark must stay while any backup of its device may be restored, unless older runs are refused or share one mark. That was not tried.
 
-**Test.** The scene `a_servers_earlier_starts_are_forgotten` is expected to fail. Marks have no test of their own.
+A device could instead go on with its last run whenever its witness vouches for it. That was weighed, and not built: a snapshot of the whole disk passes for a restart, so its new sales would reuse dots, and servers would skip them. Today both are kept.
+
+**Test.** The scene `a_servers_earlier_starts_are_forgotten` is expected to fail. So is `a_devices_earlier_openings_are_forgotten`.

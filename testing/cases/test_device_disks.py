@@ -1,11 +1,11 @@
-"""A device whose disk is too small, or hangs."""
+"""A device whose disk is too small, hangs, or is damaged."""
 
 import subprocess
 import time
 
-from pytest import mark
+from pytest import mark, skip
 
-from cases.rig import CONTROL, ENTRY, Cluster, eventually, expect, line, result
+from cases.rig import CONTROL, ENTRY, NEW, Cluster, eventually, expect, line, result, run
 from cases.rig.disks import noise, small_disk
 from cases.rig.processes import spawn
 
@@ -32,6 +32,30 @@ def test_a_device_that_watched_more_than_its_disk_holds_can_unwatch_that():
     expect(van.syncs(60) and len(van.keys("photo/2/")) == 80, "a tenth of the rows does not fit either")
 
 
+@mark.bug("handheld-6-growing", race=True)
+@mark.needs("namespaces")
+def test_a_device_whose_watched_rows_have_outgrown_its_disk_can_unwatch_them():
+    cluster = Cluster()
+    office, van = cluster.office(), cluster.device("member", disk=small_disk(400 if CONTROL else 30))
+    van.ask("watch", prefix="photo/")
+    for job in range(500):
+        office.ask("commit", edits=[{"set": f"photo/{job}/{number}", "value": noise(5000)} for number in range(16)])
+        office.sync()
+    time.sleep(8)
+    van.kill()
+    van.open()
+    expect(eventually(lambda: "error" not in van.attempt("unwatch", prefix="photo/"), 20), "`unwatch` fails")
+
+
+def hang_disk(process):
+    """Its syncs hang until the result is killed, except in the control."""
+    hang = f"inject=fdatasync:delay_enter={1 if CONTROL else '300s'}"
+    tracer = spawn("strace", "-f", "-o", "/dev/null", "-e", hang, "-p", process.pid, stderr=subprocess.PIPE)
+    if b"attached" not in (said := tracer.stderr.readline()):
+        skip(said.decode())
+    return tracer
+
+
 @mark.fixed("K67")
 @mark.needs("strace")
 def test_every_request_is_answered_while_the_disk_hangs():
@@ -39,9 +63,7 @@ def test_every_request_is_answered_while_the_disk_hangs():
     till = cluster.device("member")
     till.ask("watch", prefix="job/")
     reserved = till.ask("reserve", sale="north/fri/main/1", lines=[ENTRY])["sale"]
-    hang = ["-e", f"inject=fdatasync:delay_enter={1 if CONTROL else '300s'}"]
-    tracer = spawn("strace", "-f", "-o", "/dev/null", *hang, "-p", till.process.pid, stderr=subprocess.PIPE)
-    assert b"attached" in tracer.stderr.readline()
+    tracer = hang_disk(till.process)
     asked = [till.send("confirm", sale=reserved), till.send("commit", edits=[{"set": "job/1", "value": "x"}])]
     asked += [till.send("read", prefixes=[{"prefix": "job/"}])]
     answers = [till.answer(asked[0], 60)] + [till.answer(request, 30) for request in asked[1:]]
@@ -49,3 +71,31 @@ def test_every_request_is_answered_while_the_disk_hangs():
     codes = [answer.get("error", {}).get("code") for answer in answers]
     expect(codes == ([None] * 3 if CONTROL else ["unavailable", "failed", "failed"]), str(answers))
     expect(eventually(lambda: till.order(reserved).get("state") == "confirmed", 20), "the sale that was in doubt is lost")
+
+
+@mark.bug("K74")
+def test_a_salvaged_till_delivers_although_one_host_is_down():
+    cluster = Cluster()
+    till = cluster.device("till").offline()
+    till.sell(1, ENTRY)
+    database = till.close().folder / "device.db"
+    database.write_bytes(bytes(4096) + database.read_bytes()[4096:])
+    if not CONTROL:
+        cluster.kill(3)
+    assert "Groups that could be read" in run(NEW, "salvage", "--data", till.folder, "--wait", 1).said
+    expect(till.open().delivers(30), "its sale has no receipt")
+
+
+@mark.fixed("K67")
+@mark.needs("strace")
+def test_a_gateway_answers_while_its_disk_hangs():
+    gateway = Cluster().gateway()
+    sale = {"sale": "north/fri/web/1", "lines": [ENTRY]}
+    tracer = hang_disk(gateway.process)
+    try:
+        status, _ = gateway.call("/v1/sales", sale, "first", 60)
+    except TimeoutError:
+        status = None
+    tracer.kill()
+    expect(status in ((200, 202) if CONTROL else (500,)), f"the answer is {status}")
+    expect(eventually(lambda: gateway.call("/v1/sales", sale, "first")[1].get("outcome") == "confirmed", 20), "the retry fails")

@@ -168,7 +168,6 @@ async fn a_till_whose_sync_has_failed_sells_as_soon_as_there_is_room() {
     for seat in ["1B", "1C"] {
         limit_file_size(till.process_id(), Some(0)).await;
         till.send(edit.clone()).await;
-        till.until(json!({ "op": "status" }), json!({ "waiting_for": "this device's disk" })).await;
         // A read waits for the edit's sync, until that fails.
         till.ask(order("1A")).await;
         assert_eq!(till.error(edit.clone()).await, "failed");

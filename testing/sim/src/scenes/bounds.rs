@@ -64,6 +64,24 @@ fn state_stops_growing_although_a_member_stays_away() {
     require_bounded(&mut world).unwrap();
 }
 
+/// A known bug, limits-17.
+#[test]
+#[should_panic(expected = "each opening leaves something")]
+fn a_devices_earlier_openings_are_forgotten() {
+    let mut world = stage_tills().unwrap();
+    let [early, later] = [20, 200].map(|openings| {
+        for _ in 0..openings {
+            world.stop_device(0, ms(10));
+            world.run_for(ms(500)).unwrap();
+            put(&mut world, 0, "row/0", 20).unwrap();
+            world.run_for(ms(500)).unwrap();
+        }
+        overwrite_for(&mut world, 40).unwrap();
+        overwrite_for(&mut world, 20).unwrap()
+    });
+    assert!(later < early + 180 * 10, "each opening leaves something: {early} bytes grow to {later}");
+}
+
 /// Whether a forger is named that uploads a second group so long after its first. That must change nothing.
 #[cfg(test)]
 fn is_named_after(seconds: usize) -> Verdict<bool> {
