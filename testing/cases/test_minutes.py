@@ -1,0 +1,102 @@
+"""What the doubt after lost history, and the roll call after a restore, do not wait for."""
+
+import shutil
+
+from pytest import mark
+
+from cases.rig import BEER, CONTROL, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig.disks import full, noise, small_disk
+
+ARENA = ["14A", "14B", "14C"]
+BAR = '[role.bar]\nread = ["*:"]\nwrite = ["@home:"]\nsell = ["@home:"]\n'
+
+
+def copy_disks(cluster):
+    cluster.kill()
+    for server in cluster.servers.values():
+        shutil.copytree(server.data, f"{server.data}.old")
+    cluster.restart()
+
+
+def put_disks_back(cluster):
+    cluster.kill()
+    for server in cluster.servers.values():
+        shutil.rmtree(server.data)
+        shutil.move(f"{server.data}.old", server.data)
+    cluster.restart()
+
+
+@mark.bug("minutes-1")
+def test_stock_stays_in_doubt_for_a_till_that_enrolled_in_the_lost_history():
+    """The control enrols it before the copy."""
+    cluster = Cluster()
+    cluster.office(arena=ARENA)
+    other = cluster.device("till", "other")
+    early = CONTROL and cluster.device("till").sync()
+    copy_disks(cluster)
+    till = early or cluster.device("till")
+    till.sync().sell(1, seat("14C"))
+    sync(till, other)
+    till.close()
+    put_disks_back(cluster)
+    assert other.syncs() and cluster.alarm_names("lost_history")
+    sold = eventually(lambda: result(other.offer(2, seat("14C"))) == "confirmed", 15, 1)
+    expect(not sold, f"with no flag, 14C is sold twice after a device proved the loss: {cluster.recovery()}")
+
+
+@mark.bug("minutes-2")
+@mark.parametrize(("role", "scope"), [("bar", "north"), ("supervisor", "south")])
+def test_a_doubt_about_stock_refuses_no_unlimited_sale(role, scope):
+    """Neither role may read that scope's stock. The control offers no beer until the doubt has ended."""
+    cluster, beer = Cluster(roles=BAR, south=[1, 2, 3]), {**BEER, "scope": scope}
+    bar, away = cluster.device(role, "bar"), cluster.device("till", "away")
+    sync(bar, away)
+    copy_disks(cluster)
+    bar.sync().sell(1, beer)
+    sync(bar, away)
+    away.close()
+    put_disks_back(cluster)
+    assert bar.syncs()
+    until(lambda: cluster.recovery()["unheard"] == ["away"])
+    answers = [] if CONTROL else [bar.offer(2, beer)]
+    assert away.open().syncs()
+    until(lambda: not cluster.recovery()["unheard"])
+    answers.append(bar.close().open().sync().offer(3, beer))
+    expect(all(result(it) == "confirmed" for it in answers), f"during the doubt, and after its end and a restart: {answers}")
+
+
+@mark.bug("minutes-3")
+@mark.needs("namespaces")
+def test_a_recovery_names_a_change_to_stock_that_was_made_from_a_full_disk():
+    cluster, disk = Cluster(), small_disk(64)
+    office, till = cluster.device("operator", "office", disk=disk), cluster.device("till")
+    backup = cluster.backup()
+    with full(disk):
+        assert CONTROL or any("error" in office.attempt("commit", edits=[{"set": f"k{n}", "value": noise(2000)}]) for n in range(9000))
+        assert CONTROL or any("error" in office.attempt("commit", edits=[{"set": "k", "value": ""}]) for n in range(900))
+        office.ask("create_items", items=[{"item": "camping", "count": 3}])
+        office.close()
+    till.sync().sell(1, line("camping"))
+    sync(till, office.open())
+    cluster.restore(backup)
+    if eventually(lambda: cluster.recovery()["stage"] == "whole", 20, 1):
+        answer = office.sync().attempt("stock", item="camping")
+        expect(answer.get("items"), f"with no flag, the item is gone: {answer}. Alarms: {cluster.alarms()}")
+
+
+@mark.bug("minutes-4")
+def test_a_till_that_calls_with_a_lost_cut_stops_grants_although_a_spare_is_down():
+    """Server 4 hosts no site and has no vote. The control starts it too."""
+    cluster = Cluster(spares=[4])
+    cluster.office(arena=ARENA).close()
+    till, other = cluster.device("till"), cluster.device("till", "other").sync().close()
+    copy_disks(cluster)
+    till.sync().sell(1, seat("14C"))
+    till.sync().close()
+    put_disks_back(cluster)
+    if not CONTROL:
+        cluster.kill(4)
+    till.open().syncs(30)
+    assert other.open().syncs()
+    answer = other.offer(2, seat("14C"))
+    expect(result(answer) != "confirmed", "14C is sold again, although the till that sold it has been calling for 30 s")
