@@ -44,7 +44,7 @@ def test_stock_stays_in_doubt_for_a_till_that_enrolled_in_the_lost_history():
     expect(not sold, f"with no flag, 14C is sold twice after a device proved the loss: {cluster.recovery()}")
 
 
-@mark.bug("minutes-2")
+@mark.fixed("minutes-2")
 @mark.parametrize(("role", "scope"), [("bar", "north"), ("supervisor", "south")])
 def test_a_doubt_about_stock_refuses_no_unlimited_sale(role, scope):
     """Neither role may read that scope's stock. The control offers no beer until the doubt has ended."""

@@ -210,11 +210,11 @@ impl Catalog {
         let basket = Basket::new([Need::seats(*scope, item, [Name::random().as_str()])]);
         match self.device.spend(basket, |_, _| Err::<(), _>(DeviceError::Busy)).await? {
             Outcome::Refused(Refused { reason: Refusal::UnknownItem, .. }) => Ok(false),
-            Outcome::Refused(Refused { reason, .. })
-                if reason == Refusal::UnknownSeat || reason.is_shortage() =>
-            {
-                Ok(true)
-            }
+            // A server says `NoneNow` of any item while all stock is in doubt.
+            Outcome::Refused(Refused {
+                reason: Refusal::UnknownSeat | Refusal::SoldOut | Refusal::SeatTaken,
+                ..
+            }) => Ok(true),
             _ => Err(DeviceError::TimedOut.into()),
         }
     }
