@@ -14,7 +14,7 @@ use seamline_api::failure::{Code, Failure};
 use seamline_api::request::Import;
 use seamline_catalog::{Catalog, Error, Options as ReadOptions};
 use seamline_core::rights::{Head, Item};
-use seamline_core::{Role, Scope};
+use seamline_core::{Role, Scope, codec};
 use seamline_device::{Bar, Device, Options, SeatMap, WaitingFor};
 use serde_json::json;
 use tokio::task::spawn_blocking;
@@ -99,7 +99,11 @@ async fn is_in_place(catalog: &Catalog, device: &Device) -> bool {
             let fetched = device.fetch(scope, &keys, &[]).await.ok();
             let Some(fetched) = fetched.filter(|it| it.entries.len() == keys.len()) else { return false };
             for entry in fetched.entries {
-                match entry.value().and_then(|value| Head::decode(value)).map(|head| head.outline) {
+                match entry
+                    .value()
+                    .and_then(|value| codec::decode::<Head>(value).ok())
+                    .map(|head| head.outline)
+                {
                     Some(Item { keeper: Some(keeper), .. }) if keeper != scope => {
                         unread.entry(keeper).or_default().push(entry.key);
                     }
