@@ -122,8 +122,9 @@ def test_a_stale_copy_of_the_configuration_takes_the_address_that_was_agreed_sin
     config = cluster.folder / "cluster.toml"
     stale = config.read_text()
     config.write_text(stale.replace(cluster.address(3), cluster.address(13)))
-    cluster.restart(3)
-    cluster.must("cluster", "set-addresses")
+    cluster.kill(3)
+    cluster.start(3)
+    until(lambda: cluster.command("cluster", "set-addresses").worked, 1)
     config.write_text(stale)
     cluster.must("cluster", "show")
     expect(cluster.address(13) in config.read_text(), "the copy keeps a dead address")
@@ -133,6 +134,7 @@ def test_a_stale_copy_of_the_configuration_takes_the_address_that_was_agreed_sin
 def test_finalize_names_silent_removed_servers_and_both_of_its_remedies_work():
     cluster = Cluster(binary=OLD, spares=[4, 5])
     cluster.binary = NEW
+    own_config = shutil.copy(cluster.folder / "cluster.toml", "own.toml")
     if not CONTROL:
         cluster.kill(4, 5)
     for number in (4, 5):
@@ -142,6 +144,9 @@ def test_finalize_names_silent_removed_servers_and_both_of_its_remedies_work():
         worked, said = cluster.command("cluster", "finalize")
         expect(not worked and "remove-server 4" in said and "shut-out 5" in said, said)
         cluster.must("cluster", "shut-out", 5)
+        # The operator's file no longer has its address.
+        command = cluster.servers[4].command
+        command[command.index("--config") + 1] = own_config
         cluster.start(4)
         until(lambda: "is shut out" in cluster.must("cluster", "remove-server", 4), 1)
     expect(*cluster.command("cluster", "finalize"))
