@@ -132,9 +132,9 @@ impl Draft<'_> {
         if now_counted != counted {
             self.write(Return::counted_key(grant), &now_counted);
         }
+        loan.moved.retain(|unit, _| booked.contains(*unit));
+        loan.moved.extend(earlier_moves.into_iter().filter(|(unit, _)| !booked.contains(*unit)));
         if !booked.is_empty() {
-            loan.moved.retain(|unit, _| booked.contains(*unit));
-            loan.moved.extend(earlier_moves.into_iter().filter(|(unit, _)| !booked.contains(*unit)));
             self.put_on_closed_loan(name, &mut loan, &booked);
         }
         if !twice.is_empty() {
@@ -143,13 +143,14 @@ impl Draft<'_> {
         if passes_on {
             return Some(rest).filter(|rest| !rest.sold.is_empty());
         }
+        let waiting = if may_owe { &rest.sold } else { &lacking.sold };
+        if !(&loan.granted & waiting).is_empty() {
+            // These had come back unsold. Neither their booking nor their refund must pass for a repeat.
+            loan.granted = &loan.granted - waiting;
+            self.write(Loan::closed_key_in(self.scope(), grant), &loan);
+        }
         if may_owe {
             self.owe(name, grant, &rest.sold, &if moves_doubled { twice } else { Units::default() });
-            if !(&loan.granted & &rest.sold).is_empty() {
-                // Their refund must wait for the debt, and not pass for a repeat.
-                loan.granted = &loan.granted - &rest.sold;
-                self.write(Loan::closed_key_in(self.scope(), grant), &loan);
-            }
         } else {
             self.await_seats(name, &lacking, word);
             let (scope, item, units) = (grant.scope, &grant.item, &rest.sold - &lacking.sold);

@@ -56,7 +56,6 @@ impl Draft<'_> {
         let (mut placed, mut lacking) = (Vec::new(), Vec::new());
         for (unit, place) in wanted.into_iter().filter(|(unit, _)| *unit <= SEAT_NUMBER_MAX) {
             match place {
-                _ if loan.granted.contains(unit) && place != Some(loan.place(unit)) => {}
                 None => lacking.push(unit),
                 Some(place) if !out.contains(place) && claimed.insert(place) => {
                     if place != loan.place(unit) {

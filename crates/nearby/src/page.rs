@@ -95,6 +95,18 @@ impl Hint {
         self.rows.iter().map(|(rest, value)| (format!("{}{rest}", self.topic), value))
     }
 
+    /// The hint by which its author takes this one back. It has each row twice, which no group does. So a device that knows
+    /// of no retractions passes it on, and learns nothing new from it.
+    pub(crate) fn retraction(&self) -> Self {
+        Self { topic: self.topic.clone(), rows: [&self.rows[..], &self.rows].concat() }
+    }
+
+    /// The rows of the hint that this one takes back, if it is a retraction.
+    pub(crate) fn retracted_rows(&self) -> Option<&[(String, Bytes)]> {
+        let (first, second) = self.rows.split_at(self.rows.len() / 2);
+        (first == second).then_some(first)
+    }
+
     /// The hints in some of a page's bytes, unless those are anything else. A page leaves its channel out of each topic.
     pub(crate) fn decode_all(channel: &str, mut bytes: &[u8]) -> Option<Vec<Self>> {
         let mut hints = Vec::new();

@@ -7,6 +7,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
 use futures::TryFutureExt;
+use seamline_core::rights::StockChange;
 use seamline_api::request::{ItemName, ItemPage};
 
 use super::Gateway;
@@ -44,10 +45,11 @@ pub(super) async fn delete_item(
 ) -> Result<Response, Problem> {
     let (attempt, item): (_, ItemName) = keyed(&gateway, "delete_item", request).await?;
     let scope = gateway.commands.scope(item.scope);
+    let changes = vec![(item.item.clone(), StockChange::Delete)];
     let deleting = gateway.commands.delete_item_with(
         item,
         |changes| gateway.once.change_stock(&attempt, scope, changes).map_ok(drop),
         |transaction, answer| attempt.record(transaction, answer),
     );
-    gateway.once.answer(&attempt, deleting).await
+    gateway.once.answer_change(&attempt, (scope, changes), deleting).await
 }

@@ -183,7 +183,7 @@ impl Auditor<'_> {
     fn seam_places(&self, case: &Case) -> Vec<RowKey> {
         let mut places = self.catalog_places(&case.sold);
         for Spend { grant, seats, .. } in &case.valid {
-            places.extend(self.loan_places(grant));
+            places.extend(self.booking_places(grant));
             if self.is_from_before_a_restore(grant) {
                 places.extend(self.kept_places(grant, SeatMap::key));
                 if !seats.is_empty() {
@@ -233,7 +233,7 @@ impl Auditor<'_> {
     }
 
     fn flaw_of_spend(&self, case: &Case, spend: &Spend, rows: &Evidence, places: &Places) -> Option<Flaw> {
-        let loans = self.loans(&spend.grant, rows);
+        let loans = self.bookings(&spend.grant, rows);
         if self.is_from_before_a_restore(&spend.grant) {
             return self.flaw_of_old_seats(spend, &loans, rows, places);
         }
@@ -344,6 +344,21 @@ impl Auditor<'_> {
         let versions = places.iter().filter_map(|place| rows.get(place)).flat_map(|row| &row.versions);
         let loans = versions.filter_map(|version| lock(&self.decoded_loans).get(&version.value));
         loans.filter(|loan| loan.grant == *grant).collect()
+    }
+
+    /// The grants under which a sale may be booked. After a restore, no right shows that its units had been released.
+    fn booked_under(&self, grant: &Grant) -> impl Iterator<Item = Grant> {
+        [grant.clone()].into_iter().chain(self.is_from_before_a_restore(grant).then(|| grant.stand_in()))
+    }
+
+    /// The rows that [`Self::bookings`] needs.
+    pub(super) fn booking_places(&self, grant: &Grant) -> Vec<RowKey> {
+        self.booked_under(grant).flat_map(|grant| self.loan_places(&grant)).collect()
+    }
+
+    /// The loans that may have a grant's sales.
+    pub(super) fn bookings(&self, grant: &Grant, rows: &Evidence) -> Vec<Arc<Loan>> {
+        self.booked_under(grant).flat_map(|grant| self.loans(&grant, rows)).collect()
     }
 
     fn right_place(&self, case: &Case, grant: &Grant, rows: &Evidence) -> RowKey {

@@ -54,7 +54,7 @@ impl Auditor<'_> {
             spends.retain(|spend| self.is_from_before_a_restore(&spend.grant));
             lines.extend((!spends.is_empty()).then_some((sold, spends)));
         }
-        let loans = lines.iter().flat_map(|(_, spends)| spends).flat_map(|it| self.loan_places(&it.grant));
+        let loans = lines.iter().flat_map(|(_, spends)| spends).flat_map(|it| self.booking_places(&it.grant));
         let items = lines.iter().flat_map(|(sold, _)| self.items_meant(sold));
         let rows =
             self.read_rows(loans.chain(items.map(|(scope, name)| (scope, Item::key(&name)))).collect());
@@ -64,7 +64,7 @@ impl Auditor<'_> {
             |(scope, name): &ItemName| rows.get(&(*scope, Item::key(name))).and_then(Row::value).is_some();
         for (sold, spends) in &lines {
             let unbooked = spends.iter().map(|spend| {
-                let loans = self.loans(&spend.grant, &rows);
+                let loans = self.bookings(&spend.grant, &rows);
                 (&spend.units - &loans.iter().flat_map(|loan| loan.out.ranges()).collect::<Units>()).len()
             });
             let units = unbooked.fold(0, u64::saturating_add);

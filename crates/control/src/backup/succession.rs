@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Label;
 
-/// What a restored cluster began with, as cuts of the incarnation that was backed up. Its own cuts do not say.
+/// What a restored cluster began with, as cuts of the incarnations before it. Its own cuts do not say.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Heritage(Frontier);
 
@@ -29,10 +29,10 @@ pub enum Irreplaceable {
 }
 
 impl Label {
-    /// What a cluster has that is restored from this backup.
-    pub fn heritage(&self) -> Heritage {
+    /// What a cluster has that is restored from this backup. It takes that of the backup's own cluster, if that is known.
+    pub fn heritage(&self, Heritage(mut frontier): Heritage) -> Heritage {
         // A backup of format 33 has only its cut.
-        let mut frontier = Frontier::from_iter([self.cut]);
+        frontier.extend([self.cut]);
         frontier.extend(self.extent.frontier.positions());
         if self.extent.has_old_rows { Heritage::default() } else { Heritage(frontier) }
     }

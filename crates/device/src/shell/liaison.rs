@@ -6,6 +6,7 @@
 //! A device that has once had neighbours opens its mesh in every later run, if need be with no network, so that it goes on
 //! refusing what it has refused. The replica keeps a copy of the revocations, since the mesh's file is dropped if it is damaged.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -121,6 +122,8 @@ impl Liaison {
         match message {
             ToDevice::Welcome => {
                 self.session = Some(connection);
+                // The last session may have ended by going back.
+                self.nearby.poke_publisher.notify_one();
                 self.checked_in = None;
             }
             ToDevice::Directory(directory) => {
@@ -200,6 +203,9 @@ async fn publish(shared: Arc<Shared>, nearby: Arc<Nearby>) {
     let mut published = publish_memos(&shared, &nearby, MEMO_PREFIX);
     let mut sync_at = Instant::now() + SYNC_INTERVAL;
     loop {
+        if let Err(error) = retract_undone(&shared, &nearby).await {
+            tracing::warn!(%error, "could not take back the hints of edits that were undone");
+        }
         tokio::select! {
             () = nearby.poke_publisher.notified() => {}
             () = sleep_until(sync_at), if !published.is_empty() => {
@@ -223,6 +229,18 @@ async fn publish(shared: Arc<Shared>, nearby: Arc<Nearby>) {
             published.extend(publish_memos(&shared, &nearby, &nearby.memo_name(draft)));
         }
     }
+}
+
+/// Takes back the hints of the groups that the device gave up when its cluster went back in time.
+async fn retract_undone(shared: &Shared, nearby: &Nearby) -> Result<(), Error> {
+    let keys = BTreeSet::from_iter(shared.look(|replica| replica.undone_keys())?);
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let is_undone = |hint: &Hint| hint.entries().all(|(key, _)| keys.contains(&key));
+    nearby.neighbourhood.call(|mesh, now| mesh.retract(now, is_undone));
+    nearby.neighbourhood.sync().await.map_err(StorageError::from)?;
+    shared.call(|replica, _| replica.forget_undone_keys())
 }
 
 /// Publishes the saved memos that have a prefix, unless the mesh has their hints already. Returns their names.

@@ -39,6 +39,15 @@ impl Mesh {
         }
     }
 
+    /// Takes back those of the device's own hints whose groups have been undone. A later hint of the same rows counts again.
+    pub fn retract(&mut self, now: Moment, is_undone: impl Fn(&Hint) -> bool) {
+        let own = self.pages.hints_by(self.identity.device);
+        let undone = own.filter(|hint| hint.retracted_rows().is_none() && is_undone(hint));
+        for (topic, rows) in BTreeSet::from_iter(undone.map(|hint| (hint.topic, hint.rows))) {
+            self.publish(now, &Hint { topic, rows }.retraction());
+        }
+    }
+
     fn publish_in(&mut self, now: Moment, channel: String, hint: &Hint) {
         let is_listener = self.links.channels.get(&channel).is_some_and(|routes| routes.is_listener);
         let running_time = self.running_time(now);
@@ -59,7 +68,13 @@ impl Mesh {
 
     /// The hints that it holds of a topic, its own included: by author, and each author's oldest first.
     pub fn hints(&self, topic: &str) -> Vec<Heard> {
-        let mut hints = self.pages.hints(topic);
+        let mut hints = Vec::<Heard>::new();
+        for heard in self.pages.hints(topic) {
+            match heard.hint.retracted_rows() {
+                Some(rows) => hints.retain(|it| it.author.device != heard.author.device || it.hint.rows != rows),
+                None => hints.push(heard),
+            }
+        }
         hints
             .retain(|heard| heard.author == self.identity || may_read(&self.topology, &self.identity, topic));
         // One may have come by a channel and by its branch.

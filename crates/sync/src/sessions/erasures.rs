@@ -4,6 +4,7 @@ use seamline_cluster::{Current, SessionId};
 use seamline_core::erasure::{Erasure, TALLY_KEY, Voucher};
 use seamline_core::protocol::{OwnGroup, RequestId, Scrub, ToDevice};
 use seamline_core::{Dot, Edit, Format, Group, Identity, Salt, Scope, WriterId, check_edits, key};
+use seamline_store::Blanker;
 use seamline_store::disk::Result;
 
 use super::{Phase, Sessions};
@@ -56,6 +57,25 @@ fn voucher_for(scrub: Scrub, identity: &Identity, current: &Current) -> Result<O
             && state.is_merged(*scope, dot)?
             && state.dot_of(*scope, key, dot.writer)? != Some(*version));
     Ok(is_allowed.then(|| state.vouch((dot, edits), earlier, erasure)).flatten())
+}
+
+/// The erasures of the run that a device is offering again, with that run and the tally at which they were read.
+#[derive(Default)]
+pub(super) struct RunErasures(Option<((WriterId, i64), Blanker)>);
+
+impl RunErasures {
+    /// Keeps erased values out of the lane, although the device has not heard of their erasure.
+    pub fn blank(&mut self, group: &mut Group, current: &Current) -> Result<()> {
+        let (root, writer) = (current.topology.root, group.dot.writer);
+        let wanted = (writer, current.state.row(root, TALLY_KEY)?.count);
+        if self.0.as_ref().is_none_or(|(read, _)| *read != wanted) {
+            let mut blanker = Blanker::new(current.state);
+            current.state.scan(root, &Erasure::prefix_of(writer), None, |record| blanker.add_record(&record))?;
+            self.0 = Some((wanted, blanker));
+        }
+        self.0.iter().for_each(|(_, blanker)| blanker.blank(group));
+        Ok(())
+    }
 }
 
 /// Gives an uploaded group its voucher back. Returns what must enter the lane first: the erasures that a restore has lost.

@@ -36,13 +36,15 @@ pub(super) fn judge(session: &Session, hello: &Hello, current: &Current) -> Resu
     if let Some(from) = past.requeued_from
         && current.has_given_up(from)?
     {
-        if session.link.agreed < Format::V35 {
-            return Ok(Verdict::GivenUp(None));
-        }
         let backed_up = last_merged(past, hello, identity, current)?;
+        let has_all = backed_up.is_some() && backed_up == last_of_runs(hello).last();
+        if session.link.agreed < Format::V35 {
+            // Such a link can only have all given up. An earlier library remembers no rows, so it need not hear if it has nothing later.
+            let is_spared = has_all && session.link.offered < Format::V35;
+            return Ok(if is_spared { Verdict::Whole } else { Verdict::GivenUp(None) });
+        }
         // The next greeting will name the run in which the backup ends. Until then, the device offers only what is merged.
-        let is_beyond =
-            session.has_more_runs && backed_up.is_some() && backed_up == last_of_runs(hello).last();
+        let is_beyond = session.has_more_runs && has_all;
         return Ok(if is_beyond { Verdict::Whole } else { Verdict::GivenUp(backed_up) });
     }
     let is_missing = |group: Option<OwnGroup>| -> Result<bool> {
