@@ -95,6 +95,11 @@ impl Hint {
         self.rows.iter().map(|(rest, value)| (format!("{}{rest}", self.topic), value))
     }
 
+    /// Names a row without keeping what it says.
+    pub fn hash_of_row(key: &str, value: &[u8]) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&codec::encode(&(key, value)))
+    }
+
     /// The hint by which its author takes this one back. It has each row twice, which no group does. So a device that knows
     /// of no retractions passes it on, and learns nothing new from it.
     pub(crate) fn retraction(&self) -> Self {

@@ -3,17 +3,18 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use seamline_core::{Format, Op};
+use seamline_core::{Format, Op, register};
+use seamline_nearby::Hint;
 
 use super::Replica;
 use crate::outbox::Queued;
 use crate::storage::{self, Storage, Table, WriteBatch};
 use crate::{Entry, Error};
 
-/// The keys that undone groups wrote in the home, until the hints of those are retracted.
-const UNDONE_MEMO: &str = "$undone-keys";
-/// Hints last for a day, so only the latest keys matter.
-const UNDONE_BYTES_MAX: usize = 4 << 20;
+/// The hashes of the rows that undone groups wrote in the home, until the hints of those are retracted.
+const UNDONE_MEMO: &str = "$undone-rows";
+/// Hints last for a day, so only the latest rows matter.
+const UNDONE_ROWS_MAX: usize = 1 << 17;
 
 impl<S: Storage> Replica<S> {
     /// See [`crate::Device::remember`].
@@ -23,34 +24,30 @@ impl<S: Storage> Replica<S> {
         if batch.changes.is_empty() { Ok(false) } else { self.io.save(&batch).map(|()| true) }
     }
 
-    /// Has the batch that gives some groups up note their keys. Below format 35 the backup may have those groups.
-    pub(super) fn note_undone_keys(&self, given_up: Range<u64>, batch: &mut WriteBatch) -> Result<(), Error> {
+    /// Has the batch that gives some groups up note their rows. Below format 35 the backup may have those groups.
+    pub(super) fn note_hints_to_retract(&self, given_up: Range<u64>, batch: &mut WriteBatch) -> Result<(), Error> {
         if given_up.is_empty() || self.uplink.format() < Some(Format::V35) {
             return Ok(());
         }
-        let mut keys = VecDeque::from(self.undone_keys()?);
-        let mut bytes: usize = keys.iter().map(String::len).sum();
+        let mut rows = VecDeque::from(self.undone_rows()?);
         storage::for_each(self.io.storage(), Table::Outbox, given_up, |_, group: Queued| {
-            for edit in group.edits {
-                if edit.scope == self.identity.home && matches!(edit.op, Op::Write { .. }) {
-                    bytes += edit.key.len();
-                    keys.push_back(edit.key);
+            for edit in group.edits.iter().filter(|edit| edit.scope == self.identity.home) {
+                if let Op::Write { value, .. } = &edit.op {
+                    rows.push_back(Hint::hash_of_row(&edit.key, register::value_of(value)));
                 }
             }
-            while bytes > UNDONE_BYTES_MAX && let Some(oldest) = keys.pop_front() {
-                bytes -= oldest.len();
-            }
+            rows.drain(..rows.len().saturating_sub(UNDONE_ROWS_MAX));
         })?;
-        batch.put(Table::Memos.key_at(0, UNDONE_MEMO), &keys);
+        batch.put(Table::Memos.key_at(0, UNDONE_MEMO), &rows);
         Ok(())
     }
 
-    /// The keys whose hints have yet to be retracted.
-    pub(crate) fn undone_keys(&self) -> Result<Vec<String>, Error> {
+    /// The hashes of the rows whose hints have yet to be retracted.
+    pub(crate) fn undone_rows(&self) -> Result<Vec<u64>, Error> {
         Ok(storage::load(self.io.storage(), &Table::Memos.key_at(0, UNDONE_MEMO))?.unwrap_or_default())
     }
 
-    pub(crate) fn forget_undone_keys(&mut self) -> Result<(), Error> {
+    pub(crate) fn note_hints_retracted(&mut self) -> Result<(), Error> {
         let mut batch = WriteBatch::default();
         batch.delete(Table::Memos.key_at(0, UNDONE_MEMO));
         self.io.save(&batch)

@@ -233,14 +233,14 @@ async fn publish(shared: Arc<Shared>, nearby: Arc<Nearby>) {
 
 /// Takes back the hints of the groups that the device gave up when its cluster went back in time.
 async fn retract_undone(shared: &Shared, nearby: &Nearby) -> Result<(), Error> {
-    let keys = BTreeSet::from_iter(shared.look(|replica| replica.undone_keys())?);
-    if keys.is_empty() {
+    let rows = BTreeSet::from_iter(shared.look(|replica| replica.undone_rows())?);
+    if rows.is_empty() {
         return Ok(());
     }
-    let is_undone = |hint: &Hint| hint.entries().all(|(key, _)| keys.contains(&key));
+    let is_undone = |hint: &Hint| hint.entries().all(|(key, value)| rows.contains(&Hint::hash_of_row(&key, value)));
     nearby.neighbourhood.call(|mesh, now| mesh.retract(now, is_undone));
     nearby.neighbourhood.sync().await.map_err(StorageError::from)?;
-    shared.call(|replica, _| replica.forget_undone_keys())
+    shared.call(|replica, _| replica.note_hints_retracted())
 }
 
 /// Publishes the saved memos that have a prefix, unless the mesh has their hints already. Returns their names.
