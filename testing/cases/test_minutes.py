@@ -26,8 +26,19 @@ def put_disks_back(cluster):
     cluster.restart()
 
 
-@mark.bug("minutes-1")
+@mark.fixed("minutes-1")
 def test_stock_stays_in_doubt_for_a_till_that_enrolled_in_the_lost_history():
+    till, other = expect_doubt_to_await_a_lost_till(has_newcomer=False)
+    assert till.open().syncs()
+    expect(eventually(lambda: result(other.offer(3, seat("14A"))) == "confirmed", 20, 1), "all are back, and no stock is granted")
+
+
+@mark.bug("minutes-6")
+def test_a_new_device_hides_no_till_that_enrolled_in_the_lost_history():
+    expect_doubt_to_await_a_lost_till(has_newcomer=True)
+
+
+def expect_doubt_to_await_a_lost_till(has_newcomer):
     """The control enrols it before the copy."""
     cluster = Cluster()
     cluster.office(arena=ARENA)
@@ -39,9 +50,12 @@ def test_stock_stays_in_doubt_for_a_till_that_enrolled_in_the_lost_history():
     sync(till, other)
     till.close()
     put_disks_back(cluster)
+    if has_newcomer:
+        cluster.device("till", "newcomer").sync()
     assert other.syncs() and cluster.alarm_names("lost_history")
     sold = eventually(lambda: result(other.offer(2, seat("14C"))) == "confirmed", 15, 1)
     expect(not sold, f"with no flag, 14C is sold twice after a device proved the loss: {cluster.recovery()}")
+    return till, other
 
 
 @mark.fixed("minutes-2")
@@ -65,7 +79,7 @@ def test_a_doubt_about_stock_refuses_no_unlimited_sale(role, scope):
     expect(all(result(it) == "confirmed" for it in answers), f"during the doubt, and after its end and a restart: {answers}")
 
 
-@mark.bug("minutes-3")
+@mark.fixed("minutes-3")
 @mark.needs("namespaces")
 def test_a_recovery_names_a_change_to_stock_that_was_made_from_a_full_disk():
     cluster, disk = Cluster(), small_disk(64)

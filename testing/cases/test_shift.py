@@ -78,7 +78,7 @@ def test_a_lost_withdrawal_that_a_gateway_confirms_again_is_made():
     expect(status != 200 or sold != "confirmed", "after the recovery the gateway said that it withdrew 6 of 10 shirts, and all 10 sold")
 
 
-@mark.bug("shift-3")
+@mark.fixed("shift-3")
 def test_a_recovery_names_a_lost_withdrawal_whose_key_another_scope_had_used():
     cluster = Cluster()
     office = cluster.office(shirt=5)

@@ -8,9 +8,14 @@
 //! | `$doubts/<incarnation>` | a counter, which rises as each doubt begins and as it ends |
 //! | `$heard/<incarnation>/<count>/device/<device>` | nothing. That till has been heard during that doubt. |
 //! | `$heard/<incarnation>/<count>/home/<scope>` | nothing. So have all the tills of that home. |
+//! | `$heard/<incarnation>/<count>/wanted/<device>` | a count of enrolments. The root's must reach it, and that device must be heard. |
+//!
+//! The lost history may have had enrolments too. No list has those tills, but a device that was told of them reports a higher count.
 //!
 //! No device's word may stop a healthy cluster. So each bookmark carries a code under the cluster's key, and only a lost cut with
 //! a true code begins a doubt. The code covers the incarnation and the number of doubts that had ended, so none can be used twice.
+
+use std::ops::ControlFlow;
 
 use seamline_core::protocol::Bookmark;
 use seamline_core::{
@@ -18,7 +23,7 @@ use seamline_core::{
 };
 use seamline_store::disk::Result;
 
-use crate::Current;
+use crate::{Current, ENROLMENT_COUNT_KEY};
 
 /// So many doubts may have ended in the history that was lost.
 const LOST_DOUBTS_MAX: i64 = 4;
@@ -53,6 +58,32 @@ impl Doubt {
 
     pub fn key_of_home(self, home: Scope) -> String {
         format!("$heard/{}/{}/home/{home}", self.incarnation, self.count)
+    }
+
+    pub fn key_of_want(self, device: DeviceId) -> String {
+        format!("{}{device}", self.prefix_of_wants())
+    }
+
+    fn prefix_of_wants(self) -> String {
+        format!("$heard/{}/{}/wanted/", self.incarnation, self.count)
+    }
+
+    /// Whether some device that enrolled in the lost history is known to be unheard.
+    pub fn awaits_strangers(self, current: &Current) -> Result<bool> {
+        let (root, prefix) = (current.topology.root, self.prefix_of_wants());
+        let enrolments = current.state.row(root, ENROLMENT_COUNT_KEY)?.count;
+        let mut wants = Vec::new();
+        current.state.scan(root, &prefix, None, |stored| {
+            let wanted = stored.decode()?.value().and_then(|value| codec::decode::<i64>(value).ok());
+            wants.extend(stored.key[prefix.len()..].parse::<DeviceId>().ok().zip(wanted));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        for (device, wanted) in wants {
+            if enrolments < wanted || !current.state.row(root, &self.key_of_device(device))?.is_written() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The group that ends it, or begins the next. Every server makes the same, so it is merged once.

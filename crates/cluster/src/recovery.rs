@@ -13,7 +13,7 @@
 //! | `$recovery` | the latest [`Recovery`] |
 //! | `$recovery-stage` | its [`RecoveryStage`] |
 //! | `$roll/<device>` | a [`RollEntry`] for each device that the restore knew of |
-//! | `$kept-outcome/<key>` | nothing. The backup has that stock request's outcome, in some scope. |
+//! | `$kept-outcome/<key>` | nothing. The backup has that stock request's outcome. An idempotency key is followed by a hash of its use. |
 //! | `$missing/<incarnation>/<device or change>/<reason>` | a [`Missing`] that the recovery of that incarnation waits for, or has given up |
 //! | `$hindered/<incarnation>/<device>/<reason>` | a [`Missing`] that says why an absent device's call did not count |
 //! | `$enrolment-count` | a counter of the devices that have enrolled, but for commands' own |
@@ -145,6 +145,16 @@ impl Recovery {
 
     pub fn kept_outcome_key(outcome_key: &str) -> String {
         format!("{}{outcome_key}", Self::KEPT_OUTCOME_PREFIX)
+    }
+
+    /// The same for one use of an idempotency key. A request to the root may have been sent on to a stock scope.
+    pub fn kept_keyed_outcome_key(
+        outcome_key: &str,
+        (scope, changes): (Scope, [u8; 10]),
+        topology: &Topology,
+    ) -> String {
+        let scope = if topology.stock_scopes.contains(&scope) { topology.root } else { scope };
+        format!("{}/{:x}", Self::kept_outcome_key(outcome_key), xxh3_128(&codec::encode(&(scope, changes))))
     }
 
     /// The group that makes some edits to the root. Every server makes the same of them, so it is merged once.

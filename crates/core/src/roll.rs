@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::{OwnGroup, RequestId};
-use crate::{Identity, Incarnation, Position, Role};
+use crate::{Identity, Incarnation, Position, Role, Scope};
 
 /// How many stock requests a report has. [`Blanks::earlier_requests`] stands for those before.
 pub const REPORTED_REQUESTS_MAX: usize = 128;
@@ -69,8 +69,8 @@ pub struct SentRequest {
     pub incarnation: Incarnation,
     /// Its [outcome's key](crate::rights::StockRequest::outcome_key).
     pub outcome_key: String,
-    /// Whether it has an idempotency key, so that its outcome may be that of a much earlier request.
-    pub is_keyed: bool,
+    /// If it has an idempotency key, its scope and its changes' fingerprint. Another request may have had that key, at any seam.
+    pub keyed: Option<(Scope, [u8; 10])>,
     /// Its first items, for an operator to read.
     pub items: String,
 }

@@ -102,6 +102,11 @@ async fn unheard_tills(operator: &mut Operator<'_>, is_accepted: bool) -> Result
         return Ok(Vec::new());
     }
     let (unheard, _) = roster_of(operator, DeviceCall::Unheard).await?;
+    if unheard.is_empty() && !is_accepted {
+        eprintln!(
+            "Devices that enrolled in the lost history may not have synced, and no list names them. {IN_DOUBT}"
+        );
+    }
     if is_accepted {
         operator
             .until_answered(root, &DeviceCall::EndDoubt, &DeviceAnswer::EndDoubt(Progress::Agreed))

@@ -11,7 +11,7 @@ use std::ops::ControlFlow;
 use seamline_cluster::{
     ENROLMENT_COUNT_KEY, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry,
 };
-use seamline_core::rights::Enrolment;
+use seamline_core::rights::{Enrolment, StockOutcome};
 use seamline_core::roll::Landmark;
 use seamline_core::{
     Bytes, DeviceId, Edit, Identity, Incarnation, Op, Position, Scope, Topology, codec, fail_point,
@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use super::Backup;
 
 const OUTCOME_PREFIX: &str = "$stocked/";
+const KEYED_OUTCOME_PREFIX: &str = "$stocked/key/";
 const EDITS_PER_GROUP: usize = 1024;
 
 /// What the cluster's directory knows, and a backup may not.
@@ -165,9 +166,15 @@ impl Backup {
         }
         writes.extend(roll.values().map(|entry| (RollEntry::key(entry.device), Some(codec::encode(entry)))));
         for scope in self.state.scopes() {
-            let outcomes = values(&self.state, scope, OUTCOME_PREFIX)?;
-            writes
-                .extend(outcomes.iter().map(|(key, _)| (Recovery::kept_outcome_key(key), Some(Vec::new()))));
+            for (key, value) in values(&self.state, scope, OUTCOME_PREFIX)? {
+                let key = match codec::decode::<StockOutcome>(&value) {
+                    Ok(outcome) if key.starts_with(KEYED_OUTCOME_PREFIX) => {
+                        Recovery::kept_keyed_outcome_key(&key, (scope, outcome.changes), topology)
+                    }
+                    _ => Recovery::kept_outcome_key(&key),
+                };
+                writes.insert(key, Some(Vec::new()));
+            }
         }
         writes.insert(Recovery::KEY.into(), Some(codec::encode(&recovery)));
         writes.insert(RecoveryStage::KEY.into(), Some(codec::encode(&RecoveryStage::Open)));

@@ -29,7 +29,7 @@ pub struct StockRequest {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StockOutcome {
     /// A fingerprint of the changes.
-    changes: [u8; 10],
+    pub changes: [u8; 10],
     outcome: Result<(), StockError>,
 }
 
@@ -61,7 +61,7 @@ impl StockRequest {
     }
 
     /// It leaves out the scope, which changes when a request is sent on to a stock scope.
-    fn fingerprint(&self) -> [u8; 10] {
+    pub fn fingerprint(&self) -> [u8; 10] {
         fingerprint(&[&codec::encode(&self.changes)])
     }
 }

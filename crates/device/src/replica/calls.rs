@@ -286,7 +286,7 @@ impl<S: Storage> Replica<S> {
         if request.is_too_large() || codec::encoded_len(&request) > MESSAGE_BYTES_MAX {
             return Err(StockError::TooLarge.into());
         }
-        self.uplink.request(now, id, ToServer::Stock(request))
+        self.queue_stock_request(now, request)
     }
 
     /// The outcome of a request, once, when it has one.

@@ -37,16 +37,14 @@ pub(super) struct Healing {
 /// The latest stock requests that the device has sent.
 pub(super) struct SentRequests {
     requests: Vec<SentRequest>,
-    /// A full disk must not stop an operator's changes, so the list may have to wait for room.
+    /// Whether a refused one has left the list since it was written.
     is_unwritten: bool,
-    /// Whether some have left the list since it was written.
-    has_dropped: bool,
 }
 
 impl SentRequests {
     pub fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
         let requests = storage::load(storage, &Table::SentRequests.key())?.unwrap_or_default();
-        Ok(Self { requests, is_unwritten: false, has_dropped: false })
+        Ok(Self { requests, is_unwritten: false })
     }
 }
 
@@ -57,13 +55,16 @@ impl<S: Storage> Replica<S> {
         self.healing.ask_at = self.healing.ask_at.map(|_| now);
         let (incarnation, has_moved) =
             (self.topology.incarnation, self.io.storage().get(&Table::Moved.key())?.is_some());
-        if self.uplink.format() < Some(Format::V35) || !(incarnation.is_restored() || has_moved) {
+        let has_started_over = self.view.stacks().memory().ended_in().is_some();
+        if self.uplink.format() < Some(Format::V35)
+            || !(incarnation.is_restored() || has_moved || has_started_over)
+        {
             return Ok(());
         }
         let mut stock_requests = self.sent.requests.clone();
         stock_requests.retain(|request| request.incarnation < incarnation);
         let enrolments = storage::load(self.io.storage(), &Table::Enrolments.key())?.unwrap_or_default();
-        let blanks = self.latest_blanks()?;
+        let blanks = self.blanks()?;
         let report = Report { memory: self.memory()?, stock_requests, enrolments, has_moved, blanks };
         if report != Report::default() {
             self.uplink.send(now, &mut self.io, ToServer::Report(report));
@@ -83,15 +84,6 @@ impl<S: Storage> Replica<S> {
             return Ok(Memory::Whole);
         }
         Ok(storage::load(self.io.storage(), &Table::Healed.key())?.map_or(Memory::Broken, Memory::Healed))
-    }
-
-    /// With what is yet to be written.
-    fn latest_blanks(&self) -> Result<Blanks, Error> {
-        let mut blanks = self.blanks()?;
-        if self.sent.has_dropped {
-            blanks.earlier_requests = Memory::Broken;
-        }
-        Ok(blanks)
     }
 
     /// Call it once the run has begun.
@@ -148,32 +140,61 @@ impl<S: Storage> Replica<S> {
         self.io.write(&batch)
     }
 
-    /// Notes the stock requests that are about to be sent for the first time.
+    /// Queues a stock request. One that can be sent at once is noted first, so that its caller hears of a full disk.
+    pub(super) fn queue_stock_request(
+        &mut self,
+        now: Moment,
+        request: StockRequest,
+    ) -> Result<RequestId, Error> {
+        let note = self.note_of(&request).filter(|_| self.uplink.is_welcome() && !self.is_recovering());
+        let id = self.uplink.request(now, request.id, ToServer::Stock(request))?;
+        self.add_sent_requests(note.as_slice()).inspect_err(|_| self.uplink.abandon_request(id))?;
+        Ok(id)
+    }
+
+    /// Notes those that have waited for a server, and are about to be sent. If it cannot, they fail as if none had come.
     pub(super) fn note_stock_requests(&mut self) {
-        let note = |request: &StockRequest| SentRequest {
+        let notes = Vec::from_iter(self.uplink.unsent_stock_requests().filter_map(|it| self.note_of(it)));
+        if self.add_sent_requests(&notes).is_err() {
+            for SentRequest { id, .. } in notes {
+                self.uplink.fail_request(&mut self.io, id, Error::Offline);
+            }
+        }
+    }
+
+    fn note_of(&self, request: &StockRequest) -> Option<SentRequest> {
+        can_be_lost(request).then(|| SentRequest {
             id: request.id,
             incarnation: self.topology.incarnation,
             outcome_key: request.outcome_key(self.identity.device),
-            is_keyed: request.key.is_some(),
+            keyed: request.key.is_some().then(|| (request.scope, request.fingerprint())),
             items: first_items(request),
-        };
-        let count = self.sent.requests.len();
-        self.sent.requests.extend(self.uplink.unsent_stock_requests().filter(|it| can_be_lost(it)).map(note));
-        if self.sent.requests.len() > count {
-            // A retry has the outcome of the first request with its key.
-            let mut outcomes = BTreeSet::new();
-            self.sent.requests.retain(|it| outcomes.insert((it.incarnation, it.outcome_key.clone())));
-            if self.sent.requests.len() > REPORTED_REQUESTS_MAX {
-                // Half go at once, since it takes a census to find a cut that has them.
-                self.sent.requests.drain(..self.sent.requests.len() - REPORTED_REQUESTS_MAX / 2);
-                self.sent.has_dropped = true;
-                self.healing.is_outdated = true;
-                self.healing.ask_at = Some(Moment::default());
-            }
-            self.sent.is_unwritten = true;
-            // A chore tries again.
-            self.write_sent_requests().ok();
+        })
+    }
+
+    fn add_sent_requests(&mut self, notes: &[SentRequest]) -> Result<(), Error> {
+        if notes.iter().all(|note| self.sent.requests.contains(note)) {
+            return Ok(());
         }
+        let mut requests = [&self.sent.requests, notes].concat();
+        // A retry has the outcome of the first request with its key.
+        let mut outcomes = BTreeSet::new();
+        requests.retain(|it| outcomes.insert((it.incarnation, it.outcome_key.clone(), it.keyed)));
+        let mut batch = WriteBatch::default();
+        let is_too_long = requests.len() > REPORTED_REQUESTS_MAX;
+        if is_too_long {
+            // Half go at once, since it takes a census to find a cut that has them.
+            requests.drain(..requests.len() - REPORTED_REQUESTS_MAX / 2);
+            batch.put(Table::Blanks.key(), &Blanks { earlier_requests: Memory::Broken, ..self.blanks()? });
+        }
+        batch.put(Table::SentRequests.key(), &requests);
+        self.io.save(&batch)?;
+        self.sent = SentRequests { requests, is_unwritten: false };
+        if is_too_long {
+            self.healing.is_outdated = true;
+            self.healing.ask_at = Some(Moment::default());
+        }
+        Ok(())
     }
 
     /// Forgets a request that this incarnation has refused. An earlier one may have granted it.
@@ -187,11 +208,7 @@ impl<S: Storage> Replica<S> {
         if self.sent.is_unwritten {
             let mut batch = WriteBatch::default();
             batch.put(Table::SentRequests.key(), &self.sent.requests);
-            if self.sent.has_dropped {
-                batch.put(Table::Blanks.key(), &self.latest_blanks()?);
-            }
             self.io.save(&batch)?;
-            self.sent.has_dropped = false;
             self.sent.is_unwritten = false;
         }
         Ok(())

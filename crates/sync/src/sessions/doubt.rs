@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::{Current, Doubt, SessionId};
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_core::rights::Refusal;
-use seamline_core::{DeviceId, Op, Scope};
+use seamline_core::rights::{Enrolment, Refusal};
+use seamline_core::{DeviceId, Identity, Op, Scope, codec};
 use seamline_store::disk::Result;
 
 use super::Sessions;
@@ -34,6 +34,35 @@ impl Sessions {
         });
         if is_proven && !doubt.is_open() && topology.distrust.servers.is_empty() {
             self.submit_once(doubt.next_step(topology.root), current)?;
+        }
+        Ok(())
+    }
+
+    /// Has the open doubt wait for a device, and for so many enrolments. If none is open, its beginning may be on its way.
+    pub(super) fn await_enrolments(&mut self, device: DeviceId, count: i64, current: &Current) -> Result<()> {
+        let latest = Doubt::load(current)?;
+        let key = Doubt { count: latest.count | 1, ..latest }.key_of_want(device);
+        if current
+            .state
+            .row(current.topology.root, &key)?
+            .value()
+            .is_some_and(|value| **value != codec::encode(&0_i64))
+        {
+            return Ok(());
+        }
+        let replaces = current.state.row(current.topology.root, &key)?.dots();
+        let op = Op::Write { replaces, value: codec::encode(&count).into() };
+        self.submit_once(root_group(key, op, current), current)
+    }
+
+    /// Counts a device again if lost history has taken its enrolment. Its sales are yet to come, so a doubt must wait for those first.
+    pub(super) fn count_lost_enrolment(&mut self, identity: &Identity, current: &Current) -> Result<()> {
+        let Identity { device, home, .. } = *identity;
+        if current.state.hosts(home) && !current.state.row(home, &Enrolment::key(device))?.is_written() {
+            if Doubt::load(current)?.is_open() && !identity.is_errand() {
+                self.await_enrolments(device, 0, current)?;
+            }
+            self.count_enrolment(identity, current);
         }
         Ok(())
     }
@@ -93,6 +122,7 @@ impl Sessions {
                 keys.extend(awaited.is_none().then(|| doubt.key_of_home(home)));
             }
         }
+        let are_all_heard = are_all_heard && !doubt.awaits_strangers(current)?;
         let write =
             |key| root_group(key, Op::Write { replaces: Vec::new(), value: Default::default() }, current);
         let mut groups = keys.into_iter().map(write).chain(are_all_heard.then(|| doubt.next_step(root)));

@@ -70,7 +70,9 @@ impl RunErasures {
         let wanted = (writer, current.state.row(root, TALLY_KEY)?.count);
         if self.0.as_ref().is_none_or(|(read, _)| *read != wanted) {
             let mut blanker = Blanker::new(current.state);
-            current.state.scan(root, &Erasure::prefix_of(writer), None, |record| blanker.add_record(&record))?;
+            current
+                .state
+                .scan(root, &Erasure::prefix_of(writer), None, |record| blanker.add_record(&record))?;
             self.0 = Some((wanted, blanker));
         }
         self.0.iter().for_each(|(_, blanker)| blanker.blank(group));

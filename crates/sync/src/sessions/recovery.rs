@@ -57,6 +57,7 @@ impl Sessions {
     pub(super) fn take_answer(&mut self, id: SessionId, verdict: Verdict, current: &Current) -> Result<()> {
         self.roll_call.due.remove(&id);
         self.note_move(id, current)?;
+        self.note_lost_enrolments(id, current)?;
         let Some(stage) = current.recovery_stage()? else { return Ok(()) };
         let Some(recovery) = Recovery::load(current.state, current.topology.root)? else { return Ok(()) };
         let Session { identity, entitlement, link, past, report, .. } = &self.sessions[&id];
@@ -124,6 +125,20 @@ impl Sessions {
             self.roll_call.due.insert(id, vec![root_group(key, op, current)]);
         } else if !report.has_moved && !replaces.is_empty() {
             self.submit_once(root_group(key, Op::Remove { replaces }, current), current)?;
+        }
+        Ok(())
+    }
+
+    /// Takes the word of a device that has started over, and had been told of more enrolments than the root has.
+    fn note_lost_enrolments(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        let Session { identity, entitlement, report, .. } = &self.sessions[&id];
+        let (told_in, count) = report.enrolments;
+        if told_in == current.topology.incarnation
+            && entitlement.bar.is_none()
+            && count > 0
+            && count > current.state.row(current.topology.root, ENROLMENT_COUNT_KEY)?.count
+        {
+            self.await_enrolments(identity.device, count, current)?;
         }
         Ok(())
     }
@@ -298,10 +313,13 @@ fn losses(report: &Report, recovery: &Recovery, current: &Current) -> Result<Vec
     let mut lost_items = BTreeSet::new();
     let mut may_lack_earlier = is_lost(report.blanks.earlier_requests);
     for request in report.stock_requests.iter().filter(|it| recovery.is_about(it.incarnation)) {
-        let key = Recovery::kept_outcome_key(&request.outcome_key);
+        let key = match request.keyed {
+            Some(what) => Recovery::kept_keyed_outcome_key(&request.outcome_key, what, current.topology),
+            None => Recovery::kept_outcome_key(&request.outcome_key),
+        };
         if !current.state.row(current.topology.root, &key)?.is_written() {
             lost_items.insert(request.items.as_str());
-        } else if !request.is_keyed {
+        } else if request.keyed.is_none() {
             // A backup is one cut, so it has those before too.
             may_lack_earlier = false;
         }
