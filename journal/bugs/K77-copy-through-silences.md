@@ -3,6 +3,7 @@
 **Found by** the work on [thin-3](thin-3-page-between-servers.md), which left it open.
 
 **How it showed.** A server copied 2 MB through a proxy at 256 kbit/s, which stalled for 15 s after every 30. It threw the copy away twice in 270 s, and never ended it. Now it is rebuilt in 187 s. Each was run once.
+Through a steady 64 kbit/s, 600 kB now took 406 s and 414 s. The proxy loses no packets, so thin-3's failed run at that rate, which lost 40%, was not repeated.
 
 **Cause.** The taker gave its source up after a silence of 5 to 32 s, and the source its snapshot after 60, however far they had come.
 
