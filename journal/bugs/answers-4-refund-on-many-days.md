@@ -27,6 +27,8 @@ The error is the least harm. We only reasoned about the first two of the other c
 But a till that was killed 24 ms into that refund came back with 19 of its 39 lines refunded, and had told nobody. That is half a refund, which is worse than an error that changes nothing.
 It is in the history as "answers-4: Try refunding in halves an order that is too large for one group", with that test.
 
+**Not tried, for lack of time.** The parts could be committed under one hold of the replica, so that one sync saves them all. That might cure the killed till. Other replicas would still show some parts without the rest, and for good if the till were lost between two uploads.
+
 **Cost.** The list of a day that only one upgrade is for no longer shows other upgrades' lines, which did not admit there. An order of over 64 lines, days and runs of units takes about twice as long to sell or upgrade.
 A sale within 8 edits or 32 KiB of the largest refund is now refused. No encoding changes.
 
