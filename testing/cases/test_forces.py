@@ -25,7 +25,7 @@ def restock(office):
     until(lambda: "error" not in office.attempt("add_stock", items=[{"item": "cap", "count": 10}], key=office.name), 1)
 
 
-@mark.bug("K12")
+@mark.fixed("K12")
 def test_the_units_that_each_side_added_all_count():
     cluster, near, far = two_offices()
     force_without_the_far_side(cluster)
@@ -41,7 +41,7 @@ def test_the_units_that_each_side_added_all_count():
     expect(eventually(lambda: stock() == [21], 20), f"1 + 10 + 10 comes to {stock()}")
 
 
-@mark.bug("K29")
+@mark.fixed("K29")
 def test_the_old_voters_call_no_restocked_item_sold_out():
     cluster, near, far = two_offices()
     far.sell(1, line("cap"))

@@ -123,7 +123,7 @@ def test_a_tiny_peer_timeout_is_refused_or_works():
         expect(eventually(lambda group=group: is_refused() or writer.has_receipt(group), 30), "the value is taken, and nothing works")
 
 
-@mark.bug("seeds-1", "K63", race=True)
+@mark.fixed("seeds-1", "K63")
 def test_a_server_that_has_just_restarted_twice_can_be_vouched_for():
     """The window is short. To widen it, server 2's link to the spare server comes up late."""
     cluster = Cluster(is_proxied=True, spares=[4])

@@ -11,6 +11,7 @@ use seamline_core::*;
 use super::tests::{DECISIONS_KEY, decided_by_others, note_decision};
 use super::*;
 
+mod additions;
 mod backfill;
 mod debts;
 mod lost_seats;

@@ -36,6 +36,7 @@ mod refunds;
 mod releases;
 mod retold_sales;
 mod returns;
+mod rival_additions;
 mod rival_stock;
 mod rows;
 mod scan_debts;

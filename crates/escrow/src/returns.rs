@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{
-    CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan,
+    CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, DUE_AUDIT_PREFIX, EARLY_REFUND_PREFIX, Grant, Item, Loan,
     NOTICE_PREFIX, Notice, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RELEASE_PREFIX, RETOLD_SALE_PREFIX,
     RIGHT_PREFIX, Return, Terms,
 };
@@ -258,6 +258,11 @@ impl Draft<'_> {
         let left = if is_open { loan.out.len() } else { 0 };
         self.book.tallies.note_left(name, &loan.grant, loan.device, left);
         if !freed.is_empty() {
+            let is_deserted = |item: &Item| item.slice.is_some() && item.idle.count == 0;
+            if loan.terms == Terms::ForLater && self.item(name).is_some_and(is_deserted) {
+                // Nobody may ever ask this leader for the item, and its owner must hear that the site has units to spare.
+                self.tally(name);
+            }
             self.book.tallies.refill(name);
         }
     }

@@ -1,7 +1,7 @@
 //! What is in an item's stock, after two epochs of its seam have each added and withdrawn units.
 //!
-//! Both number new units from the same place, so the stock is all that either has numbered, less all that either has
-//! withdrawn. A loan outweighs a withdrawal, since its holder may have sold the unit.
+//! The stock is all that either has numbered, less all that either has withdrawn. Counted units get
+//! [different numbers](super::rival_additions) in each. A loan outweighs a withdrawal, since its holder may have sold the unit.
 //!
 //! A seat's number is its place in the map, so the epochs may have given one number to different seats. The seats of
 //! one must then move to the map's end. The forced epoch's move if it has lent none of them. Otherwise the old voters' do,
@@ -53,13 +53,14 @@ pub(super) fn take_rival_stock(item: &mut Item, others: &[Item]) -> Units {
 }
 
 impl Draft<'_> {
-    /// Takes in the seats that overruled voters have added, and puts their versions of the item in the merged map's numbers.
+    /// Takes in the units that overruled voters have added, and puts their versions of the item in the merged map's numbers.
     pub(super) fn merge_seat_maps(
         &mut self,
         name: &str,
         item: &mut Item,
         others: &mut [(WriterId, Item)],
     ) -> Numberings {
+        self.fill_gaps(name, item, others);
         let Some(map) = (item.seated && self.was_forced()).then(|| self.seat_map(name)).flatten() else {
             return Numberings::default();
         };

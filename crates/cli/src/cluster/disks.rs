@@ -46,8 +46,7 @@ impl Evidence {
         }
         let starts = own.starts.get(&server).map_or(&[][..], Vec::as_slice);
         let has_heard_another = |testimony: &Testimony| {
-            let heard = testimony.starts.get(&server).into_iter().flatten().rev();
-            heard.take_while(|&start| Some(start) != starts.first()).any(|start| !starts.contains(start))
+            testimony.starts.get(&server).is_some_and(|heard| has_stranger_since_repair(heard, starts))
         };
         if let Some((witness, _)) = all.iter().find(|(_, testimony)| has_heard_another(testimony)) {
             return Some(format!("server {witness} has since heard it run on another data directory"));
@@ -68,6 +67,14 @@ impl Evidence {
             "device {name:?} was shown cut {cut}, which was on two disks, and no server in reach has it"
         ))
     }
+}
+
+/// Whether a witness has `heard` a start that is not among a directory's `own`, and that may have come after its last repair.
+///
+/// The repaired start may have ended before the witness noted it. Whatever came before an earlier one is older still.
+fn has_stranger_since_repair(heard: &[Start], own: &[Start]) -> bool {
+    let covered = own.iter().rposition(|start| *start == own[0]).map_or(own, |repaired| &own[..=repaired]);
+    heard.iter().rev().take_while(|start| !covered.contains(start)).any(|start| !own.contains(start))
 }
 
 /// The other members' starts, if each member has all that it ever received from `leaver`.
@@ -120,4 +127,33 @@ async fn ask_present_members(
         Some((member, operator.ask_once(member, &info.address, call).await.ok()?))
     });
     join_all(calls).await.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Start 9 ran on another directory.
+    fn is_doubted(heard: &[u64], own: &[u64]) -> bool {
+        let starts = |numbers: &[u64]| Vec::from_iter(numbers.iter().copied().map(Start));
+        has_stranger_since_repair(&starts(heard), &starts(own))
+    }
+
+    #[test]
+    fn a_witness_may_miss_the_start_that_was_repaired() {
+        assert!(!is_doubted(&[9, 1, 3], &[2, 1, 2, 3]));
+    }
+
+    #[test]
+    fn a_start_on_another_directory_counts_until_a_repair() {
+        assert!(is_doubted(&[1, 9, 3], &[2, 1, 2, 3]));
+        assert!(is_doubted(&[2, 9, 3, 4], &[2, 1, 2, 3, 4]));
+        assert!(is_doubted(&[2, 9, 3], &[2, 3]), "as format 34's release lists them");
+    }
+
+    #[test]
+    #[should_panic(expected = "a true vouch needs its flag")]
+    fn a_witness_may_miss_the_first_start_on_a_new_directory() {
+        assert!(!is_doubted(&[9, 2], &[1, 1, 2]), "a true vouch needs its flag");
+    }
 }

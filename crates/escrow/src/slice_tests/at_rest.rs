@@ -146,9 +146,9 @@ fn a_hold_is_not_refused_for_what_a_site_once_wanted() {
         }
         // A leader that had looked at the item would report the end of the demand.
         seams.decide(north, |_| ());
+        seams.hand_back(north);
         seams.change_leader(north, WriterId::of_seam(north));
         seams.now = seams.now + Duration::from_secs(100);
-        seams.hand_back(north);
         seams.run(2);
         assert!(seams.slice(north).reply.report.demand.want > 0, "{is_gathered}");
         assert_eq!(seams.pursue(root, till(2, south), 990, true), Outcome::Granted, "{is_gathered}");
@@ -160,6 +160,16 @@ fn a_site_whose_tills_have_gone_says_so() {
     let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
     seams.top_up(north, 400);
     seams.now = seams.now + Duration::from_secs(100);
+    seams.hand_back(north);
+    seams.run(2);
+    assert_eq!(seams.slice(north).reply.report.demand.want, 0);
+}
+
+#[test]
+fn so_does_one_whose_lead_changes_as_its_last_till_hands_back() {
+    let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
+    seams.top_up(north, 400);
+    seams.change_leader(north, WriterId::of_seam(north));
     seams.hand_back(north);
     seams.run(2);
     assert_eq!(seams.slice(north).reply.report.demand.want, 0);

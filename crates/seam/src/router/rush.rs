@@ -1,6 +1,6 @@
-//! Telling whether an item has a *rush*: a crowd that slow [checks](super::unchecked) would keep waiting to hear "sold out".
+//! Telling whether an item that is being [resold](super::resales) has a *rush*: a crowd that would wait for it to sell through.
 //!
-//! In a rush, customers hear "none now" at once. That is always true, but only "sold out" makes a client stop asking. So those
+//! In a rush, customers hear "none now" at once. Some unit is unsold, so that is true, but only "sold out" makes a client stop asking. So those
 //! who ask again for want of it must not keep the rush going:
 //!
 //! - A connection that asks again counts as one customer, so a few retry loops are no crowd.
@@ -23,7 +23,7 @@ const CHECKED_ONE_IN: u32 = 256;
 pub(super) struct Rush {
     /// The latest customers to be refused, oldest first.
     refused: VecDeque<(SessionId, Moment)>,
-    /// How many have asked for something sold since the rush began. None if there is no rush.
+    /// How many have asked since the rush began. None if there is no rush.
     asked: Option<u32>,
 }
 
@@ -38,12 +38,12 @@ impl Rush {
         self.refused.push_back((session, now));
     }
 
-    /// Notes that a slow check has kept a customer waiting. The rush lasts for as long as there is a crowd.
+    /// Notes that a sell-through has kept a customer waiting. The rush lasts for as long as there is a crowd.
     pub fn begin(&mut self) {
         self.asked.get_or_insert(0);
     }
 
-    /// Whether a customer who asks now for something sold is to hear "none now" at once.
+    /// Whether a customer who asks now is to hear "none now" at once.
     pub fn spares_check(&mut self, now: Moment, turn: Duration) -> bool {
         self.end_unless_crowded(now, turn);
         let Some(asked) = &mut self.asked else { return false };

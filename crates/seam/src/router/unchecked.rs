@@ -4,8 +4,6 @@
 //! after it came. The leader answers once it [knows that it still led](crate::lead_checks), behind all its updates so far.
 //! If the cache has said "sold" all the while, that was true at some instant of the customer's call. One check serves all the
 //! claims that wait, whatever their items, so the seam's work grows with time and not with the crowd.
-//!
-//! Once a slow check has kept a crowd waiting, its item has a [rush](super::rush). Customers then hear "none now", which needs no check.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,11 +28,6 @@ pub(super) struct Unchecked {
 impl Unchecked {
     pub fn has(&self, item: &str) -> bool {
         self.items.contains_key(item)
-    }
-
-    /// The items for which claims are waiting, if a check that has taken so long is slow.
-    pub fn items_held_up(&self, check_time: Duration) -> impl Iterator<Item = &String> {
-        self.items.keys().filter(move |_| check_time > 2 * CHECK_INTERVAL)
     }
 
     pub fn of_item(&self, item: &str) -> Vec<RequestNumber> {

@@ -343,17 +343,6 @@ fn a_change_of_seats_is_not_applied_to_an_entry_that_missed_the_one_before() {
 }
 
 #[test]
-fn a_far_crowd_hears_none_now_at_once_and_the_next_customer_after_it_hears_sold_out() {
-    let mut fleet = sold_out(Supply::Count(1), 100);
-    fleet.rush(500);
-    let earlier = fleet.customers.len();
-    fleet.rush(1000);
-    fleet.run(200);
-    assert!(fleet.answers()[earlier..].iter().all(|it| *it == (0, Answer::Refused(Refusal::NoneNow))));
-    assert_eq!(fleet.ask_router(Want::Count(1)), (CHECKED_MS, refused(Refusal::SoldOut)));
-}
-
-#[test]
 fn one_client_that_polls_after_a_rush_hears_sold_out() {
     let mut fleet = sold_out(Supply::Count(1), 100);
     fleet.rush(1500);

@@ -213,10 +213,7 @@ fn a_crowd_is_refused_at_a_cost_that_does_not_grow_with_it() {
     fleet.run(500);
     let is_told =
         |(ms, answer): &(u64, _)| *ms <= CHECKED_MS + 20 && *answer == Answer::Refused(Refusal::SoldOut);
-    let answers = fleet.answers();
-    let (before_a_check, later) = answers[first..].split_at(50 * CHECKED_MS as usize);
-    assert!(before_a_check.iter().all(is_told));
-    assert!(later.iter().all(|it| is_told(it) || *it == (0, Answer::Refused(Refusal::NoneNow))));
+    assert!(fleet.answers()[first..].iter().all(is_told));
     assert_eq!((fleet.forwarded, fleet.mark), earlier);
     assert!(fleet.router_checks - checks <= 51 * ROUTERS, "{} checks", fleet.router_checks - checks);
 }

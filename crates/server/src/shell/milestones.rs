@@ -54,7 +54,7 @@ impl Milestones {
             codec::decode_front::<(LogEnd, Frontier)>(&milestones).unwrap_or_default();
         Self {
             directory: directory.to_owned(),
-            found: codec::decode(&bytes(FOUND_FILE)).unwrap_or_default(),
+            found: codec::decode_front(&bytes(FOUND_FILE)).unwrap_or_default().0,
             announced: Announced(Arc::new(Mutex::new(announced))),
             doubt: doubt_about_seam_log(directory, &synced_end),
         }
@@ -92,8 +92,7 @@ impl Milestones {
             let end = seam_log_end(&directory)?;
             let noted = kernel_note::write(&directory, &end);
             let bytes = codec::encode(&(end, &*announced.lock()));
-            // Truncating a file makes some file systems write it out at once.
-            File::options().write(true).create(true).truncate(false).open(&path)?.write_all_at(&bytes, 0)?;
+            overwrite(&path, &bytes)?;
             noted
         };
         Box::new(move || sync().inspect(|()| drop(write())))
@@ -101,10 +100,15 @@ impl Milestones {
 
     fn add_found(&mut self, positions: Vec<Position>) {
         self.found.extend(positions);
-        if let Err(error) = fs::write(self.directory.join(FOUND_FILE), codec::encode(&self.found)) {
+        if let Err(error) = overwrite(&self.directory.join(FOUND_FILE), &codec::encode(&self.found)) {
             tracing::info!(%error, "cannot note how far the server's lanes went");
         }
     }
+}
+
+/// A file that was truncated first would be left empty by a kill, and some file systems would write it out at once.
+fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(bytes, 0)
 }
 
 fn doubt_about_seam_log(directory: &Path, synced_end: &LogEnd) -> Option<&'static str> {

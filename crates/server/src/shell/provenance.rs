@@ -61,6 +61,10 @@ impl Provenance {
     /// Says that the directory has all that the server ever promised.
     pub fn settle(&mut self) {
         self.doubt = None;
+        // The note names the marker's change time, so from the first of these writes until the second it is void.
+        if let Ok(None) = find_doubt(&self.directory) {
+            return;
+        }
         let note = || {
             fs::write(self.directory.join(MARKER_FILE), "\n")?;
             fs::write(self.directory.join(NOTE_FILE), boot()? + &identity(&self.directory)?)
@@ -105,4 +109,23 @@ fn was_changed_by_another(metadata: &Metadata) -> bool {
 
 fn change_time(metadata: &Metadata) -> (i64, i64) {
     (metadata.ctime(), metadata.ctime_nsec())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repair_leaves_no_moment_at_which_a_kill_would_void_the_note() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        fs::create_dir(path.join("seams")).unwrap();
+        let mut provenance = Provenance::examine(path);
+        provenance.settle();
+        let noted = identity(path).unwrap();
+        let time_of = |name| change_time(&fs::metadata(path.join(name)).unwrap());
+        while fs::write(path.join("clock"), "tick").is_ok() && time_of("clock") == time_of(MARKER_FILE) {}
+        provenance.settle();
+        assert_eq!(identity(path).unwrap(), noted);
+    }
 }

@@ -14,28 +14,37 @@ use seamline_control::Start;
 use seamline_core::ServerId;
 
 const FILE_NAME: &str = "starts";
-/// In place of a start: the directory's own server was repaired, so its earlier starts no longer matter.
+/// In place of a start: the directory's own server was repaired, so it lacks nothing that an earlier start had.
 const REPAIRED: &str = "repaired";
 /// For each server.
 const STARTS_MAX: usize = 64;
+/// A witness may have missed many starts in a row.
+const COVERED_MAX: usize = 4096;
 
 pub(super) struct Starts {
     path: PathBuf,
     latest: BTreeMap<ServerId, Vec<Start>>,
+    /// The directory's own starts, up to the last that was repaired. `latest` has those since.
+    covered: BTreeMap<ServerId, Vec<Start>>,
 }
 
 impl Starts {
     pub fn read(directory: &Path) -> Self {
-        let mut starts = Self { path: directory.join(FILE_NAME), latest: BTreeMap::new() };
+        let mut starts =
+            Self { path: directory.join(FILE_NAME), latest: BTreeMap::new(), covered: BTreeMap::new() };
         for line in fs::read_to_string(&starts.path).unwrap_or_default().lines() {
             starts.take_in(line);
         }
         starts
     }
 
-    /// Each server's, oldest first.
+    /// Each server's, oldest first. The last that was repaired is named once more at the front, where older commands look for it.
     pub fn latest(&self) -> BTreeMap<ServerId, Vec<Start>> {
-        self.latest.clone()
+        let mut all = self.latest.clone();
+        for (&server, covered) in &self.covered {
+            all.entry(server).or_default().splice(..0, covered.last().into_iter().chain(covered).copied());
+        }
+        all
     }
 
     pub fn note(&mut self, server: ServerId, start: Start) {
@@ -59,14 +68,16 @@ impl Starts {
 
     fn take_in(&mut self, line: &str) -> Option<()> {
         let (server, word) = line.split_once(' ')?;
-        let starts = self.latest.entry(ServerId(server.parse().ok()?)).or_default();
-        let kept = if word == REPAIRED {
-            1
+        let server = ServerId(server.parse().ok()?);
+        let starts = self.latest.entry(server).or_default();
+        if word == REPAIRED {
+            let covered = self.covered.entry(server).or_default();
+            covered.append(starts);
+            covered.drain(..covered.len().saturating_sub(COVERED_MAX));
         } else {
             starts.push(Start(word.parse().ok()?));
-            STARTS_MAX
-        };
-        starts.drain(..starts.len().saturating_sub(kept));
+            starts.drain(..starts.len().saturating_sub(STARTS_MAX));
+        }
         Some(())
     }
 }

@@ -124,9 +124,10 @@ fn sell_ahead_of_the_listing(round_trip: Duration) -> Verdict {
     audit(&mut world, false)
 }
 
-/// The claim is sent again once the item's keeper is known, which can take longer than a customer's four seconds.
+/// K79 in the known issues.
 #[test]
-fn a_new_item_behind_round_trips_of_900_ms_costs_time_and_no_false_answer() {
+#[should_panic(expected = "a customer for a new item hears")]
+fn a_new_item_sells_within_four_seconds_although_round_trips_take_900_ms() {
     let (mut plan, keeper) = (Plan::calm(2), scope(STOCK_SCOPES[0]));
     plan.topology.scopes.insert(scope("root"), ids(&[4, 5, 6]));
     plan.topology.scopes.insert(keeper, ids(&[4, 5, 6]));
@@ -146,12 +147,7 @@ fn a_new_item_behind_round_trips_of_900_ms_costs_time_and_no_false_answer() {
             |world: &mut World| world.handhelds[1].run.as_ref().is_some_and(|run| !run.is_waiting());
         catch_moment(&mut world, "the item is created", is_created).unwrap();
         world.run_for(age).unwrap();
-        let mut answer = ask_for(&mut world, item).unwrap();
-        if age.is_zero() && matches!(answer, Err(Refusal::Unavailable | Refusal::Offline)) {
-            world.run_for(ms(20_000)).unwrap();
-            answer = ask_for(&mut world, item).unwrap();
-        }
-        answers.push(answer);
+        answers.push(ask_for(&mut world, item).unwrap());
     }
     assert_eq!(answers[1], Ok(()), "the links are too slow for an older item too");
     assert!(answers[0].is_ok(), "a customer for a new item hears {:?}", answers[0]);
@@ -177,25 +173,30 @@ fn ask_old_voters(mut world: World, old: &[u16], is_forced: bool) -> Verdict<Res
     ask(&mut world)
 }
 
-/// The limit that `force-seam --accept-selling-twice` accepts.
 #[test]
-fn the_old_voters_of_a_forced_seam_say_sold_out_while_they_are_cut_off() {
+fn the_old_voters_of_a_forced_seam_do_not_say_sold_out_while_they_are_cut_off() {
     let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), &[1, 2], true).unwrap();
-    assert_eq!(answer, Err(Refusal::SoldOut));
+    assert_eq!(answer, Err(Refusal::NoneNow));
 }
 
 /// They see just the same as in the last scene.
 #[test]
-fn two_voters_say_sold_out_although_all_other_servers_are_dead() {
+fn nor_do_two_voters_whose_silent_peers_could_have_forced_them_out() {
     let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), &[1, 2], false).unwrap();
-    assert_eq!(answer, Err(Refusal::SoldOut));
+    assert_eq!(answer, Err(Refusal::NoneNow));
 }
 
 /// So it would not be enough to ask every voter.
 #[test]
-fn all_three_old_voters_say_sold_out_if_the_root_is_forced_without_them() {
+fn nor_do_all_three_old_voters_if_the_root_is_forced_without_them() {
     let mut plan = Plan::calm(2);
     plan.topology.servers.insert(ServerId(7), plan.topology.servers[&ServerId(6)].clone());
     let answer = ask_old_voters(sold_out_in(plan, &[1, 2, 3]).unwrap(), &[1, 2, 3], true).unwrap();
+    assert_eq!(answer, Err(Refusal::NoneNow));
+}
+
+#[test]
+fn two_voters_say_sold_out_while_the_dead_are_too_few_for_a_force() {
+    let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), &[1, 2, 3], false).unwrap();
     assert_eq!(answer, Err(Refusal::SoldOut));
 }

@@ -1,0 +1,79 @@
+//! Counted units that are added on both sides of a force.
+
+use super::*;
+
+fn add(side: &mut Side, count: u64) {
+    assert!(side.change(StockChange::Add(Supply::Count(count))));
+}
+
+fn add_with_key(side: &mut Side, count: u64) {
+    let changes = vec![(ITEM.into(), StockChange::Add(Supply::Count(count)))];
+    let key = Some("delivery".into());
+    let request = StockRequest { id: RequestId(0), scope: root(), changes, dry_run: false, key };
+    side.decide(root(), |draft| draft.change_stock(DeviceId(0), &request)).unwrap();
+}
+
+fn stock_and_free(side: &mut Side) -> (u64, u64) {
+    let item = side.item(root());
+    (item.stock, item.free.len())
+}
+
+#[test]
+fn both_sides_additions_sales_and_withdrawals_count_however_their_decisions_come() {
+    for comes_at_once in [true, false] {
+        let mut old = Side::with(Supply::Count(0));
+        let mut forced = old.divide();
+        for (side, count) in [(&mut old, 10), (&mut forced, 100)] {
+            add(side, count);
+            side.sell(root(), Want::Count(3)).unwrap();
+            assert!(side.change(StockChange::Withdraw(Want::Count(1))));
+            add(side, count);
+        }
+        while !comes_at_once && !old.log.is_empty() {
+            forced.merge(old.log.remove(0));
+            forced.settle();
+        }
+        forced.heal(old);
+        assert_eq!(stock_and_free(&mut forced), (218, 212));
+    }
+}
+
+#[test]
+fn a_request_that_reached_both_sides_counts_once() {
+    let mut old = Side::with(Supply::Count(0));
+    let mut forced = old.divide();
+    add_with_key(&mut old, 10);
+    add_with_key(&mut forced, 10);
+    old.sell(root(), Want::Count(2)).unwrap();
+    forced.sell(root(), Want::Count(3)).unwrap();
+    assert!(forced.change(StockChange::Withdraw(Want::Count(1))));
+    forced.heal(old);
+    assert_eq!(stock_and_free(&mut forced), (9, 4));
+}
+
+#[test]
+fn a_gap_outlasts_further_forces() {
+    let mut old = Side::with(Supply::Count(1));
+    let mut forced = old.divide();
+    add(&mut old, 10);
+    add(&mut forced, 100);
+    for _ in 0..2 {
+        forced = forced.divide();
+        assert_eq!(stock_and_free(&mut forced), (101, 101));
+    }
+    add(&mut forced, 1000);
+    forced.heal(old);
+    assert_eq!(stock_and_free(&mut forced), (1111, 1111));
+}
+
+#[test]
+#[should_panic(expected = "the seat is withdrawn again")]
+fn an_unsold_seat_that_one_side_put_back_stays_on_sale() {
+    let mut old = Side::with(row("A B"));
+    assert!(old.change(StockChange::Withdraw(Want::Seats(seats("B")))));
+    let mut forced = old.divide();
+    assert!(old.change(StockChange::Add(row("B"))));
+    assert!(sells(&mut forced, "A"));
+    forced.heal(old);
+    assert!(sells(&mut forced, "B"), "the seat is withdrawn again");
+}
