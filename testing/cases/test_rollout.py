@@ -186,9 +186,17 @@ def test_one_server_that_is_down_holds_up_no_sale_at_a_gateway(is_finalized):
     expect(min(waits) < 2, f"every sale of an unlimited line takes at least {min(waits):.1f} s")
 
 
+@mark.fixed("rollout-8")
+def test_after_two_restores_a_backup_replaces_those_that_it_has_all_of():
+    replace_an_older_backup(NEW, 2)
+
+
 @mark.bug("rollout-8")
-@mark.parametrize("release, restores", [(OLD, 1), (NEW, 2)], ids=["format-33", "twice"])
-def test_after_a_restore_a_backup_replaces_those_that_it_has_all_of(release, restores):
+def test_after_a_restore_of_format_33_a_backup_replaces_those_that_it_has_all_of():
+    replace_an_older_backup(OLD, 1)
+
+
+def replace_an_older_backup(release, restores):
     cluster = Cluster(binary=NEW if CONTROL else release)
     cluster.must("backup", "monday")
     cluster.upgrade()

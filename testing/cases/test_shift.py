@@ -38,7 +38,7 @@ def thaw(cluster):
     cluster.must("release-frozen", "--accept-selling-twice")
 
 
-@mark.bug("shift-1")
+@mark.fixed("shift-1")
 @mark.parametrize("change", ["withdraw", "delete_item"])
 def test_a_late_sale_of_a_released_seat_keeps_it_off_sale_after_a_restore(change):
     """docs/incidents.md, of a late sale: "The seat counts as sold once you add it"."""
@@ -61,7 +61,7 @@ def test_a_late_sale_of_a_released_seat_keeps_it_off_sale_after_a_restore(change
     expect(result(second) != "confirmed", f"the books had {sale} for A1, and it was then sold again: {second}")
 
 
-@mark.bug("shift-2")
+@mark.fixed("shift-2")
 def test_a_lost_withdrawal_that_a_gateway_confirms_again_is_made():
     cluster = Cluster(roles=WAREHOUSE)
     cluster.office(shirt=10)
@@ -111,7 +111,7 @@ def test_a_reprinted_code_admits_after_its_desk_has_moved():
     expect(scan["verdict"] == "admitted", f"the ticket is valid and on the gate's list, and the gate says {scan}")
 
 
-@mark.bug("shift-5")
+@mark.fixed("shift-5")
 def test_a_restore_keeps_the_order_never_to_replace_a_silent_host():
     cluster = Cluster()
     cluster.must("cluster", "replace-after", "--never")
@@ -121,7 +121,7 @@ def test_a_restore_keeps_the_order_never_to_replace_a_silent_host():
     expect(shown is None, f"the backup said never, and hosts are now replaced after {shown}")
 
 
-@mark.bug("shift-6")
+@mark.fixed("shift-6")
 def test_an_erased_buyer_whom_a_till_brings_back_leaves_the_servers_files():
     cluster, name = Cluster(), noise(24)
     till, backup = cluster.device("till"), cluster.backup()
@@ -140,7 +140,7 @@ def test_an_erased_buyer_whom_a_till_brings_back_leaves_the_servers_files():
     expect(eventually(lambda: not holders(), 150, 10), f"150 s after the till synced, the name is still in {holders()}")
 
 
-@mark.bug("shift-7")
+@mark.fixed("shift-7")
 def test_a_restore_does_not_make_a_booked_late_sale_pass_for_made_up():
     cluster = Cluster()
     office, till = cluster.office(arena=ROW), cluster.device("till")
@@ -154,7 +154,7 @@ def test_a_restore_does_not_make_a_booked_late_sale_pass_for_made_up():
     expect(not false, f"the stock counts the seat as sold, and an alarm says {false}")
 
 
-@mark.bug("shift-8")
+@mark.fixed("shift-8")
 @mark.needs("zstd")
 def test_a_partial_backup_that_is_taken_after_an_erasure_lacks_the_buyer():
     cluster, name = Cluster(is_proxied=True, south=[4, 5, 6], regions="aaabbb"), noise(24)

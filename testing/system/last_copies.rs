@@ -8,7 +8,7 @@ use seamline_server::Overview;
 use serde_json::json;
 
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, found, restore, restore_with};
 
 pub const SHORT_LOGS: &str =
     "segment_bytes = 4096\nlog_bytes_min = 1\nlog_bytes_max = 16384\ncheckpoint_interval_ms = 100";
@@ -116,6 +116,52 @@ async fn the_old_rows_of_a_scopes_last_host_can_be_backed_up_and_restored() {
     restore(&mut cluster, 6, "old").await;
     found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
     until_count(&cluster.device("reader", south()).await, south(), "sold", 1).await;
+}
+
+/// A till edits south and the root in one group, while south's last host is away. A new device must see all of that or none.
+async fn restore_a_group_from_old_rows(does_till_return: bool) {
+    let mut cluster = Cluster::start_tuned(6, SHORT_LOGS).await;
+    cluster.order("replace-after --never").await;
+    let (till, other) = tokio::join!(cluster.device("till", south()), cluster.device("other", north()));
+    cluster.move_to(&till, 6).await;
+    receipt(&bump(&till, south(), "earlier").await).await;
+    write_past_floor(&cluster, &other, &[6]).await;
+    cluster.stop(6).await;
+    let scopes = [south(), till.root()];
+    let sale = till.transact(|it| scopes.iter().try_for_each(|&scope| it.add(scope, "sold", 1)));
+    receipt(&sale.await.unwrap()).await;
+    in_time("a sync", till.sync()).await.unwrap();
+    till.set_offline(true).unwrap();
+    write_past_floor(&cluster, &other, &[1, 2, 3]).await;
+    lose_the_other_hosts_of_south(&mut cluster).await;
+    back_up_regardless(&cluster).await;
+    restore_with(&mut cluster, 6, "old", "").await;
+    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
+    if does_till_return {
+        till.set_offline(false).unwrap();
+        crate::recovery::accept_losing(&cluster, &["the backup: torn"]).await;
+        in_time("a sync", till.sync_with_every_host()).await.unwrap();
+    } else {
+        cluster.order("recovery --accept-losing-edits").await;
+    }
+    let (reader, mut is_shown) = (cluster.device("reader", south()).await, Vec::new());
+    for scope in scopes {
+        is_shown.push(!reader.fetch(scope, &["sold"], &[]).await.unwrap().entries.is_empty());
+    }
+    assert_eq!(is_shown[0], is_shown[1], "half of a group shows");
+    assert!(is_shown[0] || !does_till_return, "the till's group is lost");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_till_makes_whole_the_group_that_old_rows_had_torn() {
+    restore_a_group_from_old_rows(true).await;
+}
+
+/// K8.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "half of a group shows")]
+async fn old_rows_tear_no_group_of_a_till_that_stays_away() {
+    restore_a_group_from_old_rows(false).await;
 }
 
 /// The site's seam went on writing into the root after its last host went away, so the root has its later numbers.

@@ -1,0 +1,150 @@
+"""What devices keep for a restore, and what erasures do to that."""
+
+import time
+
+from pytest import mark
+
+from cases.rig import BEER, CONTROL, ENTRY, NEW, V34, Cluster, eventually, expect, run, sync, until
+from cases.rig.disks import files_with, noise
+
+
+def move(cluster, till, name="moved"):
+    run(NEW, "move", "--data", till.sync().close().folder, "--token", cluster.token(name, "till", "south")).must()
+    till.open().sync()
+
+
+def back_up_and_let_devices_hear(cluster):
+    time.sleep(3)  # A former device chooses the cut that it will ask about.
+    cluster.backup()
+    time.sleep(15)  # Its successor asks every ten seconds.
+
+
+@mark.fixed("former-1")
+@mark.parametrize("is_revoked", [False, True], ids=["kept", "revoked"])
+def test_an_older_backup_gets_back_what_a_till_sold_before_its_move(is_revoked):
+    cluster = Cluster(south=[1, 2, 3])
+    till, older = cluster.device("till"), cluster.backup()
+    sale, old_id = till.sell(1, BEER)["sale"], till.id
+    move(cluster, till)
+    if is_revoked:
+        cluster.must("cluster", "revoke", old_id)
+    if not CONTROL:
+        back_up_and_let_devices_hear(cluster)
+    cluster.restore(older)
+    expect(eventually(lambda: all(it["reason"] != "absent" for it in cluster.recovery()["missing"]), 40, 1), "its old id is absent")
+    if is_revoked:
+        cluster.must("cluster", "reinstate", old_id)
+    expect(till.syncs(60) and eventually(lambda: sale in cluster.confirmed(), 20, 1), "a received sale is lost")
+
+
+@mark.fixed("former-2")
+def test_an_erasure_reaches_what_a_till_keeps_for_its_revoked_old_id():
+    erase_after_a_move(is_restored=False)
+
+
+@mark.bug("former-3")
+def test_an_erasure_reaches_what_a_revoked_old_id_has_offered_after_a_restore():
+    erase_after_a_move(is_restored=True)
+
+
+def erase_after_a_move(is_restored):
+    cluster, name = Cluster(south=[1, 2, 3]), noise(24)
+    till = cluster.device("till")
+    sale, old_id = till.sell(1, BEER, customer={"name": name})["sale"], till.sync().id
+    backup = cluster.backup()
+    move(cluster, till)
+    if not CONTROL:
+        cluster.must("cluster", "revoke", old_id)
+    if is_restored:
+        cluster.restore(backup)
+        if not CONTROL:
+            cluster.accept_losses()
+    assert files_with(name, till.sync().folder)
+    cluster.must("erase", sale)
+    expect(eventually(lambda: not files_with(name, till.folder), 30, 1), f"the buyer is in {files_with(name, till.folder)}")
+
+
+@mark.fixed("former-2")
+def test_a_backed_up_old_id_that_can_hear_of_no_erasure_is_deleted():
+    cluster, name = Cluster(south=[1, 2, 3]), noise(24)
+    till = cluster.device("till")
+    sale, old_id = till.sell(1, BEER, customer={"name": name})["sale"], till.id
+    move(cluster, till)
+    back_up_and_let_devices_hear(cluster)
+    cluster.must("cluster", "revoke", old_id)
+    cluster.restore(cluster.backup())
+    till.sync()
+    cluster.must("erase", sale)
+    expect(eventually(lambda: not files_with(name, till.folder), 90, 1), f"the buyer is in {files_with(name, till.folder)}")
+
+
+@mark.fixed("go-back-34")
+def test_going_back_leaves_an_old_app_its_sales_if_the_backup_has_them_all():
+    restore_an_older_backup_after_going_back(has_later_sale=False)
+
+
+@mark.bug("go-back-34-mixed")
+def test_going_back_leaves_an_old_app_its_earlier_sales():
+    restore_an_older_backup_after_going_back(has_later_sale=True)
+
+
+def restore_an_older_backup_after_going_back(has_later_sale):
+    cluster = Cluster()
+    till, thursday = cluster.device("till", binary=NEW if CONTROL else V34), cluster.backup()
+    sale = till.sell(1, BEER)["sale"]
+    till.sync()
+    friday = cluster.backup()
+    if has_later_sale:
+        till.sell(2, BEER)
+        till.sync()
+    cluster.restore(friday, "--go-back")
+    till.sync()
+    assert cluster.confirmed() == {sale}
+    cluster.restore(thursday)
+    until(lambda: all(it["reason"] != "absent" for it in cluster.recovery()["missing"]))
+    cluster.command("cluster", "recovery", "--accept-losing-edits")
+    till.sync()
+    expect(sale in cluster.confirmed(), "a sale that nobody meant to undo is lost")
+
+
+@mark.fixed("doors-16")
+def test_a_dark_gate_hears_of_a_refund_that_is_made_again_after_going_back():
+    cluster = Cluster()
+    desk, gate = cluster.device("supervisor", options=cluster.nearby), cluster.gate(options=cluster.nearby)
+    kept, refunded = (desk.sell(id, ENTRY, codes=True) for id in (1, 2))
+    sync(desk, gate)
+    backup = cluster.backup()
+    for ticket in (kept, refunded):
+        desk.ask("refund", sale=ticket["sale"])
+    sync(desk, gate)
+    cluster.restore(backup, "--go-back")
+    sync(desk, gate)
+    desk.ask("watch_orders", day="fri")
+    desk.sync().close()
+    gate.close()
+    cluster.kill()
+    gate.open()
+    desk.open().ask("refund", sale=refunded["sale"])
+    until(lambda: gate.status("neighbours"))
+    time.sleep(3)  # Hints travel.
+    verdicts = [gate.scan(kept), gate.scan(refunded)]
+    expect(verdicts == ["admitted", "void"], f"of a valid ticket and a refunded one, the gate says {verdicts}")
+
+
+@mark.bug("doors-16-away")
+def test_no_hint_of_a_desk_that_stays_away_brings_back_an_undone_refund():
+    cluster = Cluster()
+    desk, gate = cluster.device("supervisor", options=cluster.nearby), cluster.gate(options=cluster.nearby)
+    ticket = desk.sell(1, ENTRY, codes=True)
+    sync(desk, gate)
+    backup = cluster.backup()
+    desk.ask("refund", sale=ticket["sale"])
+    until(lambda: gate.status("neighbours"))
+    time.sleep(3)  # Hints travel.
+    sync(desk, gate)
+    if not CONTROL:
+        desk.close()
+    cluster.restore(backup, "--go-back")
+    sync(gate, *([desk] if CONTROL else []))
+    time.sleep(3)
+    expect(gate.scan(ticket) == "admitted", "a valid ticket is void by a hint")
