@@ -14,4 +14,4 @@ The first attempt stopped those edits once the log was pruned. The name then sta
 
 **What is left.** A revoked or expired device is told of no erasure, and a device of 0.1.0 has no code to purge. Neither was changed. The log is still kept back to the last whole backup, which a partial one needs.
 
-**Test.** `scripts/test-cases K57`. `K57-revoked` is expected to fail.
+**Test.** `scripts/test-cases K57`. A revoked device [was dealt with later](K57-revoked-till-keeps-erased-buyer.md).

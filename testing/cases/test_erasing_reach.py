@@ -147,7 +147,7 @@ def test_a_new_backup_frees_the_logs_that_an_earlier_one_held():
     expect(eventually(lambda: not holders(cluster, name), 120, 2), f"the name is still in {holders(cluster, name)}")
 
 
-@mark.bug("K57-revoked")
+@mark.fixed("K57-revoked")
 def test_an_erased_buyer_leaves_a_revoked_till_that_calls():
     cluster = Cluster()
     till = cluster.device("till")

@@ -111,7 +111,11 @@ def test_a_till_that_was_moved_just_before_the_backup_needs_no_flag():
         till.close()
     backup = cluster.backup()
     till.open().sync()
-    eventually(lambda: not list(till.folder.glob("former-*")), 20)
+    eventually(lambda: list(till.folder.glob("former-*/backed-up")), 20)
+    till.close()
+    for spare in list(till.folder.glob("former-*/backed-up")):  # It may be deleted at any time.
+        shutil.rmtree(spare.parent)
+    till.open()
     cluster.restore(backup)
     expect(ends_by_itself(cluster), f"every device is back, and the recovery waits for {missing(cluster)}")
 

@@ -123,7 +123,6 @@ async fn restore_a_group_from_old_rows(does_till_return: bool) {
     let mut cluster = Cluster::start_tuned(6, SHORT_LOGS).await;
     cluster.order("replace-after --never").await;
     let (till, other) = tokio::join!(cluster.device("till", south()), cluster.device("other", north()));
-    cluster.move_to(&till, 6).await;
     receipt(&bump(&till, south(), "earlier").await).await;
     write_past_floor(&cluster, &other, &[6]).await;
     cluster.stop(6).await;

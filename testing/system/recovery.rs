@@ -219,16 +219,19 @@ async fn a_moved_device_answers_for_its_former_self_until_a_backup_has_the_move(
     back_up(&cluster).await;
     first.close().await;
     Device::move_to(&options.clone().token(cluster.token("second", south()).await)).await.unwrap();
-    let _second = Device::open(options.clone()).await.unwrap();
+    let second = Device::open(options.clone()).await.unwrap();
     restore(&mut cluster, "older").await;
     until_recovery(&cluster, "whole", &[]).await;
 
     let folder = options.directory.join(format!("former-{}", first.identity().device));
-    eventually("the former device to be deleted", async || {
+    eventually("the former device to be a spare", async || {
         back_up(&cluster).await;
-        !folder.exists()
+        folder.join("backed-up").exists()
     })
     .await;
+    second.close().await;
+    std::fs::remove_dir_all(folder).unwrap();
+    let _second = Device::open(options.clone()).await.unwrap();
     restore(&mut cluster, "old").await;
     until_recovery(&cluster, "whole", &[]).await;
 }

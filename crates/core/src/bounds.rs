@@ -59,6 +59,10 @@ impl ToServer {
                 read.check()
             }
             Self::ReadSettlement(_, key) => check_key(key),
+            Self::ReadErasures(_, runs, after) => {
+                at_most(READ_TARGETS_MAX, "runs in a read", runs.len())?;
+                after.iter().try_for_each(|key| check_key(key))
+            }
             Self::Scrub(_, scrub) => check_key(&scrub.erasure.key),
             Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),
             Self::TopUps(top_ups) => at_most(CLAIMS_MAX, "top-ups in a message", top_ups.len()),

@@ -20,7 +20,7 @@ pub mod storage;
 pub use frontier::Frontier;
 pub use records::{Place, Records, Spot, Unchecked};
 pub use state::{
-    Absence, Applied, Copies, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Meter, Readiness,
-    Blanker, Recount, Remarks, ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, Sweep,
+    Absence, Applied, Blanker, Copies, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Meter,
+    Readiness, Recount, Remarks, ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, Sweep,
     UNWATCHABLE_PREFIXES, Unread, late_marker, may_be_lost, with_late_sales, write_off,
 };

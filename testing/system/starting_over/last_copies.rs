@@ -25,7 +25,7 @@ async fn a_device_that_was_reinstated_after_the_backup_brings_its_edits_back() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_moved_device_offers_the_edits_of_its_revoked_id_and_keeps_them_only_until_a_backup_has_them() {
+async fn a_moved_device_offers_the_edits_of_its_revoked_id_and_keeps_them_once_a_backup_has_them() {
     let mut cluster = Cluster::start(3).await;
     let options = Options::new(cluster.path("handheld"));
     let till = Device::open(options.clone().token(cluster.token("till", north()).await)).await.unwrap();
@@ -53,9 +53,9 @@ async fn a_moved_device_offers_the_edits_of_its_revoked_id_and_keeps_them_only_u
     let third = Device::open(options.clone()).await.unwrap();
     in_time("a sync", third.sync()).await.unwrap();
     assert!(folders[1].exists());
-    eventually("the former device to be deleted", async || {
+    eventually("the former device to be a spare", async || {
         back_up(&cluster).await;
-        !folders[1].exists()
+        folders[1].join("backed-up").exists()
     })
     .await;
 }

@@ -7,8 +7,8 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
 use futures::TryFutureExt;
-use seamline_core::rights::StockChange;
 use seamline_api::request::{ItemName, ItemPage};
+use seamline_core::rights::StockChange;
 
 use super::Gateway;
 use super::problem::Problem;

@@ -8,6 +8,9 @@
 //! 3. It has its storage purge the files, and stores the tally.
 //!
 //! A round that fails, or that a restart ends, is made again from the start.
+//!
+//! A revoked device makes rounds too. It gets no cuts, so its rows and its outbox stay as they are. It therefore stores no
+//! tally, and makes the round again once it is reinstated.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,13 +19,13 @@ use std::time::Duration;
 use rand::Rng;
 use seamline_core::erasure::{Erasure, Voucher};
 use seamline_core::limits::READ_TARGETS_MAX;
-use seamline_core::protocol::{Read, RequestId, Scrub, ToServer};
-use seamline_core::{Incarnation, Moment, Op, WriterId};
+use seamline_core::protocol::{Read, RequestId, Scrub, ToDevice, ToServer};
+use seamline_core::{Incarnation, Moment, Op, RunId, WriterId};
 
 use super::Replica;
 use crate::outbox::{Queued, Recent};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
-use crate::{Error, GroupNumber, PendingRow, Reply};
+use crate::{ConnectionId, Error, GroupNumber, PendingRow, Reply};
 
 /// A round begins at a random moment within this time, so that a fleet's reads are spread, and erasures share rounds.
 const START_DELAY_MAX: Duration = Duration::from_secs(4);
@@ -31,7 +34,7 @@ const STEP_INTERVAL: Duration = Duration::from_millis(10);
 const STEP_GROUPS: u64 = 128;
 
 /// A restore can bring back an erased row, and then the same tally.
-type Tally = (Incarnation, i64);
+pub(crate) type Tally = (Incarnation, i64);
 
 #[derive(Default)]
 pub(super) struct Erasing {
@@ -39,6 +42,10 @@ pub(super) struct Erasing {
     due: Option<Tally>,
     round: Option<Round>,
     step_at: Moment,
+    /// The connection on which a server has told the tally although the device is revoked.
+    barred_on: Option<ConnectionId>,
+    /// The tally of this run's last round that passed no group over.
+    cleared: Option<Tally>,
 }
 
 struct Round {
@@ -47,24 +54,49 @@ struct Round {
     unlisted: Range<u64>,
     /// For each listed run, the number and the sequence number of one group.
     runs: BTreeMap<WriterId, (u64, u64)>,
+    /// The runs that `read` is of.
+    read_runs: Vec<RunId>,
     /// The next page of records. It gains a prefix for each run that is listed.
     read: Option<Read>,
     /// The records to act on, each with the number of the group to look at.
     records: Vec<(Erasure, u64)>,
     request: Option<RequestId>,
+    /// The uplink keeps no requests of a revoked device, so their answers come here.
+    barred_reply: Option<Result<Reply, Error>>,
+    has_passed_over: bool,
 }
 
 impl Erasing {
     pub fn wake_at(&self, is_welcome: bool) -> Option<Moment> {
-        let can_step =
-            self.round.as_ref().map_or(self.due.is_some() && is_welcome, |it| it.request.is_none());
+        let can_step = self
+            .round
+            .as_ref()
+            .map_or(self.due.is_some() && (is_welcome || self.barred_on.is_some()), |it| {
+                it.request.is_none()
+            });
         can_step.then_some(self.step_at)
+    }
+
+    /// Returns whether the message was the answer that a revoked device's round waits for.
+    pub fn take_barred_reply(&mut self, message: &ToDevice) -> bool {
+        let Some(round) = self.round.as_mut().filter(|_| self.barred_on.is_some()) else { return false };
+        round.barred_reply = Some(match message {
+            ToDevice::Read(id, page) if round.request == Some(*id) => {
+                page.clone().map(Reply::Page).map_err(Error::from)
+            }
+            ToDevice::Voucher(id, voucher) if round.request == Some(*id) => {
+                Ok(Reply::Voucher(voucher.clone()))
+            }
+            _ => return false,
+        });
+        true
     }
 }
 
 impl<S: Storage> Replica<S> {
     pub(super) fn note_erasures(&mut self, now: Moment, tally: i64) -> Result<(), Error> {
         let tally = Some((self.topology.incarnation, tally));
+        self.set_barred_on(self.uplink.connection().filter(|_| self.uplink.bar().is_some()));
         if self.erasing.due.is_none() {
             if storage::load(self.io.storage(), &Table::Erasures.key())? == tally {
                 return Ok(());
@@ -75,11 +107,27 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
+    /// The last tally for which none of the device's groups has anything erased.
+    pub(crate) fn cleared_erasures(&self) -> Result<Option<Tally>, Error> {
+        Ok(self.erasing.cleared.or(storage::load(self.io.storage(), &Table::Erasures.key())?))
+    }
+
+    /// Ends any round that was begun on other terms.
+    fn set_barred_on(&mut self, connection: Option<ConnectionId>) {
+        if std::mem::replace(&mut self.erasing.barred_on, connection) != connection
+            && let Some(request) = self.erasing.round.take().and_then(|round| round.request)
+        {
+            self.uplink.abandon_request(request);
+        }
+    }
+
     /// Takes the next step of a round, if one is due.
     pub(super) fn follow_erasures(&mut self, now: Moment) {
+        self.set_barred_on(self.erasing.barred_on.filter(|it| self.uplink.connection() == Some(*it)));
         let Some(tally) = self.erasing.due else { return };
         let request = self.erasing.round.as_ref().and_then(|round| round.request);
         let reply = request.and_then(|id| self.uplink.take_reply(id));
+        let reply = reply.or_else(|| self.erasing.round.as_mut()?.barred_reply.take());
         if reply.is_none() && self.erasing.wake_at(self.uplink.is_welcome()).is_none_or(|at| now < at) {
             return;
         }
@@ -109,6 +157,9 @@ impl<S: Storage> Replica<S> {
             read: Some(self.read_of_no_records()),
             records: Vec::new(),
             request: None,
+            read_runs: Vec::new(),
+            barred_reply: None,
+            has_passed_over: false,
         })
     }
 
@@ -122,11 +173,21 @@ impl<S: Storage> Replica<S> {
         } else if round.read.as_ref().is_some_and(has_room) && !round.unlisted.is_empty() {
             round.list_a_run(self.io.storage())?;
         } else if let Some(read) = round.read.clone() {
-            round.request = Some(self.ask(now, |id| ToServer::Read(id, read))?);
+            round.request = Some(match self.erasing.barred_on {
+                Some(_) => {
+                    self.ask(now, |id| ToServer::ReadErasures(id, round.read_runs.clone(), read.after))?
+                }
+                None => self.ask(now, |id| ToServer::Read(id, read))?,
+            });
         } else if self.has_purged(now) {
-            let mut batch = WriteBatch::default();
-            batch.put(Table::Erasures.key(), &round.tally);
-            self.io.take(batch)?;
+            if self.erasing.barred_on.is_none() {
+                let mut batch = WriteBatch::default();
+                batch.put(Table::Erasures.key(), &round.tally);
+                self.io.take(batch)?;
+            }
+            if !round.has_passed_over {
+                self.erasing.cleared = Some(round.tally);
+            }
             self.io.want_sync();
             self.erasing.due.take_if(|due| *due == round.tally);
             self.erasing.step_at = now + START_DELAY_MAX;
@@ -147,10 +208,14 @@ impl<S: Storage> Replica<S> {
     }
 
     fn take_erasing_reply(&mut self, round: &mut Round, reply: Reply) -> Result<(), Error> {
+        round.has_passed_over |= self.erasing.barred_on.is_some() && reply == Reply::Voucher(None);
         if let Reply::Page(page) = reply {
             let erasures = page.rows.iter().filter_map(|keyed| Erasure::of_record(&keyed.1));
             round.records =
                 erasures.filter_map(|it| round.number_of(&it).map(|number| (it, number))).collect();
+            if page.stopped_at.is_none() {
+                round.read_runs.clear();
+            }
             round.read = match page.stopped_at {
                 None => (!round.unlisted.is_empty()).then(|| self.read_of_no_records()),
                 after => round.read.take().map(|read| Read { after, ..read }),
@@ -178,7 +243,13 @@ impl<S: Storage> Replica<S> {
     ) -> Result<(), Error> {
         if erasure.bytes.is_empty() {
             round.records.extend(look_for_replaced_write(self.io.storage(), erasure, number)?);
-        } else if let Some(group) = self.group_to_blank(&erasure, number)? {
+            return Ok(());
+        }
+        let group = self.group_to_blank(&erasure, number);
+        if matches!(group, Err(Error::Busy)) && self.erasing.barred_on.is_some() {
+            // No cut will take it out of the outbox.
+            round.has_passed_over = true;
+        } else if let Some(group) = group? {
             let scrub = Scrub { group: group.name(), edits: group.edits, erasure: erasure.clone() };
             round.request = Some(self.ask(now, |id| ToServer::Scrub(id, Box::new(scrub)))?);
             round.records.push((erasure, number));
@@ -197,6 +268,10 @@ impl<S: Storage> Replica<S> {
 
     fn ask(&mut self, now: Moment, message: impl FnOnce(RequestId) -> ToServer) -> Result<RequestId, Error> {
         let id = RequestId(self.random.random());
+        if self.erasing.barred_on.is_some() {
+            self.uplink.send(now, &mut self.io, message(id));
+            return Ok(id);
+        }
         self.uplink.request_for_itself(now, id, message(id)).map(|()| id)
     }
 

@@ -25,7 +25,11 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Has the batch that gives some groups up note their rows. Below format 35 the backup may have those groups.
-    pub(super) fn note_hints_to_retract(&self, given_up: Range<u64>, batch: &mut WriteBatch) -> Result<(), Error> {
+    pub(super) fn note_hints_to_retract(
+        &self,
+        given_up: Range<u64>,
+        batch: &mut WriteBatch,
+    ) -> Result<(), Error> {
         if given_up.is_empty() || self.uplink.format() < Some(Format::V35) {
             return Ok(());
         }

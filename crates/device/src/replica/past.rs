@@ -65,6 +65,7 @@ impl<S: Storage> Replica<S> {
             self.io.note_error(error);
         }
         let mut batch = WriteBatch::default();
+        self.note_hints_to_retract(given_up.clone(), &mut batch)?;
         self.note_undone(from, given_up, &mut batch)?;
         let rest = self.outbox.give_up(self.io.storage(), backed_up, GroupNumber(last), &mut batch)?;
         self.io.hold_writes(true);

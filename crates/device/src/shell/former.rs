@@ -1,12 +1,15 @@
-//! The devices that this one was before it [moved](super::moving), for as long as no backup has their groups.
+//! The devices that this one was before it [moved](super::moving).
 //!
 //! After a restore those groups may have no other copy, and only the device that made them can offer them, to its own home. So a
 //! move leaves that device in a folder, with its key and its kept groups and nothing else. It is open whenever its successor
-//! is, and starts over and follows erasures as any device does. It is deleted once a backup has all its groups.
+//! is, and starts over and follows erasures as any device does. Once a backup has all its groups, it is a [spare].
+
+mod spare;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use seamline_core::DeviceId;
@@ -15,10 +18,9 @@ use seamline_device_store::{Disk, Store};
 use seamline_link::AddressBook;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::open::{sync, unblocked};
-use super::shared::Shared;
 use super::{Device, Options};
 use crate::storage::{self, Table, WriteBatch};
 use crate::{Error, Storage, StorageError};
@@ -52,14 +54,14 @@ const TABLES: [Table; 21] = [
     Table::Blanks,
 ];
 const BATCH_RECORDS: usize = 128;
-const BACKUP_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// The move has just synced with the same hosts.
 const ANNOUNCING_TIME: Duration = Duration::from_secs(10);
 const DELIVERY_LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Formers {
-    devices: Vec<Device>,
+    /// Each with whether it is a spare.
+    devices: Vec<(Device, Arc<AtomicBool>)>,
     deletions: Mutex<JoinSet<()>>,
 }
 
@@ -113,7 +115,8 @@ pub(super) fn folders(directory: &Path, own: Option<DeviceId>) -> Result<Vec<Pat
 
 /// Gives each the addresses of the successor's latest token, which may be the only ones at which servers still answer.
 fn prepared_folders(directory: &Path, own: DeviceId) -> Result<Vec<PathBuf>, Error> {
-    let (folders, hosts) = (folders(directory, Some(own))?, AddressBook::open(directory).introduced());
+    let (folders, hosts) =
+        (spare::without_surplus(folders(directory, Some(own))?), AddressBook::open(directory).introduced());
     for book in folders.iter().map(|folder| AddressBook::open(folder)) {
         if !hosts.is_empty()
             && book.suggest(&hosts)
@@ -134,8 +137,9 @@ impl Formers {
             let Options { proxy, is_offline, .. } = options.clone();
             match Device::open_alone(Options { proxy, is_offline, ..Options::new(&folder) }).await {
                 Ok(former) => {
-                    formers.devices.push(former.clone());
-                    let deletion = delete_once_backed_up(former, folder, successor.clone());
+                    let is_spare = Arc::new(AtomicBool::new(spare::since(&folder).is_some()));
+                    formers.devices.push((former.clone(), is_spare.clone()));
+                    let deletion = spare::look_after(former, folder, successor.clone(), is_spare);
                     formers.deletions.get_mut().spawn(async {
                         deletion
                             .await
@@ -149,13 +153,13 @@ impl Formers {
     }
 
     pub fn set_offline(&self, is_offline: bool) {
-        for former in &self.devices {
+        for (former, _) in &self.devices {
             // One that has been deleted is closed.
             former.set_offline(is_offline).ok();
         }
     }
 
-    /// Waits until each has heard of any restore that its successor has, and has delivered all that it then offers.
+    /// Waits until each but a spare has heard of any restore that its successor has, and has delivered all that it then offers.
     pub async fn delivered(&self, successor: &Device) {
         while self.are_delivering(successor) {
             successor.pause(DELIVERY_LOOK_INTERVAL).await;
@@ -163,12 +167,14 @@ impl Formers {
     }
 
     pub fn are_delivering(&self, successor: &Device) -> bool {
-        self.devices.iter().any(|former| is_delivering(former, successor).unwrap_or(false))
+        self.devices.iter().any(|(former, is_spare)| {
+            !is_spare.load(Ordering::Relaxed) && is_delivering(former, successor).unwrap_or(false)
+        })
     }
 
     pub async fn close(&self) {
         self.deletions.lock().await.shutdown().await;
-        for former in &self.devices {
+        for (former, _) in &self.devices {
             former.close_alone().await;
         }
     }
@@ -179,20 +185,4 @@ fn is_delivering(former: &Device, successor: &Device) -> Result<bool, Error> {
     let status = former.status()?;
     let is_discarded = status.last_error.is_some_and(|it| it.ends_with(&Goodbye::Discarded.to_string()));
     Ok(!is_discarded && (!has_heard || status.unreceived_groups > 0))
-}
-
-/// The successor asks, since the former device has usually been revoked.
-async fn delete_once_backed_up(former: Device, folder: PathBuf, successor: Arc<Shared>) -> Result<(), Error> {
-    loop {
-        if let Some(cut) = former.shared().call(|replica, _| replica.cut_with_all_groups())?
-            && successor.call(|replica, now| Ok::<_, Error>(replica.is_backed_up(now, cut)))?
-        {
-            break;
-        }
-        sleep(BACKUP_LOOK_INTERVAL).await;
-    }
-    former.close_alone().await;
-    let deleted = folder.with_file_name(format!("{PREFIX}{DELETED}"));
-    let delete = move || fs::rename(folder, &deleted).and_then(|()| fs::remove_dir_all(deleted));
-    unblocked(|| Ok(delete().map_err(StorageError::from)?)).await
 }

@@ -237,7 +237,8 @@ async fn retract_undone(shared: &Shared, nearby: &Nearby) -> Result<(), Error> {
     if rows.is_empty() {
         return Ok(());
     }
-    let is_undone = |hint: &Hint| hint.entries().all(|(key, value)| rows.contains(&Hint::hash_of_row(&key, value)));
+    let is_undone =
+        |hint: &Hint| hint.entries().all(|(key, value)| rows.contains(&Hint::hash_of_row(&key, value)));
     nearby.neighbourhood.call(|mesh, now| mesh.retract(now, is_undone));
     nearby.neighbourhood.sync().await.map_err(StorageError::from)?;
     shared.call(|replica, _| replica.note_hints_retracted())

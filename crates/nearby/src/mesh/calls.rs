@@ -71,7 +71,9 @@ impl Mesh {
         let mut hints = Vec::<Heard>::new();
         for heard in self.pages.hints(topic) {
             match heard.hint.retracted_rows() {
-                Some(rows) => hints.retain(|it| it.author.device != heard.author.device || it.hint.rows != rows),
+                Some(rows) => {
+                    hints.retain(|it| it.author.device != heard.author.device || it.hint.rows != rows)
+                }
                 None => hints.push(heard),
             }
         }

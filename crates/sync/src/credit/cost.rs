@@ -6,6 +6,7 @@
 use std::ops::Add;
 use std::time::Duration;
 
+use crate::sessions::ERASURES_PAGE_BYTES;
 use seamline_core::limits::VALUE_BYTES_MAX;
 use seamline_core::protocol::ToServer;
 use seamline_core::rights::{Claim, TopUp, Want};
@@ -91,6 +92,9 @@ impl Cost {
             ToServer::Summarize(..) => Self::of_time(SCAN_NS) + Self::of_bytes(ANSWER_BYTES / 4),
             ToServer::ReadSettlement(_, key) => Self::of_time(LOOKUP_NS) + Self::of_bytes(key.len()),
             ToServer::AskForSeals(keys) => Self::of_time(keys.len() * LOOKUP_NS),
+            ToServer::ReadErasures(_, runs, _) => {
+                Self::of_time(runs.len() * SCAN_NS) + Self::of_bytes(ERASURES_PAGE_BYTES)
+            }
             ToServer::Scrub(_, scrub) => {
                 Self::of_group(&scrub.edits) + Self::of_bytes(codec::encoded_len(scrub))
             }

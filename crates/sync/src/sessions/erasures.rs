@@ -2,20 +2,29 @@
 
 use seamline_cluster::{Current, SessionId};
 use seamline_core::erasure::{Erasure, TALLY_KEY, Voucher};
-use seamline_core::protocol::{OwnGroup, RequestId, Scrub, ToDevice};
-use seamline_core::{Dot, Edit, Format, Group, Identity, Salt, Scope, WriterId, check_edits, key};
+use seamline_core::protocol::{Bar, OwnGroup, Read, RequestId, Scrub, ToDevice};
+use seamline_core::{Dot, Edit, Format, Group, Identity, RunId, Salt, Scope, WriterId, check_edits, key};
 use seamline_store::Blanker;
 use seamline_store::disk::Result;
 
 use super::{Phase, Sessions};
 use crate::access::is_recorded;
+use crate::read_page;
+
+/// A revoked device is charged for so much whenever it asks for its erasures.
+pub(crate) const ERASURES_PAGE_BYTES: usize = 16 << 10;
 
 impl Sessions {
-    /// Tells each open session the tally of erasures, once, and again whenever it changes. Also erases late rows, and clears the quarantine.
+    /// Tells each open or revoked session the tally of erasures, once, and again whenever it changes. Also erases late rows, and clears the quarantine.
     pub(super) fn follow_erasures(&mut self, current: &Current) -> Result<()> {
         let tally = current.state.row(current.topology.root, TALLY_KEY)?.count;
         for (&id, session) in self.sessions.iter_mut().filter(|(_, session)| session.erasures != tally) {
-            if matches!(session.phase, Phase::Open(_)) && session.link.agreed >= Format::V34 {
+            let since = match session.phase {
+                Phase::Open(_) => Format::V34,
+                Phase::Barred if session.entitlement.bar == Some(Bar::Revoked) => Format::V35,
+                _ => continue,
+            };
+            if session.link.agreed >= since {
                 session.erasures = tally;
                 self.outbox.tell_device(id, ToDevice::Erasures(tally));
             }
@@ -27,6 +36,23 @@ impl Sessions {
         self.shredder.tick(tally, &mut self.uploads.clerk, current)
     }
 
+    /// The writers come of the session's own id, so the device learns only which of its own rows were erased.
+    pub(super) fn read_erasures(
+        &mut self,
+        id: SessionId,
+        request: RequestId,
+        runs: &[RunId],
+        after: Option<String>,
+        current: &Current,
+    ) -> Result<()> {
+        let device = self.sessions[&id].identity.device;
+        let prefixes = runs.iter().map(|&run| Erasure::prefix_of(WriterId::of_run(device, run))).collect();
+        let read = Read { scope: current.topology.root, keys: Vec::new(), prefixes, after };
+        let page = read_page(&read, current.state, ERASURES_PAGE_BYTES)?;
+        self.outbox.tell_device(id, ToDevice::Read(request, Ok(page)));
+        Ok(())
+    }
+
     pub(super) fn vouch(
         &mut self,
         id: SessionId,
@@ -34,7 +60,10 @@ impl Sessions {
         scrub: Scrub,
         current: &Current,
     ) -> Result<()> {
-        let voucher = voucher_for(scrub, &self.sessions[&id].identity, current)?;
+        let session = &self.sessions[&id];
+        // By any other voucher, a revoked device could have new records written.
+        let may_ask = session.entitlement.bar.is_none() || is_recorded(&scrub.erasure, current)?;
+        let voucher = if may_ask { voucher_for(scrub, &session.identity, current)? } else { None };
         self.outbox.tell_device(id, ToDevice::Voucher(request, voucher));
         Ok(())
     }
@@ -70,7 +99,9 @@ impl RunErasures {
         let wanted = (writer, current.state.row(root, TALLY_KEY)?.count);
         if self.0.as_ref().is_none_or(|(read, _)| *read != wanted) {
             let mut blanker = Blanker::new(current.state);
-            current.state.scan(root, &Erasure::prefix_of(writer), None, |record| blanker.add_record(&record))?;
+            current
+                .state
+                .scan(root, &Erasure::prefix_of(writer), None, |record| blanker.add_record(&record))?;
             self.0 = Some((wanted, blanker));
         }
         self.0.iter().for_each(|(_, blanker)| blanker.blank(group));

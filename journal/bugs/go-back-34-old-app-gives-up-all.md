@@ -1,0 +1,13 @@
+# go-back-34: a device of format 34 gave up sales from before the backup
+
+**Found by** a review of the known issues, which listed it with no test.
+
+**How it showed.** Friday's backup was restored with `--go-back`, and then Thursday's. A till of format 34 no longer had the sales between the two.
+
+**Cause.** `GoBack` has that library drop all the groups that it keeps, and it knows no other message.
+
+**Fix.** A server does not send it to an earlier library whose late groups are all merged.
+
+**What is left.** A till with even one later group still drops all. Withholding the message there too would need the server to discard the undone groups, but such a greeting does not say where those end and the outbox begins. So that would lose offline sales, and was not built.
+
+**Tests.** The case `go-back-34`. `go-back-34-mixed` is expected to fail.
