@@ -79,6 +79,7 @@ pub enum Op {
     Hold(Hold),
     HandBack {
         scope: Option<Scope>,
+        #[serde(default, deserialize_with = "selection")]
         item: Option<String>,
     },
 
@@ -406,6 +407,7 @@ pub struct NamedSale {
 #[serde(deny_unknown_fields)]
 pub struct Erase {
     pub sale: SaleName,
+    #[serde(default, deserialize_with = "selection")]
     pub matching: Option<Customer>,
 }
 
@@ -524,6 +526,12 @@ impl Line {
 /// A number that may be left out. It may not be `null`, or a sender's NaN would mean the default.
 fn number<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Option<T>, D::Error> {
     let advice = "a number is null, as NaN is in JSON: give a number, or leave the field out";
+    Option::deserialize(deserializer)?.map(Some).ok_or_else(|| D::Error::custom(advice))
+}
+
+/// What narrows a request that is otherwise for everything. It may not be `null`, as a value that its sender failed to find is.
+fn selection<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Option<T>, D::Error> {
+    let advice = "null selects nothing: say what the request is for, or leave the field out if it is for all";
     Option::deserialize(deserializer)?.map(Some).ok_or_else(|| D::Error::custom(advice))
 }
 

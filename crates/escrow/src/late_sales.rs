@@ -18,6 +18,12 @@ use seamline_core::{DeviceId, Format, Units, codec};
 
 use super::Draft;
 
+/// The units of a closed loan that were surely sold. One from before a restore was also granted units that came back unsold,
+/// as by a release. The sale of such a unit may yet arrive, and its refund before that.
+pub(super) fn known_sales(loan: &Loan) -> &Units {
+    if loan.terms == Terms::Lost { &loan.granted } else { &loan.out }
+}
+
 impl Draft<'_> {
     /// Whether every server that may lead this seam knows of debts, and of the other rows that came with them.
     pub(super) fn keeps_debts(&self) -> bool {
@@ -91,9 +97,7 @@ impl Draft<'_> {
         let grant = &word.grant;
         let name = &self.name_of(grant);
         let counted = self.counted_sales(grant);
-        // A loan from before a restore also has units that had come back unsold.
-        let known = if loan.terms == Terms::Lost { &loan.granted } else { &loan.out };
-        let sale = word.part(&(&(&word.sold - known) - &counted));
+        let sale = word.part(&(&(&word.sold - known_sales(&loan)) - &counted));
         let earlier_moves = loan.moved.clone();
         let (placed, lacking) = self.place_seats(name, &sale, &mut loan);
         let (taken, mut twice) = self.find_sold_units(name, &placed, &loan);

@@ -14,6 +14,7 @@
 use seamline_core::rights::{Allowance, Grant, Loan, Return, Terms};
 use seamline_core::{Scope, Units, codec};
 
+use super::late_sales::known_sales;
 use super::{Booked, Draft};
 
 impl Draft<'_> {
@@ -72,8 +73,8 @@ impl Draft<'_> {
             return;
         }
         let Some((loan, _)) = self.loan(grant).filter(|(loan, _)| self.may_lack_right(loan)) else { return };
-        self.take_return(&Return::new(grant.clone(), &kept & &loan.granted, false));
-        let rest = &kept - &loan.granted;
+        self.take_return(&Return::new(grant.clone(), &kept & known_sales(&loan), false));
+        let rest = &kept - known_sales(&loan);
         // Those that were acted on may stay, if taking them out would split the rest.
         if self.obstacle.is_none() && rest != kept && rest.ranges().len() <= kept.ranges().len() {
             let value = (!rest.is_empty()).then(|| codec::encode(&rest).into());

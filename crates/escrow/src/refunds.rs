@@ -16,6 +16,7 @@ use seamline_core::rights::{EARLY_REFUND_PREFIX, Grant, Return, Right, Terms};
 use seamline_core::{Op, Scope, Units, codec, fail_point};
 
 use super::Draft;
+use super::late_sales::known_sales;
 
 impl Draft<'_> {
     pub(super) fn take_refund(&mut self, refund: Return) {
@@ -75,7 +76,7 @@ impl Draft<'_> {
         let kept = self.early_units(&key);
         // Reading the item first lets an audit put its loans straight.
         self.item(&self.name_of(&grant));
-        let booked = self.loan(&grant).map(|(loan, _)| loan.granted).unwrap_or_default();
+        let booked = self.loan(&grant).map(|(loan, _)| known_sales(&loan).clone()).unwrap_or_default();
         let units = &units | &kept;
         self.take_return(&Return::new(grant.clone(), &units & &booked, false));
         let early = &units - &booked;

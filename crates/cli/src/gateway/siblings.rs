@@ -3,6 +3,9 @@
 //! Each gateway keeps its answers under its own name, and watches those of all. Before it acts under a key that is new to it,
 //! it hears every receipt, and so finds every answer that a sibling gave with 200. A gateway that is cut off must go on
 //! selling what it holds, so once it has tried for [`HEARING_TIME`], it goes by the hosts that it can reach until it succeeds.
+//!
+//! A hearing that finds no sibling is a [lease](LEASE_TIME), during which requests wait for no other. A new gateway waits
+//! that long after the servers have its first row, so it answers nothing while another still takes itself to be alone.
 
 use std::time::Duration;
 
@@ -21,6 +24,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const CONSULTING_TIME: Duration = Duration::from_secs(1);
 /// How long the one server that can be spared is waited for.
 const LAST_SERVER_TIME: Duration = Duration::from_millis(200);
+/// For so long after a hearing began, no gateway that it did not find has served.
+const LEASE_TIME: Duration = Duration::from_secs(2);
+/// Two machines' clocks may run at different rates.
+const LEASE_SLACK: Duration = Duration::from_millis(200);
 
 /// Requests share their hearings, which a task of its own makes.
 pub struct Siblings {
@@ -44,15 +51,30 @@ impl Siblings {
         Self { device, wanted, heard }
     }
 
-    /// The prefixes of the siblings' answers, which it first brings up to date. With no sibling it waits for nothing.
+    /// The prefixes of the siblings' answers, which it first brings up to date.
     pub async fn prefixes(&self, own: &Shape) -> Result<Vec<String>, Error> {
         let known = || self.device.peek(|view| prefixes_in(view, own));
-        if !known()?.is_empty() {
-            let (asked_at, mut heard) = (Instant::now(), self.heard.clone());
-            self.wanted.send_replace(());
-            heard.wait_for(|&began_at| began_at >= asked_at).await.ok();
+        let (asked_at, mut heard) = (Instant::now(), self.heard.clone());
+        let age = heard.borrow().elapsed();
+        if age < LEASE_TIME && known()?.is_empty() {
+            if age > LEASE_TIME / 2 {
+                self.wanted.send_replace(());
+            }
+            return Ok(Vec::new());
         }
+        self.wanted.send_replace(());
+        heard.wait_for(|&began_at| began_at >= asked_at).await.ok();
         known()
+    }
+
+    /// Must come between the servers' showing a new gateway's first row, and its first answer.
+    pub async fn outwait_leases(&self, own: &Shape) -> Result<(), Error> {
+        let is_alone =
+            |view: &View<'_>| Ok::<_, Error>(view.holds(own.scope, PREFIX) && prefixes_in(view, own)?.is_empty());
+        if !self.device.peek(is_alone)? {
+            sleep(LEASE_TIME + LEASE_SLACK).await;
+        }
+        Ok(())
     }
 }
 
