@@ -8,8 +8,10 @@
 - [K4: a till of 0.1.0 threw its sales away at a restore, and the alarm could be lost](K4-old-till-drops-its-sales.md)
 - [K5: a restore lost operators' changes, and said nothing](K5-restore-loses-operators-changes.md)
 - [K7: an intact decision waited for a cause that no log had (partly fixed)](K7-decision-outlives-its-cut.md)
+- [K8: restoring set-aside rows shows halves of groups](K8-old-rows-tear-groups.md)
 - [K9: damage lost saved sales that no server had](K9-one-copy-of-unsent-sales.md)
 - [K10: a 202 whose sale is on one silent server](K10-a-202-on-one-silent-server.md)
+- [K12: units that both sides of a force added counted once (partly fixed)](K12-additions-on-both-sides.md)
 - [K13: a watch, a `settled` event or a reservation was lost unnoticed](K13-watches-events-and-reservations.md)
 - [K15: after a restore, a refund showed without its sale](K15-refund-without-its-sale.md)
 - [K16: after a restore, a seat had two valid tickets](K16-resale-before-its-refund.md)
@@ -23,7 +25,9 @@
 - [K26: a retry at another gateway sells again](K26-retry-at-another-gateway.md)
 - [K27: a vouch took a file system that had been rolled back](K27-vouch-after-a-rollback.md)
 - [K28: the units of a lost grant sell again until their till is back](K28-lost-grant-sells-again.md)
+- [K29: a forced seam's old voters said "sold out"](K29-forced-out-voters.md)
 - [K30: an item that was created again as the other kind was oversold](K30-item-made-again-as-the-other-kind.md)
+- [K31: a far crowd heard `none_now` of an item that was sold out](K31-far-crowd.md)
 - [K32: a hold of a closed item said `none_now`](K32-hold-of-a-closed-item.md)
 - [K33: a code from on site undid a later `reinstate`](K33-reinstate-before-the-code-arrived.md)
 - [An exit on a transferred code did not count](K34-exit-on-the-old-code.md)
@@ -41,7 +45,18 @@
 - [K54: a stolen sealing key makes up sales after a restore (open)](K54-sealing-key-on-the-roll.md)
 - [K55: a used token enrolled again after a restore](K55-token-used-twice.md)
 - [K57: erased details stayed in a quiet cluster's files](K57-erased-details-in-quiet-logs.md)
+- [K57-revoked and former-2: erasures missed a revoked device](K57-revoked-till-keeps-erased-buyer.md)
+- [K63: a true vouch was refused](K63-true-vouch-refused.md)
+- [K64: with one voter dead, a restart of another stops the seam (open)](K64-restart-beside-a-dead-voter.md)
+- [K65: a log's torn tail passed for damage (partly fixed)](K65-torn-tail.md)
+- [K66: no log is pruned while two hosts are away, and a full server cannot prune (open)](K66-no-pruning.md)
+- [K67: a request waited for a hung disk with no bound](K67-no-answer-on-a-hung-disk.md)
+- [K74: one silent server holds up a device that has lost something (open)](K74-one-silent-server.md)
+- [K77: over a link that kept failing, a rebuild started again for ever (partly fixed)](K77-copy-through-silences.md)
+- [K78: amid a copy, a lost pull was repeated only after 5 to 160 minutes](K78-lost-pull.md)
+- [K79 and K83: sales that are refused although there is stock (open)](K79-K83-refused-with-stock.md)
 - [A gate that first watched a day offline refused every code](K94-gate-with-no-list.md)
+- [K98: an app cannot be rolled back (open)](K98-no-way-back-for-an-app.md)
 - [No audit ran a restore with default flags](K99-no-audit-of-a-plain-restore.md)
 - [K122: a till whose disk takes no change sells rights that it gave up (not fixed)](K122-disk-that-takes-no-change.md)
 - [again4-1: the gateway's record of changes was readable by other users](again4-1-feed-open-to-others.md)
@@ -56,6 +71,7 @@
 - [answers-4: a sale that upgrades had put on many days could not be refunded (partly fixed)](answers-4-refund-on-many-days.md)
 - [answers-5: the lab counted a flash sale's entries at a seam that did not sell it](answers-5-rush-at-a-stock-scope.md)
 - [answers-6: a long basket above its role's rate of claims still stayed pending for good](answers-6-basket-in-several-turns.md)
+- [apt-lock: `install-prerequisites` failed while another program held apt's lock](apt-lock-prerequisites.md)
 - [archiving-1: an archived sale passed for one that had yet to arrive](archiving-1-absent-sales.md)
 - [audit-1: the audit could fail by chance](audit-1-first-read.md)
 - [audit-2: two more tests could fail by chance](audit-2-killed-in-a-sync.md)
@@ -108,6 +124,11 @@
 - [copies-2: a till that held nothing was told that it held too many](copies-2-false-too-many.md)
 - [copies-3: a hold that was still waiting handed its own grant back](copies-3-hold-gives-back-its-own-grant.md)
 - [copies-4: one flipped bit destroyed both copies of a till's key, and stranded its whole outbox](copies-4-key-in-one-record.md)
+- [core-1: a server that took no calls stopped the sound ones](core-1-deaf-server.md)
+- [core-2: a read of another site failed if a page took over 3.5 s between servers](core-2-far-read-over-a-thin-link.md)
+- [core-3: with a low `copy_bytes_per_s`, a server was never rebuilt](core-3-paced-copy.md)
+- [core-4: after a blip, a site's hosts waited for their uplink's whole backlog](core-4-site-waits-for-its-uplink.md)
+- [core-5: a `peer_timeout_ms` that no server can work with was accepted](core-5-tiny-peer-timeout.md)
 - [counter-1: a clean exit confirms pending sales, and tells nobody](counter-1-clean-exit-loses-settlements.md)
 - [Events never ended a void transfer](counter-2-events-missed-void-transfer.md)
 - [A party's exit counted only for those whom its gate had seen](counter-3-party-exit-cut-short.md)
@@ -178,18 +199,24 @@
 - [disks-3: a till that was upgraded on a full disk missed a restore](disks-3-upgrade-on-a-full-disk.md)
 - [disks-4: after a failed sync, the next open trusted the cache](disks-4-open-trusts-the-cache.md)
 - [disks-5: a failed `password` left an empty one](disks-5-empty-password.md)
+- [disks-6: `salvage` locked an old app out of a sound folder](disks-6-salvage-locks-an-old-app-out.md)
 - [disks-7: a power cut took `cluster.toml` back](disks-7-cluster-toml-goes-back.md)
 - [disks-8: a flipped bit made the stream skip a sale](disks-8-damaged-feed.md)
 - [disks-9: a repeated `add-server` kept an empty identity](disks-9-empty-identity.md)
 - [disks-10: a salvaged till kept erased names](disks-10-salvaged-till-kept-names.md)
 - [disks-11: a catalog of 0.1.0 could not be imported again](disks-11-old-catalog-refused.md)
 - [disks-12: `backup` succeeded without the list of erasures](disks-12-backup-skipped-the-erasures.md)
+- [doors-9-clock: a wrong clock made an erasure destroy later notes and holders](doors-9-clock-erasure-takes-later-rows.md)
 - [doors-9: an erasure destroyed later notes and holders](doors-9-erasure-takes-later-rows.md)
 - [doors-10: a restore brought back an erased buyer whose sale had been pending](doors-10-pending-in-the-backup.md)
+- [doors-16: a hint voided a ticket whose refund `--go-back` had undone](doors-16-hints-of-undone-edits.md)
 - [drawer-1: a restored till on a slow link sold a retry again](drawer-1-slow-link-sells-a-retry-again.md)
 - [drawer-2: a restarted gateway did not serve while the root's seam was down](drawer-2-gateway-waits-for-a-seam-to-start.md)
 - [drawer-3: a neighbour's hint blocked a refund, or gave a false reason](drawer-3-hint-blocks-a-refund.md)
+- [drawer-4: a hold that was under way outlived `hand_back`](drawer-4-hold-outlives-the-shift.md)
+- [drawer-5: a pending sale was confirmed with a closed unlimited line](drawer-5-closed-unlimited-line.md)
 - [drawer-6: a pending pass that said `admits` got no days](drawer-6-pending-pass-without-days.md)
+- [drawer-7: a restored till sold a retry again if its customer had changed](drawer-7-retry-with-a-changed-customer.md)
 - [erasing-1: a revoked till's uploads keep a customer's name](erasing-1-quarantine.md)
 - [erasing-2: the stored tail of the log kept erased names](erasing-2-stored-tail.md)
 - [erasing-3: erasing an archived customer left copies behind](erasing-3-after-an-archive.md)
@@ -200,6 +227,7 @@
 - [F1: the example till charged twice after Back](f1-stale-step.md)
 - [F4: a reload brought back a cleared basket](f4-stale-basket.md)
 - [famine-1: under heavy slowness, doomed pending sales queued for another line's last unit](famine-1-doomed-sales-queue.md)
+- [A till's pending sales wait for each other in a famine (open)](famine-pending-sales-in-a-circle.md)
 - [fetch-1: a slow `fetch` lacked rows that a later one had shown](fetch-1-overtaken-fetch.md)
 - [files-1: after a salvage, a sale stayed pending](files-1-salvaged-sale-stays-pending.md)
 - [files-2: an upgraded till refused every edit if its witness's disk was full](files-2-full-disk-at-an-upgrade.md)
@@ -214,12 +242,14 @@
 - [foreign-4: a very long read never ended while its rows changed](foreign-4-read-outlasts-its-cut.md)
 - [foreign-5: a move gave up on a large group that was on its way](foreign-5-move-on-a-thin-link.md)
 - [fork-1: one edit by a forked child erased its parent's confirmed sale](fork-1-child-erases-a-sale.md)
+- [former-1: an older backup lost a moved device's earlier edits](former-1-older-backup-and-a-moved-device.md)
 - [fresh-1: under steady writes, a host that had restarted kept a forged row](fresh-1-restarted-host-keeps-a-forgery.md)
 - [fresh-2: a sold seat of an item that was lost with a cut went on sale again, with no alarm](fresh-2-word-stops-at-the-root.md)
 - [fresh-3: a late refusal stopped a claim from counting against its role's limit](fresh-3-late-refusal-ends-the-count.md)
 - [fresh-4: a salvage dropped intact covered groups, if the damage had hit a cut's write](fresh-4-salvage-drops-later-covered-groups.md)
 - [fresh-5: a sale that was taken on trust could fire no alert](fresh-5-sale-on-trust-fires-no-alert.md)
 - [gate4-1: a gateway waited for a host that had left long before](gate4-1-waits-for-a-host-of-long-ago.md)
+- [go-back-34: a device of format 34 gave up sales from before the backup](go-back-34-old-app-gives-up-all.md)
 - [guards-1: a site that was cut off refused a sale that its own slice covered](guards-1-last-units-of-a-slice.md)
 - [guards-2: a scene was loosened when it met "none now" with every unit free](guards-2-a-loosened-scene.md)
 - [guards-3: a fail point could survive any change of timing](guards-3-far-supplier.md)
@@ -230,8 +260,11 @@
 - [handheld-3 and handheld-2: requests take effect out of order](handheld-3-requests-out-of-order.md)
 - [handheld-4: a device could not replace its own `greatest` write after a restart](handheld-4-greatest-outlives-own-removal.md)
 - [handheld-5: a removal missed what the read before it had shown](handheld-5-write-misses-what-a-read-showed.md)
+- [handheld-6: `unwatch` filled the disk for good](handheld-6-unwatch-fills-the-disk.md)
+- [handheld-7: the groups that are kept for a backup filled the disk for good](handheld-7-kept-groups-fill-the-disk.md)
 - [Narrowing a watch offline lost its rows](handheld-8-narrowed-watch.md)
 - [A second watch slowed the first](handheld-9-second-watch-slows-first.md)
+- [handheld-10: a set whose key was also a counter could not be edited](handheld-10-set-of-two-kinds.md)
 - [Neighbours never heard of what came before `nearby` was on](handheld-11-no-hints-from-before-nearby.md)
 - [hostile-1: a hand-back that no lender was told of](hostile-1-lone-hand-back.md)
 - [hostile-2: `remove-server` shut out the last copy of edits with receipts](hostile-2-shut-out-too-soon.md)
@@ -256,6 +289,19 @@
 - [keys-4: a lost revocation went unnoticed once the cluster had changed as often again](keys-4-lost-orders-outrun.md)
 - [keys-5: a restore dropped the orders that were waiting to be repeated](keys-5-restore-ignores-lost-orders.md)
 - [keys-6: a discard was repeated while its quarantine could not be seen](keys-6-discard-repeated-unseen.md)
+- [kiosk-1: a till that had just opened sold a pass with no code](kiosk-1-stale-catalog.md)
+- [kiosk-2: a till that had just opened paid a refund again](kiosk-2-refund-while-connecting.md)
+- [kiosk-3: a pending seat of another site was confirmed with no days](kiosk-3-pending-ahead-of-its-listing.md)
+- [kiosk-4: a seat that was sold as a partition healed had no days](kiosk-4-grant-without-a-listing.md)
+- [kiosk-5: a replacement till said to reverse the charge of a received sale](kiosk-5-unstamped-name-on-one-server.md)
+- [kiosk-6: a till took a later namesake for one that it had replaced](kiosk-6-later-namesake.md)
+- [kiosk-7: admitting a buyer by name took a transferred ticket](kiosk-7-transfer-on-an-added-day.md)
+- [kiosk-8: an upgrade that named days left its guest with no ticket](kiosk-8-days-of-an-item-that-admits-nobody.md)
+- [kiosk-9: an archive's ledger did not add up to its day's takings](kiosk-9-archives-ledger.md)
+- [kiosk-10: a restored till said that another customer's basket was sold](kiosk-10-watched-orders-after-a-restore.md)
+- [kiosk-11: a till that had just opened sold a stocked item as unlimited](kiosk-11-unlimited-while-connecting.md)
+- [kiosk-12: `settled_earlier` never reached a TypeScript app](kiosk-12-settled-earlier-in-typescript.md)
+- [kiosk-13: TypeScript's `read` and `forgetMemos` passed an earlier transaction](kiosk-13-read-passes-a-transaction.md)
 - [labels-1: the late sales of a block of seats took minutes to book, and meanwhile their seats could be sold again](labels-1-late-sales-held-up.md)
 - [labels-2: an honest device's sales of lost seats could be dropped](labels-2-honest-sales-dropped.md)
 - [labels-3: made-up refunds could swell an item's creation without bound, and crowd out honest ones](labels-3-refunds-of-an-item-to-come.md)
@@ -297,7 +343,11 @@
 - [listings-3: an offline till forgot that an item has stock](listings-3-stock-forgotten-offline.md)
 - [locks-1, locks-2: an honest member's sales went into quarantine](locks-1-member-held-back.md)
 - [locks-3: an erasure missed a name with a surname in capitals](locks-3-mixed-case.md)
+- [locks-4: an item of 0.1.0 whose seats have a line break cannot be given terms (open)](locks-4-line-break-and-terms.md)
+- [locks-5: a renewal put an honest till in quarantine after a restore](locks-5-renewal-and-a-restore.md)
+- [locks-6: a gate's old code revoked a reinstated till after a restore](locks-6-old-revocation-after-a-restore.md)
 - [locks-8: `2,500,$12.50` still shifted its line](locks-8-shifted-price-with-a-sign.md)
+- [locks-9: missed scrapes paged for an old failure](locks-9-missed-scrapes-page.md)
 - [lostcut-1: an early removal in a scope that its server did not host made hosts differ](lostcut-1-unchecked-versions.md)
 - [lostcut-2: a seat that an outbox had sold on a lost grant was sold again](lostcut-2-lost-grant.md)
 - [lostcut-3: a device that enrolled under a lost topology started over at every open](lostcut-3-lost-topology.md)
@@ -305,6 +355,10 @@
 - [lostcut-5: after a lost cut, a removal that came before its version was ignored](lostcut-5-removal-before-its-version.md)
 - [lostcut-6: a stolen till could put frozen units on sale](lostcut-6-frozen-units-freed.md)
 - [lostcut-7: a refund that came before its sale on a lost grant was dropped](lostcut-7-early-refund-on-a-lost-grant.md)
+- [minutes-1: a doubt ended without a till that enrolled in the lost history](minutes-1-till-of-the-lost-history.md)
+- [minutes-2: a till refused an unlimited item for good after a doubt](minutes-2-doubt-passes-for-stock.md)
+- [minutes-3: a change to stock from a full disk was lost unnamed](minutes-3-change-from-a-full-disk.md)
+- [minutes-4: while a member is down, a lost cut stops no grant (open)](minutes-4-lost-cut-while-a-member-is-down.md)
 - [moved-1: a new seat that came back after a lost seat's sale had arrived was sold twice](moved-1-doubted-seat-back-on-sale.md)
 - [moved-2: stand-ins brought any number of dear groups out of quarantine in one turn](moved-2-stand-ins-for-dear-groups.md)
 - [nearby-1: a blackout took every device's addresses](nearby-1-a-blackout-took-every-address.md)
@@ -319,6 +373,7 @@
 - [operator-5: an archive kept a buyer who had been erased](operator-5-archive-of-a-stale-host.md)
 - [An import made a stocked item unlimited](operator-6-import-makes-stock-unlimited.md)
 - [operator-7: `backup` replaced a backup that it did not cover](operator-7-backup-replaces-a-fuller-one.md)
+- [operator-8: `finalize` cut off removed servers that had the only copy of a sale](operator-8-finalize-strands-removed.md)
 - [An old price beat a later import](operator-9-old-price-beats-import.md)
 - [operator-10: a sale stayed pending for good after going back](operator-10-pending-after-going-back.md)
 - [operator-11: a restore made `erase` forget an archive](operator-11-restore-forgot-an-archive.md)
@@ -348,11 +403,16 @@
 - [outside-5: a workbook's numbers were read as stored](outside-5-numbers-as-stored.md)
 - [outside-6: the seats `20-Jan` were sold](outside-6-cell-made-a-date.md)
 - [outside-7: `12€50` sold for 1,250.00](outside-7-sign-as-decimal-mark.md)
+- [outside-8: gates that started before their switch did not meet](outside-8-gates-start-before-their-switch.md)
+- [outside-9: gates that were apart stayed deaf for as long again](outside-9-gates-meet-late.md)
+- [outside-10: a till did not open without its `nearby` address](outside-10-no-open-without-wifi.md)
 - [outside-11: a reader of `changes.db` kept an erased name](outside-11-reader-kept-an-erased-name.md)
 - [True codes were refused with some keyboard layouts](outside-13-keyboard-layouts.md)
 - [outside-14: a second alarm of one kind never paged](outside-14-second-alarm-never-pages.md)
 - [outside-15: a missed scrape paged for an old failure](outside-15-missed-scrape-pages.md)
 - [outside-16: `backup` replaced a named pipe](outside-16-backup-replaces-a-pipe.md)
+- [outside-17: the package made no user where its group existed](outside-17-no-user.md)
+- [outside-18: gates did not meet on a network with only IPv6](outside-18-gates-on-ipv6.md)
 - [pages-1: a stock report sends all its keys again with every page](pages-1-keys-sent-with-every-page.md)
 - [party-1: every party's claim named all that its till held](party-1-claims-too-large.md)
 - [party-2: one claim for parties could hold up a server for a third of a second](party-2-claim-holds-up-a-server.md)
@@ -423,12 +483,20 @@
 - [rings-1: a ring that was lost together with the note dropped saved edits in silence](rings-1-ring-lost-with-the-note.md)
 - [roll-1: a wiped till answered the roll for its former self](roll-1-wiped-till-answers-the-roll.md)
 - [roll-2: a resale that came back before its refund counted as a double spend](roll-2-resale-counted-as-a-double-spend.md)
-- [roll-3: a seam logs a false alarm during a recovery](roll-3-false-alarm-in-a-seams-log.md)
+- [roll-3: a seam logged a false alarm during a recovery](roll-3-false-alarm-in-a-seams-log.md)
 - [roll-4: a copy that lacked only plain edits counted as back](roll-4-copy-that-lacks-plain-edits.md)
 - [roll-7: the ledger omitted a payment after an upgrade was given up](roll-7-ledger-omits-a-payment.md)
 - [rollcall-1: a gate that was updated during a recovery forgot its voids](rollcall-1-gate-updated-during-a-recovery.md)
+- [rollcall-2, rollcall-10: the roll guessed what a till had given up](rollcall-2-going-back-and-a-later-backup.md)
 - [rollcall-3: a token of release 0.1.0 was on no roll](rollcall-3-token-of-the-first-release.md)
+- [rollcall-4: a move just before the backup needed the flag](rollcall-4-move-before-the-backup.md)
+- [rollcall-5: keyed retries hid a lost change to stock](rollcall-5-retries-hid-a-lost-change.md)
+- [rollcall-6, rollcall-8: a new library vouched for what the old one never recorded](rollcall-6-new-library-vouched-for-the-old.md)
+- [rollcall-7: a doubt about stock waits for a till that was revoked long before (open)](rollcall-7-doubt-waits-for-a-revoked-till.md)
+- [rollcall-9: an import that changed nothing needed the flag](rollcall-9-import-that-changed-nothing.md)
 - [rollcall-11: of two lost changes that began alike, one was named](rollcall-11-changes-that-begin-alike.md)
+- [rollcall-12: a recovery waits for a token that enrolled nobody (open)](rollcall-12-token-that-enrolled-nobody.md)
+- [rollcall-13: a till that went back under format 34 is whole for a later backup (open)](rollcall-13-went-back-under-an-earlier-library.md)
 - [rollout-1: a moved till lost its earlier sales once servers had moved too](rollout-1-former-device-addresses.md)
 - [rollout-2: lost stock that was added again after `finalize` was oversold](rollout-2-lost-stock-added-after-finalize.md)
 - [rollout-3: an older office app gave an unlimited item stock](rollout-3-older-app-stocks-an-unlimited-item.md)
@@ -436,6 +504,7 @@
 - [rollout-5: `seamline move` locked an earlier app out](rollout-5-move-of-an-earlier-app.md)
 - [rollout-6: during an upgrade, old servers called the new ones dead](rollout-6-old-servers-call-new-ones-dead.md)
 - [rollout-7: with a server down, every sale at a gateway took 3.5 or 5 s](rollout-7-dead-server-slows-every-sale.md)
+- [rollout-8: after two restores, `backup` replaced no older file](rollout-8-backup-after-two-restores.md)
 - [rollout-9: an online supervisor oversold another site's item as unlimited](rollout-9-forbidden-read-is-no-stock.md)
 - [room-1: a late sale that came just after its item was created again never reached a stock scope](room-1-sale-just-after-a-creation.md)
 - [runbook-1: `revoke` told only one side of a split](runbook-1-revoke-told-one-side.md)
@@ -472,7 +541,7 @@
 - [seals-4: hosts could differ for an hour after the last forgery](seals-4-pause-outlasts-the-forger.md)
 - [seals-5: a new cluster moved a site's lead, and its tills, after two seconds](seals-5-first-election.md)
 - [seals-6: a device stayed offline for 20 s after its site came back to its only host](seals-6-twenty-seconds-between-asking.md)
-- [seals-7: a device can fail edits for up to a second after its disk has room again](seals-7-stale-full-disk.md)
+- [seals-7: a device failed edits for up to a second after its disk had room again](seals-7-stale-full-disk.md)
 - [seam-1: a reinstated till sold a seat that had been released](seam-1-reinstated-till-sells-released-seat.md)
 - [seam-2: a pending sale kept a till's units from its customers](seam-2-pending-sale-keeps-held-units.md)
 - [seam-3: a restart forgot the end of a shift](seam-3-shift-end-forgotten.md)
@@ -487,6 +556,7 @@
 - [seam-12: a pending sale was declined while its own till held the units](seam-12-declined-with-units-in-hand.md)
 - [seam-13: a released till was never topped up again](seam-13-released-till-not-topped-up.md)
 - [seam-14: an idle site kept its share](seam-14-idle-site-keeps-its-share.md)
+- [A site whose lead changed as its last till handed back kept its share](seam-14-new-leader-keeps-the-share.md)
 - [seam-15: a till's own forecast refused its hold](seam-15-own-forecast-refuses-a-hold.md)
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
 - [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
@@ -535,6 +605,13 @@
 - [sheets-12: other ranges and dates were still taken as names](sheets-12-more-dates.md)
 - [sheets-13: a workbook with two lines of remarks was refused](sheets-13-merged-beside-remarks.md)
 - [sheets-14: a search for `vip` buried `vip`](sheets-14-search-buries-its-item.md)
+- [sheets-15: a second outage stayed acknowledged after all servers had restarted](sheets-15-outage-after-all-restart.md)
+- [shift-1: a released seat was sold again after its late sale](shift-1-released-seat-sold-again.md)
+- [shift-2: a gateway answered 200 to a change to stock that was lost](shift-2-gateway-confirms-a-lost-change.md)
+- [shift-3: a key that another scope had used hid a lost withdrawal](shift-3-one-key-in-two-scopes.md)
+- [shift-5: a restore undid `replace-after`](shift-5-restore-forgets-replace-after.md)
+- [shift-6 and shift-8: an erased buyer was stored again](shift-6-erased-buyer-logged-again.md)
+- [shift-7: after a restore, a booked late sale passed for made up](shift-7-late-sale-passes-for-made-up.md)
 - [shown-1: with its note damaged too, a device dropped its last saved edit in silence](shown-1-lost-note.md)
 - [shown-2: a salvage stored a stand-in for every group that the run had ever made](shown-2-stand-ins-unbounded.md)
 - [shown-3: the scrub passed over rot under a cached block](shown-3-scrub-and-cache.md)
@@ -582,11 +659,18 @@
 - [stranded-1: a till that sold a unit once was said to have used it twice](stranded-1-honest-till-spent-twice.md)
 - [stranded-2: after a power cut and a salvage, a view went back in time](stranded-2-salvage-forgets-a-shown-cut.md)
 - [stress-1: two rows made servers abort at each request for takings](stress-1-takings-abort-servers.md)
+- [stress-2: long cashiers made a site's takings unreadable](stress-2-long-cashier-hides-takings.md)
+- [stress-3: five long cashiers stopped an archive halfway](stress-3-long-cashier-wedges-archive.md)
+- [stress-4: one client's reset stopped every other stream](stress-4-reset-stops-streams.md)
+- [stress-5: streams that nobody read kept their places](stress-5-unread-streams.md)
 - [stress-6: a semicolon could start a formula in an export](stress-6-formula-after-a-semicolon.md)
 - [stress-7: a till's text cleared the operator's screen](stress-7-export-to-a-terminal.md)
 - [stress-8: a very large order could not be erased](stress-8-order-too-large-to-erase.md)
+- [stress-9: the gateway could not refund or confirm the largest order](stress-9-answer-too-large.md)
 - [stress-11: a till's top-ups got its customers refused](stress-11-top-ups-use-up-claims.md)
 - [An inspector printed codes that gates refuse](stress-12-inspector-printed-dead-codes.md)
+- [stress-13: one long order stopped the stream, the export and the gateway](stress-13-long-order-stops-readers.md)
+- [stress-14: one order blocked the archive of its day](stress-14-unknown-site-blocks-archive.md)
 - [struck-1: a copy waited for ever while other bulk kept arriving](struck-1-copy-amid-other-bulk.md)
 - [tally-1: an answered `watch` was forgotten after a kill](tally-1-answered-watch-forgotten.md)
 - [tally-2: one slow answer let a till sell stock as unlimited](tally-2-slow-answer-is-no-stock.md)
@@ -594,7 +678,7 @@
 - [tally-4: a restored till that was catching up sold and refunded twice](tally-4-restored-till-catching-up.md)
 - [tally-5: another site's weekend seat, sold offline, admitted on the wrong day](tally-5-seat-admits-on-the-wrong-day.md)
 - [tally-6: a restore put on sale a unit that a late sale had taken](tally-6-release-frees-a-unit-that-is-owed.md)
-- [tally-7: a pending sale of another site's unlimited item is declined as `unknown_item`](tally-7-pending-unlimited-item-declined.md)
+- [tally-7: a pending sale of another site's unlimited item was declined as `unknown_item`](tally-7-pending-unlimited-item-declined.md)
 - [taps-1: each repeated tap waited its whole time again](taps-1-each-repeat-waits-again.md)
 - [thief-1: a till could grow a row without limit, which every host rewrote at each use](thief-1-unbounded-notes.md)
 - [thief-2: a till could sell a seat twice with no alarm](thief-2-ticket-on-a-hand-back.md)
@@ -674,6 +758,7 @@
 - [unseen-1: a blind write replaced a value that its device had never shown](unseen-1-blind-write-replaces-unshown-value.md)
 - [unseen-2: three answers did not fit a disk that had yet to sync](unseen-2-answers-and-an-unsynced-disk.md)
 - [upgrade-1: a till whose servers were all replaced could never deliver](upgrade-1-stranded-till.md)
+- [upgrade-2: a change of members put dead addresses back](upgrade-2-dead-addresses-come-back.md)
 - [upgrade-3: `revoke --on-site` named the honest till](upgrade-3-code-named-the-honest-till.md)
 - [An upgraded device kept a row that nobody wrote](upgrade-4-restated-row-stayed.md)
 - [uploads-1: a restore lost the edition that a device had saved under](uploads-1-lost-edition.md)

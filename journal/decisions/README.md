@@ -13,6 +13,7 @@
 - [A returning backlog, and the gates behind it](backlog-at-the-gates.md)
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
 - [Backing up, restoring and rebuilding 20 GB](backup-speed.md)
+- [Blanks in a device's report](blanks-in-a-report.md)
 - [Bodies to hosts only](bodies-to-hosts.md)
 - [Bulk work only by credit](bulk-by-credit.md)
 - [Bytes follow the sale](bytes-follow-the-sale.md)
@@ -52,6 +53,7 @@
 - [An exit follows its entry, whatever the clocks say](exits-and-clocks.md)
 - [Fail points and scenes, in place of mutants and kept seeds](fail-points.md)
 - [A thousand devices fail over at once](failing-over-together.md)
+- [Filing a turn in steps](filing-in-steps.md)
 - [Slowness costs time, and no sales](flat-goodput.md)
 - [Forgetting, and coming back from below the floor](floor-and-rebuild.md)
 - [An audit of what has changed](following-the-books.md)
@@ -147,9 +149,11 @@
 - [Upgrades: a cluster has a format, and its handshakes spread it](upgrades.md)
 - [A sale is uploaded between its two syncs](upload-after-the-witness.md)
 - [Vouching for a disk](vouching.md)
+- [Waiting for another server's answer](waiting-for-an-answer.md)
 - [Waking only for what a customer waits for](waking.md)
 - [What a gate costs](what-a-gate-costs.md)
 - [What a gate remembers after a restore](what-a-gate-remembers.md)
 - [What a vouch can check](what-a-vouch-can-check.md)
 - [What servers refuse, and why no honest device meets it](what-servers-refuse.md)
+- [Whom a returning server waits for](whom-to-wait-for.md)
 - [Noticing a backup that is put back in place](witness-marker.md)

@@ -43,6 +43,7 @@
 - [The second check after 0.1.0](second-check-after-0.1.0.md)
 - [The sell-out at full size, twice](sellout-at-full-size.md)
 - [What a sale costs a server](server-cost.md)
+- [Starved gates, and founders that stutter](starved-gates-and-stuttering-founders.md)
 - [A check of every promise at 149ab285](the-last-check.md)
 - [The peak after the speed work](the-peak-after-the-speed-work.md)
 - [The peak, and a region that is away, with chains](the-peak-and-a-region-with-chains.md)

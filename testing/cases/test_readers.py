@@ -164,7 +164,9 @@ def test_a_disk_that_fills_again_is_not_covered_by_an_earlier_acknowledgement():
         cluster.wait_until_well()
         with (disk / "filler").open("wb") as filler:
             os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - (1 << 20))
-        until(lambda: office.put("key", noise(100_000)) and (shown(cluster, "unfit_server") or shown(cluster, "unfit_server", "acknowledged")))
+        until(
+            lambda: office.put("key", noise(100_000)) and (shown(cluster, "unfit_server") or shown(cluster, "unfit_server", "acknowledged"))
+        )
         time.sleep(10)
 
     fill()

@@ -135,13 +135,7 @@ impl Dialogue {
         Ok(())
     }
 
-    async fn follow(
-        self: Rc<Self>,
-        id: Value,
-        subject: Subject,
-        mut query: LiveQuery,
-        mut memory: Memory,
-    ) {
+    async fn follow(self: Rc<Self>, id: Value, subject: Subject, mut query: LiveQuery, mut memory: Memory) {
         loop {
             let event = match query.next().await {
                 Ok(changes) => {

@@ -1,13 +1,11 @@
 //! The texts by which payments are added up: a till's name, a cashier and a tender.
 //!
 //! A till refuses a long one, but a plain commit can write any. Readers keep a sum under each, and size their answers and
-//! groups by counting sums. So a long one is shortened as its row is decoded, and the payment still counts.
+//! groups by counting sums. So a long one is shortened as its row is read, and the payment still counts.
 //!
 //! It ends in a digest of the whole text, so that different ones stay different. An archive numbers its totals by them, and
 //! may have been begun by a release that did not shorten them.
 
-use seamline_core::byline::Byline;
-use serde::{Deserialize, Deserializer};
 use sha2::{Digest, Sha256};
 
 use crate::Drawer;
@@ -16,19 +14,11 @@ use crate::takings::DRAWER_BYTES_MAX;
 /// A device's name has the same limit as a cashier's.
 const LABEL_BYTES_MAX: usize = DRAWER_BYTES_MAX;
 
-pub(super) fn drawer<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Drawer, D::Error> {
-    let Drawer { cashier, tender } = Drawer::deserialize(deserializer)?;
-    Ok(Drawer { cashier: shortened(cashier), tender: shortened(tender) })
+pub(super) fn drawer(Drawer { cashier, tender }: Drawer) -> Drawer {
+    Drawer { cashier: shortened(cashier), tender: shortened(tender) }
 }
 
-/// No server checks the name in an archived total.
-pub(super) fn byline<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Byline, D::Error> {
-    let mut byline = Byline::deserialize(deserializer)?;
-    byline.name = shortened(byline.name);
-    Ok(byline)
-}
-
-fn shortened(label: String) -> String {
+pub(super) fn shortened(label: String) -> String {
     if label.len() <= LABEL_BYTES_MAX {
         return label;
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::key::{self, is_outside_payment};
 use super::pages::{Page, original};
-use super::{Broken, Ending, Endings, Slot, row};
+use super::{Broken, Ending, Endings, Slot, labels, row};
 use crate::archive::{Count, archived_payments, is_summary};
 use crate::name::{STAMP_SIGN, TAG_BYTES};
 use crate::{Drawer, Money, Name, SaleName};
@@ -78,11 +78,9 @@ pub struct Paid {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PaymentRow {
     /// Believed only if [its mark is true](Byline::is_in).
-    #[serde(deserialize_with = "super::labels::byline")]
     pub byline: Byline,
     pub amount: Money,
     pub clock_ms: u64,
-    #[serde(deserialize_with = "super::labels::drawer")]
     pub drawer: Drawer,
     pub ended: BTreeMap<Name, (Money, Ending)>,
     pub added: BTreeMap<Name, Money>,
@@ -122,10 +120,11 @@ pub(crate) fn payment_of_day(entry: &Entry) -> Option<Result<(PaymentRow, String
         return None;
     }
     let named = |mut payment: PaymentRow| {
+        payment.drawer = labels::drawer(payment.drawer);
         // An operator wrote it, with the name that the archived payments had.
         let is_total = is_summary("ledger", &entry.key);
         let till = if is_total {
-            payment.byline.name.clone()
+            labels::shortened(payment.byline.name.clone())
         } else {
             let byline = Byline::is_in(version).then(|| std::mem::take(&mut payment.byline));
             name_by(byline, entry.scope, writer_of(&entry.key))
@@ -219,7 +218,7 @@ impl Account {
                 tag: tag.to_owned(),
                 site,
                 day: day.unwrap_or_else(|| page.sale.day.clone()),
-                drawer,
+                drawer: labels::drawer(drawer),
                 clock_ms,
                 added,
                 ended,
