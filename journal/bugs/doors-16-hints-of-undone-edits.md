@@ -1,6 +1,6 @@
 # doors-16: a hint voided a ticket whose refund `--go-back` had undone
 
-**Found by** the test pass on gates and erasures.
+**Found by** the test pass over the fixes of gates and erasing.
 
 **How it showed.** After `--go-back`, a gate with neighbours called a valid ticket void.
 

@@ -297,6 +297,7 @@ impl Round {
         }
         self.unlisted.start = unknown.start;
         self.runs.insert(group.dot.writer, (first, group.dot.sequence));
+        self.read_runs.push(group.run);
         self.read.iter_mut().for_each(|read| read.prefixes.push(Erasure::prefix_of(group.dot.writer)));
         Ok(())
     }

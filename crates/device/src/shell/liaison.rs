@@ -203,7 +203,7 @@ async fn publish(shared: Arc<Shared>, nearby: Arc<Nearby>) {
     let mut published = publish_memos(&shared, &nearby, MEMO_PREFIX);
     let mut sync_at = Instant::now() + SYNC_INTERVAL;
     loop {
-        if let Err(error) = retract_undone(&shared, &nearby).await {
+        if let Err(error) = retract_undone(&shared, &nearby, &mut published).await {
             tracing::warn!(%error, "could not take back the hints of edits that were undone");
         }
         tokio::select! {
@@ -232,7 +232,7 @@ async fn publish(shared: Arc<Shared>, nearby: Arc<Nearby>) {
 }
 
 /// Takes back the hints of the groups that the device gave up when its cluster went back in time.
-async fn retract_undone(shared: &Shared, nearby: &Nearby) -> Result<(), Error> {
+async fn retract_undone(shared: &Shared, nearby: &Nearby, published: &mut Vec<String>) -> Result<(), Error> {
     let rows = BTreeSet::from_iter(shared.look(|replica| replica.undone_rows())?);
     if rows.is_empty() {
         return Ok(());
@@ -241,6 +241,10 @@ async fn retract_undone(shared: &Shared, nearby: &Nearby) -> Result<(), Error> {
         |hint: &Hint| hint.entries().all(|(key, value)| rows.contains(&Hint::hash_of_row(&key, value)));
     nearby.neighbourhood.call(|mesh, now| mesh.retract(now, is_undone));
     nearby.neighbourhood.sync().await.map_err(StorageError::from)?;
+    // Or the next run would publish them again.
+    for name in published.drain(..) {
+        shared.call(|replica, _| replica.forget_memos(&name))?;
+    }
     shared.call(|replica, _| replica.note_hints_retracted())
 }
 
