@@ -1,5 +1,6 @@
 """Wrong answers that were first found by reading the code."""
 
+import random
 import time
 from pathlib import Path
 
@@ -78,34 +79,30 @@ def test_a_null_matching_erases_nobody():
     expect(desk.sync().order(sale)["customer"] == {"name": "Ada"}, f"the buyer is erased: {answer}")
 
 
-@mark.fixed("reading-4", race=True)
-@mark.needs("strace")
 def test_each_audit_event_brings_its_reader_to_one_state_of_the_view():
-    """A desk refunds a place of each of two sales in turn, so in no state is the first more than one refund ahead."""
-    cluster, places = Cluster(), 6
-    desk = cluster.device("supervisor")
-    sales = [desk.sell(number, ENTRY | {"count": places})["sale"] for number in range(2)]
-    desk.sync().ask("watch_orders", day="fri", events=False)
-    slow_disk = ["strace", "-f", "-o", "/dev/null", "-e", "inject=fdatasync:delay_enter=300ms"]
-    inspector = cluster.device("inspector", under=[] if CONTROL else slow_disk)
-    inspector.ask("watch_audit", day="fri", stall="main")
-    for place in range(1, places, 2):
-        # A lone refund, and three more while the inspector saves it.
-        first, *rest = [{"op": "refund", "sale": sale, "places": [it]} for it in (place, place + 1) for sale in sales]
-        desk.ask(**first)
-        time.sleep(0.15)
-        desk.pipeline(rest)
-        time.sleep(2)
+    """A desk numbers its notes, so every state has all of them up to some number."""
+    cluster, count = Cluster(), 10_000
+    desk, inspector = cluster.device("supervisor"), cluster.device("inspector")
+    sales = [desk.sell(number, BEER)["sale"] for number in range(300)]
+    sync(desk, inspector)
+    for device in desk, inspector:
+        device.ask("watch_audit", day="fri", stall="main")
+    chosen = random.Random(1).choices(sales, k=count)
+    for number, sale in enumerate(chosen):
+        desk.send("note", sale=sale, text=str(number))
+        time.sleep(0.0002)
 
-    def states():
-        refunded = dict.fromkeys(sales, 0)
-        for event in inspector.heard("audit"):
-            refunded |= {it["sale"]: places - it["ledger"]["balance"] // ENTRY["price"] for it in event["sales"]}
-            yield tuple(refunded.values())
+    def states(device):
+        """After each event: how many notes have been shown, and how many were written up to the latest of those."""
+        shown = set()
+        for event in device.heard("audit"):
+            shown.update(int(text) for it in event["sales"] for text in it["order"]["notes"].values())
+            yield len(shown), max(shown, default=-1) + 1
 
-    until(lambda: (places, places) in states())
-    false = {(first, second) for first, second in states() if first - second not in (0, 1)}
-    expect(not false, f"the view never had these counts of refunds: {false}")
+    for device in desk, inspector:
+        until(lambda device=device: (count, count) in states(device))
+        gaps = [(shown, written) for shown, written in states(device) if shown != written]
+        expect(not gaps, f"{len(gaps)} events show a note before an earlier one, such as {gaps[:3]}")
 
 
 @mark.fixed("reading-5")
@@ -167,8 +164,8 @@ def test_a_released_seat_whose_sale_arrived_before_finalize_does_not_sell_after_
     expect(second != "confirmed", "the books had a sale of A1 at `finalize`, and it was then sold again")
 
 
+@mark.fixed("shift-4")
 def test_a_stolen_desks_reprint_is_refused_once_that_desk_is_revoked():
-    """What a fix of shift-4 must keep."""
     cluster = Cluster()
     till, desk, gate = cluster.device("till"), cluster.device("supervisor"), cluster.gate()
     receipt = till.sell(1, ENTRY, codes=True)

@@ -92,7 +92,7 @@ def test_a_recovery_names_a_lost_withdrawal_whose_key_another_scope_had_used():
     expect("tour:cap" in str(recovery), f"3 withdrawn caps are in stock again, and the recovery says {recovery}")
 
 
-@mark.bug("shift-4")
+@mark.fixed("shift-4")
 def test_a_reprinted_code_admits_after_its_desk_has_moved():
     """docs/runbook.md, of a move: "Then revoke its old id"."""
     cluster = Cluster(south=[1, 2, 3])

@@ -12,6 +12,7 @@ use seamline_device::{Bar, Device, Signatory, Unproven};
 use serde::{Deserialize, Serialize};
 
 use crate::books::{Book, row};
+use crate::reprints::is_reprint;
 use crate::{Error, GateList, Line, Name, Purchase, SaleName, scanners};
 
 const PREFIX: &str = "SL1:";
@@ -80,6 +81,8 @@ pub(crate) struct Verified {
     pub signer: Signatory,
     /// Whether the gate may take the signer's word for a line that is not on its list.
     pub trust: Result<(), BadCode>,
+    /// Whether a revoked device signed it for another's sale. It then counts only if it is [from before a move](crate::reprints).
+    pub is_revoked_reprint: bool,
 }
 
 /// A code for each valid place of the lines that admit. The caller knows that they are confirmed and saved.
@@ -163,7 +166,9 @@ pub(crate) fn verify(
         return Err(BadCode::WrongDay);
     }
     let trust = judge_signer(topology, list, &pass, signer)?;
-    Ok(Verified { pass, signer, trust })
+    let is_revoked_reprint =
+        topology.revoked.contains(&signer.device) && is_reprint(&pass.sale, &pass.line, signer.device);
+    Ok(Verified { pass, signer, trust, is_revoked_reprint })
 }
 
 /// The first reading of a scanner's text that has a true signature, or else what is wrong with the plainest.
@@ -191,7 +196,7 @@ fn judge_signer(
     if !signer.is_believed(&topology.distrust) {
         return Err(BadCode::Revoked);
     }
-    let (identity, tag) = (signer.identity(), signer.device.tag());
+    let identity = signer.identity();
     // As at a server, any edition of the role that the till can have known will do. This gate may not know the latest.
     let editions = topology.roles.editions_since(signer.role, signer.edition);
     let permits =
@@ -207,12 +212,7 @@ fn judge_signer(
     }
     if topology.revoked.contains(&signer.device) {
         // What it sold itself stays valid once it is on the list, since a confirmed sale is never revoked.
-        let seller = if pass.line.is_of_basket() { &pass.sale.id } else { &pass.line };
-        return if seller.as_str().ends_with(&tag) {
-            Ok(Err(BadCode::Revoked))
-        } else {
-            Err(BadCode::Revoked)
-        };
+        return Ok(Err(BadCode::Revoked));
     }
     // Gates go by an item's name. So another site's till gains nothing by this, since it could name its own site's item.
     let own_scope = (pass.sale.site != signer.home).then_some(signer.home);

@@ -36,6 +36,7 @@ mod open;
 mod order_of_calls;
 mod party;
 mod recall;
+mod reprints;
 mod reserve;
 mod roster;
 mod sale;

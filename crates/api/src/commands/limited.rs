@@ -74,7 +74,9 @@ impl Commands {
         let commit = match item {
             Some(item) => self.device.hand_back(self.scope(scope), &item).await?,
             None if scope.is_some() => {
-                return Err(Failure::bad_request("give an `item` with `scope`, or neither to hand back everything"));
+                return Err(Failure::bad_request(
+                    "give an `item` with `scope`, or neither to hand back everything",
+                ));
             }
             None => self.device.end_shift().await?,
         };

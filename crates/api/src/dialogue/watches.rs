@@ -39,14 +39,6 @@ pub struct Watch {
     events: Option<AbortHandle>,
 }
 
-/// What a watch remembers of its earlier deliveries.
-#[derive(Default)]
-struct Memory {
-    reader: Newsreader,
-    /// An audit's rows as of the last one. The view may be further on, by groups that changed other sales too.
-    rows: BTreeMap<(Scope, String), Entry>,
-}
-
 impl Dialogue {
     pub(super) async fn watch(
         self: &Rc<Self>,
@@ -72,13 +64,13 @@ impl Dialogue {
         // So that it starts with the requests before it.
         self.commands.device.all_shown().await.ok();
         let first = query.next().await?;
-        let mut memory = Memory::default();
-        let news = memory.take_in(&subject, &first);
+        let mut reader = Newsreader::default();
+        let news = subject.news(&mut reader, &first);
         if initial != Some(false) {
-            self.output.send(self.event(id, &subject, &first, news, &memory).await?).await;
+            self.output.send(self.event(id, &subject, &first, news).await?).await;
         }
         if let Some(watch) = self.watches.borrow_mut().get_mut(&asked) {
-            let task = spawn_local(Rc::clone(self).follow(id.clone(), subject, query, memory));
+            let task = spawn_local(Rc::clone(self).follow(id.clone(), subject, query, reader));
             watch.events.replace(task.abort_handle()).iter().for_each(AbortHandle::abort);
         }
         Ok(done(()))
@@ -140,14 +132,11 @@ impl Dialogue {
         id: Value,
         subject: Subject,
         mut query: LiveQuery,
-        mut memory: Memory,
+        mut reader: Newsreader,
     ) {
         loop {
             let event = match query.next().await {
-                Ok(changes) => {
-                    let news = memory.take_in(&subject, &changes);
-                    self.event(&id, &subject, &changes, news, &memory).await
-                }
+                Ok(changes) => self.event(&id, &subject, &changes, subject.news(&mut reader, &changes)).await,
                 Err(error) => Err(error.into()),
             };
             match event {
@@ -166,7 +155,6 @@ impl Dialogue {
         subject: &Subject,
         Changes { reset, entries }: &Changes,
         news: Vec<(SaleName, News)>,
-        memory: &Memory,
     ) -> Reply {
         self.commands.till.note_fetched(entries).await?;
         let (name, mut event) = match subject {
@@ -179,8 +167,8 @@ impl Dialogue {
                 // Namesakes share their shapes, which must be read once and not once for each.
                 let shapes =
                     BTreeSet::from_iter(sales.iter().flat_map(|sale| sample.around(sale).all_books()));
-                let rows = Vec::from_iter(shapes.iter().flat_map(|shape| memory.scan(shape)).cloned());
-                ("audit", audit(sample, &rows))
+                let shapes = Vec::from_iter(shapes);
+                ("audit", audit(sample, &self.commands.scan_all(&shapes)?))
             }
         };
         (event["event"], event["watch"]) = (name.into(), id.clone());
@@ -202,37 +190,11 @@ impl Dialogue {
     }
 }
 
-impl Memory {
-    fn take_in(&mut self, subject: &Subject, changes: &Changes) -> Vec<(SaleName, News)> {
-        match subject {
-            Subject::Gate(_) | Subject::Orders(..) => return self.reader.read(changes),
-            Subject::Audit(_) => self.keep_rows(changes),
-            Subject::Rows(..) => {}
-        }
-        Vec::new()
-    }
-
-    fn keep_rows(&mut self, Changes { reset, entries }: &Changes) {
-        if *reset {
-            self.rows.clear();
-        }
-        for entry in entries {
-            let place = (entry.scope, entry.key.clone());
-            if entry.is_removed() {
-                self.rows.remove(&place);
-            } else {
-                self.rows.insert(place, entry.clone());
-            }
-        }
-    }
-
-    fn scan(&self, shape: &Shape) -> impl Iterator<Item = &Entry> {
-        let onwards = self.rows.range((shape.scope, shape.prefix.clone())..).map(|(_, entry)| entry);
-        onwards.take_while(|entry| entry.scope == shape.scope && entry.key.starts_with(&shape.prefix))
-    }
-}
-
 impl Subject {
+    fn news(&self, reader: &mut Newsreader, changes: &Changes) -> Vec<(SaleName, News)> {
+        if matches!(self, Self::Gate(_) | Self::Orders(..)) { reader.read(changes) } else { Vec::new() }
+    }
+
     fn interval(&self) -> Duration {
         match self {
             Self::Rows(_, interval) | Self::Orders(_, interval) => *interval,

@@ -69,8 +69,9 @@ impl Siblings {
 
     /// Must come between the servers' showing a new gateway's first row, and its first answer.
     pub async fn outwait_leases(&self, own: &Shape) -> Result<(), Error> {
-        let is_alone =
-            |view: &View<'_>| Ok::<_, Error>(view.holds(own.scope, PREFIX) && prefixes_in(view, own)?.is_empty());
+        let is_alone = |view: &View<'_>| {
+            Ok::<_, Error>(view.holds(own.scope, PREFIX) && prefixes_in(view, own)?.is_empty())
+        };
         if !self.device.peek(is_alone)? {
             sleep(LEASE_TIME + LEASE_SLACK).await;
         }

@@ -21,6 +21,7 @@ mod memory;
 mod memos;
 mod moving;
 mod open;
+mod parting;
 mod past_hints;
 mod patience;
 mod receipts;
