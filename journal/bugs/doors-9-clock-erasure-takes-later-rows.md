@@ -10,6 +10,6 @@
 
 Two other ways were weighed. Going by servers' clocks lets one wrong server misdate every device. Counting the blanks that a writer saw cannot tell a repeated erasure from the first.
 
-**What is left.** Clocks still decide for a device that has not been shown the order since the erasure, for an archived sale, and after an eraser whose role may write no note.
+**What is left.** Clocks still decide for a device that has not been shown the order since the erasure, and for an archived sale.
 
 **Test.** The three cases of `doors-9-clock`.

@@ -6,6 +6,6 @@
 
 **Cause.** The line was completed from the old catalog, before the cut that brought both the grant and the listing. Only pending sales looked again.
 
-**Fix.** Every sale and upgrade looks again as it is booked.
+**Fix.** Every sale, reservation and upgrade looks again once it has its rights.
 
 **Test.** The case `kiosk-1`.

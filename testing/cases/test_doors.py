@@ -327,7 +327,7 @@ def test_a_partys_exit_at_a_slow_gate_gives_a_latecomer_no_second_entry():
     expect(lit.scan(late) == "duplicate", "with the latecomer inside, a gate that has every scan admits his code")
 
 
-@mark.bug("doors-16")
+@mark.fixed("doors-16")
 def test_no_hint_brings_back_a_refund_that_go_back_undid():
     scan_after_an_undone_refund("always")
 

@@ -45,14 +45,19 @@ def far_sale(number):
 
 
 @mark.fixed("kiosk-1")
-def test_a_pass_that_was_listed_while_its_till_was_off_is_sold_with_a_code():
+@mark.parametrize("op", ["sell", "reserve"])
+def test_a_pass_that_was_listed_while_its_till_was_off_is_sold_with_a_code(op):
     cluster = Cluster(is_proxied=True)
     office, till = cluster.office(), cluster.device("till").close()
     office.create("pass", 10)
     office.ask("set_item", item="pass", price=4500, admits=True, days=WEEKEND)
     office.sync()
     switch_on(cluster, till)
-    answer = till.offer(1, line("pass"), codes=True)
+    if op == "reserve":
+        sale = till.ask("reserve", sale="north/fri/main/1", lines=[line("pass")], wait_ms=30_000)["sale"]
+        answer = till.ask("confirm", sale=sale, codes=True)
+    else:
+        answer = till.offer(1, line("pass"), codes=True)
     expect(result(answer) != "confirmed" or answer["codes"], f"the pass is paid for, and admits nobody: {answer}")
 
 

@@ -34,6 +34,15 @@ impl Failure {
         Self { code, message: message.to_string(), state: None }
     }
 
+    /// An app reverses the charge if a confirmation has failed, and a hung disk may yet save the sale.
+    pub fn of_hung_disk(error: seamline_device::Error, is_confirmation: bool) -> Self {
+        if is_confirmation {
+            Self { state: Some("in_doubt"), ..Self::new(Code::Unavailable, error) }
+        } else {
+            error.into()
+        }
+    }
+
     pub fn bad_request(message: impl ToString) -> Self {
         Self::new(Code::BadRequest, message)
     }

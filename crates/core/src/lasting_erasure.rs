@@ -9,12 +9,16 @@
 //! host judges alike, also after a restore or in an archive.
 
 use crate::erasable::{erasable, written_at_ms};
-use crate::erasure::{Erasure, blanked};
+use crate::erasure::{BLANK, Erasure, blanked};
 use crate::id::fingerprint;
 use crate::{Dot, Scope, Units, WriterId, codec};
 
 /// What the keys of the records of all lasting erasures begin with.
 pub const RECORDS_PREFIX: &str = "$erased/ffffffff";
+/// The id of the blank note by which an eraser tells readers of its date.
+pub const MARKER_ID: &str = "erased";
+/// A length, a blank and a date.
+const MARKER_BYTES_MAX: usize = 12;
 const WRITER_START: [u8; 4] = [0xff; 4];
 
 /// What is to be erased from one sale, whenever it comes. The notes always are.
@@ -79,6 +83,14 @@ impl LastingErasure {
         let bytes = erasable(key, value, &(0..value.len() as u64).into());
         (is_bound && blanked(value, &bytes) != value).then_some(bytes)
     }
+}
+
+/// Whether a row is [such a note](MARKER_ID). Any role that may erase its sale may create it.
+pub fn is_marker(key: &str, value: &[u8]) -> bool {
+    let is_its_id = |id: &str| id.split_once('~').is_some_and(|(id, _)| id == MARKER_ID);
+    value.starts_with(&[1, BLANK])
+        && value.len() <= MARKER_BYTES_MAX
+        && matches!(Vec::from_iter(key.split('/'))[..], ["order", _, _, _, "note", id] if is_its_id(id))
 }
 
 /// A sale shares this much of its keys with its loose notes, and with its namesakes.

@@ -123,13 +123,16 @@ impl Permit<'_> {
             if key::is_system(key) || self.is_within(&self.permissions.write, *scope, key) {
                 continue;
             }
+            let may_erase = || self.may_sell(*scope, &format!("{ERASE_PREFIX}{key}"));
             if matches!(op, Op::Erase(..)) {
-                if self.may_sell(*scope, &format!("{ERASE_PREFIX}{key}")) {
+                if may_erase() {
                     continue;
                 }
                 return Err(Forbidden::Erase(role, *scope, key.clone()));
             }
-            if !self.is_within(&self.permissions.create, *scope, key) {
+            let is_marker =
+                matches!(op, Op::Write { value, .. } if crate::lasting_erasure::is_marker(key, value));
+            if !(self.is_within(&self.permissions.create, *scope, key) || (is_marker && may_erase())) {
                 return Err(Forbidden::Write(role, *scope, key.clone()));
             }
             if !matches!(op, Op::Write { replaces, .. } if replaces.is_empty()) {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use seamline_core::{Format, LaneId, Position, codec, fail_point, invariant};
+use seamline_core::{LaneId, Position, codec, fail_point, invariant};
 use seamline_store::disk::{DiskError, Files, Result, Volume};
 use seamline_store::{Frontier, Place, Records, Spot};
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,6 @@ use super::stranded::Stranded;
 
 /// How many more files than its size calls for a log may have because of erasures.
 const SHORT_FILES_MAX: u64 = 64;
-/// How much more must be synced before the log says so again. A disk loses no less than this.
-const UNATTESTED_BYTES_MAX: u64 = 512;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Entry {
@@ -35,8 +33,6 @@ pub(super) enum Entry {
     Skip(Frontier),
     /// The gaps that have been reported.
     Noted(Vec<Spot>),
-    /// All before this spot was durable when the entry was written, so a gap there is no torn tail. Since format 35.
-    Synced(Spot),
 }
 
 pub(crate) struct LaneLog {
@@ -50,10 +46,6 @@ pub(crate) struct LaneLog {
     /// What is held and synced, and what will be once the sync under way ends.
     durable: Frontier,
     syncing: Frontier,
-    /// Where those two end, and the spot in this start's last [`Entry::Synced`].
-    durable_until: Spot,
-    syncing_until: Spot,
-    attested_until: Spot,
     segment_bytes: u64,
 }
 
@@ -74,7 +66,6 @@ impl LaneLog {
     pub fn open(files: Box<dyn Files>, segment_bytes: u64, mut replay: impl FnMut(&Entry)) -> Result<Self> {
         let (mut index, mut stranded, mut noted) = (Index::default(), Stranded::default(), Vec::new());
         let mut has_loss = false;
-        let mut synced_until = None;
         let records = Records::open(Volume::Lanes, files, |record| {
             let entry = match codec::decode(record.body).map_err(Volume::Lanes.damaged())? {
                 // Its head has been pruned, and so it counts as pruned itself.
@@ -95,29 +86,15 @@ impl LaneLog {
                     return Ok(());
                 }
                 Entry::Noted(gaps) => noted.clone_from(gaps),
-                Entry::Synced(until) => synced_until = Some(*until),
             }
             replay(&entry);
             Ok(())
         })?;
-        let unnoted = records.gaps().find(|gap| !noted.contains(gap));
-        // The batches beyond a tear are kept like any that are stranded.
-        let torn_from = synced_until.and_then(|until| records.torn_from(until));
-        let mut log = Self {
-            records,
-            index,
-            stranded,
-            headless: BTreeSet::new(),
-            new_gap: unnoted.filter(|&gap| torn_from.is_none_or(|from| gap < from)),
-            durable: Frontier::default(),
-            syncing: Frontier::default(),
-            durable_until: Spot::default(),
-            syncing_until: Spot::default(),
-            attested_until: Spot::default(),
-            segment_bytes,
-        };
+        let new_gap = records.gaps().find(|gap| !noted.contains(gap));
+        let (headless, durable, syncing) = Default::default();
+        let mut log = Self { records, index, stranded, headless, new_gap, durable, syncing, segment_bytes };
         log.append_base()?;
-        if unnoted.is_some() {
+        if new_gap.is_some() {
             log.records.append(&codec::encode(&Entry::Noted(log.records.gaps().collect())))?;
         }
         Ok(log)
@@ -297,22 +274,12 @@ impl LaneLog {
         }))
     }
 
-    pub fn start_sync(&mut self, format: Format) -> Result<Option<Volume>> {
-        let (file, offset) = self.attested_until;
-        let is_news = self.durable_until >= (file, offset + UNATTESTED_BYTES_MAX);
-        if is_news && self.records.is_sync_due() && format >= Format::V35 {
-            self.records.append(&codec::encode(&Entry::Synced(self.durable_until)))?;
-            self.attested_until = self.durable_until;
-        }
-        Ok(self.records.start_sync().inspect(|_| {
-            self.syncing.clone_from(&self.index.held);
-            self.syncing_until = self.records.current_file();
-        }))
+    pub fn start_sync(&mut self) -> Option<Volume> {
+        self.records.start_sync().inspect(|_| self.syncing.clone_from(&self.index.held))
     }
 
     pub fn on_synced(&mut self) {
         self.records.on_synced();
-        self.durable_until = self.syncing_until;
         invariant!(self.syncing.covers(&self.durable), "what is durable only grows");
         std::mem::swap(&mut self.durable, &mut self.syncing);
     }
@@ -395,34 +362,6 @@ mod tests {
 
     use super::*;
     use seamline_store::storage::Folder;
-
-    /// Two syncs of 100 batches each have ended, and a third has begun.
-    #[test]
-    fn a_blank_sector_is_damage_only_where_the_log_was_synced() -> Result<()> {
-        for (format, sixths, is_damage) in
-            [(Format::V35, 3, true), (Format::V35, 5, false), (Format::V34, 5, true)]
-        {
-            let directory = tempfile::tempdir().unwrap();
-            let open = || LaneLog::open(Box::new(Folder::open(directory.path().into())?), 1 << 20, |_| {});
-            let mut log = open()?;
-            for number in 1..=300 {
-                let position = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number };
-                log.append(&Arc::new(Batch { position, after: Vec::new(), contents: Default::default() }))?;
-                if number % 100 == 0 && log.start_sync(format)?.is_some() {
-                    log.on_synced();
-                }
-            }
-            drop(log);
-            let path = directory.path().join("0000000001.log");
-            let mut bytes = std::fs::read(&path).unwrap();
-            let sector = bytes.len() * sixths / 6 / 512;
-            bytes[sector * 512..][..512].fill(0);
-            std::fs::write(path, bytes).unwrap();
-            assert_eq!(open()?.new_damage().is_some(), is_damage);
-            assert!(open()?.new_damage().is_none());
-        }
-        Ok(())
-    }
 
     #[test]
     fn a_batch_that_was_appended_again_counts_once() -> Result<()> {

@@ -1,21 +1,20 @@
 //! Dating notes, holders and [lasting erasures](seamline_core::lasting_erasure), so that no wrong clock puts a row before an
 //! erasure that its device has seen.
 //!
-//! An eraser leaves a blank note with the erasure's date. Every release reads that as a note which was erased, and so shows
-//! nothing. A device that has been shown it dates no row of that sale earlier.
+//! An eraser leaves a blank note with the erasure's date. Readers leave it out, and earlier releases take it for a note
+//! which was erased. A device that has been shown it dates no row of that sale earlier.
 
 use seamline_core::erasure::{BLANK, written_at_ms};
+use seamline_core::lasting_erasure::{MARKER_ID, is_marker};
 use seamline_core::{DeviceId, Format, codec};
 use seamline_device::{Device, Entry, Error, Transaction, View};
 
+use crate::SaleName;
 use crate::books::write::{stamp, write_note};
-use crate::books::{Book, Slot, parse};
 use crate::till::memo_name;
-use crate::{Name, SaleName};
 
 /// Before the key of a marker that the device has fetched, this names the memo of its date.
 pub(crate) const ERASED_MEMO_PREFIX: &str = "till/erased/";
-const MARKER_ID: &str = "erased";
 
 /// The date for a note or a holder, or 0 if the cluster's format has none. `rows` are those of the sale that are at hand.
 pub(crate) fn date_of_row(
@@ -38,18 +37,14 @@ pub(crate) fn date_of_erasure(
     Ok(transaction.clock_ms().max(last_erased_ms(transaction, sale, rows)? + 1))
 }
 
-/// Tells those who read an order of its erasure's date, if the eraser's role may write notes.
+/// Tells those who read an order of its erasure's date.
 pub(crate) fn leave_marker(
-    author: DeviceId,
-    may_write: impl Fn(&str) -> bool,
     transaction: &mut Transaction<'_>,
-    (sale, date_ms): (&SaleName, u64),
+    author: DeviceId,
+    sale: &SaleName,
+    date_ms: u64,
 ) -> Result<(), Error> {
-    let id = marker_id();
-    let (_, key) = Book::Orders.place(sale, &Slot::Note(id.stamped(&stamp(author, transaction))));
-    if !may_write(&key) {
-        return Ok(());
-    }
+    let id = MARKER_ID.parse().expect("it is a name");
     write_note(transaction, author, sale, &id, &char::from(BLANK).to_string(), date_ms)
 }
 
@@ -65,18 +60,13 @@ pub(crate) fn note_markers(device: &Device, entries: &[Entry]) {
 }
 
 fn date_of_marker(entry: &Entry) -> Option<u64> {
-    let (_, slot) = entry.key.contains(MARKER_ID).then(|| parse(entry.scope, &entry.key))??;
-    let is_marker = matches!(slot, Slot::Note(id) if id.unstamped() == marker_id());
+    let value = entry.row.value().filter(|value| is_marker(&entry.key, value))?;
     // An erasure's record has room for no later date, and only a tampered device writes one.
-    Some(written_at_ms("note", entry.row.value()?)).filter(|date_ms| is_marker && *date_ms < 1 << 60)
+    Some(written_at_ms("note", value)).filter(|date_ms| *date_ms < 1 << 60)
 }
 
 fn last_erased_ms(view: &View<'_>, sale: &SaleName, rows: &[Entry]) -> Result<u64, Error> {
     let memos = view.memos(&format!("{ERASED_MEMO_PREFIX}{}", memo_name(sale)), usize::MAX)?;
     let kept = memos.iter().filter_map(|(_, date_ms)| codec::decode(date_ms).ok());
     Ok(rows.iter().filter_map(date_of_marker).chain(kept).max().unwrap_or(0))
-}
-
-fn marker_id() -> Name {
-    MARKER_ID.parse().expect("it is a name")
 }

@@ -124,13 +124,11 @@ impl Till {
             return Ok(None);
         }
         let (scope, key) = Book::Orders.place(sale, &Slot::Sale);
-        let (topology, identity) = (self.device.topology()?, self.device.identity());
         let bind = |transaction: &mut Transaction<'_>| {
             let clock_ms = date_of_erasure(transaction, sale, rows)?;
             // An archived day gets no new row.
             if is_in_books {
-                let may_write = |key: &str| topology.permit(identity).may_write(scope, key);
-                leave_marker(identity.device, may_write, transaction, (sale, clock_ms))?;
+                leave_marker(transaction, self.device.identity().device, sale, clock_ms)?;
             }
             let version =
                 LastingErasure { scope, key: key.clone(), clock_ms, has_buyer, has_holders }.version();

@@ -15,8 +15,9 @@ use sha2::{Digest, Sha256};
 
 use crate::books::Intent;
 use crate::books::row::{self, Nested};
+use crate::catalog::completed;
 use crate::marks::Marks;
-use crate::standing::{Purpose, Standing, reserved_memos};
+use crate::standing::{Purpose, Standing, repeat_memo, reserved_memos};
 use crate::till::{check_customer, memo_name, write_sale};
 use crate::turns::Turn;
 use crate::void::Counterfoil;
@@ -95,29 +96,40 @@ impl Till {
             Ok(rung_up) => rung_up,
             Err(closed) => return Ok(Err(closed)),
         };
-        let (needs, kept) = (basket.needs.clone(), Kept { intent: Nested(intent), request_digest });
-        let reserve = Reserve {
-            name: name.to_string(),
-            intent: row::encode(&kept).into(),
-            lasts: lasts.unwrap_or(LASTS_DEFAULT),
-        };
+        let mut kept = Kept { intent: Nested(intent), request_digest };
         // The memo comes first, so that no reservation is ever saved without it.
         let earlier = self.replace_reserved_memo(&name, Some(self.reserved_memo(&kept.intent.0.sale)))?;
         let mut turn = Some(turn);
-        let reserving = self.device.reserve(basket, reserve, |transaction, spends| {
-            let receipt = write_sale(transaction, self.device.identity(), &kept.intent.0, spends)?;
-            also(transaction, &receipt)?;
-            drop(turn.take());
-            Ok::<_, Error>(())
-        });
-        let outcome = reserving.await;
+        let outcome = loop {
+            let (Nested(intent), mut with_listings) = (&kept.intent, None);
+            let reserve = Reserve {
+                name: name.to_string(),
+                intent: row::encode(&kept).into(),
+                lasts: lasts.unwrap_or(LASTS_DEFAULT),
+            };
+            let reserving = self.device.reserve(basket.clone(), reserve, |transaction, spends| {
+                let completed = completed(transaction, intent, &spends)?;
+                if row::encode(&completed) != row::encode(intent) {
+                    with_listings = Some(completed);
+                    return Err(DeviceError::Busy.into());
+                }
+                let receipt = write_sale(transaction, self.device.identity(), intent, spends)?;
+                also(transaction, &receipt)?;
+                drop(turn.take());
+                Ok::<_, Error>(())
+            });
+            let outcome = reserving.await;
+            // A listing has come with the rights, and the terms that are saved must have it.
+            let Some(intent) = with_listings else { break outcome };
+            kept.intent = Nested(intent);
+        };
         // If nothing was reserved, the memo must hide no earlier reservation, remembered or not.
         if turn.is_some() && (earlier.is_some() || self.has_gaps(&name.day)?) {
             self.replace_reserved_memo(&name, earlier)?;
         }
         Ok(match outcome? {
             Ok(reserved) => Ok(Reservation::of(&reserved)?.0),
-            Err(refused) => Err(self.refusal_of(&kept.intent.0, &needs, refused)?),
+            Err(refused) => Err(self.refusal_of(&kept.intent.0, &basket.needs, refused)?),
         })
     }
 
@@ -151,9 +163,10 @@ impl Till {
         }
         let name = sale.unstamped().to_string();
         let live = self.live_intent(sale)?;
-        if let Some(customer) = customer.as_ref().filter(|_| live.is_some())
+        if let (Some(customer), Some(intent)) = (&customer, &live)
             && let Standing::Confirmed(first_try) = self.standing_with(sale, customer)?
         {
+            self.device.save_memo_with(&repeat_memo(&intent.sale), &first_try)?;
             self.device.cancel_reservation_at_once(&name)?;
             drop(turn);
             return Err(Error::NameInUse(first_try));

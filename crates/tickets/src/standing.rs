@@ -5,7 +5,7 @@
 //! until the day is archived. A sale is [`Standing::Unsold`] only if a complete source lacks it. Otherwise it is in doubt, and
 //! the app is told neither to keep a charge nor to reverse it.
 
-use seamline_core::Shape;
+use seamline_core::{Shape, codec};
 use seamline_device::{Error as DeviceError, View, Whose};
 
 use crate::archive::marker_of_day;
@@ -17,6 +17,9 @@ use crate::{Error, Name, Order, Roster, Sale, SaleName, State, Till};
 
 /// Before the name of a sale's memo, this makes that of the memo of its reservation. The till's holder id follows.
 pub(crate) const RESERVED_MEMO_PREFIX: &str = "till/reserved/";
+
+/// Before the name of a reservation's sale's memo, this names the forgotten sale that it turned out to repeat.
+pub(crate) const REPEAT_MEMO_PREFIX: &str = "till/repeat/";
 
 /// What has become of the sale that a name means.
 pub(crate) enum Standing {
@@ -144,6 +147,12 @@ impl Till {
         let last = self.last_reserved(asked)?;
         let is_remembered = last.as_ref().is_some_and(|(_, is_of_this_life)| *is_of_this_life);
         let last = last.map(|(sale, _)| sale);
+        let meant = if asked.id.is_stamped() { Some(asked) } else { last.as_ref() };
+        if let Some(meant) = meant
+            && let Some((_, first_try)) = self.device.peek(|view| view.memos(&repeat_memo(meant), 1))?.pop()
+        {
+            return Ok(Standing::Confirmed(codec::decode(&first_try).map_err(DeviceError::from)?));
+        }
         // A name with no stamp means the last reservation. Since a restore there may have been a later one.
         let name = last.as_ref().filter(|_| is_remembered && has_gaps).unwrap_or(asked);
         if let Standing::Confirmed(sale) | Standing::Pending(sale) | Standing::Declined(sale) = &seen
@@ -274,6 +283,10 @@ impl Till {
     pub(crate) fn reserved_memo(&self, sale: &SaleName) -> String {
         format!("{} {}", reserved_memos(sale), self.device.holder())
     }
+}
+
+pub(crate) fn repeat_memo(sale: &SaleName) -> String {
+    format!("{REPEAT_MEMO_PREFIX}{}", memo_name(sale))
 }
 
 /// What the memos of the reservations that fit a name begin with.

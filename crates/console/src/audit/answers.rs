@@ -13,6 +13,8 @@ use crate::walker::Walker;
 pub(super) const PREFIX: &str = "gateway/";
 /// It tells an answer from the other rows that are kept there.
 const ANSWER_START: &[u8] = br#"{"request_digest":"#;
+/// A large answer is kept as a zstd frame.
+const LARGE_ANSWER_START: &[u8] = &[0x28, 0xb5, 0x2f, 0xfd];
 
 impl Auditor<'_> {
     pub(super) async fn find_second_answers(&self, scope: Scope) -> Result<(), Error> {
@@ -32,6 +34,10 @@ impl Auditor<'_> {
 
 /// Equal ones do no harm: they are refusals, or a change to stock, which its seam has made once.
 pub(super) fn has_two_answers(row: &Row) -> bool {
-    let mut answers = row.versions.iter().map(|it| &it.value).filter(|it| it.starts_with(ANSWER_START));
+    let mut answers = row
+        .versions
+        .iter()
+        .map(|it| &it.value)
+        .filter(|it| it.starts_with(ANSWER_START) || it.starts_with(LARGE_ANSWER_START));
     answers.next().is_some_and(|first| answers.any(|other| other != first))
 }

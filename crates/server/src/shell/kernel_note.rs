@@ -24,25 +24,32 @@ pub fn kernel_note_path(directory: &Path) -> io::Result<PathBuf> {
 }
 
 pub(super) fn write(directory: &Path, end: &LogEnd) -> io::Result<()> {
-    let note = codec::encode(&(directory.canonicalize()?.as_os_str(), end));
+    let note = codec::encode(&(directory.canonicalize()?.as_os_str(), end, mount_namespace()));
     open_own(&kernel_note_path(directory)?, true)?.write_all_at(&note, 0)
 }
 
 pub(super) fn read(directory: &Path) -> io::Result<LogEnd> {
-    read_note(&kernel_note_path(directory)?).map(|(_, end)| end)
+    read_note(&kernel_note_path(directory)?).map(|(_, end, _)| end)
 }
 
 /// Removes this user's notes on directories that are gone, which would otherwise take up memory until the next boot.
+/// A server in another mount namespace may have a directory that cannot be seen from here.
 pub(super) fn sweep() {
     let files = fs::read_dir(FOLDER).into_iter().flatten().flatten();
     for file in files.filter(|file| file.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes())) {
-        if read_note(&file.path()).is_ok_and(|(directory, _)| matches!(fs::exists(directory), Ok(false))) {
+        if read_note(&file.path()).is_ok_and(|(directory, _, namespace)| {
+            namespace == mount_namespace() && matches!(fs::exists(directory), Ok(false))
+        }) {
             fs::remove_file(file.path()).ok();
         }
     }
 }
 
-fn read_note(path: &Path) -> io::Result<(OsString, LogEnd)> {
+fn mount_namespace() -> Option<u64> {
+    fs::metadata("/proc/self/ns/mnt").ok().map(|namespace| namespace.ino())
+}
+
+fn read_note(path: &Path) -> io::Result<(OsString, LogEnd, Option<u64>)> {
     let mut bytes = Vec::new();
     open_own(path, false)?.read_to_end(&mut bytes)?;
     Ok(codec::decode_front(&bytes).map_err(io::Error::other)?.0)

@@ -115,9 +115,22 @@ fn doubt_about_seam_log(directory: &Path, synced_end: &LogEnd) -> Option<&'stati
     let end = seam_log_end(directory).unwrap_or_default();
     match kernel_note::read(directory) {
         _ if end < *synced_end => Some("its folder `seams` is older than the rest"),
+        _ if is_blank_at(directory, synced_end) => {
+            Some("the end of its seams' log is blank, although that was synced")
+        }
         Ok(noted_end) => (end < noted_end).then_some("its file system has been rolled back"),
         Err(_) => Some("its note in /dev/shm is gone, so a rollback of its file system would not show"),
     }
+}
+
+/// No record ends in so many zeros, and the log itself would take them for a torn tail.
+fn is_blank_at(directory: &Path, end: &LogEnd) -> bool {
+    let Some((file, length)) = end else { return false };
+    let mut last = [0; 16];
+    let at = length.saturating_sub(last.len() as u64);
+    let read =
+        File::open(directory.join("seams").join(file)).and_then(|file| file.read_exact_at(&mut last, at));
+    read.is_ok() && last == [0; 16]
 }
 
 fn seam_log_end(directory: &Path) -> io::Result<LogEnd> {

@@ -2,8 +2,7 @@
 //!
 //! Recovery cuts off a torn tail, which costs nothing that was synced. Damage further back is left where it is, as a
 //! *gap*, and every intact record after it is replayed too: it may be the last copy. The log's user is told where
-//! records are missing, and judges what it can make of those that follow. If it knows how far the log was synced, it can
-//! also tell a gap that is [only torn](Records::torn_from).
+//! records are missing, and judges what it can make of those that follow.
 
 mod frame;
 mod survey;
@@ -59,8 +58,6 @@ pub struct Records {
     lengths: VecDeque<(u64, u64)>,
     /// The damage that the start found.
     gaps: Vec<Range<Spot>>,
-    /// For each gap that a write which never landed could have left, the end of what is intact before it.
-    holes: Vec<Option<Spot>>,
     /// How many records were appended since the start; how many of those are durable, or will be once the
     /// sync under way ends.
     appended: u64,
@@ -81,46 +78,24 @@ impl Records {
         for file in files.list()? {
             survey.read_file((volume, file), &files.read(file, 0, usize::MAX)?, &mut replay)?;
         }
-        let Survey { lengths, gaps, holes, intact_until, ends_damaged, .. } = survey;
-        let lengths = lengths.into();
-        let mut records =
-            Self { volume, files, lengths, gaps, holes, appended: 0, durable: 0, syncing: None };
-        if !ends_damaged && records.gaps.last().is_some_and(|gap| gap.start >= intact_until) {
-            records.cut_off(intact_until)?;
+        let Survey { mut lengths, mut gaps, intact_until, ends_damaged, .. } = survey;
+        if !ends_damaged && gaps.last().is_some_and(|gap| gap.start >= intact_until) {
+            tracing::warn!(%volume, ?intact_until, "cutting off the log's torn tail");
+            gaps.retain(|gap| gap.start < intact_until);
+            while let Some((file, _)) = lengths.pop_if(|(file, _)| *file > intact_until.0) {
+                files.remove(file)?;
+            }
+            if let Some(last) = lengths.last_mut() {
+                *last = intact_until;
+                files.truncate(last.0, last.1)?;
+            }
         }
+        let lengths = lengths.into();
+        let mut records = Self { volume, files, lengths, gaps, appended: 0, durable: 0, syncing: None };
         if records.lengths.is_empty() || ends_damaged {
             records.start_file()?;
         }
         Ok(records)
-    }
-
-    /// Later files go first, so that a crash meanwhile leaves a tail that is still torn.
-    fn cut_off(&mut self, from: Spot) -> Result<()> {
-        tracing::warn!(volume = %self.volume, ?from, "cutting off the log's torn tail");
-        self.gaps.retain(|gap| gap.start < from);
-        self.holes.truncate(self.gaps.len());
-        while self.lengths.back().is_some_and(|&(file, _)| file > from.0) {
-            self.files.remove(self.current_file().0)?;
-            self.lengths.pop_back();
-        }
-        if let Some(last) = self.lengths.back_mut() {
-            *last = from;
-            self.files.truncate(from.0, from.1)?;
-        }
-        Ok(())
-    }
-
-    /// Where a power cut has torn a log that is known to have been synced so far. Every gap from there on is beyond that, and
-    /// looks as a write that never landed leaves it.
-    pub fn torn_from(&self, synced_until: Spot) -> Option<Spot> {
-        let torn = self.holes.iter().rev().map_while(|hole| hole.filter(|&from| from >= synced_until));
-        let damage = &self.gaps[..self.gaps.len() - torn.clone().count()];
-        torn.filter(|&from| damage.last().is_none_or(|gap| gap.start < from)).last()
-    }
-
-    /// Cuts a torn tail off, and returns the files, to be opened again.
-    pub fn without_tail(mut self, from: Spot) -> Result<Box<dyn Files>> {
-        self.cut_off(from).map(|()| self.files)
     }
 
     /// Where each gap that the start found begins.
@@ -239,14 +214,9 @@ impl Records {
         self.durable
     }
 
-    /// Whether there is something to sync, and no sync is under way.
-    pub fn is_sync_due(&self) -> bool {
-        self.syncing.is_none() && self.durable < self.appended
-    }
-
     /// The volume to sync, unless a sync is under way or none is needed.
     pub fn start_sync(&mut self) -> Option<Volume> {
-        self.is_sync_due().then(|| {
+        (self.syncing.is_none() && self.durable < self.appended).then(|| {
             self.syncing = Some(self.appended);
             self.volume
         })

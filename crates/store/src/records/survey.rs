@@ -2,9 +2,6 @@
 //!
 //! A crash tears only the end of a log: it is cut short, or has zeros where a write never landed. Whatever else is bad
 //! was most likely good once.
-//!
-//! The writes of one sync land in any order, so intact records may follow such a *hole*. Only the log's user can tell that from
-//! a loss further back, by what its records say was synced.
 
 use std::ops::Range;
 
@@ -14,8 +11,6 @@ use crate::disk::{DiskError, Result, Volume};
 
 /// No record ends in so many zeros.
 const TORN_ZEROS_MIN: usize = 16;
-/// The least that a disk writes, or fails to.
-const SECTOR_BYTES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Survey {
@@ -23,8 +18,6 @@ pub(super) struct Survey {
     pub lengths: Vec<(u64, u64)>,
     /// The stretches that are not intact, in order. One is empty if it stands for missing bytes.
     pub gaps: Vec<Range<Spot>>,
-    /// For each gap that is a hole, the end of what was intact before it.
-    pub holes: Vec<Option<Spot>>,
     /// The end of the last intact header or record.
     pub intact_until: Spot,
     /// Whether anything after that is worse than torn.
@@ -62,7 +55,6 @@ impl Survey {
                 }
             };
             self.note_gap(file, offset..end, is_torn);
-            self.note_hole(is_torn || has_blank_sector(bytes, offset..end));
             self.is_after_loss = true;
             offset = end;
         }
@@ -73,7 +65,6 @@ impl Survey {
         let Some((version, previous_length)) = frame::read_header(bytes) else {
             let is_torn = bytes.len() < HEADER_BYTES || is_zeroed(bytes);
             self.note_gap(file, 0..bytes.len().min(HEADER_BYTES), is_torn);
-            self.note_hole(is_torn || has_blank_sector(bytes, 0..HEADER_BYTES));
             // Nothing says now whether the file before it is whole.
             self.is_after_loss |= !self.lengths.is_empty() || bytes.len() < HEADER_BYTES;
             return Ok(());
@@ -85,7 +76,6 @@ impl Survey {
             |&(number, length): &(u64, u64)| number + 1 == file && previous_length == length.to_le_bytes();
         if !self.lengths.last().is_none_or(follows) {
             self.note_gap(file, 0..0, false);
-            self.note_hole(true);
             self.is_after_loss = true;
         }
         self.note_intact((file, HEADER_BYTES as u64));
@@ -101,19 +91,6 @@ impl Survey {
         self.gaps.push((file, offsets.start as u64)..(file, offsets.end as u64));
         self.ends_damaged |= !is_torn;
     }
-
-    fn note_hole(&mut self, is_hole: bool) {
-        self.holes.push(is_hole.then_some(self.intact_until));
-    }
-}
-
-/// Whether a gap reaches into a sector that never got its part of it.
-fn has_blank_sector(bytes: &[u8], gap: Range<usize>) -> bool {
-    (gap.start / SECTOR_BYTES..gap.end.div_ceil(SECTOR_BYTES)).any(|sector| {
-        let end = bytes.len().min((sector + 1) * SECTOR_BYTES);
-        let start = gap.start.max(sector * SECTOR_BYTES);
-        is_zeroed(&bytes[..end]) && bytes[start..end].iter().all(|&byte| byte == 0)
-    })
 }
 
 /// Whether the rest of a file ends as a write that never landed leaves it.

@@ -51,6 +51,7 @@ impl News {
             },
             // The other books say what it was for.
             Slot::Payment(_) => return None,
+            Slot::Note(_) if seamline_core::lasting_erasure::is_marker(&entry.key, value) => return None,
             Slot::Note(id) => Self::Noted(id.unstamped()),
             Slot::Scan(id) => Self::Scanned(id.unstamped()),
         };

@@ -17,7 +17,7 @@ use futures::TryFutureExt;
 pub use listing::Listing;
 pub(crate) use listing::TITLE_BYTES_MAX;
 pub(crate) use lookup::note_stocked;
-pub(crate) use pending::{complete_lines, complete_offer, intent_of};
+pub(crate) use pending::{complete_offer, completed, intent_of};
 use seamline_core::limits::{GROUP_EDITS_MAX, READ_TARGETS_MAX};
 use seamline_core::rights::{CATALOG_PREFIX, Item, Switch, catalog_prefix_of};
 use seamline_core::{Format, Scope, Shape, spelling};

@@ -18,14 +18,15 @@ pub(crate) fn intent_of(pending: &Pending) -> Option<Intent> {
 }
 
 /// Gives the lines that were rung up with no listing what the catalog says, now that their rights have come, of whether they admit.
-pub(crate) fn complete_lines(view: &View<'_>, intent: &mut Intent, spends: &Spends) -> Result<(), Error> {
+pub(crate) fn completed(view: &View<'_>, intent: &Intent, spends: &Spends) -> Result<Intent, Error> {
+    let mut intent = intent.clone();
     let limited = intent.lines.iter_mut().filter(|terms| terms.0.unlimited.is_none());
     for (Nested(terms), spends) in limited.zip(spends) {
         if let Some(grant) = spends.first().map(|spend| &spend.grant) {
             last_known(view, grant.scope, &grant.item)?.complete_kind(&mut terms.admits, &mut terms.days);
         }
     }
-    Ok(())
+    Ok(intent)
 }
 
 /// The same for an upgrade's line.
