@@ -88,10 +88,14 @@ def test_a_recovery_names_a_change_to_stock_that_was_made_from_a_full_disk():
     with full(disk):
         assert CONTROL or any("error" in office.attempt("commit", edits=[{"set": f"k{n}", "value": noise(2000)}]) for n in range(9000))
         assert CONTROL or any("error" in office.attempt("commit", edits=[{"set": "k", "value": ""}]) for n in range(900))
-        office.ask("create_items", items=[{"item": "camping", "count": 3}])
+        refusal = office.attempt("create_items", items=[{"item": "camping", "count": 3}]).get("error")
         office.close()
+    office.open().sync()
+    if refusal:
+        expect(not office.attempt("stock", item="camping").get("items"), f"the item was created, after {refusal}")
+        office.create("camping", 3)
     till.sync().sell(1, line("camping"))
-    sync(till, office.open())
+    sync(till, office)
     cluster.restore(backup)
     if eventually(lambda: cluster.recovery()["stage"] == "whole", 20, 1):
         answer = office.sync().attempt("stock", item="camping")
