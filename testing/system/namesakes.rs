@@ -54,13 +54,26 @@ async fn twin_of(cluster: &Cluster, first: &Identity, home: Scope) -> Token {
     authority.token_for(&topology, twin, SystemTime::now() + Duration::from_secs(3600)).unwrap()
 }
 
+/// A cluster whose two sites cannot hear each other, and a token for each, with one tag.
+async fn sites_out_of_touch() -> (Cluster, [Token; 2]) {
+    let cluster = Cluster::start(6).await;
+    let tokens = part_with_twins(&cluster, "member").await;
+    (cluster, tokens)
+}
+
+async fn part_with_twins(cluster: &Cluster, role: &str) -> [Token; 2] {
+    let first = cluster.token_as("first", north(), role).await;
+    let twin = twin_of(cluster, first.identity(), south()).await;
+    assert!(!cluster.alarms().await.contains("Shared Tag"));
+    cluster.set_linked(&[1, 2, 3], &[4, 5, 6], false);
+    [first, twin]
+}
+
 #[tokio::test]
 async fn two_devices_with_one_tag_raise_an_alarm_until_one_is_revoked() {
-    let cluster = Cluster::start(3).await;
-    let first = cluster.device("first", north()).await;
-    let token = twin_of(&cluster, first.identity(), south()).await;
-    assert!(!cluster.alarms().await.contains("Shared Tag"));
-    let _twin = cluster.bare_device("twin", token).await;
+    let (cluster, [first, twin]) = sites_out_of_touch().await;
+    let _twins = [cluster.bare_device("first", first).await, cluster.bare_device("twin", twin).await];
+    cluster.set_linked(&[1, 2, 3], &[4, 5, 6], true);
     let names_both =
         |line: &str| ["Shared Tag", "north/first", "south/twin"].iter().all(|it| line.contains(it));
     eventually("the alarm", async || cluster.alarms().await.lines().any(names_both)).await;
@@ -82,12 +95,13 @@ async fn a_site_enrols_only_one_device_with_a_tag() {
 
 #[tokio::test]
 async fn twins_of_two_sites_keep_their_sales_and_neither_is_blamed() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::start(6).await;
     let mut desk = Staff::open_shop(&cluster, "desk", north()).await;
-    let first = cluster.token_as("first", north(), "operator").await;
-    let twin = twin_of(&cluster, first.identity(), south()).await;
-    for (site, token, price) in [("north", first, 6), ("south", twin, 7)] {
-        let mut till = Staff::with_token(&cluster, &format!("{site}-till"), &token.to_string()).await;
+    let [first, twin] = part_with_twins(&cluster, "operator").await;
+    let first = Staff::with_token(&cluster, "north-till", &first.to_string()).await;
+    let twin = Staff::with_token(&cluster, "south-till", &twin.to_string()).await;
+    cluster.set_linked(&[1, 2, 3], &[4, 5, 6], true);
+    for (site, mut till, price) in [("north", first, 6), ("south", twin, 7)] {
         let pass = json!({ "scope": "tour", "item": "shirt", "admits": true, "price": price });
         let sell = json!({ "op": "sell", "sale": format!("{site}/fri/main/1"), "gate_site": "north", "lines": [pass] });
         till.until(sell, json!({ "outcome": "confirmed" })).await;
@@ -105,11 +119,29 @@ async fn twins_of_two_sites_keep_their_sales_and_neither_is_blamed() {
 
 /// K56.
 #[tokio::test]
-#[should_panic(expected = "two devices have one tag")]
 async fn two_sites_enrol_only_one_device_with_a_tag() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::start(6).await;
     let first = cluster.device("first", north()).await;
+    receipt(&bump(&first, tour(), "sold").await).await;
     let twin = twin_of(&cluster, first.identity(), south()).await;
+    for host in [4, 5, 6] {
+        let reader = cluster.device_at(&format!("reader-{host}"), south(), host).await;
+        reader.watch(tour(), "sold").unwrap();
+        eventually("word of the first", async || {
+            reader.read(|it| it.count(tour(), "sold")).is_ok_and(|it| it == 1)
+        })
+        .await;
+    }
+    let outcome = RawDevice::enrol(&twin, &seamline_link::DeviceKey::generate()).await;
+    assert!(outcome.is_err(), "two devices have one tag");
+}
+
+/// What is left of K56.
+#[tokio::test]
+#[should_panic(expected = "two devices have one tag")]
+async fn so_do_two_sites_that_are_out_of_touch() {
+    let (cluster, [first, twin]) = sites_out_of_touch().await;
+    cluster.bare_device("first", first).await.sync().await.unwrap();
     let outcome = RawDevice::enrol(&twin, &seamline_link::DeviceKey::generate()).await;
     assert!(outcome.is_err(), "two devices have one tag");
 }

@@ -106,12 +106,23 @@ async fn its_key_file_makes_up_no_sale_after_that_restore() {
     }
 }
 
-/// K54. A test cannot read a running server's memory, so it puts a key of its own where the shut-out put that server's.
+/// K54.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn its_sealing_key_makes_up_no_sale_of_an_item_that_the_device_could_never_claim() {
+    sell_with_its_sealing_key("gate").await;
+}
+
+/// What is left of K54.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a made-up sale was taken")]
 async fn its_sealing_key_makes_up_no_sale_after_that_restore() {
+    sell_with_its_sealing_key("till").await;
+}
+
+/// A test cannot read a running server's memory, so it puts a key of its own where the shut-out put that server's.
+async fn sell_with_its_sealing_key(role: &str) {
     let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
-    let thief = RawDevice::join_as(&cluster, north(), "till").await;
+    let thief = RawDevice::join_as(&cluster, north(), role).await;
     backed_up_till(&cluster).await;
     let stolen = identity_of(&cluster, 4);
     shut_out(&mut cluster).await;

@@ -402,3 +402,41 @@ proptest! {
         }
     }
 }
+
+/// What is left of waiting-4: only a host's allowance bounds this, and the seam does not.
+#[test]
+#[should_panic(expected = "one till's sales take")]
+fn a_till_that_makes_up_sales_of_single_seats_gets_no_more_room() {
+    let (mut side, seats) = (Side::empty(None), SEATS_MAX as u64);
+    side.restore();
+    let sale = |number| sale_of_numbered_seat(&lost_grant(ITEM, number), number % seats);
+    side.send((1..=2 * seats).flat_map(sale).collect());
+    let bytes = codec::encoded_len(&side.rows[&root()].scan(LOST_SEATS_PREFIX));
+    assert!(bytes < 5 << 18, "one till's sales take {bytes} bytes");
+}
+
+/// The same, for sales that have found no room to wait.
+#[test]
+#[should_panic(expected = "one till's sales take")]
+fn nor_does_one_whose_sales_are_postponed() {
+    let (mut side, seats) = (Side::empty(None), SEATS_MAX as u64);
+    side.restore();
+    let labels = Vec::from_iter((0..seats).map(|it| it.to_string())).join(" ");
+    side.send(
+        (1..30).flat_map(|it| made_up_word(&lost_grant(ITEM, it), (0..seats).into(), &labels)).collect(),
+    );
+    let bytes = codec::encoded_len(&side.rows[&root()]);
+    assert!(bytes < 5 << 18, "one till's sales take {bytes} bytes");
+}
+
+/// What is left of labels-6: a till of format 33 can still send this.
+#[test]
+#[should_panic(expected = "the seat is off sale, and on no loan")]
+fn a_made_up_sale_and_its_refund_freeze_no_seat_that_is_on_sale() {
+    let (mut side, grant) = (Side::with(row("A")), lost_grant(ITEM, 1));
+    side.restore();
+    assert!(side.change(StockChange::ReleaseAll));
+    side.upload(made_up_word(&grant, (0..1).into(), "A"));
+    side.refund(&grant, (0..1).into());
+    assert!(sells(&mut side, "A"), "the seat is off sale, and on no loan");
+}

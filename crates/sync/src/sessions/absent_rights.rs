@@ -109,6 +109,10 @@ impl Claimant<'_> {
             if has_other_prints(edit, || right.prints(units)) {
                 return never_granted(&edit.key, self.identity, current);
             }
+            // The key of a server that is shut out may be a thief's, and no honest server has granted such a right.
+            if !right.is_believed(&current.topology.distrust) && !self.could_ever_sell(&grant, current) {
+                return Ok(None);
+            }
             let has_had = current.state.includes(right.cut) || self.was_backed_up(&grant, current)?;
             if !(has_had && self.may_have_retired(&right.units, current)?) && may_be_lost {
                 return Ok(Some(Absence::Lost));

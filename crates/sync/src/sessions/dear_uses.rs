@@ -169,3 +169,17 @@ fn no_step_rewrites_more_than_one_group_may_although_its_device_uploads_to_every
     let rewritten = home.merge(at_each_host.collect());
     assert!(rewritten < 2 * MERGE_USED_RUNS_MAX, "one step rewrites them all");
 }
+
+/// What is left of keyed-3: a role with no `units_max` can fill its rights.
+#[test]
+#[should_panic(expected = "one step rewrites them all")]
+fn nor_does_one_if_its_role_may_hold_any_number_of_units() {
+    let mut home = Home::new();
+    (1..=3 * RIGHTS).for_each(|number| home.write(vec![home.sale(number, filling())]));
+    let at_each_host = (0..3).flat_map(|host| {
+        let uses = (1..=RIGHTS).map(|it| home.sale(host * RIGHTS + it, Units::from(1..2)));
+        home.admit(RunId(host), vec![uses.collect()])
+    });
+    let rewritten = home.merge(at_each_host.collect());
+    assert!(rewritten < 2 * MERGE_USED_RUNS_MAX, "one step rewrites them all");
+}

@@ -7,7 +7,7 @@ use seamline_core::{Bytes, DeviceId, Edit, Identity, Issuer, Position};
 use seamline_store::disk::Result;
 
 use super::Sessions;
-use crate::access::sealing_keys;
+use crate::access::{sealing_keys, tags};
 
 /// The message that must go just before a cut or a stage with these rows, if any of them needs a seal.
 pub(crate) fn seals_for<'a>(
@@ -48,6 +48,17 @@ impl Sessions {
                 current,
             ));
         }
+    }
+
+    /// Has the root record the tag of a device that has called with a certificate, as each one that gets a sealing key has.
+    pub(super) fn note_tag(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        let session = &self.sessions[&id];
+        if session.entitlement.sealing_key().is_some()
+            && let Some(note) = tags::note(session.identity.device, current)?
+        {
+            self.uploads.clerk.submit(note);
+        }
+        Ok(())
     }
 
     /// Answers a device that got these rights without seals.
