@@ -17,4 +17,4 @@ That is bounded, since each host lets in one such group at a time and [none rewr
 **Tests.** `no_claim_has_all_of_its_devices_rights_read_and_none_passes_until_all_are_counted`, in the `sync` crate's `allowances/large_rights.rs`. `no_release_has_all_of_its_devices_rights_read_at_once` is there too, and on processes `tampering::a_release_finds_the_units_that_lie_behind_many_large_rights`.
 Expected to fail is `no_step_rewrites_more_than_one_group_may_although_its_device_uploads_to_every_host`, in `sessions/dear_uses.rs`, which counts the runs that a step rewrites.
 
-**The ending.** With [sealed rights](../decisions/sealed-rights.md), the uses of a device's absent rights may add up to as many runs as its role may hold units. More go into quarantine, and one that names more units than any retired right had is refused. A role with no `units_max` has no such bound, as it has none on true rights. The test is an ordinary one now, and fills its rights through a host.
+**The ending.** With [sealed rights](../decisions/sealed-rights.md), the uses of a device's absent rights may add up to as many runs as its role may hold units. More go into quarantine, and one that names more units than any retired right had is refused. A role with no `units_max` has no such bound, as it has none on true rights. The test is an ordinary one now, and fills its rights through a host. `nor_does_one_if_its_role_may_hold_any_number_of_units` is the test as it was, and is expected to fail.

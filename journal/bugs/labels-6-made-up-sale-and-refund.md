@@ -17,3 +17,5 @@ It was not built: it is too risky for the time left, since a mistake there sells
 **Tests.** `off_sale::a_till_that_freezes_units_by_a_made_up_sale_and_its_refund_is_named_and_no_other`. `a_made_up_sale_and_its_refund_freeze_no_seat_that_is_on_sale`, in `escrow`, is expected to fail.
 
 **The ending.** With [sealed rights](../decisions/sealed-rights.md), such a sale goes into quarantine with its refund, if its till has ever sold on a link with seals, or enrolled after the restore. A till that has only spoken format 33 can still do it, for no more units than its role may hold, and the audit names it. The seam cannot tell, so its expected failure is replaced by `sealed_rights::after_a_restore_no_sale_without_a_seal_is_taken_from_a_till_that_had_seals_or_was_not_there`.
+
+The expected failure has since been put back, since the behaviour stayed: see [K44](K44-unsealed-sales-are-booked.md).
