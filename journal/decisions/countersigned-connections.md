@@ -22,6 +22,6 @@ A rule that believed only rows from such a server was considered. False rows sta
 **What is left.**
 
 - Two shut-out servers' keys together, which is two lost disks.
-- A device that has never seen format 34 must take a link of format 33, since its cluster may not be finalized. A device that is enrolling is such a one.
+- A device that has never seen format 34 must take a link of format 33, since its cluster may not be finalized. A device that is enrolling is such a one. [K42](../bugs/K42-shut-out-key-poses-to-devices.md) has ended that for clusters that are founded at format 35.
 - A device that has missed a restore believes one server of the new incarnation about the topology, since a backup may be restored onto one server.
 - A connection that a thief began while the key was still a member's lasts until it breaks. Until the shut-out, that key could write any row in any case.

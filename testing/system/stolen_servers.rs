@@ -1,5 +1,6 @@
 //! The key of a server that is shut out, and the honest devices that it enrolled. Here that is always server 3.
 
+mod newcomers;
 mod renewed_keys;
 
 use std::fs;
@@ -890,32 +891,4 @@ async fn a_server_that_is_shut_out_still_sends_a_till_on_to_a_member_that_the_ti
 async fn the_keys_of_two_servers_give_no_receipt_to_a_device_that_has_not_heard() {
     let (_cluster, _till, is_believed) = sell_to_a_thief(2, false).await;
     assert!(!is_believed, "two stolen keys have given a receipt");
-}
-
-/// K42.
-#[tokio::test]
-#[should_panic(expected = "a stolen key has enrolled a device")]
-async fn a_device_does_not_enrol_at_a_server_that_was_shut_out_after_its_token_was_made() {
-    let mut cluster = Cluster::start(4).await;
-    let topology = cluster.device("guide", north()).await.topology().unwrap();
-    let token = cluster.token("till", north()).await;
-    let stolen = shut_out(&mut cluster).await;
-    let listener = TcpListener::bind(cluster.address(3)).await.unwrap();
-    let posing = async {
-        loop {
-            let (stream, _) = listener.accept().await.unwrap();
-            if let Ok((Caller::Stranger, link)) = Acceptor::new(&stolen).unwrap().accept(stream).await
-                && let Ok(application) = Application::receive(link, &stolen, SystemTime::now()).await
-            {
-                application.answer(Ok(topology.clone())).await.ok();
-            }
-        }
-    };
-    cluster.let_name_reach("till", &[3]);
-    let (key, proxy) = (DeviceKey::generate(), cluster.proxy_for("till").parse().unwrap());
-    let outcome = tokio::select! {
-        outcome = posing => outcome,
-        outcome = seamline_link::enrol(&token, &key, Some(&proxy)) => outcome,
-    };
-    assert!(outcome.is_err(), "a stolen key has enrolled a device");
 }

@@ -12,7 +12,7 @@ use rcgen::{
     KeyUsagePurpose, NameConstraints, PublicKeyData, SanType, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::CertificateDer;
-use seamline_core::{Generation, Identity, Incarnation, Issuance, Issuer, ServerId, codec};
+use seamline_core::{Format, Generation, Identity, Incarnation, Issuance, Issuer, ServerId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
@@ -37,6 +37,8 @@ const ISSUER_URI_PREFIX: &str = "seamline:issuer:1:";
 const INCARNATION_URI_PREFIX: &str = "seamline:incarnation:";
 /// After a renewal, a server's and its device issuer's carry their [`Generation`] in one that starts with this.
 const GENERATION_URI_PREFIX: &str = "seamline:generation:1:";
+/// From format 35 on, the root's carries the number of the format that its cluster was founded at, in one that starts with this.
+const FOUNDING_URI_PREFIX: &str = "seamline:founding:1:";
 
 /// Who is at the other end of an accepted connection.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -167,7 +169,14 @@ pub(crate) fn server_name(server: ServerId) -> String {
 
 pub(crate) fn for_root() -> CertificateParams {
     // The number lets a person tell two clusters' certificates apart.
-    for_signer(format!("Seamline cluster {:08x}", rand::random::<u32>()), 1)
+    let mut params = for_signer(format!("Seamline cluster {:08x}", rand::random::<u32>()), 1);
+    params.subject_alt_names.push(carrying(FOUNDING_URI_PREFIX, &Format::LATEST));
+    params
+}
+
+/// Whether every server that a root has ever certified can have any connection countersigned, even a newcomer's.
+pub(crate) fn has_always_countersigned(root: &[u8]) -> bool {
+    carried::<u32>(root, FOUNDING_URI_PREFIX) >= Some(Format::V35.into())
 }
 
 pub(crate) fn for_device_issuer(commission: Commission) -> CertificateParams {

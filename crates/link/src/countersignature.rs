@@ -14,6 +14,8 @@ use crate::signature::{Pair, PublicKey, SecretKey};
 /// A caller asks for a countersignature by offering this protocol, which is never agreed, after its formats.
 pub(crate) const REQUEST: &[u8] = b"seamline-countersigned";
 const PREFIX: &str = "seamline countersignature 1";
+/// A smaller cluster must serve with one server, so devices ask it for no countersignature. No cluster shrinks below this.
+pub const COUNTERSIGNING_SERVERS_MIN: usize = 3;
 
 /// A number that both ends work out from their handshake, and that no other connection has.
 pub type Challenge = [u8; 16];

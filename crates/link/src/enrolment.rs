@@ -10,25 +10,28 @@
 //!
 //! The device trusts the root in its token, so it shows the token to nobody outside the cluster. If the
 //! answer is lost it asks again, at any host, and the same key gets a certificate again.
+//!
+//! A host may have been shut out since the token was made. So if the root says that its servers all can, a second one must
+//! countersign the connection before the token is shown.
 
 use std::time::{Duration, SystemTime};
 
 use rcgen::SubjectPublicKeyInfo;
 use seamline_core::limits::time_on_a_thin_link;
 use seamline_core::rights::Enrolment;
-use seamline_core::{Issuance, ServerId, Topology};
+use seamline_core::{Format, Issuance, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
 use crate::notary::Endorsement;
 use crate::signature::SecretKey;
-use crate::tls::{HANDSHAKE_TIME_MAX, STRANGER_SILENCE_MAX};
+use crate::tls::{DIAL_SILENCE_MAX, HANDSHAKE_TIME_MAX, STRANGER_SILENCE_MAX};
 use crate::token::Warrant;
+use crate::{Activity, COUNTERSIGNING_SERVERS_MIN, ShownToken, Standing, Token, certificate, unix_seconds};
 use crate::{
     Credentials, DeviceKey, Dialer, InvalidCredentials, Link, LinkError, Proxy, Sender, ServerIdentity,
 };
-use crate::{ShownToken, Token, certificate, unix_seconds};
 
 /// All that a caller without a certificate can make a server read.
 const REQUEST_BYTES_MAX: usize = 8 << 10;
@@ -111,7 +114,7 @@ pub async fn enrol(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Res
     let (mut failures, mut has_expired) = (Vec::new(), false);
     let mut other_releases = 0;
     for (host, address) in hosts.iter().cycle().skip(first).take(hosts.len()) {
-        match ask(&dialer, *host, address, &request).await {
+        match ask(&dialer, (*host, address), token, &request).await {
             Ok(Ok((chain, topology))) => {
                 let credentials =
                     Credentials { root: token.root().to_vec(), chain, key: key.private.clone() };
@@ -136,8 +139,28 @@ pub async fn enrol(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Res
     })
 }
 
-async fn ask(dialer: &Dialer, host: ServerId, address: &str, request: &Request) -> Result<Answer, LinkError> {
-    let (mut sender, mut receiver) = dialer.connect(host, address).await?;
+async fn ask(
+    dialer: &Dialer,
+    (host, address): (ServerId, &str),
+    token: &Token,
+    request: &Request,
+) -> Result<Answer, LinkError> {
+    let needs_second = dialer.has_always_countersigned() && token.hosts().len() >= COUNTERSIGNING_SERVERS_MIN;
+    let (mut sender, mut receiver) = if needs_second {
+        let (dialer, activity) = (dialer.at_least(Format::V35), Activity::default());
+        let connecting = dialer.connect_countersigned(host, address, &activity);
+        let (sender, receiver, signer) = activity.unless_silent(DIAL_SILENCE_MAX, connecting).await??;
+        // The cluster may have been restored onto one server.
+        if receiver.incarnation() > Some(token.incarnation()) {
+            return Ok(Err(EnrolRefusal::Expired));
+        }
+        if signer?.incarnation != token.incarnation() {
+            return Err(LinkError::Untrusted("it is from before the cluster was restored".into()));
+        }
+        (sender, receiver)
+    } else {
+        dialer.connect(host, address).await?
+    };
     let bytes = sender.queue(request);
     sender.flush().await?;
     receiver.receive_unless_silent(MESSAGE_TIMEOUT + time_on_a_thin_link(bytes)).await
@@ -162,7 +185,21 @@ impl<'a> Application<'a> {
         server: &'a ServerIdentity,
         now: SystemTime,
     ) -> Result<Self, EnrolRefusal> {
+        Self::receive_after(None, link, server, now).await
+    }
+
+    /// The same, for a caller that may wait for this server's standing before it shows its token.
+    pub async fn receive_after(
+        standing: Option<Standing>,
+        link: Link,
+        server: &'a ServerIdentity,
+        now: SystemTime,
+    ) -> Result<Self, EnrolRefusal> {
         let (mut sender, mut receiver) = link.split::<Answer, Request>(REQUEST_BYTES_MAX);
+        if let Some(standing) = standing {
+            sender.queue_encoded(&codec::encode(&standing));
+            sender.flush().await.map_err(|_| EnrolRefusal::Unavailable)?;
+        }
         let examined =
             match timeout(HANDSHAKE_TIME_MAX, receiver.receive_unless_silent(STRANGER_SILENCE_MAX)).await {
                 Ok(Ok(request)) => examine(&request, server, now),

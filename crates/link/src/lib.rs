@@ -37,7 +37,7 @@ pub use activity::Activity;
 pub use addresses::AddressBook;
 pub use authority::{Authority, ServerIdentity};
 pub use certificate::{Caller, DeviceCertificate};
-pub use countersignature::{Challenge, Standing};
+pub use countersignature::{COUNTERSIGNING_SERVERS_MIN, Challenge, Standing};
 pub use credentials::{Credentials, DeviceKey, InvalidCredentials};
 pub use enrolment::{Admission, Application, EnrolError, EnrolRefusal, Enrolled, enrol};
 pub use error::LinkError;

@@ -41,7 +41,7 @@ fn format_named(name: &[u8]) -> Option<Format> {
 }
 
 /// How long a caller waits for the next bytes of a handshake, unless it has a limit of its own.
-const DIAL_SILENCE_MAX: Duration = Duration::from_secs(10);
+pub(crate) const DIAL_SILENCE_MAX: Duration = Duration::from_secs(10);
 /// The same for a server. On the thinnest link one packet takes 12 s, and it may be lost.
 pub(crate) const STRANGER_SILENCE_MAX: Duration = Duration::from_secs(60);
 /// How long a server lets a stranger trickle a handshake, or a request to enrol. Either has about 2 kB.
@@ -76,6 +76,7 @@ pub(crate) fn is_certified(credentials: &Credentials) -> bool {
 #[derive(Clone)]
 pub struct Dialer {
     connector: TlsConnector,
+    root: Arc<[u8]>,
     credentials: Option<Arc<Credentials>>,
     proxy: Option<Proxy>,
     addresses: AddressBook,
@@ -113,10 +114,16 @@ impl Dialer {
             credentials.and_then(Credentials::identity).map(|_| DEVICE_RECORD_BYTES_MAX);
         Ok(Self {
             connector: Arc::new(config).into(),
+            root: root.into(),
             credentials: credentials.cloned().map(Arc::new),
             proxy,
             addresses: AddressBook::default(),
         })
+    }
+
+    /// Whether the cluster is too young for any server to plead a format that has no countersignatures.
+    pub fn has_always_countersigned(&self) -> bool {
+        certificate::has_always_countersigned(&self.root)
     }
 
     /// The same dialer, for links of no earlier format than `oldest`. At first a dialer offers every format.
@@ -184,7 +191,7 @@ impl Dialer {
         let (sender, mut receiver) = link.split(FRAME_BYTES_MAX);
         let unproven = || LinkError::Alone(Vec::new());
         let Some(challenge) = challenge else { return Ok((sender, receiver, Err(unproven()))) };
-        let root = self.credentials.as_ref().and_then(|own| PublicKey::of_certificate(&own.root));
+        let root = PublicKey::of_certificate(&self.root);
         let signer = match codec::decode(&receiver.receive_encoded().await?)? {
             Standing::Countersigned(bytes) => root
                 .and_then(|root| countersignature::signer(&bytes, server, challenge, root))

@@ -149,6 +149,10 @@ impl Token {
         &self.shown.contents.root
     }
 
+    pub(crate) fn incarnation(&self) -> Incarnation {
+        self.shown.contents.mandate.incarnation
+    }
+
     pub(crate) fn endorse(&self, badge: Badge, key: PublicKey) -> Endorsement {
         let secret = SecretKey::from_scalar(&self.secret).expect("a token's secret is a key");
         Endorsement::new(badge, key, (self.shown.contents.mandate, &secret))

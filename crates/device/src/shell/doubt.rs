@@ -6,12 +6,9 @@
 use std::sync::Arc;
 
 use seamline_core::{Distrust, Format, Incarnation, ServerId, Topology};
-use seamline_link::{Activity, Dialer, LinkError};
+use seamline_link::{Activity, COUNTERSIGNING_SERVERS_MIN, Dialer, LinkError};
 
 use super::connections::Halves;
-
-/// A smaller cluster must serve with one server. No cluster shrinks below this.
-const SERVERS_MIN: usize = 3;
 
 /// What a device knows of its cluster when it dials.
 pub(super) struct Doubt {
@@ -34,14 +31,15 @@ impl Doubt {
         address: &str,
         activity: &Activity,
     ) -> Result<Halves, LinkError> {
-        if self.servers < SERVERS_MIN {
+        if self.servers < COUNTERSIGNING_SERVERS_MIN {
             return dialer.connect_noting(server, address, activity).await;
         }
         let (sender, receiver, signer) = dialer.connect_countersigned(server, address, activity).await?;
         let (issuer, generation) = receiver.key_of(server);
         // A device leaves a link of format 33 if it has ever seen a later one. A server of a later incarnation may have
         // been restored alone, and only tells the device of that restore.
-        let is_excused = sender.format() < Format::V34 || receiver.incarnation() > Some(self.incarnation);
+        let may_be_old = sender.format() < Format::V34 && !dialer.has_always_countersigned();
+        let is_excused = may_be_old || receiver.incarnation() > Some(self.incarnation);
         match signer {
             Ok(_) if self.distrust.covers_key(issuer, generation) => Err(LinkError::Alone(Vec::new())),
             _ if is_excused => Ok((sender, receiver)),

@@ -10,18 +10,24 @@ use seamline_cluster::SessionId;
 use seamline_core::{Bytes, ServerId};
 use seamline_link::{Challenge, Standing};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Duration, Instant, sleep, timeout};
 
 use super::peers::{PULSE_INTERVAL, PULSE_TIMEOUT, SharedPeerLinks};
 use crate::PeerMessage;
 use crate::message::Topic;
+
+/// Anybody can call as a stranger, and a peer signs on the thread of its log. So strangers' challenges go out this far apart.
+const STRANGERS_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What a pulse carries, if anything.
 pub(super) type Answer = (u64, Bytes);
 
 /// The sessions that wait for a countersignature.
 #[derive(Clone, Default)]
-pub(super) struct Countersigning(Arc<Mutex<State>>);
+pub(super) struct Countersigning {
+    state: Arc<Mutex<State>>,
+    strangers_turn: Arc<tokio::sync::Mutex<()>>,
+}
 
 #[derive(Default)]
 struct State {
@@ -32,6 +38,12 @@ struct State {
 }
 
 impl Countersigning {
+    /// Waits until a stranger's challenge may go out. The lobby bounds how many wait.
+    pub async fn until_strangers_turn(&self) {
+        let _turn = self.strangers_turn.lock().await;
+        sleep(STRANGERS_INTERVAL).await;
+    }
+
     /// Asks until a peer answers, or none is heard.
     pub async fn obtain(
         &self,
@@ -71,6 +83,6 @@ impl Countersigning {
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("nothing panics while it holds the waiting sessions")
+        self.state.lock().expect("nothing panics while it holds the waiting sessions")
     }
 }
