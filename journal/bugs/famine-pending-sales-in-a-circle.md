@@ -1,11 +1,31 @@
-# A till's pending sales wait for each other in a famine (open)
+# A till's pending sales waited for each other in a famine
 
 **Found by** the simulator, seeds 920903579 and 920903913.
 
-**Cause,** from the traces. A late grant meets part of a pending sale's line, and that basket keeps the units for a turn of up to 80 s. The till takes no other sale's `none_now` as final while those units are reserved.
-The basket itself gets no verdict either. In the first seed the seam says `unavailable`, expecting the till to hand back the very loan that the basket holds. In the second the till discounts its refusal, since later baskets are claiming the item.
-When the turn ends, the units pass to the next basket, and never go back.
+**How it showed.** Sales were still pending after three minutes in which every machine was starved.
 
-**The attempt.** Routers sent refusals newest first, and did not count hopeless pending claims against smaller ones. Both seeds still failed, so that was taken out.
+**Causes.** There were two.
 
-**To try next.** A pending basket that is put off while it has part of a line, from a grant that it may not keep, should end its turn and hand those units back, and not on to another pending sale. A server's mere timeout must not do that, or slow grants would never add up.
+1. A late grant met part of a pending sale's line, and that basket kept the units for a turn of up to 80 s. Neither the seam nor the till takes `none_now` as final while the till has such units. When the turn ended they passed to the next basket, and never went back.
+2. A till discounts a refusal that its own units may explain, by taking it for `unavailable`. But a slow `unavailable` means that a server has timed out, so the same claim was sent again until its turn ended. No refusal of a claim that is older than a hand-back is ever final.
+
+**Attempts.** Other changes had moved both seeds' timing, so that they passed with no fix. These runs are therefore on `b1dbcd76`, where both fail.
+
+| change | 920903579 | 920903913 |
+| --- | --- | --- |
+| Routers send refusals newest first, and count no hopeless claim against smaller ones. This was tried earlier. | fails | fails |
+| A basket that is put off with part of a line ends its turn, unless that may be a timeout. | passes | fails |
+| The same, also on a timeout. Slow grants might then never add up. | passes | passes |
+| (a) A pending sale takes units that are owed back only if they meet its whole line. | passes | passes |
+| (a), switched on only at 60 or 90 s | fails | fails |
+| (b) A discounted refusal ends the turn, however slow it was. | fails | passes |
+| (a) and (b), with (a) from the start, 60 s or 90 s | passes | passes |
+
+We took (a) for the whole fix. Switching it on late, to rule out a mere change of timing, showed the second cause.
+
+**Fix.** Both (a) and (b). Neither has to tell a seam's `unavailable` from a timeout. A party keeps only the seats that were granted during its turn. A sale that insists still waits out its turn.
+
+**Cost.** A late grant that meets part of a line goes back, and may be granted again. That takes a hand-back and one more turn.
+
+**Tests.** `odd_units.rs`, in the device's scripted tests. It replaces the expected failure that ran the two seeds.
+`sales_are_settled_although_the_seam_puts_them_off_until_the_unit_is_back` and `parties_do_not_pass_a_late_seat_round` failed before (a), and `a_slow_refusal_that_a_refund_explains_is_followed_by_a_new_claim` fails without (b). The other three passed before too.

@@ -10,6 +10,7 @@ mod failover;
 mod index;
 mod lost_cuts;
 mod model;
+mod odd_units;
 mod own_units;
 mod pending;
 mod pending_backlogs;

@@ -124,7 +124,9 @@ fn a_till_that_has_heard_of_a_closing_sells_none_of_the_item_in_any_way() {
     let baskets = [hold(&mut bench, 1), bench.reserve(&[caps(1)])];
     assert_eq!(baskets.map(|basket| reason(&bench, basket)), [Some(Refusal::Closed); 2]);
 
-    let row = PendingRow::decode(&bench.replica.view().get(home(), "p").unwrap().unwrap()).unwrap();
+    let value = bench.replica.view().get(home(), "p").unwrap().unwrap();
+    assert_eq!(PendingRow::decode(&value).unwrap().state, PendingState::Declined(settled.value.unwrap_err()));
+    let row: PendingRow = seamline_core::codec::decode(&value).unwrap();
     let in_format_33 = Refused { need: 1, reason: Refusal::NotAllowed };
     assert_eq!(row.state, PendingState::Declined(in_format_33));
 }
