@@ -105,7 +105,7 @@ def test_each_audit_event_brings_its_reader_to_one_state_of_the_view():
         expect(not gaps, f"{len(gaps)} events show a note before an earlier one, such as {gaps[:3]}")
 
 
-@mark.bug("reading-5")
+@mark.fixed("reading-5")
 def test_a_pending_sale_waits_for_a_held_up_refund_although_its_server_has_restarted():
     cluster = Cluster(north=[4, 5, 6], tuning={"checkpoint_interval_ms": 1000})
     cluster.office("tour", arena=ROW)

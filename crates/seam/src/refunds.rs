@@ -16,7 +16,7 @@ use seamline_store::disk::Result;
 /// pending sales stop waiting for it.
 const KEPT_TIME: Duration = Duration::from_secs(60);
 /// Past so many, the oldest is forgotten.
-const KEPT_MAX: usize = 1 << 16;
+pub(super) const KEPT_MAX: usize = 1 << 16;
 
 /// An item's scope and name, as apps know them.
 type ItemId = (Scope, String);
@@ -34,9 +34,34 @@ pub(super) struct Refunds {
     by_item: BTreeMap<ItemId, BTreeSet<(bool, Moment, Place)>>,
     /// When each scope's seam was last seen to change an item.
     decided_at: BTreeMap<Scope, Moment>,
+    /// The hosted scopes whose earlier refunds have been read, in the state's order.
+    followed: Vec<Scope>,
 }
 
 impl Refunds {
+    /// Notes the refunds that no cut will bring: those that a scope had when this server started, or came to host it.
+    pub fn follow_scopes(
+        &mut self,
+        now: Moment,
+        hosted: impl Iterator<Item = Scope>,
+        scan: impl Fn(Scope, &str) -> Result<Option<Vec<(String, Row)>>>,
+    ) -> Result<()> {
+        let hosted = Vec::from_iter(hosted);
+        if hosted == self.followed {
+            return Ok(());
+        }
+        let known = std::mem::take(&mut self.followed);
+        for scope in hosted {
+            if !known.contains(&scope) {
+                let found = scan(scope, REFUND_PREFIX)?.zip(scan(scope, CHECKED_REFUND_PREFIX)?);
+                let Some((unchecked, checked)) = found else { continue };
+                unchecked.iter().chain(&checked).for_each(|(key, row)| self.note_row(now, scope, key, row));
+            }
+            self.followed.push(scope);
+        }
+        Ok(())
+    }
+
     /// Notes a row that a cut has changed.
     pub fn note_row(&mut self, now: Moment, scope: Scope, key: &str, row: &Row) {
         if key.starts_with(ITEM_PREFIX) {
