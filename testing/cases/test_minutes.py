@@ -118,3 +118,29 @@ def test_a_till_that_calls_with_a_lost_cut_stops_grants_although_a_spare_is_down
     assert other.open().syncs()
     answer = other.offer(2, seat("14C"))
     expect(result(answer) != "confirmed", "14C is sold again, although the till that sold it has been calling for 30 s")
+
+
+@mark.bug("minutes-5")
+def test_a_till_that_was_refused_during_a_doubt_is_told_to_offer_again():
+    """In the control, it is refused since the absent till holds every shirt."""
+    cluster = Cluster()
+    cluster.office(shirt=5)
+    till, away = cluster.device("till"), cluster.device("till", "away")
+    copy_disks(cluster)
+    till.sync().sell(1, BEER)
+    if CONTROL:
+        away.sync().hold("shirt", count=5)
+    sync(till, away)
+    away.close()
+    if not CONTROL:
+        put_disks_back(cluster)
+        assert till.syncs()
+        until(lambda: cluster.recovery()["unheard"] == ["away"])
+    assert result(till.offer(2, line("shirt"))) == "none_now"
+    away.open().sync().ask("hand_back")
+    away.sync()
+    until(lambda: not cluster.recovery()["unheard"])
+    is_told = eventually(lambda: till.heard("offer_again", item="shirt"), 25, 1)
+    shortages = till.ask("shortages")["shortages"]
+    till.sell(3, line("shirt"))
+    expect(is_told, f"25 s after the shirts came back on sale, the till still does not offer {shortages}")

@@ -71,7 +71,7 @@ impl Records {
     /// It goes on in the last file, so that a server which keeps failing to start leaves no trail of files.
     pub fn open(
         volume: Volume,
-        files: Box<dyn Files>,
+        mut files: Box<dyn Files>,
         mut replay: impl FnMut(Replayed) -> Result<()>,
     ) -> Result<Self> {
         let mut survey = Survey::default();
