@@ -10,7 +10,7 @@ use seamline_core::{DeviceId, Format, codec};
 use seamline_device::{Device, Entry, Error, Transaction, View};
 
 use crate::SaleName;
-use crate::books::write::{stamp, write_note};
+use crate::books::write::write_note;
 use crate::till::memo_name;
 
 /// Before the key of a marker that the device has fetched, this names the memo of its date.

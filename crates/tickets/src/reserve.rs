@@ -99,7 +99,7 @@ impl Till {
         let mut kept = Kept { intent: Nested(intent), request_digest };
         // The memo comes first, so that no reservation is ever saved without it.
         let earlier = self.replace_reserved_memo(&name, Some(self.reserved_memo(&kept.intent.0.sale)))?;
-        let mut turn = Some(turn);
+        let (mut turn, mut also) = (Some(turn), Some(also));
         let outcome = loop {
             let (Nested(intent), mut with_listings) = (&kept.intent, None);
             let reserve = Reserve {
@@ -114,7 +114,7 @@ impl Till {
                     return Err(DeviceError::Busy.into());
                 }
                 let receipt = write_sale(transaction, self.device.identity(), intent, spends)?;
-                also(transaction, &receipt)?;
+                also.take().map(|also| also(transaction, &receipt)).transpose()?;
                 drop(turn.take());
                 Ok::<_, Error>(())
             });
