@@ -34,7 +34,7 @@
 - [Devices of 0.1.0 misjudge some transfers, exits and spellings](K35-devices-of-0.1.0.md)
 - [K39: alarms past the first 50 were never listed](K39-acknowledged-alarms-keep-places.md)
 - [K41: a server's old key outlived its renewal](K41-old-key-outlived-its-renewal.md)
-- [K42: a shut-out server's key still poses to some devices (open)](K42-shut-out-key-poses-to-devices.md)
+- [K42: a shut-out server's key still poses to some devices (partly fixed)](K42-shut-out-key-poses-to-devices.md)
 - [K43: a removed server stays a peer (partly fixed)](K43-removed-server-stays-a-peer.md)
 - [K44: a till of format 33 makes up sales (open)](K44-unsealed-sales-are-booked.md)
 - [K45: a `member` erased another device's sale](K45-member-erased-a-sale.md)
@@ -42,13 +42,14 @@
 - [K47, K49 and K50: what an offline store cannot prevent (open)](K47-K49-K50-honesty-within-a-role.md)
 - [K48: `refund` frees a seat whose ticket stays valid (open)](K48-seat-freed-with-a-valid-ticket.md)
 - [K51, K52, K53, K56 and K58 to K61: forgeries and floods (open)](K51-to-K61-forgeries-and-floods.md)
-- [K54: a stolen sealing key makes up sales after a restore (open)](K54-sealing-key-on-the-roll.md)
+- [K54: a stolen sealing key makes up sales after a restore (partly fixed)](K54-sealing-key-on-the-roll.md)
 - [K55: a used token enrolled again after a restore](K55-token-used-twice.md)
+- [K56: two sites enrolled devices with one tag (partly fixed)](K56-twin-at-another-site.md)
 - [K57: erased details stayed in a quiet cluster's files](K57-erased-details-in-quiet-logs.md)
 - [K57-revoked and former-2: erasures missed a revoked device](K57-revoked-till-keeps-erased-buyer.md)
 - [K63: a true vouch was refused](K63-true-vouch-refused.md)
 - [K64: with one voter dead, a restart of another stops the seam (open)](K64-restart-beside-a-dead-voter.md)
-- [K65: a log's torn tail passed for damage (partly fixed)](K65-torn-tail.md)
+- [K65: a log's torn tail passes for damage (open)](K65-torn-tail.md)
 - [K66: no log is pruned while two hosts are away, and a full server cannot prune (open)](K66-no-pruning.md)
 - [K67: a request waited for a hung disk with no bound](K67-no-answer-on-a-hung-disk.md)
 - [K74: one silent server holds up a device that has lost something (open)](K74-one-silent-server.md)
@@ -227,7 +228,7 @@
 - [F1: the example till charged twice after Back](f1-stale-step.md)
 - [F4: a reload brought back a cleared basket](f4-stale-basket.md)
 - [famine-1: under heavy slowness, doomed pending sales queued for another line's last unit](famine-1-doomed-sales-queue.md)
-- [A till's pending sales wait for each other in a famine (open)](famine-pending-sales-in-a-circle.md)
+- [A till's pending sales waited for each other in a famine](famine-pending-sales-in-a-circle.md)
 - [fetch-1: a slow `fetch` lacked rows that a later one had shown](fetch-1-overtaken-fetch.md)
 - [files-1: after a salvage, a sale stayed pending](files-1-salvaged-sale-stays-pending.md)
 - [files-2: an upgraded till refused every edit if its witness's disk was full](files-2-full-disk-at-an-upgrade.md)
@@ -309,6 +310,10 @@
 - [labels-5: a refund that waited for its sale could be lost in a force](labels-5-refunds-kept-by-the-other-epoch.md)
 - [labels-6: after a restore, a made-up sale and its refund freeze units with no alarm](labels-6-made-up-sale-and-refund.md)
 - [labels-7: an honest till was accused if its lost item was created again with seats](labels-7-counted-item-with-seats.md)
+- [lanes-1: a key with two large answers raised no alarm](lanes-1-large-answers-unseen.md)
+- [lanes-2: a slow follower and an erasure hold other streams up (open)](lanes-2-slow-follower-and-an-erasure.md)
+- [lanes-3: a vouch was taken for a damaged disk, and a seat sold twice](lanes-3-vouch-for-blank-sectors.md)
+- [lanes-4: one server's start spoilt another's vouch](lanes-4-notes-of-other-namespaces.md)
 - [last-1: a forger can make hosts differ while their digests agree](last-1-digests-made-equal.md)
 - [last-2: two copies of a device scatter a right until servers refuse an outbox](last-2-scattered-by-twins.md)
 - [late-1: a postponed sale that could never be booked froze its seat, and nothing showed why](late-1-postponed-sale-freezes-a-seat.md)
@@ -359,6 +364,7 @@
 - [minutes-2: a till refused an unlimited item for good after a doubt](minutes-2-doubt-passes-for-stock.md)
 - [minutes-3: a change to stock from a full disk was lost unnamed](minutes-3-change-from-a-full-disk.md)
 - [minutes-4: while a member is down, a lost cut stops no grant (open)](minutes-4-lost-cut-while-a-member-is-down.md)
+- [minutes-5: a till that was refused during a doubt is not told to offer again (open)](minutes-5-no-offer-after-a-doubt.md)
 - [moved-1: a new seat that came back after a lost seat's sale had arrived was sold twice](moved-1-doubted-seat-back-on-sale.md)
 - [moved-2: stand-ins brought any number of dear groups out of quarantine in one turn](moved-2-stand-ins-for-dear-groups.md)
 - [nearby-1: a blackout took every device's addresses](nearby-1-a-blackout-took-every-address.md)
@@ -418,6 +424,15 @@
 - [party-2: one claim for parties could hold up a server for a third of a second](party-2-claim-holds-up-a-server.md)
 - [patient-1: a move that could not end waited for ever while others traded](patient-1-move-amid-news.md)
 - [phone-1: four things went wrong only on a phone](phone-1-what-differs-on-a-phone.md)
+- [pocket-1: `confirm` gave a reserved ticket the days that were listed since](pocket-1-confirm-changes-the-days.md)
+- [pocket-2: a repeated `confirm` denied a sale that the first had said stands](pocket-2-repeated-confirm-of-a-retry.md)
+- [pocket-3: a gateway's erasure destroyed a slow desk's later note](pocket-3-gateway-leaves-no-date.md)
+- [pocket-4: a restored till refuses the retry of a reservation whose customer was corrected (open)](pocket-4-retry-of-a-corrected-reservation.md)
+- [pocket-5: a gateway said that a confirmation had failed, and the sale then stood](pocket-5-gateway-on-a-hung-disk.md)
+- [pocket-6: an erasure's blank note showed](pocket-6-marker-shows.md)
+- [pocket-7: a till answers nothing while its disk hangs in writes (open)](pocket-7-hung-writes.md)
+- [pocket-8: a gate with under 2 MiB free gets no list, although that would fit (open)](pocket-8-spare-room.md)
+- [pocket-9: kiosk-6 returns once the earlier till's certificate is renewed (open)](pocket-9-renewed-namesake.md)
 - [probe-1: with tickets of five large maps from before a restore, the alarms took minutes](probe-1-loans-that-take-turns.md)
 - [probe-2: `revoke` failed if its host had just stopped serving](probe-2-host-stops-serving.md)
 - [probe-3: a lost counted item's sale can raise a false `DoubleSpend` for a seat](probe-3-counted-sale-takes-a-seat.md)
@@ -433,6 +448,11 @@
 - [questions-1: a refund of a visible sale timed out](questions-1-refund-times-out.md)
 - [quoted-1: `"k"` and `k` were two idempotency keys](quoted-1-two-spellings-of-a-key.md)
 - [reach-1: customers waited out `wait_ms` for a seam that had no leader in reach](reach-1-one-voter-heard.md)
+- [reading-1: after a restore, a refund that came before its released sale was dropped](reading-1-refund-ahead-of-a-released-sale.md)
+- [reading-2: a retry sold again at a gateway that had not heard of a new sibling](reading-2-retry-beside-a-new-gateway.md)
+- [reading-3: a missing item or a null `matching` meant everything](reading-3-a-missing-value-meant-all.md)
+- [reading-5: after a restart, a pending sale was declined ahead of a refund](reading-5-restart-forgets-a-held-up-refund.md)
+- [reading-6: the order of a sale that was declined as closed said `not_allowed`](reading-6-closed-order-says-not-allowed.md)
 - [recheck-1: four more lies of a stolen server key kept a till's sales from the members for good](recheck-1-a-stolen-server-key-strands-a-till.md)
 - [recheck-2: refunds overtook their sales, and old devices lost groups in silence](recheck-2-offering-again.md)
 - [record-1: adding lost stock again after a restore oversold it](record-1-restock-oversells.md)
@@ -468,6 +488,7 @@
 - [restore-9: `release-frozen` freed units whose sales were in the books](restore-9-release-of-delivered-sales.md)
 - [restore-9: the keeper missed sales whose word waited at a site with no leader](restore-9-word-waits-at-a-site.md)
 - [restore-10: erasing by name missed an unfinished archive](restore-10-erase-missed-unfinished-archive.md)
+- [restore-11: a `sync` can time out after `--go-back` (open)](restore-11-sync-times-out-after-going-back.md)
 - [restore-under-1: a database that was put back under a running device passed for the original](restore-under-1-database-replaced-while-open.md)
 - [restoring-1: a forced seam's recall hid that a right was retired](restoring-1-recall-hides-retirement.md)
 - [restoring-2: late sales that two epochs had booked cancelled each other](restoring-2-late-sales-in-two-epochs.md)
@@ -609,6 +630,7 @@
 - [shift-1: a released seat was sold again after its late sale](shift-1-released-seat-sold-again.md)
 - [shift-2: a gateway answered 200 to a change to stock that was lost](shift-2-gateway-confirms-a-lost-change.md)
 - [shift-3: a key that another scope had used hid a lost withdrawal](shift-3-one-key-in-two-scopes.md)
+- [shift-4: gates refused a moved desk's reprints](shift-4-a-moved-desks-reprints.md)
 - [shift-5: a restore undid `replace-after`](shift-5-restore-forgets-replace-after.md)
 - [shift-6 and shift-8: an erased buyer was stored again](shift-6-erased-buyer-logged-again.md)
 - [shift-7: after a restore, a booked late sale passed for made up](shift-7-late-sale-passes-for-made-up.md)

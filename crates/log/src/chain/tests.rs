@@ -44,7 +44,7 @@ fn open(path: &Path) -> Result<LaneLog> {
 fn filled(path: &Path) -> Result<LaneLog> {
     let mut log = open(path)?;
     lane().iter().try_for_each(|batch| log.append(batch))?;
-    log.start_sync(seamline_core::Format::LATEST).unwrap();
+    log.start_sync();
     log.on_synced();
     Ok(log)
 }
@@ -72,7 +72,7 @@ fn all_beyond_the_bound_can_be_read_after_pruning_and_after_a_restart() -> Resul
         // Each start deletes one file at most.
         for _ in 0..6 {
             let mut log = open(directory.path())?;
-            log.start_sync(seamline_core::Format::LATEST).unwrap();
+            log.start_sync();
             log.on_synced();
             log.prune(&until(bound), 0)?;
             assert!(until(bound).covers(&log.base()));
@@ -152,7 +152,7 @@ fn a_lane_whose_chain_was_pruned_begins_another_although_the_floor_is_forgotten(
 
     let first = lanes.seal(groups.clone(), &Floor::default(), context)?;
     lane().iter().try_for_each(|batch| lanes.log.append(batch))?;
-    lanes.log.start_sync(seamline_core::Format::LATEST).unwrap();
+    lanes.log.start_sync();
     lanes.log.on_synced();
     lanes.log.prune(&lanes.log.held().clone(), 0)?;
     assert!(lanes.log.base().includes(first));
