@@ -19,7 +19,7 @@ use super::{Replica, Status};
 use crate::outbox::Checked;
 use crate::storage::{Storage, StorageError, Table, WriteBatch};
 use crate::uplink::MESSAGE_BYTES_MAX;
-use crate::wallet::{self, EditLists};
+use crate::wallet::{self, EditLists, Unsearchable};
 use crate::{
     BasketId, DetachedRows, Entry, Error, Forecast, GroupNumber, Holding, Need, Pending, PendingRow, QueryId,
     QueryStep, Refused, Reply, SavePoint, Shortage, Spends, Transaction, View,
@@ -467,8 +467,9 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Fails if a hold will have no [decision](Self::decision), because the disk could not save its refusal.
+    /// Also fails if a basket was refused for parties that have too many ways to sit, and must be split.
     pub fn check_deciding(&self, basket: BasketId) -> Result<(), Error> {
-        Ok(self.wallet.check_deciding(basket)?)
+        self.wallet.check_deciding(basket)
     }
 
     /// Runs a transaction, and commits it in one group with the spending of a basket whose needs are met.
@@ -585,6 +586,8 @@ impl<S: Storage> Replica<S> {
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
         Need::check_all(&pending.needs, &self.topology)?;
+        // No refusal could ever decline it.
+        Unsearchable::among(&pending.needs).map_or(Ok(()), |parties| parties.check(|_| true))?;
         // Its row will have to be replaced, so it is not enough that the role may create it.
         let op = Op::Remove { replaces: Vec::new() };
         self.permit()

@@ -572,6 +572,14 @@ fn a_till_that_holds_more_seats_than_a_claim_can_name_says_so_and_not_that_there
     assert_eq!(answer, Some(Err(Refusal::HoldsTooMany)));
 }
 
+/// A known bug, what is left of trade-2.
+#[test]
+#[should_panic(expected = "the party is refused")]
+fn a_party_is_seated_although_its_till_holds_more_seats_than_a_claim_can_name() {
+    let answer = sell_last_held_seat_with_its_neighbour(Parties::OWN_MAX as u64 + 1);
+    assert_eq!(answer, Some(Ok(())), "the party is refused");
+}
+
 #[test]
 fn many_refused_parties_do_not_flood_a_server() {
     let mut bench = till_with_3000_seats_apart();

@@ -15,6 +15,7 @@ pub use demand::{Expect, Forecast};
 pub(crate) use demand::{Forecasts, Marks};
 pub use holdings::Holding;
 pub(crate) use holdings::Holdings;
+pub(crate) use need::Unsearchable;
 pub use need::{Need, Refused, Spends};
 pub(crate) use shortages::Shortages;
 pub use till::BasketId;

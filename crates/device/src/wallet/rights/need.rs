@@ -68,7 +68,7 @@ impl Need {
         if needs.len() > NEEDS_MAX || codec::encoded_len(needs) > NEEDS_BYTES_MAX {
             return invalid("the basket is too large: split it".into());
         }
-        let (mut seats, mut parties) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut seats = BTreeSet::new();
         for Self { scope, item, want } in needs {
             check_item(*scope, item, topology)?;
             if want.count() == 0 {
@@ -84,17 +84,37 @@ impl Need {
             {
                 return invalid(format!("seat {label:?} of {item:?} is in the basket twice"));
             }
+        }
+        Ok(())
+    }
+}
+
+/// The needs of a basket that are parties with too many ways to sit for all to be tried, each with its item. They are seated
+/// if the first way fits. Otherwise nobody knows whether they could be, so no refusal would be true.
+#[derive(Debug)]
+pub(crate) struct Unsearchable(BTreeMap<usize, String>);
+
+impl Unsearchable {
+    pub fn among(needs: &[Need]) -> Option<Self> {
+        let mut parties = BTreeMap::<_, (Vec<usize>, Vec<u64>)>::new();
+        for (index, Need { scope, item, want }) in needs.iter().enumerate() {
             if let Want::Together(size) = want {
-                parties.entry((scope, item)).or_default().push(*size);
+                parties.entry((scope, item)).or_default().extend([(index, *size)]);
             }
         }
-        match parties.iter().find(|(_, sizes)| !Parties::can_be_searched(sizes)) {
-            Some(((_, item), _)) => invalid(format!(
-                "the basket has too many parties of different sizes for {item:?}: split it into baskets of twelve \
-                 parties, or name the seats"
-            )),
-            None => Ok(()),
-        }
+        let too_many = parties.into_values().filter(|(_, sizes)| !Parties::can_be_searched(sizes));
+        let indexes = too_many.flat_map(|(indexes, _)| indexes);
+        let items = BTreeMap::from_iter(indexes.map(|index| (index, needs[index].item.clone())));
+        (!items.is_empty()).then_some(Self(items))
+    }
+
+    /// Fails if any of them `is_chosen`, by its index.
+    pub fn check(&self, is_chosen: impl Fn(usize) -> bool) -> Result<(), Error> {
+        let Some((_, item)) = self.0.iter().find(|(index, _)| is_chosen(**index)) else { return Ok(()) };
+        Err(Error::InvalidArgument(format!(
+            "the basket has too many parties of different sizes for {item:?}: split it into baskets of twelve \
+             parties, or name the seats"
+        )))
     }
 }
 
