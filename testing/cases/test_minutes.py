@@ -88,10 +88,14 @@ def test_a_recovery_names_a_change_to_stock_that_was_made_from_a_full_disk():
     with full(disk):
         assert CONTROL or any("error" in office.attempt("commit", edits=[{"set": f"k{n}", "value": noise(2000)}]) for n in range(9000))
         assert CONTROL or any("error" in office.attempt("commit", edits=[{"set": "k", "value": ""}]) for n in range(900))
-        office.ask("create_items", items=[{"item": "camping", "count": 3}])
+        refusal = office.attempt("create_items", items=[{"item": "camping", "count": 3}]).get("error")
         office.close()
+    office.open().sync()
+    if refusal:
+        expect(not office.attempt("stock", item="camping").get("items"), f"the item was created, after {refusal}")
+        office.create("camping", 3)
     till.sync().sell(1, line("camping"))
-    sync(till, office.open())
+    sync(till, office)
     cluster.restore(backup)
     if eventually(lambda: cluster.recovery()["stage"] == "whole", 20, 1):
         answer = office.sync().attempt("stock", item="camping")
@@ -114,3 +118,29 @@ def test_a_till_that_calls_with_a_lost_cut_stops_grants_although_a_spare_is_down
     assert other.open().syncs()
     answer = other.offer(2, seat("14C"))
     expect(result(answer) != "confirmed", "14C is sold again, although the till that sold it has been calling for 30 s")
+
+
+@mark.bug("minutes-5")
+def test_a_till_that_was_refused_during_a_doubt_is_told_to_offer_again():
+    """In the control, it is refused since the absent till holds every shirt."""
+    cluster = Cluster()
+    cluster.office(shirt=5)
+    till, away = cluster.device("till"), cluster.device("till", "away")
+    copy_disks(cluster)
+    till.sync().sell(1, BEER)
+    if CONTROL:
+        away.sync().hold("shirt", count=5)
+    sync(till, away)
+    away.close()
+    if not CONTROL:
+        put_disks_back(cluster)
+        assert till.syncs()
+        until(lambda: cluster.recovery()["unheard"] == ["away"])
+    assert result(till.offer(2, line("shirt"))) == "none_now"
+    away.open().sync().ask("hand_back")
+    away.sync()
+    until(lambda: not cluster.recovery()["unheard"])
+    is_told = eventually(lambda: till.heard("offer_again", item="shirt"), 25, 1)
+    shortages = till.ask("shortages")["shortages"]
+    till.sell(3, line("shirt"))
+    expect(is_told, f"25 s after the shirts came back on sale, the till still does not offer {shortages}")
