@@ -29,6 +29,7 @@
 - [K30: an item that was created again as the other kind was oversold](K30-item-made-again-as-the-other-kind.md)
 - [K31: a far crowd heard `none_now` of an item that was sold out](K31-far-crowd.md)
 - [K32: a hold of a closed item said `none_now`](K32-hold-of-a-closed-item.md)
+- [K32: a withdrawn seat is refused as `none_now` (open)](K32-withdrawn-seat.md)
 - [K33: a code from on site undid a later `reinstate`](K33-reinstate-before-the-code-arrived.md)
 - [An exit on a transferred code did not count](K34-exit-on-the-old-code.md)
 - [Devices of 0.1.0 misjudge some transfers, exits and spellings](K35-devices-of-0.1.0.md)
@@ -56,7 +57,10 @@
 - [K77: over a link that kept failing, a rebuild started again for ever (partly fixed)](K77-copy-through-silences.md)
 - [K78: amid a copy, a lost pull was repeated only after 5 to 160 minutes](K78-lost-pull.md)
 - [K79 and K83: sales that are refused although there is stock (open)](K79-K83-refused-with-stock.md)
+- [K91: refunded units stay off sale once they are too scattered (open)](K91-scattered-refunds.md)
+- [K93: baskets and pending sales that are refused although there is stock (partly fixed)](K93-parties-and-silent-tills.md)
 - [A gate that first watched a day offline refused every code](K94-gate-with-no-list.md)
+- [K95: an absent or returning till keeps stock off sale (open)](K95-stock-on-an-absent-till.md)
 - [K98: an app cannot be rolled back (open)](K98-no-way-back-for-an-app.md)
 - [No audit ran a restore with default flags](K99-no-audit-of-a-plain-restore.md)
 - [K122: a till whose disk takes no change sells rights that it gave up (not fixed)](K122-disk-that-takes-no-change.md)
