@@ -1,12 +1,15 @@
 """Promises about backups, restores, splits and roles, each with one quick check."""
 
+import os
 import shutil
 from pathlib import Path
 
-import pytest
+from pytest import mark, raises
 
-from cases.rig import BEER, ENTRY, FRIDAY, Cluster, Device, Refused, eventually, expect, line, result, seat, sync, until
-from cases.rig.processes import shifted_clock
+from cases.rig import (
+    BEER, CONTROL, ENTRY, FRIDAY, OLD, V34, Cluster, Device, Refused, eventually, expect, line, result, seat, sync, until,
+)
+from cases.rig.processes import CLEANUP, shifted_clock
 
 
 def test_a_site_with_its_own_hosts_sells_with_no_uplink_after_they_restart():
@@ -101,6 +104,68 @@ def test_a_lost_tills_seat_is_released_only_with_the_flag_and_its_second_sale_ra
     expect(eventually(lambda: any(alarm["kind"] == "double_spend" for alarm in cluster.alarms()), 120, 1), "no alarm is raised")
 
 
+def test_a_restore_books_sealed_sales_and_unsealed_ones_only_up_to_their_roles_limit():
+    cluster = Cluster(roles='[role.kiosk]\nread = ["*:"]\nwrite = ["@home:"]\nsell = ["@home:"]\nunits_max = 4\n')
+    office = cluster.office(sealed=100, unsealed=100)
+    tills = {"sealed": cluster.device("kiosk", "new"), "unsealed": cluster.device("kiosk", "old", binary=OLD)}
+    backup = cluster.backup()
+    for item, till in tills.items():
+        for number in range(3):
+            until(lambda: result(till.offer(f"{item}-{number}", line(item, count=2))) == "confirmed")  # noqa: B023
+            assert till.syncs()
+    cluster.restore(backup)
+    cluster.accept_losses()
+
+    def sold():
+        return {report["item"]: report["sold"] for report in office.sync().ask("stock")["items"]}
+
+    expect(eventually(lambda: "1 groups" in cluster.command("cluster", "quarantine").said, 60, 1), "no sale waits in quarantine")
+    eventually(lambda: sold() == {"sealed": 6, "unsealed": 4}, 60)
+    expect(sold() == {"sealed": 6, "unsealed": 4}, str(sold()))
+
+
+def test_a_till_loses_nothing_when_every_server_goes_back_to_before_finalize():
+    cluster = Cluster(binary=V34)
+    cluster.upgrade()
+    till = cluster.device("till")
+    cluster.kill()
+    for number, server in cluster.servers.items():
+        shutil.copytree(server.data, f"copy-{number}")
+    cluster.restart()
+    until(lambda: cluster.command("cluster", "finalize").worked, 1)
+    sales = {till.sync().sell(1, BEER)["sale"]}
+    till.sync()
+    cluster.kill()
+    sales.add(till.sell(2, BEER)["sale"])
+    for number, server in cluster.servers.items():
+        shutil.rmtree(server.data)
+        shutil.copytree(f"copy-{number}", server.data)
+    cluster.restart()
+    until(lambda: cluster.command("cluster", "finalize").worked, 1)
+    expect(till.syncs() and cluster.confirmed() == sales, "a saved sale is missing")
+
+
+def test_stock_that_is_spent_with_no_order_raises_an_alarm():
+    cluster = Cluster()
+    cluster.office(cap=5)
+    till = cluster.device("till")
+    assert result(till.ask("spend", needs=[{"item": "cap"}], edits=[], wait_ms=30_000)) == "confirmed"
+    till.sync()
+    expect(eventually(lambda: any(alarm["kind"] == "stock_without_order" for alarm in cluster.alarms()), 120, 1), "no alarm is raised")
+
+
+def test_quarantine_shows_what_each_group_would_do():
+    cluster = Cluster()
+    till = cluster.device("member").sync().offline()
+    sale = till.sell(1, BEER)["sale"]
+    group = till.put("locker/12")
+    cluster.must("cluster", "revoke", till.id)
+    cluster.device("till").sync()  # Every host now knows.
+    until(lambda: till.online().has_receipt(group))
+    said = cluster.must("cluster", "quarantine", till.id)
+    expect(all(word in said for word in (sale, "beer", "locker/12")), said)
+
+
 def test_an_expired_till_delivers_its_outbox():
     cluster = Cluster()
     till = cluster.device("till").sync().offline()
@@ -120,7 +185,7 @@ def test_an_expired_till_delivers_its_outbox():
 def test_a_token_makes_one_device():
     token = Cluster().token("till", "till")
     shutil.rmtree(Device("first").open("--token", token).sync().close().folder)
-    with pytest.raises(Refused, match="token"):
+    with raises(Refused, match="token"):
         Device("second").open("--token", token)
 
 
@@ -174,5 +239,15 @@ def test_only_their_owner_can_read_the_files_that_have_sales():
     cluster.must("export", "north", "--orders", "orders.csv")
     cluster.must("archive", "fri.archive", *FRIDAY)
     cluster.kill()
-    for path in map(Path, (till.folder, cluster.servers[1].data, backup, "orders.csv", "fri.archive")):
+    folders = [path for path in cluster.servers[1].data.iterdir() if path.is_dir()]
+    assert folders
+    for path in map(Path, (till.folder, *folders, backup, "orders.csv", "fri.archive")):
         expect(not (exposed := exposed_files(path)), f"others can read {exposed}")
+
+
+@mark.bug("model-2")
+def test_only_its_owner_can_read_any_file_of_a_server():
+    CLEANUP.callback(os.umask, os.umask(0o077 if CONTROL else 0o022))
+    cluster = Cluster()
+    cluster.kill()
+    expect(not (exposed := exposed_files(cluster.servers[1].data)), f"others can read {exposed}")
