@@ -79,6 +79,8 @@ def retry(venue: Venue, till: Till) -> None:
     for sale in venue.books.sales:
         # The books have no archived sale to recall, and no basket of a declined one. An erased one is sold again (drawer-7).
         is_beyond_recall = sale.name in till.recalled_names and (sale.is_archived or sale.state == "declined" or sale.is_erased)
+        # A restored till recalls nothing of a day that it was told to forget: see "Names" in docs/tickets.md.
+        is_beyond_recall |= sale.name in till.recalled_names and sale.day in till.forgotten_days
         if sale.name in till.used_names and not is_beyond_recall:
             answer = till.call("sell", wait_ms=30_000, **sale.request)
             same(error_of(answer), ("conflict", sale.state), answer)

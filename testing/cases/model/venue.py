@@ -52,6 +52,7 @@ class Till:
     last_sale: Sale | None = None
     used_names: set[str] = field(default_factory=set)
     recalled_names: set[str] = field(default_factory=set)  # Those from before its restore, which it may know only from the books.
+    forgotten_days: set[str] = field(default_factory=set)
     takings: Counter[Drawer] = field(default_factory=Counter)
     takings_in_copy: Counter[Drawer] | None = None
     pending_in_copy: list[Sale] = field(default_factory=list)
