@@ -39,6 +39,7 @@
 - [What the first full-size runs showed](lab-first-runs.md)
 - [Whole workloads on one real disk](one-real-disk.md)
 - [The bugs that were open at 0.1.0](open-at-0.1.0.md)
+- [Promises and their outside checks](promises-and-their-outside-checks.md)
 - [An hour of random faults](random-faults.md)
 - [The second check after 0.1.0](second-check-after-0.1.0.md)
 - [The sell-out at full size, twice](sellout-at-full-size.md)

@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from pathlib import Path
 
 from pytest import mark
 
@@ -97,7 +98,11 @@ def test_a_voter_whose_logs_have_lost_a_synced_sector_takes_no_vouch_that_sells_
 
 
 def vouches_after(harm):
-    cluster = Cluster()
+    cluster, disk = Cluster(), Path("disk-2")
+    disk.mkdir()
+    cluster.kill(2)
+    cluster.add(2, disk=disk)
+    cluster.wait_until_well()
     cluster.office(shirt=5).close()
     time.sleep(2)  # A server notes that it is repaired.
     cluster.kill(1, 2)
@@ -123,12 +128,10 @@ def test_a_voter_whose_seam_log_ends_in_blanks_needs_the_flag_for_a_vouch():
 def test_a_server_in_another_mount_namespace_spoils_no_vouch():
     def start_apart(cluster):
         """Server 1 starts where it cannot see server 2's directory, and dies again."""
-        data = cluster.servers[2].data
-        hidden = data.rename(data.with_name("hidden"))
-        cluster.servers[1].command[:0] = ["unshare", "--mount"]
+        hide = 'mount -t tmpfs none "$0" && exec "$@"'
+        cluster.servers[1].command[:0] = ["unshare", "--mount", "sh", "-c", hide, cluster.servers[2].data.parent]
         cluster.start(1)
         until(lambda: cluster.serves(1, 3))
         cluster.kill(1)
-        hidden.rename(data)
 
     expect(vouches_after(start_apart), "a true vouch is refused")
