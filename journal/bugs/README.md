@@ -222,6 +222,10 @@
 - [drawer-5: a pending sale was confirmed with a closed unlimited line](drawer-5-closed-unlimited-line.md)
 - [drawer-6: a pending pass that said `admits` got no days](drawer-6-pending-pass-without-days.md)
 - [drawer-7: a restored till sold a retry again if its customer had changed](drawer-7-retry-with-a-changed-customer.md)
+- [encore-1: a gateway's key adds stock twice after two restores (open)](encore-1-key-adds-twice.md)
+- [encore-2: a failed move lets a revoked desk's reprints admit (open)](encore-2-failed-move-keeps-reprints.md)
+- [encore-3: a till sells a stocked item as unlimited while two servers are dead (open)](encore-3-probe-gets-no-answer.md)
+- [encore-4: a gateway answers 200 to a change that lost history took (open)](encore-4-change-lost-with-history.md)
 - [erasing-1: a revoked till's uploads keep a customer's name](erasing-1-quarantine.md)
 - [erasing-2: the stored tail of the log kept erased names](erasing-2-stored-tail.md)
 - [erasing-3: erasing an archived customer left copies behind](erasing-3-after-an-archive.md)

@@ -20,6 +20,7 @@
 - [Benchmarks up to 0.1.0](benchmarks-before-0.1.0.md)
 - [The check of the first fixes](check-of-the-first-fixes.md)
 - [The check of the fixes of restores, gates, tills and stock](check-of-the-second-fixes.md)
+- [The check of the fixes of stalls](check-of-the-third-fixes.md)
 - [The checks before 0.1.0](checks-before-0.1.0.md)
 - [Comparing with PostgreSQL](comparing-with-postgres.md)
 - [What a device costs](cost-of-a-device.md)
@@ -27,6 +28,7 @@
 - [What the fixes cost](cost-of-the-fixes.md)
 - [What the upgrades, the seals and the safe defaults cost](cost-of-the-safe-defaults.md)
 - [What the fixes of restores, gates, tills and stock cost](cost-of-the-second-fixes.md)
+- [What the third fixes cost](cost-of-the-third-fixes.md)
 - [Dark gates, before handhelds can hear each other](dark-gates-baseline.md)
 - [Every command, at a usual size and at ten times that](every-command.md)
 - [Where the promises had exceptions, at `9136af7` and at 0.1.0](exceptions-at-0.1.0.md)

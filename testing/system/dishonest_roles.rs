@@ -89,12 +89,11 @@ async fn two_hosts_that_are_out_of_touch_do_not_both_take_a_group_of_one_name() 
     assert!(other.is_err(), "two groups of one name have receipts");
 }
 
-/// K59. The root's seam is out of reach, so no claim is answered before all have been made.
+/// K59. The root's seam is out of reach and the site has no share, so no claim is answered before all have been made.
 #[tokio::test]
 #[should_panic(expected = "a second host has taken a claim beyond the limit")]
 async fn a_device_has_one_limit_of_units_at_all_hosts_together() {
     let cluster = Cluster::start_with(6, "[role.clerk]\nsell = [\"*:\"]\nunits_max = 10\n").await;
-    stock_up(&cluster.operator("office", north()).await, tour()).await;
     let raw = RawDevice::join_as(&cluster, south(), "clerk").await;
     cluster.set_linked(&[1, 2, 3], &[4, 5, 6], false);
     let claim = |id| Claim::new(ClaimId(id), tour(), "shirt", Want::Count(10));
