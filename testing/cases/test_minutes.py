@@ -33,7 +33,7 @@ def test_stock_stays_in_doubt_for_a_till_that_enrolled_in_the_lost_history():
     expect(eventually(lambda: result(other.offer(3, seat("14A"))) == "confirmed", 20, 1), "all are back, and no stock is granted")
 
 
-@mark.bug("minutes-6")
+@mark.fixed("minutes-6")
 def test_a_new_device_hides_no_till_that_enrolled_in_the_lost_history():
     expect_doubt_to_await_a_lost_till(has_newcomer=True)
 
@@ -102,7 +102,7 @@ def test_a_recovery_names_a_change_to_stock_that_was_made_from_a_full_disk():
         expect(answer.get("items"), f"with no flag, the item is gone: {answer}. Alarms: {cluster.alarms()}")
 
 
-@mark.bug("minutes-4")
+@mark.fixed("minutes-4")
 def test_a_till_that_calls_with_a_lost_cut_stops_grants_although_a_spare_is_down():
     """Server 4 hosts no site and has no vote. The control starts it too."""
     cluster = Cluster(spares=[4])
@@ -120,7 +120,7 @@ def test_a_till_that_calls_with_a_lost_cut_stops_grants_although_a_spare_is_down
     expect(result(answer) != "confirmed", "14C is sold again, although the till that sold it has been calling for 30 s")
 
 
-@mark.bug("minutes-5")
+@mark.fixed("minutes-5")
 def test_a_till_that_was_refused_during_a_doubt_is_told_to_offer_again():
     """In the control, it is refused since the absent till holds every shirt."""
     cluster = Cluster()
@@ -144,3 +144,39 @@ def test_a_till_that_was_refused_during_a_doubt_is_told_to_offer_again():
     shortages = till.ask("shortages")["shortages"]
     till.sell(3, line("shirt"))
     expect(is_told, f"25 s after the shirts came back on sale, the till still does not offer {shortages}")
+
+
+def miss_a_cut(cluster):
+    """Server 4 is down, and the others' disks go back to before a sale."""
+    cluster.office(arena=ARENA).close()
+    till, other = cluster.device("till"), cluster.device("till", "other").sync().close()
+    copy_disks(cluster)
+    till.sync().sell(1, seat("14C"))
+    till.sync().close()
+    cluster.wait_until_well()
+    cluster.kill()
+    for number in 1, 2, 3:
+        shutil.rmtree(data := cluster.servers[number].data)
+        shutil.move(f"{data}.old", data)
+    cluster.start(1, 2, 3)
+    cluster.wait_until_well(1, 2, 3)
+    till.open()
+    expect(eventually(lambda: cluster.recovery()["unheard"] == ["till"], 40, 1), "nothing says that the till's cut is missed")
+    assert cluster.alarm_names("recovering")
+    return till, other.open().sync()
+
+
+@mark.fixed("minutes-4")
+@mark.parametrize("ending", ["it has the cut", "its disk is empty", "the flag"])
+def test_grants_that_a_missed_cut_has_stopped_go_on(ending):
+    cluster = Cluster(spares=[4])
+    till, other = miss_a_cut(cluster)
+    assert result(other.offer(2, seat("14A"))) == "none_now"
+    if ending == "the flag":
+        cluster.recovery("--accept-selling-twice")
+    else:
+        if ending == "its disk is empty":
+            shutil.rmtree(cluster.servers[4].data)
+        cluster.start(4)
+        assert till.syncs(60)
+    expect(eventually(lambda: result(other.offer(3, seat("14A"))) == "confirmed", 30, 1), f"no stock is granted: {cluster.recovery()}")

@@ -283,7 +283,7 @@ def test_a_token_that_enrolled_nobody_needs_no_flag(use):
     expect(ends_by_itself(cluster), f"every device is back, and the recovery waits for {missing(cluster)}")
 
 
-@mark.bug("rollcall-13")
+@mark.fixed("rollcall-13")
 def test_a_till_that_went_back_under_an_earlier_library_is_not_whole_for_a_later_backup():
     cluster = Cluster()
     till, desk = cluster.device("till", binary=NEW if CONTROL else V34), cluster.device("supervisor")
@@ -296,3 +296,40 @@ def test_a_till_that_went_back_under_an_earlier_library_is_not_whole_for_a_later
     update(till.sync()).sync()
     cluster.restore(friday)
     expect_no_refund_alone(cluster, desk.open(), sale)
+
+
+def lose_a_till_that_was_let_in_after_the_backup(verb):
+    """The backup has its sale in quarantine, and a desk has refunded that. The control backs up once the sale is merged."""
+    cluster = Cluster()
+    till, desk = cluster.device("till").offline(), cluster.device("supervisor")
+    sale = till.sell(1, BEER)["sale"]
+    cluster.must("cluster", "revoke", till.id)
+    cluster.device("member").sync()  # Every host now knows.
+    till.online()
+    until(lambda: "1 groups" in cluster.must("cluster", "quarantine"), 1)
+    backup = cluster.backup()
+    cluster.must("cluster", verb, till.id)
+    until(lambda: desk.sync().order(sale))
+    backup = cluster.backup() if CONTROL else backup
+    till.close()
+    desk.ask("refund", sale=sale)
+    desk.sync()
+    cluster.restore(backup)
+    until(lambda: ("supervisor", "absent") not in missing(cluster))
+    return cluster, till, desk, sale
+
+
+@mark.fixed("rollcall-14")
+def test_giving_up_a_till_keeps_what_was_accepted_of_it():
+    cluster, _, desk, sale = lose_a_till_that_was_let_in_after_the_backup("accept")
+    cluster.recovery("--accept-losing-edits")
+    expect("broken" not in desk.sync().books()[sale]["order"], "a refund shows without its sale, which the backup has")
+
+
+@mark.fixed("rollcall-14")
+def test_a_recovery_says_to_accept_what_a_reinstated_till_has_in_quarantine():
+    cluster, till, desk, sale = lose_a_till_that_was_let_in_after_the_backup("reinstate")
+    if missing(cluster) & {("till", "barred"), ("till", "quarantined")}:
+        cluster.must("cluster", "accept", till.id)
+    cluster.recovery("--accept-losing-edits")
+    expect("broken" not in desk.sync().books()[sale]["order"], "by the list's advice, a refund shows without its sale")

@@ -8,22 +8,30 @@
 //! | `$doubts/<incarnation>` | a counter, which rises as each doubt begins and as it ends |
 //! | `$heard/<incarnation>/<count>/device/<device>` | nothing. That till has been heard during that doubt. |
 //! | `$heard/<incarnation>/<count>/home/<scope>` | nothing. So have all the tills of that home. |
-//! | `$heard/<incarnation>/<count>/wanted/<device>` | a count of enrolments. The root's must reach it, and that device must be heard. |
+//! | `$heard/<incarnation>/<count>/wanted/<device>` | some [`Enrolments`]. The root must have them all, and that device must be heard. |
+//! | `$missed-cut/<incarnation>/<device>` | a [`MissedCut`] |
 //!
 //! The lost history may have had enrolments too. No list has those tills, but a device that was told of them reports a higher count.
+//!
+//! While a member is away no cut counts as lost, since that member may have it. But if the server that wrote the cut is here and
+//! lacks it, some disk has gone back. So no stock is granted until the cut turns up, or a doubt begins.
 //!
 //! No device's word may stop a healthy cluster. So each bookmark carries a code under the cluster's key, and only a lost cut with
 //! a true code begins a doubt. The code covers the incarnation and the number of doubts that had ended, so none can be used twice.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use seamline_core::protocol::Bookmark;
+use seamline_core::protocol::{Bookmark, Read};
+use seamline_core::roll::Enrolments;
 use seamline_core::{
-    DeviceId, Dot, Edit, Group, Incarnation, LaneId, Op, Position, Scope, ServerId, WriterId, codec,
+    DeviceId, Dot, Edit, Group, Identity, Incarnation, LaneId, Op, Position, Row, Scope, ServerId, WriterId,
+    codec,
 };
 use seamline_store::disk::Result;
+use serde::{Deserialize, Serialize};
 
-use crate::{Current, ENROLMENT_COUNT_KEY};
+use crate::Current;
 
 /// So many doubts may have ended in the history that was lost.
 const LOST_DOUBTS_MAX: i64 = 4;
@@ -35,7 +43,77 @@ pub struct Doubt {
     pub count: i64,
 }
 
+/// A cut that a device has proved, and that no member in reach has.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissedCut {
+    pub shown_to: Identity,
+    pub cut: Position,
+    /// The count of doubts at that time. A later doubt takes its place.
+    pub doubts: i64,
+}
+
+impl MissedCut {
+    pub fn key(&self, incarnation: Incarnation) -> String {
+        format!("{}{}", Self::prefix(incarnation), self.shown_to.device)
+    }
+
+    fn prefix(incarnation: Incarnation) -> String {
+        format!("$missed-cut/{incarnation}/")
+    }
+
+    /// Each with its version. Two hosts may have noted different cuts of one device.
+    pub fn load_all(current: &Current) -> Result<Vec<(Dot, Self)>> {
+        let (prefix, mut all) = (Self::prefix(current.topology.incarnation), Vec::new());
+        current.state.scan(current.topology.root, &prefix, None, |stored| {
+            all.extend(Self::of_row(&stored.decode()?));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(all)
+    }
+
+    fn of_row(row: &Row) -> impl Iterator<Item = (Dot, Self)> {
+        row.versions.iter().filter_map(|version| Some((version.dot, codec::decode(&version.value).ok()?)))
+    }
+
+    /// Whether it has not turned up, and would begin a doubt if it were known to be lost.
+    pub fn stands(&self, doubt: Doubt, current: &Current) -> bool {
+        self.doubts == doubt.count
+            && Doubt::follows_loss_of(self.cut, current)
+            && !current.state.frontier().includes(self.cut)
+    }
+}
+
 impl Doubt {
+    /// The read whose rows [`Self::list`] takes.
+    pub fn read(scope: Scope, incarnation: Incarnation) -> Read {
+        Read {
+            scope,
+            keys: vec![Self::key(incarnation)],
+            prefixes: vec![MissedCut::prefix(incarnation)],
+            after: None,
+        }
+    }
+
+    /// The latest doubt, and the devices whose missed cuts stop grants in place of an open one.
+    pub fn list<'a>(
+        incarnation: Incarnation,
+        rows: impl Iterator<Item = (&'a str, &'a Row)>,
+    ) -> (Self, Vec<Identity>) {
+        let (counts, rows): (Vec<_>, Vec<_>) = rows.partition(|(key, _)| *key == Self::key(incarnation));
+        let count = counts.first().map_or(0, |(_, row)| row.count);
+        let missed =
+            rows.iter().filter_map(|(_, row)| MissedCut::of_row(row).find(|(_, it)| it.doubts == count));
+        (Self { incarnation, count }, missed.map(|(_, it)| it.shown_to).collect())
+    }
+
+    /// Whether the loss of a cut is a reason for one.
+    ///
+    /// A server that was removed took no grant with it, unless an operator forced its seam. One that was shut out knows the key.
+    pub fn follows_loss_of(cut: Position, current: &Current) -> bool {
+        current.topology.servers.contains_key(&cut.lane.server)
+            && current.topology.distrust.servers.is_empty()
+    }
+
     pub fn key(incarnation: Incarnation) -> String {
         format!("$doubts/{incarnation}")
     }
@@ -71,15 +149,17 @@ impl Doubt {
     /// Whether some device that enrolled in the lost history is known to be unheard.
     pub fn awaits_strangers(self, current: &Current) -> Result<bool> {
         let (root, prefix) = (current.topology.root, self.prefix_of_wants());
-        let enrolments = current.state.row(root, ENROLMENT_COUNT_KEY)?.count;
         let mut wants = Vec::new();
         current.state.scan(root, &prefix, None, |stored| {
-            let wanted = stored.decode()?.value().and_then(|value| codec::decode::<i64>(value).ok());
+            let wanted = stored.decode()?.value().and_then(|value| codec::decode::<Enrolments>(value).ok());
             wants.extend(stored.key[prefix.len()..].parse::<DeviceId>().ok().zip(wanted));
             Ok(ControlFlow::Continue(()))
         })?;
+        let mut found = BTreeSet::new();
         for (device, wanted) in wants {
-            if enrolments < wanted || !current.state.row(root, &self.key_of_device(device))?.is_written() {
+            if (found.insert(wanted) && current.lacks_enrolments(wanted)?)
+                || !current.state.row(root, &self.key_of_device(device))?.is_written()
+            {
                 return Ok(true);
             }
         }

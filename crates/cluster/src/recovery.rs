@@ -16,7 +16,6 @@
 //! | `$kept-outcome/<key>` | nothing. The backup has that stock request's outcome. An idempotency key is followed by a hash of its use. |
 //! | `$missing/<incarnation>/<device or change>/<reason>` | a [`Missing`] that the recovery of that incarnation waits for, or has given up |
 //! | `$hindered/<incarnation>/<device>/<reason>` | a [`Missing`] that says why an absent device's call did not count |
-//! | `$enrolment-count` | a counter of the devices that have enrolled, but for commands' own |
 //! | `$moved/<device>` | nothing. That device has been replaced by a move, and the cut has all its groups. |
 
 use std::collections::BTreeSet;
@@ -34,7 +33,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Current;
 
-pub const ENROLMENT_COUNT_KEY: &str = "$enrolment-count";
 pub const MOVED_PREFIX: &str = "$moved/";
 
 /// What a restore began from.
@@ -115,7 +113,7 @@ pub enum Reason {
     )]
     Quarantined,
     #[error(
-        "Its app was updated after the backup, and the earlier one kept no record of its changes to stock, or of being put back. Check those, and its sales."
+        "Its app was updated after the backup, and the earlier one kept no record of its changes to stock, of being put back, or of going back. Check those, and its sales."
     )]
     Unrecorded,
 }

@@ -1,6 +1,5 @@
 //! The alarms of a restored cluster: what its recovery waits for, and what an operator has given up. And that of stock in doubt.
 
-use seamline_core::protocol::Read;
 use seamline_server::{Doubt, Missing, RecoveryStage};
 use seamline_stock_report::RowSource;
 
@@ -17,9 +16,10 @@ pub(crate) const GIVEN_UP: &str = "A recovery from a restore has ended without a
 impl Console {
     pub(crate) async fn doubt_alarm(&self) -> Option<Alarm> {
         let (scope, incarnation) = (self.lines.topology().root, self.lines.topology().incarnation);
-        let read = Read { scope, keys: vec![Doubt::key(incarnation)], prefixes: Vec::new(), after: None };
-        let count = self.read_all(read).await.ok()?.first()?.row.count;
-        Doubt { incarnation, count }.is_open().then(|| Alarm {
+        let entries = self.read_all(Doubt::read(scope, incarnation)).await.ok()?;
+        let (doubt, missed) =
+            Doubt::list(incarnation, entries.iter().map(|entry| (entry.key.as_str(), &entry.row)));
+        (doubt.is_open() || !missed.is_empty()).then(|| Alarm {
             kind: AlarmKind::Recovering,
             subject: "all stock".into(),
             device: None,

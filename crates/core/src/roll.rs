@@ -21,11 +21,20 @@ pub struct Report {
     /// Its latest changes to stock in earlier incarnations, oldest first.
     pub stock_requests: Vec<SentRequest>,
     /// The last [count of enrolments](crate::protocol::ToDevice::Enrolments) that it was told, and in which incarnation.
-    pub enrolments: (Incarnation, i64),
+    pub enrolments: (Incarnation, Enrolments),
     /// Whether it has been replaced by a move, and so will never make another group.
     pub has_moved: bool,
     /// What the rest of the report, and the device's groups, leave out.
     pub blanks: Blanks,
+}
+
+/// What a cut has of the devices that have enrolled, but for commands' own.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Enrolments {
+    /// How many there are.
+    pub count: i64,
+    /// None of them enrolled after this time, by the clock of the server that it asked.
+    pub latest_unix_s: u64,
 }
 
 /// The parts of a device's past that it can neither bring back nor list, although its files are sound.
@@ -37,6 +46,8 @@ pub struct Blanks {
     pub earlier_requests: Memory,
     /// For each time that it went back with its cluster, the last group that it gave up, and the incarnation that had covered it.
     pub undone: Vec<(Incarnation, OwnGroup)>,
+    /// The incarnations that a library of format 34 last started over from and in. It kept no record of going back.
+    pub followed_before_update: Vec<Incarnation>,
 }
 
 /// Whether a device knows all of some part of its past.

@@ -179,7 +179,7 @@ pub async fn accept(
     }
     for run in &runs {
         let (home, last) = (run.identity.home, Dot { writer: run.writer, sequence: run.last });
-        let change = seamline_server::OperatorChange::Admitted(device);
+        let change = seamline_server::OperatorChange::Accepted(device, last);
         operator.noting(change, async |it| it.until_accepted(home, last).await).await?;
     }
     println!("Merged {} groups.", count_groups(&runs));

@@ -1,17 +1,20 @@
 //! `seamline cluster recovery`: lists what a cluster lacks after a restore or lost history, and gives that up on the operator's word.
 
+mod admissions;
+
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
 use seamline_core::protocol::Read;
 use seamline_core::receipts::Whose;
-use seamline_core::{Identity, ServerId, ServerInfo, Topology};
+use seamline_core::{Identity, Row, ServerId, ServerInfo, Topology};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAnswer, DeviceCall, Doubt, Finding, Inquiry, Missing, Progress, RecoveryStage};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
+use self::admissions::LostAdmissions;
 use super::devices::roster_of;
 use super::operator::{Operator, POLL_INTERVAL};
 use crate::terminal::printable;
@@ -47,6 +50,13 @@ pub async fn run(
     }
     let unheard = unheard_tills(operator, accept_selling_twice).await?;
     let (mut stage, mut missing) = read(operator).await?;
+    if stage == Some(RecoveryStage::Open) {
+        let admissions = LostAdmissions::find(operator).await?;
+        if accept_losing_edits {
+            admissions.repeat(operator).await?;
+        }
+        admissions.explain(&mut missing, operator);
+    }
     let has_loss =
         stage == Some(RecoveryStage::Open) || (stage == Some(RecoveryStage::Whole) && !missing.is_empty());
     if accept_losing_edits && has_loss {
@@ -97,11 +107,17 @@ pub async fn run(
 /// Those that a doubt about stock waits for. It then ends that doubt, if the operator has said so.
 async fn unheard_tills(operator: &mut Operator<'_>, is_accepted: bool) -> Result<Vec<Identity>> {
     let Topology { root, incarnation, .. } = operator.overview().placement.topology;
-    let count = operator.read_row(root, &Doubt::key(incarnation)).await?.count;
-    if !(Doubt { incarnation, count }).is_open() {
-        return Ok(Vec::new());
+    let rows = read_all(operator, Doubt::read(root, incarnation)).await?;
+    let (doubt, mut unheard) = Doubt::list(incarnation, rows.iter().map(|(key, row)| (key.as_str(), row)));
+    if doubt.is_open() {
+        (unheard, _) = roster_of(operator, DeviceCall::Unheard).await?;
+    } else if unheard.is_empty() {
+        return Ok(unheard);
+    } else {
+        eprintln!(
+            "A device was shown history that no server in reach has. Start or replace the servers that are away."
+        );
     }
-    let (unheard, _) = roster_of(operator, DeviceCall::Unheard).await?;
     if unheard.is_empty() && !is_accepted {
         eprintln!(
             "Devices that enrolled in the lost history may not have synced, and no list names them. {IN_DOUBT}"
@@ -116,13 +132,18 @@ async fn unheard_tills(operator: &mut Operator<'_>, is_accepted: bool) -> Result
 }
 
 async fn read(operator: &mut Operator<'_>) -> Result<(Option<RecoveryStage>, Vec<Missing>)> {
-    let (mut read, mut rows) = (Missing::read(operator.overview().placement.topology.root), Vec::new());
+    let rows = read_all(operator, Missing::read(operator.overview().placement.topology.root)).await?;
+    Ok(Missing::list(rows.iter().map(|(key, row)| (key.as_str(), row))))
+}
+
+async fn read_all(operator: &mut Operator<'_>, mut read: Read) -> Result<Vec<(String, Row)>> {
+    let mut rows = Vec::new();
     loop {
         let page = operator.read_page(read.clone()).await?;
-        rows.extend(page.rows);
+        rows.extend(page.rows.iter().map(|keyed| (keyed.0.clone(), keyed.1.clone())));
         read.go_on(page.stopped_at);
         if read.after.is_none() {
-            return Ok(Missing::list(rows.iter().map(|keyed| (keyed.0.as_str(), &keyed.1))));
+            return Ok(rows);
         }
     }
 }

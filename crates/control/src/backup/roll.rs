@@ -14,7 +14,7 @@ use seamline_cluster::{
 use seamline_core::rights::{Enrolment, StockOutcome};
 use seamline_core::roll::Landmark;
 use seamline_core::{
-    Bytes, DeviceId, Edit, Identity, Incarnation, Op, Position, Scope, Topology, codec, fail_point,
+    Bytes, DeviceId, Dot, Edit, Identity, Incarnation, Op, Position, Scope, Topology, codec, fail_point,
 };
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Frontier, State};
@@ -71,8 +71,30 @@ pub enum OperatorChange {
     Made(String),
     /// A device's groups were let in, although it may be revoked before and after.
     Admitted(DeviceId),
+    /// The same for those that it had in quarantine, up to this one.
+    Accepted(DeviceId, Dot),
     /// A reinstatement answers the device's signed revocation of this number.
     Lifted(DeviceId, u32),
+}
+
+impl NotedChange {
+    /// Whether the backup that a recovery began from may lack it.
+    pub fn is_lost(&self, recovery: &Recovery) -> bool {
+        match self.cut {
+            Some(cut) => recovery.has_lost(Landmark { incarnation: self.incarnation, cut }),
+            None => self.incarnation >= recovery.settled_before,
+        }
+    }
+}
+
+impl OperatorChange {
+    /// The device whose groups it let in.
+    pub fn admitted(&self) -> Option<DeviceId> {
+        match self {
+            Self::Admitted(device) | Self::Accepted(device, _) => Some(*device),
+            Self::Made(_) | Self::Lifted(..) => None,
+        }
+    }
 }
 
 /// The root's rows to write, or with no value, to remove.
@@ -121,11 +143,8 @@ impl Backup {
             backup: self.frontier.positions().chain(earlier).collect(),
             enrolments_max: self.state.row(root, ENROLMENT_COUNT_KEY)?.count,
         };
-        let is_lost = |noted: &&NotedChange| match noted.cut {
-            Some(cut) => recovery.has_lost(Landmark { incarnation: noted.incarnation, cut }),
-            None => noted.incarnation >= settled_before,
-        };
-        let lost = BTreeSet::from_iter(self.records.changes.iter().filter(is_lost).map(|it| &it.change));
+        let lost = self.records.changes.iter().filter(|noted| noted.is_lost(&recovery));
+        let lost = BTreeSet::from_iter(lost.map(|noted| &noted.change));
         let enrolled = self.enrolled()?;
         let roll = self.roll(topology, &enrolled, &lost, unfinished.is_some())?;
         recovery.enrolments_max +=
@@ -214,9 +233,9 @@ impl Backup {
         }
         let was_due =
             BTreeSet::from_iter(earlier.iter().filter(|it| is_unfinished && it.is_due).map(|it| it.device));
+        let admitted = BTreeSet::from_iter(lost.iter().filter_map(|change| change.admitted()));
         let entry = |(device, (name, may_act)): (DeviceId, (String, bool))| {
-            let is_revoked = self.label().topology.revoked.contains(&device)
-                && !lost.contains(&OperatorChange::Admitted(device));
+            let is_revoked = self.label().topology.revoked.contains(&device) && !admitted.contains(&device);
             let has_moved = self.state.row(topology.root, &format!("{MOVED_PREFIX}{device}"))?.is_written();
             let is_due = !has_moved && (was_due.contains(&device) || (may_act && !is_revoked));
             Ok((device, RollEntry { device, name, is_due }))

@@ -37,6 +37,9 @@ impl<S: Storage> Replica<S> {
         {
             blanks.before_update = Memory::Broken;
         }
+        if let Some(from) = self.last_started_over_from()? {
+            blanks.followed_before_update = vec![from, self.topology.incarnation];
+        }
         batch.put(Table::Blanks.key(), &blanks);
         Ok(())
     }

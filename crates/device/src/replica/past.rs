@@ -114,8 +114,12 @@ impl<S: Storage> Replica<S> {
 
     /// Whether it was a restore of the cluster that last had the device start over.
     pub(super) fn follows_a_restore(&self) -> Result<bool, StorageError> {
+        Ok(self.last_started_over_from()?.is_some_and(|from| from < self.topology.incarnation))
+    }
+
+    pub(super) fn last_started_over_from(&self) -> Result<Option<Incarnation>, StorageError> {
         let requeued: Option<Requeued> = storage::load(self.io.storage(), &Table::Requeued.key())?;
-        Ok(requeued.is_some_and(|requeued| requeued.from < self.topology.incarnation))
+        Ok(requeued.map(|requeued| requeued.from))
     }
 
     /// None once those groups have left the outbox again.

@@ -11,7 +11,7 @@ use rand::Rng;
 use seamline_core::protocol::{RequestId, ToServer};
 use seamline_core::receipts::Whose;
 use seamline_core::rights::{StockChange, StockRequest};
-use seamline_core::roll::{Blanks, Landmark, Memory, REPORTED_REQUESTS_MAX, Report, SentRequest};
+use seamline_core::roll::{Blanks, Enrolments, Landmark, Memory, REPORTED_REQUESTS_MAX, Report, SentRequest};
 use seamline_core::{Format, Moment};
 
 use super::Replica;
@@ -73,9 +73,9 @@ impl<S: Storage> Replica<S> {
     }
 
     /// The cut that follows is written later, so none is shown without this.
-    pub(super) fn note_enrolments(&mut self, count: i64) -> Result<(), Error> {
+    pub(super) fn note_enrolments(&mut self, enrolments: Enrolments) -> Result<(), Error> {
         let mut batch = WriteBatch::default();
-        batch.put(Table::Enrolments.key(), &(self.topology.incarnation, count));
+        batch.put(Table::Enrolments.key(), &(self.topology.incarnation, enrolments));
         self.io.write(&batch)
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use seamline_cluster::{Current, SessionId, TICK_INTERVAL, Wait};
 use seamline_core::limits::HEARTBEAT_INTERVAL;
 use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
+use seamline_core::roll::Enrolments;
 use seamline_core::{DeviceId, Dot, Moment, Position, Scope, WriterId, codec, fail_point, invariant};
 use seamline_store::disk::Result;
 
@@ -37,7 +38,7 @@ pub(super) struct Feed {
     /// Whether the cluster is recovering from a restore.
     pub is_withheld: bool,
     /// The count of enrolments that the device was last told. None if its link cannot carry one.
-    pub enrolments: Option<i64>,
+    pub enrolments: Option<Enrolments>,
     /// Answers that must follow the next cut.
     pub after_cut: Vec<ToDevice>,
     /// Whether a cut is owed even if it is empty.
@@ -146,10 +147,10 @@ impl Feed {
             || !(self.late.are_all_merged() || awaits_answer || fail_point!("cut-before-late-groups"))
     }
 
-    pub fn tell_enrolments(&mut self, count: i64, outbox: &mut Outbox) {
-        if let Some(told) = self.enrolments.as_mut().filter(|told| **told != count) {
-            *told = count;
-            outbox.tell_device(self.session, ToDevice::Enrolments(count));
+    pub fn tell_enrolments(&mut self, enrolments: Enrolments, outbox: &mut Outbox) {
+        if let Some(told) = self.enrolments.as_mut().filter(|told| **told != enrolments) {
+            *told = enrolments;
+            outbox.tell_device(self.session, ToDevice::Enrolments(enrolments));
         }
     }
 

@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::{Current, Doubt, SessionId};
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_core::rights::{Enrolment, Refusal};
+use seamline_core::rights::{Claim, Enrolment, Refusal, Shortage};
+use seamline_core::roll::Enrolments;
 use seamline_core::{DeviceId, Identity, Op, Scope, codec};
 use seamline_store::disk::Result;
 
 use super::Sessions;
 use super::recovery::root_group;
 use crate::access::unheard_tills;
+
+/// Past so many for one session, the first in order of name is offered again to make room.
+const SHORTAGES_MAX: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Hearing {
@@ -19,39 +23,56 @@ pub(super) struct Hearing {
     heard: BTreeSet<SessionId>,
     /// For each home that has been looked at, a till that it was found to wait for.
     awaited: BTreeMap<Scope, Option<DeviceId>>,
+    /// Whether a [missed cut](super::missed_cuts) stood at the last tick.
+    misses_a_cut: bool,
+    /// What each session has been refused. No router knows to offer that again.
+    refused: BTreeMap<SessionId, BTreeSet<Shortage>>,
+}
+
+impl Hearing {
+    pub fn stops_grants(&self) -> bool {
+        self.doubt.is_open() || self.misses_a_cut
+    }
+
+    pub fn close(&mut self, id: SessionId) {
+        self.refused.remove(&id);
+    }
 }
 
 impl Sessions {
     /// Begins a doubt if a waiting device proves that its lost cut was a member's.
-    ///
-    /// A server that was removed instead took no grant with it, unless an operator forced its seam. One that was shut out knows the key.
     pub(super) fn doubt_stock(&mut self, id: SessionId, current: &Current) -> Result<()> {
         let (doubt, topology) = (Doubt::load(current)?, current.topology);
         let is_proven = self.greeting(id).1.shown.as_ref().is_some_and(|shown| {
-            topology.servers.contains_key(&shown.position.lane.server)
+            Doubt::follows_loss_of(shown.position, current)
                 && self.lost_cuts.has_lost(self.sessions[&id].identity.device, shown.position)
                 && doubt.believes(shown, current)
         });
-        if is_proven && !doubt.is_open() && topology.distrust.servers.is_empty() {
+        if is_proven && !doubt.is_open() {
             self.submit_once(doubt.next_step(topology.root), current)?;
         }
         Ok(())
     }
 
-    /// Has the open doubt wait for a device, and for so many enrolments. If none is open, its beginning may be on its way.
-    pub(super) fn await_enrolments(&mut self, device: DeviceId, count: i64, current: &Current) -> Result<()> {
+    /// Has the open doubt wait for a device, and for some enrolments. If none is open, its beginning may be on its way.
+    pub(super) fn await_enrolments(
+        &mut self,
+        device: DeviceId,
+        wanted: Enrolments,
+        current: &Current,
+    ) -> Result<()> {
         let latest = Doubt::load(current)?;
         let key = Doubt { count: latest.count | 1, ..latest }.key_of_want(device);
         if current
             .state
             .row(current.topology.root, &key)?
             .value()
-            .is_some_and(|value| **value != codec::encode(&0_i64))
+            .is_some_and(|value| **value != codec::encode(&Enrolments::default()))
         {
             return Ok(());
         }
         let replaces = current.state.row(current.topology.root, &key)?.dots();
-        let op = Op::Write { replaces, value: codec::encode(&count).into() };
+        let op = Op::Write { replaces, value: codec::encode(&wanted).into() };
         self.submit_once(root_group(key, op, current), current)
     }
 
@@ -60,9 +81,9 @@ impl Sessions {
         let Identity { device, home, .. } = *identity;
         if current.state.hosts(home) && !current.state.row(home, &Enrolment::key(device))?.is_written() {
             if Doubt::load(current)?.is_open() && !identity.is_errand() {
-                self.await_enrolments(device, 0, current)?;
+                self.await_enrolments(device, Enrolments::default(), current)?;
             }
-            self.count_enrolment(identity, current);
+            self.count_enrolment(identity, None, current)?;
         }
         Ok(())
     }
@@ -71,23 +92,34 @@ impl Sessions {
     pub(super) fn follow_doubt(&mut self, current: &Current) -> Result<()> {
         let doubt = Doubt::load(current)?;
         if doubt != self.hearing.doubt {
-            self.hearing = Hearing { doubt, ..Hearing::default() };
+            let refused = std::mem::take(&mut self.hearing.refused);
+            self.hearing = Hearing { doubt, refused, ..Hearing::default() };
         }
         Ok(())
     }
 
     /// Refuses claims during a doubt, as if all stock were frozen. Returns any other message.
     pub(super) fn screen_in_doubt(&mut self, id: SessionId, message: ToServer) -> Option<ToServer> {
+        let (mut wanted, mut evicted) = (Vec::new(), Vec::new());
         let claims = match message {
-            _ if !self.hearing.doubt.is_open() => return Some(message),
-            ToServer::Claims(claims) => Vec::from_iter(claims.iter().map(|it| it.id)),
+            _ if !self.hearing.stops_grants() => return Some(message),
+            ToServer::Claims(claims) => {
+                wanted.extend(claims.iter().flat_map(shortages_of));
+                Vec::from_iter(claims.iter().map(|it| it.id))
+            }
             ToServer::TopUps(top_ups) => Vec::from_iter(top_ups.iter().map(|it| it.id)),
             other => return Some(other),
         };
-        self.answer(
-            id,
-            [ToDevice::Refused(claims.into_iter().map(|claim| (claim, Refusal::NoneNow)).collect())],
-        );
+        for shortage in wanted {
+            let shortages = self.hearing.refused.entry(id).or_default();
+            shortages.insert(shortage);
+            if shortages.len() > SHORTAGES_MAX {
+                evicted.extend(shortages.pop_first());
+            }
+        }
+        let refusals = claims.into_iter().map(|claim| (claim, Refusal::NoneNow));
+        self.answer(id, [ToDevice::Refused(refusals.collect())]);
+        self.answer(id, (!evicted.is_empty()).then_some(ToDevice::OfferAgain(evicted)));
         None
     }
 
@@ -95,7 +127,16 @@ impl Sessions {
     pub(super) fn hear_tills(&mut self, current: &Current) -> Result<()> {
         self.follow_doubt(current)?;
         let (doubt, root) = (self.hearing.doubt, current.topology.root);
-        if !doubt.is_open() || !current.state.hosts(root) {
+        if !current.state.hosts(root) {
+            return Ok(());
+        }
+        self.hearing.misses_a_cut = self.review_missed_cuts(doubt, current)?;
+        if !self.hearing.stops_grants() {
+            for (id, shortages) in std::mem::take(&mut self.hearing.refused) {
+                self.answer(id, [ToDevice::OfferAgain(shortages.into_iter().collect())]);
+            }
+        }
+        if !doubt.is_open() {
             return Ok(());
         }
         let has_row = |key: String| current.state.row(root, &key).map(|row| row.is_written());
@@ -128,4 +169,8 @@ impl Sessions {
         let mut groups = keys.into_iter().map(write).chain(are_all_heard.then(|| doubt.next_step(root)));
         groups.try_for_each(|group| self.submit_once(group, current))
     }
+}
+
+fn shortages_of(Claim { scope, item, want, .. }: &Claim) -> impl Iterator<Item = Shortage> {
+    want.shortages().into_iter().map(|seat| Shortage { scope: *scope, item: item.clone(), seat })
 }

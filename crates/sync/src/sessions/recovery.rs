@@ -9,12 +9,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::{
-    Current, ENROLMENT_COUNT_KEY, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry,
-    SessionId,
+    Current, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry, SessionId,
 };
 use seamline_core::protocol::{Goodbye, Hello, ReadError, ToDevice, ToServer};
 use seamline_core::roll::{Memory, Report};
-use seamline_core::{Dot, Edit, Format, Group, Identity, Op, WriterId, codec, fail_point};
+use seamline_core::{Dot, Edit, Format, Group, Identity, Op, codec, fail_point};
 use seamline_store::disk::Result;
 
 use super::past::{Verdict, last_of_runs};
@@ -44,13 +43,19 @@ impl RollCall {
 }
 
 impl Sessions {
-    /// Counts a device that is enrolling, once however often it asks.
-    pub fn count_enrolment(&mut self, identity: &Identity, current: &Current) {
+    /// Counts a device, with the time if it is enrolling now.
+    pub fn count_enrolment(
+        &mut self,
+        identity: &Identity,
+        unix_s: Option<u64>,
+        current: &Current,
+    ) -> Result<()> {
         if current.format() >= Format::V35 && !identity.is_errand() {
-            let group = root_group(ENROLMENT_COUNT_KEY.into(), Op::Add(1), current);
-            let writer = WriterId::of_seam(group.home).derive("enrolment", &codec::encode(&identity.device));
-            self.uploads.clerk.submit(Group { dot: Dot { writer, sequence: 1 }, ..group });
+            for group in current.count_of_enrolment(identity.device, unix_s)? {
+                self.uploads.clerk.submit(group);
+            }
         }
+        Ok(())
     }
 
     /// Takes a greeting as its device's answer to the latest roll.
@@ -129,16 +134,15 @@ impl Sessions {
         Ok(())
     }
 
-    /// Takes the word of a device that has started over, and had been told of more enrolments than the root has.
+    /// Takes the word of a device that has started over, and had been told of enrolments that the root lacks.
     fn note_lost_enrolments(&mut self, id: SessionId, current: &Current) -> Result<()> {
         let Session { identity, entitlement, report, .. } = &self.sessions[&id];
-        let (told_in, count) = report.enrolments;
+        let (told_in, told) = report.enrolments;
         if told_in == current.topology.incarnation
             && entitlement.bar.is_none()
-            && count > 0
-            && count > current.state.row(current.topology.root, ENROLMENT_COUNT_KEY)?.count
+            && current.lacks_enrolments(told)?
         {
-            self.await_enrolments(identity.device, count, current)?;
+            self.await_enrolments(identity.device, told, current)?;
         }
         Ok(())
     }
@@ -329,10 +333,13 @@ fn losses(report: &Report, recovery: &Recovery, current: &Current) -> Result<Vec
     let named = Vec::from_iter(lost_items.into_iter().take(NAMED_REQUESTS_MAX).chain(others));
     let lost_stock = (!named.is_empty()).then(|| Reason::LostStock(named.join(", ")));
     let (told_in, enrolments) = report.enrolments;
-    let knows_strangers = recovery.is_about(told_in) && enrolments > recovery.enrolments_max;
+    let knows_strangers = recovery.is_about(told_in) && enrolments.count > recovery.enrolments_max;
+    // Going back to this restore gives up nothing that it must make good, and neither did going back before the backup.
+    let is_between = |&followed| recovery.settled_before < followed && followed < recovery.incarnation;
+    let may_have_gone_back = report.blanks.followed_before_update.iter().any(is_between);
     let reasons = [
         is_lost(report.memory).then_some(Reason::PutBack),
-        is_lost(report.blanks.before_update).then_some(Reason::Unrecorded),
+        (is_lost(report.blanks.before_update) || may_have_gone_back).then_some(Reason::Unrecorded),
         lost_stock,
         knows_strangers.then_some(Reason::Unlisted),
     ];

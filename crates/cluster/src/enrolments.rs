@@ -1,0 +1,90 @@
+//! The root's count of enrolments, by which a device can tell of others that a restore or lost history has taken away.
+//!
+//! | key in the root, since format 35 | value |
+//! | --- | --- |
+//! | `$enrolment-count` | a counter of the devices that have enrolled, but for commands' own |
+//! | `$enrolled-at/<seconds since 1970>/<device>` | nothing. It goes into the lane before that device's count. |
+//!
+//! A device that enrols after a loss must not pass for one that was lost. So a count is told with the latest date of its cut, and
+//! those with a later date are left out when it is compared. A device that is counted again gets no date.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use seamline_core::roll::Enrolments;
+use seamline_core::{DeviceId, Dot, Edit, Group, Op, WriterId, codec};
+use seamline_store::disk::Result;
+
+use crate::{Current, Recovery};
+
+pub const ENROLMENT_COUNT_KEY: &str = "$enrolment-count";
+const DATE_PREFIX: &str = "$enrolled-at/";
+
+impl Current<'_> {
+    /// The groups that count a device, once however often it asks. It has a date if it is enrolling now.
+    pub fn count_of_enrolment(&self, device: DeviceId, unix_s: Option<u64>) -> Result<Vec<Group>> {
+        if self.is_counted(device)? {
+            return Ok(Vec::new());
+        }
+        let scope = self.topology.root;
+        let date = unix_s.map(|unix_s| {
+            let op = Op::Write { replaces: Vec::new(), value: Default::default() };
+            let key = format!("{}{device}", prefix_of_date(unix_s));
+            Recovery::group(self.topology, vec![Edit { scope, key, op }])
+        });
+        let edits = vec![Edit { scope, key: ENROLMENT_COUNT_KEY.into(), op: Op::Add(1) }];
+        Ok(date.into_iter().chain([Group { dot: self.dot_of_count(device), home: scope, edits }]).collect())
+    }
+
+    /// Those of the latest cut, given those of an earlier one.
+    pub fn enrolments(&self, earlier: Enrolments) -> Result<Enrolments> {
+        let mut latest_unix_s = earlier.latest_unix_s;
+        self.for_each_enrolled_after(earlier, |unix_s, _| latest_unix_s = unix_s)?;
+        Ok(Enrolments { count: self.enrolment_count()?, latest_unix_s })
+    }
+
+    /// Whether the latest cut lacks some of the enrolments that a device was told of.
+    pub fn lacks_enrolments(&self, told: Enrolments) -> Result<bool> {
+        if told.count <= 0 {
+            return Ok(false);
+        }
+        let (mut count, mut newcomers) = (self.enrolment_count()?, BTreeSet::new());
+        self.for_each_enrolled_after(told, |_, device| newcomers.extend([device]))?;
+        for device in newcomers {
+            count -= i64::from(self.is_counted(device)?);
+        }
+        Ok(count < told.count)
+    }
+
+    fn for_each_enrolled_after(&self, known: Enrolments, mut visit: impl FnMut(u64, DeviceId)) -> Result<()> {
+        let after = format!("{}~", prefix_of_date(known.latest_unix_s));
+        self.state.scan(self.topology.root, DATE_PREFIX, Some(&after), |stored| {
+            if let Some((unix_s, device)) = stored.key[DATE_PREFIX.len()..].split_once('/')
+                && let (Ok(unix_s), Ok(device)) = (unix_s.parse(), device.parse())
+            {
+                visit(unix_s, device);
+            }
+            Ok(ControlFlow::Continue(()))
+        })
+    }
+
+    fn enrolment_count(&self) -> Result<i64> {
+        Ok(self.state.row(self.topology.root, ENROLMENT_COUNT_KEY)?.count)
+    }
+
+    fn is_counted(&self, device: DeviceId) -> Result<bool> {
+        Ok(self.state.hosts(self.topology.root)
+            && self.state.is_merged(self.topology.root, self.dot_of_count(device))?)
+    }
+
+    fn dot_of_count(&self, device: DeviceId) -> Dot {
+        Dot {
+            writer: WriterId::of_seam(self.topology.root).derive("enrolment", &codec::encode(&device)),
+            sequence: 1,
+        }
+    }
+}
+
+fn prefix_of_date(unix_s: u64) -> String {
+    format!("{DATE_PREFIX}{unix_s:020}/")
+}

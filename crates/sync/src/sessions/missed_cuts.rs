@@ -1,0 +1,62 @@
+//! Stopping grants for a [cut that is missed](MissedCut) while a member is away, and letting them go on.
+//!
+//! Servers that are merely cut off never cause this: the server that wrote the cut must be in reach, and must lack it.
+
+use seamline_cluster::{Current, Doubt, MissedCut};
+use seamline_core::{Format, Op, Position, codec};
+use seamline_log::Census;
+use seamline_store::disk::Result;
+
+use super::lost_cuts::{REMEMBERED_TIME, TIMEOUTS};
+use super::recovery::root_group;
+use super::{Phase, Session, Sessions};
+
+impl Sessions {
+    /// Has the root record a waiting device's cut that has been missed for as long as it takes to count one as lost.
+    pub(super) fn note_missed_cuts(&mut self, census: Option<&Census>, current: &Current) -> Result<()> {
+        let Some(census) = census.filter(|it| !it.absent.is_empty() && current.format() >= Format::V35)
+        else {
+            self.lost_cuts.missed.clear();
+            return Ok(());
+        };
+        let is_missed = |cut: Position| {
+            !census.held.includes(cut)
+                && !census.stale.contains(&cut.lane)
+                && !census.absent.contains(&cut.lane.server)
+                && Doubt::follows_loss_of(cut, current)
+        };
+        let missed = &mut self.lost_cuts.missed;
+        missed.retain(|_, &mut (cut, since)| is_missed(cut) && current.now - since < REMEMBERED_TIME);
+        let (doubt, mut found) = (Doubt::load(current)?, None);
+        for id in &self.waiting {
+            let Session { identity, phase: Phase::Waiting(hello), .. } = &self.sessions[id] else { continue };
+            if let Some(shown) = &hello.shown
+                && is_missed(shown.position)
+                && doubt.believes(shown, current)
+            {
+                let (cut, since) = *missed.entry(identity.device).or_insert((shown.position, current.now));
+                if census.is_complete && current.now - since >= TIMEOUTS * census.timeout {
+                    found = Some(MissedCut { shown_to: identity.clone(), cut, doubts: doubt.count });
+                }
+            }
+        }
+        // One is enough. If that turns up, the next is noted.
+        let Some(missed) = found.filter(|_| !self.hearing.stops_grants()) else { return Ok(()) };
+        let op = Op::Write { replaces: Vec::new(), value: codec::encode(&missed).into() };
+        self.submit_once(root_group(missed.key(doubt.incarnation), op, current), current)
+    }
+
+    /// Returns whether any stands, and has the root forget the others.
+    pub(super) fn review_missed_cuts(&mut self, doubt: Doubt, current: &Current) -> Result<bool> {
+        let mut does_any_stand = false;
+        for (version, missed) in MissedCut::load_all(current)? {
+            if missed.stands(doubt, current) {
+                does_any_stand = true;
+            } else {
+                let op = Op::Remove { replaces: vec![version] };
+                self.submit_once(root_group(missed.key(doubt.incarnation), op, current), current)?;
+            }
+        }
+        Ok(does_any_stand)
+    }
+}
