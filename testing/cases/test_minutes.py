@@ -1,6 +1,7 @@
 """What the doubt after lost history, and the roll call after a restore, do not wait for."""
 
 import shutil
+import time
 
 from pytest import mark
 
@@ -148,35 +149,36 @@ def test_a_till_that_was_refused_during_a_doubt_is_told_to_offer_again():
 
 def miss_a_cut(cluster):
     """Server 4 is down, and the others' disks go back to before a sale."""
-    cluster.office(arena=ARENA).close()
+    office = cluster.office(arena=ARENA).close()
     till, other = cluster.device("till"), cluster.device("till", "other").sync().close()
     copy_disks(cluster)
     till.sync().sell(1, seat("14C"))
     till.sync().close()
-    cluster.wait_until_well()
+    time.sleep(2)  # Server 4 gets the last batches.
     cluster.kill()
     for number in 1, 2, 3:
         shutil.rmtree(data := cluster.servers[number].data)
         shutil.move(f"{data}.old", data)
     cluster.start(1, 2, 3)
-    cluster.wait_until_well(1, 2, 3)
+    until(lambda: cluster.serves(1, 2, 3))
     till.open()
     expect(eventually(lambda: cluster.recovery()["unheard"] == ["till"], 40, 1), "nothing says that the till's cut is missed")
     assert cluster.alarm_names("recovering")
-    return till, other.open().sync()
+    return office, till, other.open().sync()
 
 
 @mark.fixed("minutes-4")
 @mark.parametrize("ending", ["it has the cut", "its disk is empty", "the flag"])
 def test_grants_that_a_missed_cut_has_stopped_go_on(ending):
     cluster = Cluster(spares=[4])
-    till, other = miss_a_cut(cluster)
+    office, till, other = miss_a_cut(cluster)
     assert result(other.offer(2, seat("14A"))) == "none_now"
     if ending == "the flag":
         cluster.recovery("--accept-selling-twice")
     else:
         if ending == "its disk is empty":
             shutil.rmtree(cluster.servers[4].data)
+            office.open()  # A doubt follows, which waits for every till.
         cluster.start(4)
         assert till.syncs(60)
     expect(eventually(lambda: result(other.offer(3, seat("14A"))) == "confirmed", 30, 1), f"no stock is granted: {cluster.recovery()}")

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::{Current, Doubt, SessionId};
+use seamline_core::limits::KEY_BYTES_MAX;
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::rights::{Claim, Enrolment, Refusal, Shortage};
 use seamline_core::roll::Enrolments;
@@ -15,6 +16,8 @@ use crate::access::unheard_tills;
 
 /// Past so many for one session, the first in order of name is offered again to make room.
 const SHORTAGES_MAX: usize = 128;
+/// Each has a copy of its item's name, so a message of many seats could otherwise take much more memory than it has bytes.
+const SHORTAGES_IN_MESSAGE_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Hearing {
@@ -104,7 +107,7 @@ impl Sessions {
         let claims = match message {
             _ if !self.hearing.stops_grants() => return Some(message),
             ToServer::Claims(claims) => {
-                wanted.extend(claims.iter().flat_map(shortages_of));
+                wanted.extend(claims.iter().flat_map(shortages_of).take(SHORTAGES_IN_MESSAGE_MAX));
                 Vec::from_iter(claims.iter().map(|it| it.id))
             }
             ToServer::TopUps(top_ups) => Vec::from_iter(top_ups.iter().map(|it| it.id)),
@@ -171,6 +174,13 @@ impl Sessions {
     }
 }
 
+/// Leaves out names that no item or seat can have.
 fn shortages_of(Claim { scope, item, want, .. }: &Claim) -> impl Iterator<Item = Shortage> {
-    want.shortages().into_iter().map(|seat| Shortage { scope: *scope, item: item.clone(), seat })
+    let can_exist =
+        |seat: &Option<String>| item.len().max(seat.as_ref().map_or(0, String::len)) <= KEY_BYTES_MAX;
+    want.shortages().into_iter().filter(can_exist).map(|seat| Shortage {
+        scope: *scope,
+        item: item.clone(),
+        seat,
+    })
 }
