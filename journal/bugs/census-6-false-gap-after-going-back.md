@@ -8,4 +8,4 @@
 
 **Fix.** A device now gets no cut until all its late groups are merged, so they leave its outbox together.
 
-**Tests.** The case `census-6`.
+**Tests.** The case `census-6`. It first restored one backup twice. Since [rollcall-2](rollcall-2-going-back-and-a-later-backup.md) that rightly waits for the flag, so the case's set-up never ended. Its second restore is now of a backup made just after going back, and the first order is a case of `rollcall-2`.

@@ -557,9 +557,8 @@ def test_a_moved_till_syncs_after_a_restore_without_its_old_site():
     expect(till.syncs(60) or till.status("waiting_for"), "`sync` does not end, and the till says that it waits for nothing")
 
 
-@mark.fixed("census-6", race=True)
-def test_what_going_back_gave_up_is_no_lost_history_at_the_next_restore():
-    cluster = Cluster()
+def go_back_and_restore(cluster, again):
+    """Three tills sell around both restores. `again` picks the second's backup: the first's, or one made just after going back."""
     tills = [cluster.device("till", f"till-{number}") for number in range(3)]
     kept = {till.sell("early", BEER)["sale"] for till in tills}
     sync(*tills)
@@ -567,11 +566,39 @@ def test_what_going_back_gave_up_is_no_lost_history_at_the_next_restore():
     for number, till in enumerate(tills):
         till.sell_beers(range(number + 1))
     sync(*tills)
-    for id, options in ("between", [] if CONTROL else ["--go-back"]), ("late", []):
+
+    def restore(backup, id, *options):
         for till in tills:
             till.offline()
         cluster.restore(backup, *options)
-        kept |= {till.sell(id, BEER)["sale"] for till in tills}
-        sync(*[till.online() for till in tills])
+        kept.update(till.sell(id, BEER)["sale"] for till in tills)
+
+    restore(backup, "between", *([] if CONTROL else ["--go-back"]))
+    if not (again or CONTROL):
+        backup = cluster.backup()
+    sync(*[till.online() for till in tills])
+    restore(backup, "late")
+    return [till.online() for till in tills], kept
+
+
+@mark.fixed("census-6", race=True)
+def test_what_going_back_gave_up_is_no_lost_history_at_the_next_restore():
+    cluster = Cluster()
+    tills, kept = go_back_and_restore(cluster, again=False)
+    sync(*tills)
     assert kept <= cluster.confirmed()
     expect(not eventually(lambda: "Lost History" in cluster.command("status", "alarms").said, 20, 1), "an alarm says that history is lost")
+
+
+@mark.fixed("rollcall-2")
+def test_what_going_back_gave_up_is_named_when_the_same_backup_is_restored_again():
+    """A device that missed the first restore may bring back a refund of such a sale."""
+    cluster = Cluster()
+    tills, kept = go_back_and_restore(cluster, again=True)
+    until(lambda: all(it["reason"] != "absent" for it in cluster.recovery()["missing"]))
+    named = {(it["subject"], it["reason"]) for it in cluster.recovery()["missing"]}
+    expect(named == (set() if CONTROL else {(till.name, "gap") for till in tills}), f"the recovery names {named}")
+    if named:
+        cluster.accept_losses()
+    sync(*tills)
+    assert kept <= cluster.confirmed()
