@@ -140,6 +140,7 @@
 - [Names with stamps, and a ledger that is the cash](ticket-stamps.md)
 - [Scripts that print their messages, and assertions that nobody outside can trip](traces-and-invariants.md)
 - [Transfers and voids](transfers.md)
+- [Which limits are bugs, and which promises go back](true-documents.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
 - [Two Unicode spellings are one name](unicode-spellings.md)
 - [A name is unlimited or stocked, for good](unlimited-or-stocked.md)
