@@ -1,10 +1,11 @@
-"""Whom a recovery fails to wait for, whom it doubts, and what it holds up."""
+"""Whom a recovery fails to wait for, whom it doubts and what it holds up, and a refund that a seam has yet to hear of."""
 
 import shutil
+import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, Cluster, Device, eventually, expect, line, run, sync, until
+from cases.rig import BEER, CONTROL, NEW, Cluster, Device, eventually, expect, line, result, run, sync, until
 
 
 def missing(cluster):
@@ -114,3 +115,28 @@ def test_one_absent_till_keeps_no_later_edit_from_the_others_after_a_restore():
     one.put("job/1")
     assert one.delivers()
     expect(eventually(lambda: other.keys("job/"), 20), "an edit that has its receipt does not spread")
+
+
+@mark.bug("tape-5")
+def test_a_refunded_unit_is_not_sold_out_while_the_seam_of_its_sale_has_no_leader():
+    """One of the north's hosts is dead, and another restarts. The south's hosts have none of the north's rows."""
+    cluster, cap = Cluster(north=[4, 5, 6], south=[1, 2, 3]), line("cap", scope="tour")
+    office, desk, till = cluster.device("operator", home="south"), cluster.device("supervisor"), cluster.device("till", home="south")
+    office.create("cap", 200, "tour")
+    for seller in (desk, till):
+        seller.prepare("cap", 50, "tour")
+    until(lambda: desk.held("cap") and till.held("cap"))
+    sale = desk.sell(1, cap)["sale"]
+    for seller in (desk, till):
+        seller.ask("hand_back")
+    sync(desk, till)
+    until(lambda: result(till.offer(2, line("cap", scope="tour", count=199))) == "confirmed")
+    sync(desk, till)
+    cluster.kill(6)
+    if not CONTROL:
+        cluster.kill(5)
+        cluster.start(5)
+    refund(desk, sale)
+    time.sleep(10)
+    answer = result(till.offer(3, cap, wait_ms=3000))
+    expect(answer != "sold_out", "ten seconds after a refund's receipt, its unit is sold out")
