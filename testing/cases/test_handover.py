@@ -1,0 +1,112 @@
+"""Whom and what a restore overlooks: a till that was revoked too late, and the commands and gates of earlier releases."""
+
+from pytest import mark
+
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, OLD, V34, Cluster, code_of, eventually, expect, line, sync, until
+
+
+def ends_by_itself(cluster):
+    return eventually(lambda: cluster.recovery()["stage"] == "whole", 20, 1)
+
+
+def expect_no_refund_alone(cluster, desk, sale):
+    if ends_by_itself(cluster):
+        expect("broken" not in desk.sync().books()[sale]["order"], "with no flag, a received sale is gone and its refund shows")
+
+
+@mark.bug("handover-1")
+def test_a_till_that_was_revoked_while_its_region_was_away_is_on_the_roll():
+    """The till is lost during an outage. Its sales are on its own region's servers, which the partial backup lacks."""
+    cluster = Cluster(is_proxied=True, north=[4, 5, 6], regions="aaabbb")
+    till, desk, whole = cluster.device("till"), cluster.device("supervisor"), cluster.backup()
+    cluster.split({"operator", 1, 2, 3}, {till.name, desk.name, 4, 5, 6})
+    sale = till.sell(1, BEER)["sale"]
+    sync(till, desk)
+    desk.ask("refund", sale=sale)
+    desk.sync()
+    till.close()
+    if not CONTROL:
+        cluster.must("cluster", "revoke", till.id, *cluster.network.proxy("operator"))
+    cluster.must("backup", "partial.backup", "--partial", *cluster.network.proxy("operator"))
+    cluster.kill()
+    cluster.network.split()
+    cluster.restore(whole, "partial.backup")
+    expect_no_refund_alone(cluster, desk, sale)
+
+
+@mark.bug("handover-2")
+def test_a_till_that_an_earlier_release_reinstated_after_the_backup_is_on_the_roll():
+    """The control gives the same order with this release's command."""
+    cluster = Cluster(binary=V34)
+    till, desk = cluster.device("till", binary=NEW), cluster.device("supervisor", binary=NEW)
+    cluster.must("cluster", "revoke", till.id)
+    backup = cluster.backup()
+    cluster.binary = NEW if CONTROL else V34
+    cluster.must("cluster", "reinstate", till.id)
+    sale = till.sell(1, BEER)["sale"]
+    assert till.syncs()
+    till.close()
+    until(lambda: desk.order(sale))
+    desk.ask("refund", sale=sale)
+    assert desk.syncs()
+    cluster.binary = NEW
+    cluster.restore(backup)
+    expect_no_refund_alone(cluster, desk, sale)
+
+
+@mark.bug("handover-3")
+def test_an_import_that_an_earlier_release_made_after_the_backup_is_named():
+    """The control imports with this release's command."""
+    cluster = Cluster(binary=V34)
+    till, backup = cluster.device("till", binary=NEW), cluster.backup()
+    cluster.binary = NEW if CONTROL else V34
+    cluster.load("scope,item,stock\nnorth,cup,10\n").must()
+    sale = till.sell(1, line("cup"))["sale"]
+    assert till.syncs()
+    cluster.binary = NEW
+    cluster.restore(backup)
+    if ends_by_itself(cluster):
+        assert till.sync().order(sale)
+        expect(till.offer(2, line("cup")).get("reason") != "unknown_item", "with no flag, a sale shows without its item")
+
+
+@mark.bug("handover-4")
+def test_erasing_after_a_restore_names_an_archive_of_an_earlier_release():
+    """The cluster is upgraded and backed up in between. The control archives with this release's command."""
+    cluster = Cluster(binary=V34)
+    till = cluster.device("till", binary=NEW)
+    till.sell(1, BEER, customer={"email": "ada@example.com"})
+    assert till.syncs()
+    backup = cluster.backup()
+    cluster.binary = NEW if CONTROL else V34
+    cluster.must("archive", "fri.archive", *FRIDAY)
+    cluster.upgrade()
+    cluster.must("cluster", "finalize")
+    cluster.backup()
+    cluster.restore(backup, "--go-back")
+    erased = cluster.command("erase", "--matching", "email=ada@example.com")
+    assert "ada@example.com" in str(cluster.export(archive="fri.archive"))
+    expect("fri.archive" in erased.said, f"an archive still has the buyer, and the command says only: {erased.said}")
+
+
+@mark.bug("handover-5")
+def test_an_archive_waits_for_an_old_gate_whose_enrolment_a_restore_has_lost():
+    """The gate is switched off until after the archive. The control enrols it before the backup."""
+    cluster = Cluster()
+    till, desk, backup = cluster.device("till"), cluster.device("supervisor"), cluster.backup()
+    gate = cluster.gate(binary=OLD)
+    backup = cluster.backup() if CONTROL else backup
+    ticket = till.sell(1, ENTRY, codes=True)
+    sync(till, desk)
+    desk.ask("refund", sale=ticket["sale"])
+    desk.sync()
+    assert gate.syncs()
+    until(lambda: gate.scan(ticket) == "void")
+    gate.close()
+    cluster.restore(backup)
+    cluster.accept_losses(gate.name)
+    sync(till, desk)
+    cluster.command("archive", "fri.archive", *FRIDAY)
+    gate.open().syncs(20)
+    verdict = gate.attempt("scan", code=code_of(ticket), day="fri").get("verdict")
+    expect(verdict != "admitted", "the gate admits a ticket that it had shown as refunded")
