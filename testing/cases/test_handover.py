@@ -14,7 +14,7 @@ def expect_no_refund_alone(cluster, desk, sale):
         expect("broken" not in desk.sync().books()[sale]["order"], "with no flag, a received sale is gone and its refund shows")
 
 
-@mark.bug("handover-1")
+@mark.fixed("handover-1")
 def test_a_till_that_was_revoked_while_its_region_was_away_is_on_the_roll():
     """The till is lost during an outage. Its sales are on its own region's servers, which the partial backup lacks."""
     cluster = Cluster(is_proxied=True, north=[4, 5, 6], regions="aaabbb")
@@ -34,7 +34,7 @@ def test_a_till_that_was_revoked_while_its_region_was_away_is_on_the_roll():
     expect_no_refund_alone(cluster, desk, sale)
 
 
-@mark.bug("handover-2")
+@mark.fixed("handover-2")
 def test_a_till_that_an_earlier_release_reinstated_after_the_backup_is_on_the_roll():
     """The control gives the same order with this release's command."""
     cluster = Cluster(binary=V34)
@@ -54,7 +54,7 @@ def test_a_till_that_an_earlier_release_reinstated_after_the_backup_is_on_the_ro
     expect_no_refund_alone(cluster, desk, sale)
 
 
-@mark.bug("handover-3")
+@mark.fixed("handover-3")
 def test_an_import_that_an_earlier_release_made_after_the_backup_is_named():
     """The control imports with this release's command."""
     cluster = Cluster(binary=V34)

@@ -30,7 +30,7 @@ def expect_no_refund_alone(cluster, desk, sale):
         expect("broken" not in order, f"with no flag, a refund shows without its sale: {order}. Alarms: {cluster.alarms()}")
 
 
-@mark.bug("tape-1")
+@mark.fixed("tape-1")
 def test_a_recovery_waits_for_a_till_whose_site_had_not_heard_of_its_revocation():
     """The partial backup has the revocation, and the till's own hosts go on serving it."""
     cluster = Cluster(is_proxied=True, south=[4, 5, 6], regions="aaabbb")
@@ -51,7 +51,7 @@ def test_a_recovery_waits_for_a_till_whose_site_had_not_heard_of_its_revocation(
     expect_no_refund_alone(cluster, desk, sale)
 
 
-@mark.bug("tape-2")
+@mark.fixed("tape-2")
 def test_a_recovery_waits_for_a_copy_from_before_a_move():
     """A spare handheld is set up from the till's last copy. The backup shows that id as moved."""
     cluster = Cluster(south=[1, 2, 3])
@@ -69,7 +69,7 @@ def test_a_recovery_waits_for_a_copy_from_before_a_move():
     expect_no_refund_alone(cluster, desk, sale)
 
 
-@mark.bug("tape-3")
+@mark.fixed("tape-3")
 def test_a_seal_counts_although_its_server_had_served_nobody_before_the_backup():
     """That server never restarts. It is replaced after the restore."""
     cluster = Cluster(is_proxied=True, spares=[4])

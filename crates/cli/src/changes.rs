@@ -11,8 +11,8 @@ use seamline_device::Device;
 use seamline_server::{NotedChange, OperatorChange, Records};
 
 use crate::config::{ClusterDirectory, read_list};
-use crate::errand;
 use crate::token::append_lines;
+use crate::{errand, tags};
 
 impl ClusterDirectory<'_> {
     pub fn changes_path(&self) -> PathBuf {
@@ -53,8 +53,10 @@ impl ClusterDirectory<'_> {
 
     /// What the directory knows, and a backup may not.
     pub fn records(&self) -> Result<Records> {
+        let tokens = self.tokens()?;
         Ok(Records {
-            tokens: self.tokens()?,
+            tags: tags::list(&read_list(&self.tags_path())?.unwrap_or_default(), tokens.keys().copied()),
+            tokens,
             names_without_ids: self.names_without_ids()?,
             changes: self.changes()?,
         })

@@ -4,6 +4,9 @@
 //! is drawn again if its tag is on the list. It is on the disk before its token exists. Ids stay random, so a directory
 //! whose list is old or lost is no worse off than with none. Two copies of a directory can give out one tag. One site then
 //! enrols only the first of the two devices, and two sites raise an alarm.
+//!
+//! A command that enrols a device of its own draws a tag too. This release marks that tag on a second line, so a restore can tell
+//! when an earlier release's command has run, which noted none of its [changes](crate::changes).
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -12,6 +15,21 @@ use std::iter::repeat_with;
 use std::path::Path;
 
 use seamline_core::DeviceId;
+
+const MARK: &str = "+";
+
+/// The line that marks the tag of a command's own device.
+pub fn mark(device: DeviceId) -> String {
+    format!("{MARK}{}", device.tag())
+}
+
+/// A list's tags in order, each with whether it is marked or is that of one of these tokens.
+pub fn list(text: &str, tokens: impl Iterator<Item = DeviceId>) -> Vec<(String, bool)> {
+    let marked = text.lines().filter_map(|line| line.strip_prefix(MARK)).map(str::to_owned);
+    let noted: HashSet<_> = marked.chain(tokens.map(DeviceId::tag)).collect();
+    let tags = text.lines().filter(|line| !line.is_empty() && !line.starts_with(MARK));
+    tags.map(|tag| (tag.to_owned(), noted.contains(tag))).collect()
+}
 
 /// Draws ids whose tags are not in the list at `path`, and adds those. Several commands may do so at once.
 pub fn draw_devices(path: &Path, count: usize) -> io::Result<Vec<DeviceId>> {

@@ -2,7 +2,7 @@
 //!
 //! | key in the root, since format 35 | value |
 //! | --- | --- |
-//! | `$enrolment-count` | a counter of the devices that have enrolled, but for commands' own |
+//! | `$enrolment-count` | a counter of the devices that have enrolled, but for commands' own. One that runs again after its move counts twice. |
 //! | `$enrolled-at/<seconds since 1970>/<device>` | nothing. It goes into the lane before that device's count. |
 //!
 //! A device that enrols after a loss must not pass for one that was lost. So a count is told with the latest date of its cut, and

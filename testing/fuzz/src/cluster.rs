@@ -97,6 +97,7 @@ restater: None,
                 seed,
                 format: Format::LATEST,
                 fingerprint_key: Default::default(),
+                sealing_key: None,
                 tuning: Tuning::default(),
             };
             Server::start(settings, disk.open(), now)

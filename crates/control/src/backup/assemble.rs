@@ -9,6 +9,7 @@ use seamline_store::{Entries, Frontier, Readiness, State};
 use super::contents::{Content, damaged};
 use super::plan::Plan;
 use super::restore::open_state;
+use super::roll::silenced;
 use super::{Backup, BackupError, Label, Piece};
 
 type Result<T> = std::result::Result<T, BackupError>;
@@ -99,7 +100,7 @@ impl<'a, Pieces: Iterator<Item = Result<Piece>>, Open: Fn(usize) -> Result<Piece
             })?;
         }
         let frontier = labels.iter().flat_map(|it| it.extent.frontier.positions().chain([it.cut])).collect();
-        Ok(Backup::new(label, state, frontier))
+        Ok(Backup::new(label, state, frontier, silenced(labels)))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Opening a restored cluster's [recovery](seamline_cluster::Recovery): who is on the roll, and what is known to be lost.
 //!
 //! A device is *due* unless the backup shows that nobody can have seen anything later of it: its role only reads, it had
-//! been revoked, or it had moved. Nothing tells an unused token from an absent till, so a token is due too.
+//! been revoked on every server, or it had moved. Nothing tells an unused token from an absent till, so a token is due too.
 //!
 //! A backup that was taken during a recovery is no better than the one before it. So it passes on its whole roll.
 
@@ -21,10 +21,11 @@ use seamline_store::{Frontier, State};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Backup;
+use super::{Backup, Label};
 
 const OUTCOME_PREFIX: &str = "$stocked/";
 const KEYED_OUTCOME_PREFIX: &str = "$stocked/key/";
+const UNNOTED_COMMAND: &str = "any `import` or `archive` of an earlier release";
 const EDITS_PER_GROUP: usize = 1024;
 
 /// What the cluster's directory knows, and a backup may not.
@@ -35,9 +36,19 @@ pub struct Records {
     /// The home and name of each other token. Release 0.1.0 noted no more.
     pub names_without_ids: Vec<(Scope, String)>,
     pub changes: Vec<NotedChange>,
+    /// Each tag that the directory has drawn, oldest first, and whether it knows what for. Earlier releases noted no command.
+    pub tags: Vec<(String, bool)>,
 }
 
 impl Records {
+    /// Whether a command of an earlier release has drawn a tag since the latest device that the backup has.
+    fn has_unnoted_command(&self, enrolled: &BTreeMap<DeviceId, Identity>) -> bool {
+        let known = BTreeSet::from_iter(enrolled.keys().map(|device| device.tag()));
+        let later = self.tags.iter().rev().take_while(|(tag, _)| !known.contains(tag));
+        // Release 0.1.0 noted no token's id either, and those are listed by name.
+        later.filter(|(_, is_noted)| !is_noted).count() > self.unlisted(enrolled).len()
+    }
+
     /// The tokens that no roll can call, since neither the directory nor the backup has their ids.
     fn unlisted(&self, enrolled: &BTreeMap<DeviceId, Identity>) -> Vec<String> {
         let mut counts = BTreeMap::<(Scope, &str), i64>::new();
@@ -175,6 +186,12 @@ impl Backup {
                 missing.push((None, command.clone(), Reason::LostChange));
             }
         }
+        if self.label().extent.is_of_earlier_format
+            && !self.goes_back
+            && self.records.has_unnoted_command(&enrolled)
+        {
+            missing.push((None, UNNOTED_COMMAND.into(), Reason::LostChange));
+        }
         let unlisted = self.records.unlisted(&enrolled).into_iter().filter(|_| !self.goes_back);
         missing.extend(unlisted.map(|name| (None, name, Reason::Unlisted)));
         missing.extend(self.label().extent.has_old_rows.then(|| (None, "the backup".into(), Reason::Torn)));
@@ -233,15 +250,34 @@ impl Backup {
         }
         let was_due =
             BTreeSet::from_iter(earlier.iter().filter(|it| is_unfinished && it.is_due).map(|it| it.device));
-        let admitted = BTreeSet::from_iter(lost.iter().filter_map(|change| change.admitted()));
+        let mut admitted = BTreeSet::from_iter(lost.iter().filter_map(|change| change.admitted()));
+        // An earlier release's reinstatement shows only in the configuration.
+        admitted.extend(&self.later_reinstated);
         let entry = |(device, (name, may_act)): (DeviceId, (String, bool))| {
-            let is_revoked = self.label().topology.revoked.contains(&device) && !admitted.contains(&device);
+            let is_revoked = self.label().topology.revoked.contains(&device)
+                && self.silenced.contains(&device)
+                && !admitted.contains(&device);
             let has_moved = self.state.row(topology.root, &format!("{MOVED_PREFIX}{device}"))?.is_written();
             let is_due = !has_moved && (was_due.contains(&device) || (may_act && !is_revoked));
             Ok((device, RollEntry { device, name, is_due }))
         };
         known.into_iter().map(entry).collect()
     }
+}
+
+/// The devices whose revocation each server had heard of, by some backup that has all of that server's receipts.
+pub(super) fn silenced(labels: &[Label]) -> BTreeSet<DeviceId> {
+    let has_everyone_heard = |device: &DeviceId| {
+        let knowing = labels.iter().filter(|label| label.topology.revoked.contains(device));
+        let away =
+            knowing.map(|label| BTreeSet::from_iter(label.extent.partial.iter().flat_map(|it| &it.away)));
+        away.reduce(|one, other| &one & &other).is_some_and(|unaware| unaware.is_empty())
+    };
+    labels
+        .iter()
+        .flat_map(|label| label.topology.revoked.iter().copied())
+        .filter(has_everyone_heard)
+        .collect()
 }
 
 fn values(state: &State, scope: Scope, prefix: &str) -> Result<Vec<(String, Bytes)>> {

@@ -9,7 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::{
-    Current, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry, SessionId,
+    Current, ENROLMENT_COUNT_KEY, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry,
+    SessionId,
 };
 use seamline_core::protocol::{Goodbye, Hello, ReadError, ToDevice, ToServer};
 use seamline_core::roll::{Memory, Report};
@@ -129,7 +130,11 @@ impl Sessions {
             let op = Op::Write { replaces, value: Default::default() };
             self.roll_call.due.insert(id, vec![root_group(key, op, current)]);
         } else if !report.has_moved && !replaces.is_empty() {
-            self.submit_once(root_group(key, Op::Remove { replaces }, current), current)?;
+            // A backup may show it as moved. So it counts as one more device, which whoever sees its edits will report.
+            let scope = current.topology.root;
+            let edits = [(key, Op::Remove { replaces }), (ENROLMENT_COUNT_KEY.into(), Op::Add(1))];
+            let edits = edits.map(|(key, op)| Edit { scope, key, op });
+            self.submit_once(Recovery::group(current.topology, edits.into()), current)?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use seamline_cluster::{Current, SessionId};
 use seamline_core::protocol::{KeyedRow, ToDevice};
 use seamline_core::rights::{Right, Seal, SealedRight, SealedRoot, ShownSeals};
-use seamline_core::{Bytes, DeviceId, Edit, Identity, Issuer, Position};
+use seamline_core::{Bytes, DeviceId, Edit, Format, Identity, Issuer, KeyPrint, Position};
 use seamline_store::disk::Result;
 
 use super::Sessions;
@@ -39,14 +39,22 @@ impl Sessions {
     /// Has the root record the key that will seal a session's rights, unless this server has done that.
     pub(super) fn note_sealing_key(&mut self, id: SessionId, current: &Current) {
         let entitlement = &self.sessions[&id].entitlement;
-        if let Some(key) = entitlement.sealing_key()
-            && self.noted_sealing_key.replace(key) != Some(key)
-        {
-            self.uploads.clerk.accepted.push_back(sealing_keys::note(
-                key,
-                entitlement.today(current),
-                current,
-            ));
+        if let Some(key) = entitlement.sealing_key() {
+            self.note_key(key, entitlement.today(current), current);
+        }
+    }
+
+    /// The same before any device calls, since a backup may come first. Call it at every tick.
+    pub(super) fn note_first_sealing_key(&mut self, current: &Current) {
+        let can_note = current.format() >= Format::V35 && current.state.hosts(current.topology.root);
+        if let Some((key, unix_s)) = self.first_sealing_key.take_if(|_| can_note) {
+            self.note_key(key, unix_s, current);
+        }
+    }
+
+    fn note_key(&mut self, key: KeyPrint, unix_s: u64, current: &Current) {
+        if self.noted_sealing_key.replace(key) != Some(key) {
+            self.uploads.clerk.accepted.push_back(sealing_keys::note(key, unix_s, current));
         }
     }
 

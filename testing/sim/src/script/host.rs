@@ -38,6 +38,7 @@ impl Host {
             seed,
             format: Format::LATEST,
             fingerprint_key: Default::default(),
+            sealing_key: None,
             tuning: self.tuning.clone(),
         };
         self.server = Some(Server::start(settings, self.volumes.open(), network.now)?);

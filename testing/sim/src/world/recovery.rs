@@ -26,6 +26,7 @@ impl World {
         let admitted = identities.clone().map(|it| OperatorChange::Admitted(it.device));
         Records {
             names_without_ids: Vec::new(),
+            tags: Vec::new(),
             tokens: identities.map(|it| (it.device, it.name.clone())).collect(),
             changes: admitted.map(|change| NotedChange { change, incarnation, cut: None }).collect(),
         }

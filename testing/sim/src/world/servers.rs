@@ -171,6 +171,7 @@ impl World {
             seed: self.dice.number(),
             format: self.format,
             fingerprint_key: super::FINGERPRINT_KEY,
+            sealing_key: None,
             tuning: self.plan.tuning.clone(),
         };
         host.set_fullness(self.now, &mut self.dice);
