@@ -8,8 +8,8 @@
 
 **Fix.** A device that starts over reports the count of enrolments that it was told. The doubt lasts until the root's count reaches that. A device whose enrolment was lost is counted again when it calls, and must then be heard.
 
-This is a count and not a list. Each new device that enrols after the loss hides one lost till, and a till that no returning device had heard of is unknown.
+This is a count and not a list. A till that no returning device had heard of is unknown.
 
 **Cost.** A lost gate that stays away also holds the doubt until the flag.
 
-**Test.** The case `minutes-1`. The case `minutes-6`, of a till that a new one hides, is expected to fail.
+**Test.** The case `minutes-1`. A new device could hide such a till, until [minutes-6](minutes-6-newcomer-hides-a-lost-till.md).

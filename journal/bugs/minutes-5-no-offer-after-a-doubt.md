@@ -1,4 +1,4 @@
-# minutes-5: a till that was refused during a doubt is not told to offer again (open)
+# minutes-5: a till that was refused during a doubt was not told to offer again
 
 **Found by** the check of clients' records.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Those refusals come from the session, and not from the router that remembers whom to tell.
 
-**What is left.** There was no time to try a fix.
+**Fix.** The host remembers up to 128 of them for each session, and offers them again when grants go on. Closing those sessions was tried first and passed the case, but a customer who was being served just then could have heard `offline`.
 
-**Test.** The case `minutes-5`, which is expected to fail.
+**Test.** The case `minutes-5`.
