@@ -6,6 +6,6 @@
 
 **Cause.** Those refusals come from the session, and not from the router that remembers whom to tell.
 
-**Fix.** The host remembers up to 128 of them for each session, and offers them again when grants go on. Closing those sessions was tried first and passed the case, but a customer who was being served just then could have heard `offline`.
+**Fix.** The host remembers up to 128 of them for each session, and offers them again when grants go on. Closing those sessions would be shorter, but a customer who was being served just then could hear `offline`.
 
 **Test.** The case `minutes-5`.
