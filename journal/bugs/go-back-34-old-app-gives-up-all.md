@@ -10,4 +10,6 @@
 
 **What is left.** A till with even one later group still drops all. Withholding the message there too would need the server to discard the undone groups, but such a greeting does not say where those end and the outbox begins. So that would lose offline sales, and was not built.
 
+A server could learn that boundary from the till's first greeting, by holding the new topology back, and could then take the undone groups as empty ones. But the till would go on keeping them. The next plain restore would bring back sales that had been undone, whose units may have been sold since. That trades a loss which the recovery names, as `old_library`, for a sale twice, and was not built either.
+
 **Tests.** The case `go-back-34`. `go-back-34-mixed` is expected to fail.

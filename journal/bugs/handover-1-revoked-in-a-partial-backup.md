@@ -8,6 +8,8 @@
 
 **Fix.** A revocation excuses a device only if no server was away from every backup that shows it. One whole backup does, and so do those of both sides.
 
-**What is left.** A backup that was taken with `--accept-missing-edits` does not say who was away, and counts as whole.
+A backup that lacks servers by `--accept-missing-edits` does not say so in its file. The directory notes its cut, and it then excuses no revoked device.
+
+**Cost.** Such a restore needs the flag if any device was ever revoked.
 
 **Tests.** The cases `handover-1` and `tape-1`.

@@ -8,6 +8,6 @@
 
 **Fix.** A device whose revocation the restore lifts, by `cluster.toml`, is due too.
 
-**What is left.** That release's `accept`, or a reinstatement that it followed with another revocation, leaves no trace in the directory.
+**What is left.** That release's `accept`, or a reinstatement that it followed with another revocation, leaves no trace in the directory. Waiting for every revoked device of an earlier format's backup would do, but hardly any such restore would then end with no flag. That was not built.
 
-**Test.** The case `handover-2`.
+**Tests.** The case `handover-2`. `handover-2-accept` is expected to fail.

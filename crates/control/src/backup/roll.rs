@@ -14,7 +14,8 @@ use seamline_cluster::{
 use seamline_core::rights::{Enrolment, StockOutcome};
 use seamline_core::roll::Landmark;
 use seamline_core::{
-    Bytes, DeviceId, Dot, Edit, Identity, Incarnation, Op, Position, Scope, Topology, codec, fail_point,
+    Bytes, DeviceId, Dot, Edit, Identity, Incarnation, LaneId, Op, Position, Scope, Topology, codec,
+    fail_point,
 };
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Frontier, State};
@@ -86,6 +87,8 @@ pub enum OperatorChange {
     Accepted(DeviceId, Dot),
     /// A reinstatement answers the device's signed revocation of this number.
     Lifted(DeviceId, u32),
+    /// A backup was taken at this cut although servers were away, which its file does not say.
+    BackedUpInPart(LaneId, u64),
 }
 
 impl NotedChange {
@@ -103,7 +106,7 @@ impl OperatorChange {
     pub fn admitted(&self) -> Option<DeviceId> {
         match self {
             Self::Admitted(device) | Self::Accepted(device, _) => Some(*device),
-            Self::Made(_) | Self::Lifted(..) => None,
+            Self::Made(_) | Self::Lifted(..) | Self::BackedUpInPart(..) => None,
         }
     }
 }
@@ -253,8 +256,11 @@ impl Backup {
         let mut admitted = BTreeSet::from_iter(lost.iter().filter_map(|change| change.admitted()));
         // An earlier release's reinstatement shows only in the configuration.
         admitted.extend(&self.later_reinstated);
+        let in_part = OperatorChange::BackedUpInPart(self.label().cut.lane, self.label().cut.number);
+        let has_all_receipts = self.records.changes.iter().all(|noted| noted.change != in_part);
         let entry = |(device, (name, may_act)): (DeviceId, (String, bool))| {
             let is_revoked = self.label().topology.revoked.contains(&device)
+                && has_all_receipts
                 && self.silenced.contains(&device)
                 && !admitted.contains(&device);
             let has_moved = self.state.row(topology.root, &format!("{MOVED_PREFIX}{device}"))?.is_written();
