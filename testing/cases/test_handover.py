@@ -70,7 +70,7 @@ def test_an_import_that_an_earlier_release_made_after_the_backup_is_named():
         expect(till.offer(2, line("cup")).get("reason") != "unknown_item", "with no flag, a sale shows without its item")
 
 
-@mark.bug("handover-4")
+@mark.fixed("handover-4")
 def test_erasing_after_a_restore_names_an_archive_of_an_earlier_release():
     """The cluster is upgraded and backed up in between. The control archives with this release's command."""
     cluster = Cluster(binary=V34)
@@ -89,7 +89,7 @@ def test_erasing_after_a_restore_names_an_archive_of_an_earlier_release():
     expect("fri.archive" in erased.said, f"an archive still has the buyer, and the command says only: {erased.said}")
 
 
-@mark.bug("handover-5")
+@mark.fixed("handover-5")
 def test_an_archive_waits_for_an_old_gate_whose_enrolment_a_restore_has_lost():
     """The gate is switched off until after the archive. The control enrols it before the backup."""
     cluster = Cluster()

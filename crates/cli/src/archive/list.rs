@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::Result;
-use seamline_device::{Entry, Scope};
-use seamline_tickets::Name;
+use anyhow::{Context, Result};
+use seamline_core::Format;
+use seamline_device::{Entry, Read, Scope};
 use seamline_tickets::archive::{Archive, Stage, Standing};
+use seamline_tickets::{Books, Name};
 use serde::{Deserialize, Serialize};
 
 use super::file::Reader;
+use crate::cluster::Operator;
 use crate::config::ClusterDirectory;
 use crate::erase::list::List;
 
@@ -61,5 +63,40 @@ impl Known {
         let words =
             distinct.map(|Self { id, path, .. }| format!("{} (id {id})", crate::terminal::printable(path)));
         Vec::from_iter(words).join(", ")
+    }
+}
+
+/// Adds the archives that a cluster of this format may have, since the commands of release 0.2.0 keep no list.
+pub async fn note_earlier(format: Format, operator: &mut Operator<'_>) -> Result<()> {
+    if format != Format::V34 {
+        return Ok(());
+    }
+    let mut archives = Vec::new();
+    for site in Vec::from_iter(operator.overview().placement.topology.scopes.keys().copied()) {
+        archives
+            .extend(of_site(site, operator).await.with_context(|| format!("cannot list {site}'s archives"))?);
+    }
+    ARCHIVES.add(operator.directory(), &archives)
+}
+
+/// It reads only one page of each day's orders.
+async fn of_site(site: Scope, operator: &mut Operator<'_>) -> Result<Vec<Known>> {
+    let read = |prefix: String, after| Read { scope: site, keys: Vec::new(), prefixes: vec![prefix], after };
+    let (book, mut after, mut archives) = (Books { site, day: None }.orders().prefix, None, Vec::new());
+    loop {
+        let page = operator.read_page(read(book.clone(), after)).await?;
+        let day =
+            page.rows.iter().find_map(|keyed| keyed.0.strip_prefix(&book)?.split_once('/')?.0.parse().ok());
+        after = match day {
+            Some(day) => {
+                let rows = operator.read_all(read(Standing::shape(site, &day).prefix, None)).await?;
+                archives.extend(rows.iter().filter_map(Known::of_row).map(|(known, _)| known));
+                Some(format!("{book}{day}/{}", char::MAX))
+            }
+            None => page.stopped_at,
+        };
+        if after.is_none() {
+            return Ok(archives);
+        }
     }
 }

@@ -91,12 +91,12 @@ pub async fn run(
     let token = errand::token(&directory, "archiver", site, Role::Operator)?;
     let operator = async || Operator::open(&directory, proxy.clone(), true).await;
     let check_gates = async |lists: &BTreeSet<GateList>| {
-        if accept_old_gates { Ok(()) } else { old_devices::check_gates(lists, &operator().await?).await }
+        if accept_old_gates { Ok(()) } else { old_devices::check_gates(lists, &mut operator().await?).await }
     };
     let work = async |device: &Device| {
         ensure!(device.format()? >= Format::V34, Error::NotFinalized);
         if !accept_old_gateways {
-            old_devices::check_gateways(device, &operator().await?).await?;
+            old_devices::check_gateways(device, &mut operator().await?).await?;
         }
         if !file.try_exists()?
             && !write(device, (&file, &directory), (cluster.clone(), day.clone()), is_past, &check_gates)

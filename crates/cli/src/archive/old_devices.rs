@@ -1,12 +1,12 @@
 //! Refusing to archive, or to widen a role, while a device of release 0.1.0 would then give wrong answers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use seamline_console::{DeviceFilter, DeviceRow};
 use seamline_core::{Format, Identity, Permissions, Role, Topology};
 use seamline_device::{Device, Read, Scope, Shape};
-use seamline_server::{AccessOrder, Order};
+use seamline_server::{AccessOrder, Missing, Order, Reason, Ruling};
 use seamline_tickets::GateList;
 use seamline_tickets::archive::{closed_list, closing_prefix, may_scan};
 
@@ -14,7 +14,7 @@ use crate::cluster::Operator;
 use crate::errand::Rows;
 use crate::terminal::printable;
 
-pub async fn check_gateways(device: &Device, operator: &Operator<'_>) -> Result<()> {
+pub async fn check_gateways(device: &Device, operator: &mut Operator<'_>) -> Result<()> {
     let devices = devices_of(device.home(), operator).await?;
     for old in devices.iter().filter(|it| may_be_old(it)) {
         let mut answers = Rows::new(device, Shape::new(old.home, format!("gateway/{}/", old.name)));
@@ -31,13 +31,20 @@ pub async fn check_gateways(device: &Device, operator: &Operator<'_>) -> Result<
             }
         );
     }
+    let forgotten = name_forgotten(operator).await?;
+    ensure!(
+        forgotten.is_empty(),
+        "these devices may be gateways or gates of release 0.1.0, which would show every archived sale as gone, or admit its \
+         codes:{forgotten}\nLet each connect. If one is gone for good, or is an unused token, `revoke` and `discard` it. Or add \
+         --accept-old-gateways and --accept-old-gates"
+    );
     Ok(())
 }
 
 /// Fails unless every device that may scan for these lists is known to run a later release.
-pub async fn check_gates(lists: &BTreeSet<GateList>, operator: &Operator<'_>) -> Result<()> {
+pub async fn check_gates(lists: &BTreeSet<GateList>, operator: &mut Operator<'_>) -> Result<()> {
+    let mut gates = if lists.is_empty() { String::new() } else { name_forgotten(operator).await? };
     let topology = &operator.overview().placement.topology;
-    let mut gates = String::new();
     for site in BTreeSet::from_iter(lists.iter().map(|list| list.site)) {
         let scans = |identity: &Identity| {
             lists.iter().any(|list| list.site == site && may_scan(topology, identity, list))
@@ -84,7 +91,7 @@ async fn set_roles(roles: Vec<(Role, Permissions)>, operator: &mut Operator<'_>)
 }
 
 async fn check_change(before: &Topology, after: &Topology, operator: &mut Operator<'_>) -> Result<()> {
-    let mut gates = String::new();
+    let (mut gates, mut has_closed) = (String::new(), false);
     for &site in before.scopes.keys().filter(|it| !before.stock_scopes.contains(it)) {
         let lists = closed_lists(site, operator).await?;
         let newly_scans = |identity: &Identity| {
@@ -92,7 +99,11 @@ async fn check_change(before: &Topology, after: &Topology, operator: &mut Operat
         };
         if !lists.is_empty() {
             gates += &name_old(site, newly_scans, operator).await?;
+            has_closed = true;
         }
+    }
+    if has_closed {
+        gates += &name_forgotten(operator).await?;
     }
     ensure_none(&gates)
 }
@@ -109,17 +120,29 @@ async fn closed_lists(site: Scope, operator: &mut Operator<'_>) -> Result<Vec<Ga
         "no host of {site} is serving, so nothing says whether these roles let a device of release 0.1.0 scan for an \
          archived day there. Start one, or add --accept-old-gates"
     );
-    let (mut lists, mut after) = (Vec::new(), None);
-    loop {
-        let read =
-            Read { scope: site, keys: Vec::new(), prefixes: Vec::from_iter(closing_prefix("")), after };
-        let page = operator.read_page(read).await?;
-        lists.extend(page.rows.iter().filter_map(|keyed| closed_list(site, &keyed.0)));
-        after = page.stopped_at;
-        if after.is_none() {
-            return Ok(lists);
+    let read =
+        Read { scope: site, keys: Vec::new(), prefixes: Vec::from_iter(closing_prefix("")), after: None };
+    Ok(operator.read_all(read).await?.iter().filter_map(|entry| closed_list(site, &entry.key)).collect())
+}
+
+/// A line for each device that a restore has given up as absent, and whose enrolment it lost. Nothing says what that one is.
+async fn name_forgotten(operator: &mut Operator<'_>) -> Result<String> {
+    let (topology, mut lines) = (operator.overview().placement.topology.clone(), String::new());
+    if !topology.incarnation.is_restored() || operator.format() < Format::V35 {
+        return Ok(lines);
+    }
+    let (rows, console) = (operator.read_all(Missing::read(topology.root)).await?, operator.console());
+    let (_, missing) = Missing::list(rows.iter().map(|entry| (entry.key.as_str(), &entry.row)));
+    let absent = missing.into_iter().filter(|it| it.reason == Reason::Absent);
+    for (device, name) in BTreeMap::from_iter(absent.filter_map(|it| Some((it.device?, it.subject)))) {
+        let filter = DeviceFilter { search: device.to_string(), ..DeviceFilter::default() };
+        if operator.overview().placement.rulings.on(device) != Some(Ruling::Discarded)
+            && console.devices(&filter).await?.devices.is_empty()
+        {
+            lines += &format!("\n  {device} {} has not called since the restore", printable(&name));
         }
     }
+    Ok(lines)
 }
 
 /// A line for each device of a site that `scans`, and that may run release 0.1.0.
