@@ -2,7 +2,7 @@
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, OLD, V34, Cluster, code_of, eventually, expect, line, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, OLD, V34, Cluster, Device, code_of, eventually, expect, line, sync, until
 
 
 def ends_by_itself(cluster):
@@ -110,3 +110,40 @@ def test_an_archive_waits_for_an_old_gate_whose_enrolment_a_restore_has_lost():
     gate.open().syncs(20)
     verdict = gate.attempt("scan", code=code_of(ticket), day="fri").get("verdict")
     expect(verdict != "admitted", "the gate admits a ticket that it had shown as refunded")
+
+
+def replace_a_till_by_a_namesake(cluster, options=()):
+    return Device("replacement", options).open("--token", cluster.token("till", "till"))
+
+
+def expect_revoked(stolen):
+    expect(eventually(lambda: stolen.status("barred"), 15), "the command said that it was done, and the till is not revoked")
+
+
+@mark.bug("handover-6")
+def test_revoking_by_name_during_a_split_does_not_pick_the_till_that_was_replaced():
+    """The replacement has the same name, and is stolen. The control enrols it before the split."""
+    cluster = Cluster(is_proxied=True, north=[3, 4, 5])
+    cluster.must("cluster", "revoke", cluster.device("till").close().id)
+    if not CONTROL:
+        cluster.split({"operator", 1, 2, 3}, {"replacement", 4, 5})
+    stolen = replace_a_till_by_a_namesake(cluster, cluster.network.proxy("replacement"))
+    assert stolen.syncs()
+    if CONTROL:
+        cluster.split({"operator", 1, 2, 3}, {"replacement", 4, 5})
+    if cluster.command("cluster", "revoke", "north/till", *cluster.network.proxy("operator")).worked:
+        cluster.heal()
+        expect_revoked(stolen)
+
+
+@mark.bug("handover-6")
+def test_nor_does_it_after_a_restore():
+    """The control enrols the replacement before the backup."""
+    cluster = Cluster()
+    cluster.must("cluster", "revoke", cluster.device("till").close().id)
+    backup = cluster.backup()
+    stolen = replace_a_till_by_a_namesake(cluster).sync().close()
+    cluster.restore(cluster.backup() if CONTROL else backup)
+    cluster.accept_losses("till")
+    if cluster.command("cluster", "revoke", "north/till").worked:
+        expect_revoked(stolen.open())
