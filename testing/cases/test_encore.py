@@ -54,7 +54,7 @@ def test_a_move_that_is_refused_does_not_make_a_stolen_desks_reprint_outlast_its
     expect(thief != "admitted", f"the desk never moved, and its reprint is {thief}. The buyer's own code is {buyer}")
 
 
-@mark.bug("encore-3")
+@mark.fixed("encore-3")
 def test_two_dead_servers_let_no_stocked_item_sell_as_unlimited():
     """The role may not read stock. Every seam keeps its majority. In the control only one server dies."""
     cluster = Cluster(spares=[4, 5], roles='[role.bar]\nread = ["*:"]\nwrite = ["@home:"]\nsell = ["@home:"]\n')

@@ -1,4 +1,6 @@
-"""A seam is forced while two of its voters are only cut off."""
+"""A seam is forced while two of its voters are only cut off, or its leader must allow for that."""
+
+import time
 
 from pytest import mark
 
@@ -12,10 +14,10 @@ def two_offices():
     return cluster, near, far.sync()
 
 
-def force_without_the_far_side(cluster):
+def force_without_the_far_side(cluster, near=(1, 2, 3)):
     """Except in the control."""
     if not CONTROL:
-        cluster.split([1, 2, 3, "near", "force"], [4, 5, "far"])
+        cluster.split([*near, "near", "force"], [*set(cluster.servers).difference(near), "far"])
         force = ["cluster", "force-seam", "north", "--accept-selling-twice", *cluster.network.proxy("force")]
         until(lambda: cluster.command(*force).worked, 1)
         until(lambda: "north" in cluster.leaders(1, 2, 3) and "north" in cluster.leaders(4, 5))
@@ -49,3 +51,44 @@ def test_the_old_voters_call_no_restocked_item_sold_out():
     force_without_the_far_side(cluster)
     restock(near)
     expect(not eventually(lambda: result(far.offer(2, line("cap"))) == "sold_out", 30, 1), "ten caps are on sale")
+
+
+@mark.bug("K29-minority")
+def test_nor_do_they_if_they_are_on_the_larger_side():
+    cluster, near, far = two_offices()
+    far.sell(1, line("cap"))
+    sync(far, near)
+    force_without_the_far_side(cluster, near=(1, 3))
+    restock(near)
+    expect(not eventually(lambda: result(far.offer(2, line("cap"))) == "sold_out", 30, 1), "ten caps are on sale")
+
+
+@mark.fixed("encore-3-sold-out")
+@mark.parametrize("dead", [[3, 5], [2, 3, 5]])
+def test_a_sold_out_item_says_so_while_servers_are_dead(dead):
+    """A host and one more have died, or most of the members, after which the seam is forced."""
+    cluster = Cluster(spares=[4, 5])
+    office = cluster.office(cap=1)
+    office.sell(1, line("cap"))
+    office.sync()
+    if not CONTROL:
+        cluster.kill(*dead)
+        time.sleep(8)  # The others give them up.
+        if 2 in dead:
+            until(lambda: cluster.command("cluster", "force-seam", "north", "--accept-selling-twice").worked, 1)
+    expect(eventually(lambda: result(office.offer(2, line("cap"))) == "sold_out", 30, 1), "nobody hears `sold_out`")
+
+
+@mark.fixed("encore-3-most")
+@mark.parametrize("stock", [5, ["A1", "A2"]])
+def test_no_stocked_item_sells_as_unlimited_while_most_members_are_dead(stock):
+    """The role may not read stock. The seam keeps its majority."""
+    cluster = Cluster(spares=[4, 5], roles='[role.bar]\nread = ["*:"]\nwrite = ["@home:"]\nsell = ["@home:"]\n')
+    office, bar = cluster.office(hat=stock), cluster.device("bar")
+    if not CONTROL:
+        cluster.kill(3, 4, 5)
+        time.sleep(8)  # The others give them up.
+    office.sell(1, line("hat"))
+    assert bar.syncs()
+    answer = result(bar.offer(2, line("hat", count=20, unlimited=True)))
+    expect(answer != "confirmed", "a till whose seam answers has sold 20 hats")

@@ -1,20 +1,23 @@
-//! Whether a seam may have been forced without its leader, by the servers that this leader does not hear.
+//! Whether the rest of the cluster may have forced a seam without its leader.
 //!
-//! The old voters [vouch for each other](super::lead_checks), and cannot tell a force from the death of all the rest. A forced
-//! epoch may have added stock, items or seats. So while a force is possible they call nothing sold or unknown, and decline
-//! no pending sale for lack of units. They go on granting.
+//! The old voters [vouch for each other](super::lead_checks), and cannot tell a force from the death of those that they do not
+//! hear. A forced epoch may have added stock or items. So a leader that is cut off from most members calls nothing sold and no
+//! item unknown, and declines no pending sale for lack of units. It goes on granting.
 //!
 //! A force begins only after its server has heard of no leader for longer than any election, and a server that is heard
-//! passes the forced charter on. So it takes servers that are silent here.
+//! passes the forced charter on. So it takes servers that are silent here. For the root those must be a majority. Any other
+//! seam can be forced by two, but to allow for that would let two dead servers end every "sold out".
 
+use seamline_cluster::{Charter, is_majority};
 use seamline_core::{Scope, ServerId, Topology};
 
-/// A force takes a host of the scope that serves, and no server serves alone. For the root it takes a majority of the members.
-pub(super) fn could_force(scope: Scope, topology: &Topology, is_silent: impl Fn(ServerId) -> bool) -> bool {
-    if scope == topology.root {
-        seamline_cluster::is_majority(topology, is_silent)
-    } else {
-        topology.voters(scope).iter().any(|&host| is_silent(host))
-            && topology.servers.keys().filter(|&&member| is_silent(member)).count() >= 2
-    }
+/// Any members can force the root. Another scope takes one of its hosts, and a host that a force has left out is taken for dead.
+pub(super) fn could_force(
+    (scope, charter): (Scope, &Charter),
+    topology: &Topology,
+    is_silent: impl Fn(ServerId) -> bool,
+) -> bool {
+    let is_left_out = |host: &ServerId| !charter.overruled.is_empty() && !charter.voters.contains(host);
+    let has_host = || topology.voters(scope).iter().any(|host| is_silent(*host) && !is_left_out(host));
+    is_majority(topology, &is_silent) && (scope == topology.root || has_host())
 }
