@@ -29,6 +29,17 @@ impl Incarnation {
     pub fn first_unit(self) -> u64 {
         u64::from(self.0) << 20
     }
+
+    /// The same for an item whose backup had used the numbers below `next_unit`. Those may have run ahead of the clock, by a
+    /// forced seam's gap or a huge addition. The lost history then went on from there, so this leaps over it. Restores of one
+    /// backup that are made within a minute leap to different places.
+    pub fn first_unit_after(self, next_unit: u64) -> u64 {
+        if self.is_restored() && next_unit >= self.first_unit() {
+            next_unit.saturating_add(Self(1 + self.0 % 64).first_unit())
+        } else {
+            self.first_unit()
+        }
+    }
 }
 
 impl fmt::Display for Incarnation {

@@ -137,7 +137,11 @@ impl Side {
 
     /// Freezes the stock, as a restore from a backup of this moment would. No open loan has sold anything.
     fn restore(&mut self) {
-        self.incarnation = Incarnation(1);
+        self.restore_as(Incarnation(1));
+    }
+
+    fn restore_as(&mut self, incarnation: Incarnation) {
+        self.incarnation = incarnation;
         for scope in scopes().into_iter().rev() {
             self.books.insert(scope, book(scope, self.books[&scope].sequence()).taking_over());
             self.decide(scope, |draft| draft.freeze(&name_at(scope), |_| Ok::<_, ()>(Units::default())))

@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Booked, Draft};
 
-/// A restore's numbers move on by a million for each second, and a gap must not reach those of the next restore.
-const GAP_UNITS_MIN: u64 = 1 << 22;
+/// A restore's numbers move on by a million for each second, so a gap reaches past those of a restore that follows soon.
+/// It is no whole number of seconds' worth, so that it does not end where such a restore's numbers begin.
+const GAP_UNITS_MIN: u64 = (1 << 22) + (1 << 15);
 /// Two epochs that are forced at once mostly skip different multiples of that.
 const GAP_SIZES: u8 = 8;
 
@@ -52,7 +53,8 @@ fn key(writer: WriterId, name: &str) -> String {
 impl Draft<'_> {
     /// The least number for the counted units that are added to an item next.
     pub(super) fn first_unit_to_add(&mut self, name: &str) -> u64 {
-        self.next_gap(name).map_or(self.cut.incarnation().first_unit(), |(_, gap)| gap.end)
+        let first_unit = self.first_unit_since_restore(name);
+        self.next_gap(name).map_or(first_unit, |(_, gap)| gap.end)
     }
 
     /// The numbers to skip before the next addition, which are none after the first. None if the item can have no rival's.
@@ -61,7 +63,7 @@ impl Draft<'_> {
             return None;
         }
         let next_unit = self.item(name).filter(|item| !item.seated)?.next_unit;
-        let start = next_unit.max(self.cut.incarnation().first_unit());
+        let start = next_unit.max(self.first_unit_since_restore(name));
         let skipped: Skipped = self.read(&key(self.writer(), name)).unwrap_or_default();
         let size = 1 + codec::encode(&self.writer()).into_iter().fold(0, u8::wrapping_add) % GAP_SIZES;
         let length = if skipped.skipper == Some(self.writer()) { 0 } else { u64::from(size) * GAP_UNITS_MIN };

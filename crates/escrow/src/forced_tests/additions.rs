@@ -66,6 +66,52 @@ fn a_gap_outlasts_further_forces() {
     assert_eq!(stock_and_free(&mut forced), (1111, 1111));
 }
 
+/// The numbers of the units that an addition brings.
+fn added_units(side: &mut Side) -> Units {
+    let before = side.item(root()).free;
+    add(side, 1000);
+    &side.item(root()).free - &before
+}
+
+/// A cluster that was restored, and then forced so many times, with an addition after each. Also all that those added.
+fn restored_and_forced(forces: usize) -> (Side, Units) {
+    let (mut side, mut added) = (Side::with(Supply::Count(0)), Units::default());
+    side.restore();
+    for _ in 0..forces {
+        let mut forced = side.divide();
+        forced.books.extend(side.books.remove_entry(&scopes()[1]));
+        side = forced;
+        added = &added | &added_units(&mut side);
+    }
+    (side, added)
+}
+
+#[test]
+fn a_restore_soon_after_another_reuses_no_number_that_a_forced_seam_gave_out_since_the_backup() {
+    for (kept_forces, lost_forces, second) in
+        [(0, 1), (1, 0), (1, 1)].into_iter().flat_map(|(kept, lost)| (2..80).map(move |at| (kept, lost, at)))
+    {
+        let (mut lost, forced) = restored_and_forced(kept_forces + lost_forces);
+        let taken = &forced | &added_units(&mut lost);
+        let (mut side, _) = restored_and_forced(kept_forces);
+        side.restore_as(Incarnation(second));
+        let unforced = added_units(&mut side);
+        let all = &unforced | &added_units(&mut side.divide());
+        assert!((&all & &taken).is_empty(), "forces {kept_forces} and {lost_forces}, restored at {second}");
+    }
+}
+
+#[test]
+fn both_sides_additions_count_after_such_a_restore() {
+    let (mut old, _) = restored_and_forced(1);
+    old.restore_as(Incarnation(2));
+    let mut forced = old.divide();
+    add(&mut old, 10);
+    add(&mut forced, 100);
+    forced.heal(old);
+    assert_eq!(stock_and_free(&mut forced), (1110, 110));
+}
+
 #[test]
 #[should_panic(expected = "the seat is withdrawn again")]
 fn an_unsold_seat_that_one_side_put_back_stays_on_sale() {
