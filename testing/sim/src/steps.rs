@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use seamline_core::rights::{Claim, Right};
 use seamline_core::{Dot, Scope, ServerId, Shape};
+use seamline_device::Replica;
 
 use crate::oracle::{Bucket, Copies, Holders};
 use crate::theme::Theme;
@@ -56,7 +58,7 @@ pub(crate) fn come_to_rest(world: &mut World) -> Verdict {
     };
     let (mut batches, mut quiet_since) = (0, world.now);
     let mut led_by = world.now;
-    while world.now - quiet_since < QUIET_TIME || world.now < led_by {
+    while world.now - quiet_since < quiet_time(world) || world.now < led_by {
         wait(world, deadline.saturating_sub(world.now), unrest)?;
         wait(world, deadline.saturating_sub(world.now), lagging_server)?;
         if std::mem::replace(&mut batches, sealed(world)) != batches {
@@ -70,6 +72,17 @@ pub(crate) fn come_to_rest(world: &mut World) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// A till may keep a late grant for its next customer, for as long as a claim can last, and says nothing meanwhile.
+fn quiet_time(world: &World) -> Duration {
+    let has_grant_for_now = |replica: &Replica<_>| {
+        let rows = replica.latest_view().scan(replica.identity().home, &Right::prefix(replica.holder()));
+        let mut rights = rows.iter().flatten().filter_map(|entry| Right::from_row(&entry.row));
+        rights.any(|(right, left)| !right.for_later && !left.is_empty())
+    };
+    let mut runs = world.handhelds.iter().filter_map(|handheld| handheld.run.as_ref());
+    if runs.any(|run| has_grant_for_now(&run.replica)) { QUIET_TIME + Claim::TIME_MAX } else { QUIET_TIME }
 }
 
 /// Every move that was agreed must finish, and a server that was lost must be replaced.

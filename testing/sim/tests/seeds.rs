@@ -34,10 +34,6 @@ const RARE_PATHS: &[&str] = &[
     "stock: slice topped up",
 ];
 
-/// These show open bugs, and each has a test of its own that is expected to fail.
-const OVERSOLD_SEED: u64 = 12_000_000_017;
-const LEAKING_SEED: u64 = 13_000_000_015;
-
 fn assert_clean(seeds: Vec<u64>) -> Coverage {
     let mut coverage = Coverage::default();
     for outcome in seeds.into_par_iter().map(run).collect::<Vec<_>>() {
@@ -49,23 +45,10 @@ fn assert_clean(seeds: Vec<u64>) -> Coverage {
 
 /// A theme's first seeds must be clean, and reach these paths between them.
 fn assert_theme(theme: Theme, seeds: u64, paths: &[&str]) {
-    let seeds = theme.first_seed()..theme.first_seed() + seeds;
-    let coverage = assert_clean(seeds.filter(|seed| ![OVERSOLD_SEED, LEAKING_SEED].contains(seed)).collect());
+    let coverage = assert_clean((theme.first_seed()..theme.first_seed() + seeds).collect());
     for path in paths {
         assert!(coverage.times(path) > 0, "no seed reached {path:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "NoOversell")]
-fn no_unit_sells_twice_between_restores_and_a_force() {
-    assert_clean(vec![OVERSOLD_SEED]);
-}
-
-#[test]
-#[should_panic(expected = "NoLeak")]
-fn every_unsold_unit_is_handed_back_after_a_siege() {
-    assert_clean(vec![LEAKING_SEED]);
 }
 
 #[test]
