@@ -1,11 +1,13 @@
-# encore-2: a failed move lets a revoked desk's reprints admit (open)
+# encore-2: a failed move let a revoked desk's reprints admit
 
 **Found by** the test pass over the fixes of restores and stock.
 
-**How it showed.** The buyer's own code was then a `duplicate`.
+**How it showed.** A move was refused, since its token was spent. The desk was revoked, its reprint admitted, and the buyer's own code was then a `duplicate`.
 
-**Cause.** The fix of shift-4 writes its rows before any server has checked the token.
+**Cause.** The fix of shift-4 wrote its rows before any server had checked the token.
 
-**What is left.** There was no time to try a fix. The cause is from reading.
+**Fix.** They are written once the new id has enrolled, and delivered before the old files are replaced. A move that fails in between is finished by repeating it, as before.
 
-**Test.** The case `encore-2`, which is expected to fail.
+**Cost.** A device that has reprinted opens and syncs once more as it moves.
+
+**Test.** The case `encore-2`.

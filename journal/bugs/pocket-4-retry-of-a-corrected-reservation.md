@@ -1,11 +1,13 @@
-# pocket-4: a restored till refuses the retry of a reservation whose customer was corrected (open)
+# pocket-4: a restored till refused the retry of a reservation whose customer was corrected
 
 **Found by** the test pass over the fixes of tills and disks.
 
-**How it showed.** It says `seat_taken`, although that buyer has the seat under that name. Nothing sells twice.
+**How it showed.** It said `seat_taken`, although that buyer had the seat under that name.
 
-**Cause.** The books have only the corrected customer, so the request looks like another customer's. Before the fix of kiosk-10, a till that watched its orders called every such request a retry.
+**Cause.** The books have only the corrected customer, so the request looks like another customer's. Only `confirm` compared again, and a refused app never sends that.
 
-**What is left.** Nothing was tried. The books would have to keep a mark of the reservation's customer.
+**Fix.** If a reservation is refused, and a forgotten sale has its name and lines, the answer is `in_doubt` and names that sale. The till cannot know more: it may as well be another customer, after the app's counter went back. A mark of the first customer in the books would tell, but would be one more trace for erasures to find.
 
-**Test.** The case `pocket-4`, which is expected to fail.
+**Cost.** A new customer with that name and those lines hears `in_doubt` in place of the refusal, and needs another name.
+
+**Test.** The case `pocket-4`.

@@ -1,11 +1,13 @@
-# pocket-8: a gate with under 2 MiB free gets no list, although that would fit (open)
+# pocket-8: a gate with under 2 MiB free got no list, although that would fit
 
 **Found by** the test pass over the fixes of tills and disks.
 
 **How it showed.** `watch_gate` had no answer, and `sync` failed.
 
-**Cause.** The fix of handheld-6 keeps 2 MiB for the device's own edits and deletions, from any batch of 8 KiB.
+**Cause.** The fix of handheld-6 kept 2 MiB for the device's own edits and deletions, however few rows it had to delete.
 
-**What is left.** That fix stays, since a disk that is full for good is worse. Nothing else was tried.
+**Fix.** It keeps 512 KiB and the size of its database, up to those 2 MiB.
 
-**Test.** The case `pocket-8`, which is expected to fail.
+**What is left.** A device with a larger database still takes no large list into its last 2 MiB. It needs those to unwatch.
+
+**Tests.** The case `pocket-8`. Three more of that name check that such a device can still unwatch what does not fit.

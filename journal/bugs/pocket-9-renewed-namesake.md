@@ -1,11 +1,15 @@
-# pocket-9: kiosk-6 returns once the earlier till's certificate is renewed (open)
+# pocket-9: kiosk-6 returned once the earlier till's certificate was renewed
 
 **Found by** the test pass over the fixes of tills and disks.
 
-**How it showed.** It says `lost` of a later namesake's sale that stands.
+**How it showed.** It said `lost` of a later namesake's sale that stands.
 
-**Cause.** The only date of an enrolment is that of its latest certificate.
+**Cause.** It compared the dates of the two enrolments, and each renewal moves those.
 
-**What is left.** There was no time to add the first date to the enrolment.
+**Fix.** A device keeps its first certificate, and goes by the date in that. Nothing new is stored.
 
-**Test.** The case `pocket-9`, which is expected to fail.
+**Cost.** A replaced till that was renewed after its successor had enrolled counts as still in use, so the answer is `in_doubt`.
+
+**What is left.** The later of two living namesakes still takes the earlier for replaced: see `kiosk-6-later`. A till that is offline looks just like one that is gone, and the manual promises `lost` for a replaced one.
+
+**Test.** The case `pocket-9`.

@@ -8,7 +8,7 @@ from pytest import mark
 from cases.rig import CONTROL, ENTRY, NEW, Cluster, Device, expect, line, result, run, sync, until
 
 
-@mark.bug("encore-1")
+@mark.fixed("encore-1")
 def test_a_gateways_key_adds_stock_once_although_a_wrong_backup_was_restored_first():
     """The control sends no repeat while the wrong backup is in use."""
     cluster = Cluster()
@@ -36,7 +36,7 @@ def test_a_gateways_key_adds_stock_once_although_a_wrong_backup_was_restored_fir
     expect(result(office.sync().offer(1, line("shirt", count=20))) != "confirmed", "there are 10 + 5 shirts, and 20 are sold")
 
 
-@mark.bug("encore-2")
+@mark.fixed("encore-2")
 def test_a_move_that_is_refused_does_not_make_a_stolen_desks_reprint_outlast_its_revocation():
     """The token is one that a gate has used up."""
     cluster = Cluster()
@@ -67,7 +67,7 @@ def test_two_dead_servers_let_no_stocked_item_sell_as_unlimited():
     expect(answer != "confirmed", "a till whose seam answers has sold 20 of 5 hats")
 
 
-@mark.bug("encore-4")
+@mark.fixed("encore-4")
 def test_a_gateway_confirms_no_withdrawal_that_lost_history_took():
     cluster = Cluster()
     office, gateway = cluster.office(shirt=10), cluster.gateway("operator")

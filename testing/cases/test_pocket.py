@@ -82,7 +82,7 @@ def test_a_gateways_erasure_spares_what_a_slow_desk_writes_after_seeing_it():
     expect("wheelchair" in order and "Bo Peep" in order, f"the later note and holder are gone: {order}")
 
 
-@mark.bug("pocket-4")
+@mark.fixed("pocket-4")
 def test_a_restored_till_that_watches_its_orders_does_not_refuse_the_retry_of_a_sold_seat():
     cluster, first_customer = Cluster(), ADA if CONTROL else MISSPELT
     cluster.office(arena=["A1"])
@@ -146,7 +146,7 @@ def test_sales_are_answered_while_the_disk_hangs_in_writes_too():
     expect("no answer" not in str(answers), f"the first sale and `status` get {answers}")
 
 
-@mark.bug("pocket-8")
+@mark.fixed("pocket-8")
 @mark.needs("namespaces")
 def test_a_gate_gets_a_list_that_its_disk_has_room_for():
     """The list takes under 100 KiB of the disk."""
@@ -159,7 +159,7 @@ def test_a_gate_gets_a_list_that_its_disk_has_room_for():
     expect(answer == {} and gate.syncs(20), f"it says {answer}, with the status {gate.ask('status')}")
 
 
-@mark.bug("pocket-9")
+@mark.fixed("pocket-9")
 def test_a_till_whose_certificate_was_renewed_does_not_take_a_later_namesake_for_replaced():
     cluster = Cluster()
     first = cluster.device("supervisor").close()

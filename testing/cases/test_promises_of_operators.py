@@ -245,7 +245,7 @@ def test_only_their_owner_can_read_the_files_that_have_sales():
         expect(not (exposed := exposed_files(path)), f"others can read {exposed}")
 
 
-@mark.bug("model-2")
+@mark.fixed("model-2")
 def test_only_its_owner_can_read_any_file_of_a_server():
     CLEANUP.callback(os.umask, os.umask(0o077 if CONTROL else 0o022))
     cluster = Cluster()

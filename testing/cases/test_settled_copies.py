@@ -7,7 +7,7 @@ from pytest import mark
 from cases.rig import CONTROL, FRIDAY, Cluster, eventually, expect, seat
 
 
-@mark.bug("model-1")
+@mark.fixed("model-1")
 def test_a_restored_till_does_not_decline_a_sale_that_was_confirmed_and_archived():
     cluster = Cluster()
     office, till = cluster.office(arena=["14C"]), cluster.device("till")
@@ -21,3 +21,17 @@ def test_a_restored_till_does_not_decline_a_sale_that_was_confirmed_and_archived
     till.open().sync()
     is_declined = eventually(lambda: office.sync().order(sale).get("state") == "declined", 5)
     expect(not is_declined, "the order of a confirmed and paid sale says that it was declined")
+
+
+@mark.fixed("model-1")
+def test_a_restored_till_declines_a_pending_sale_that_comes_after_its_day_was_archived():
+    cluster = Cluster()
+    office, till = cluster.office(arena=["14C", "14D"]), cluster.device("till")
+    till.sell(1, seat("14D"))
+    sale = till.sync().offline().pend(2, seat("14C"))
+    shutil.move(till.close().folder, "old")
+    cluster.must("archive", "fri.archive", *FRIDAY)
+    shutil.copytree("old", till.folder)
+    till.open()
+    expect(till.settlement(sale)["outcome"] == "declined", "the app is not told")
+    expect(eventually(lambda: office.sync().order(sale).get("state") == "declined", 10), "the order stays pending")

@@ -60,10 +60,19 @@ impl Marks {
 
     /// Whether it has a customer, and may repeat an order but for that, since the order's has been erased.
     pub fn may_repeat_erased(&self, order: &Self) -> bool {
-        let (fields, rest): (Vec<u32>, Vec<u32>) =
-            self.0.iter().partition(|it| **it < 1 << CUSTOMER_MARK_BITS);
+        let (fields, rest) = self.fields_and_rest();
         let fits = |it: &u32| order.0.contains(it) || *it == mark(("fields", fields.len()));
         order.0.contains(&mark(ERASED)) && !fields.is_empty() && rest.iter().all(fits)
+    }
+
+    /// Whether a reservation may repeat an order whose customer was corrected as it was confirmed.
+    pub fn may_repeat_corrected(&self, order: &Self) -> bool {
+        self.fields_and_rest().1.iter().all(|it| order.0.contains(it))
+    }
+
+    /// The marks of the customer's fields, and the others.
+    fn fields_and_rest(&self) -> (Vec<u32>, Vec<u32>) {
+        self.0.iter().partition(|it| **it < 1 << CUSTOMER_MARK_BITS)
     }
 
     fn of_head(gate: &GateList, lines: usize, customer: &Customer, is_whole: bool) -> BTreeSet<u32> {

@@ -4,9 +4,10 @@
 //! Once the till has heard every receipt, whatever it reads of the books has all of its past that was ever received.
 //! It *recalls* its forgotten sales as soon as it has a server, and from then on knows their retries offline too.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, maybe_done};
 use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::Read;
 use seamline_core::summary::{ANSWER_BYTES, Parts, Summary};
@@ -31,6 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(6);
 const SALE_PATIENCE_MIN: Duration = Duration::from_millis(1500);
 const RECALL_PAUSE_MAX: Duration = Duration::from_secs(60);
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Its detail is a device's tag. Its answer is the keys of that device's confirmed orders.
 pub(crate) const SALES_OF_TILL: Summary = Summary { name: "sales-of-till", condense, answer };
@@ -72,36 +74,100 @@ impl Till {
         name: &SaleName,
         sale: &Sale,
         is_reservation: bool,
+        waited: Duration,
     ) -> Result<Standing, Error> {
         let device = &self.device;
         // The app has asked for the names of a forgotten day to be free.
         if !device.may_have_forgotten_groups()? || self.has_forgotten(&name.day)? {
             return Ok(Standing::Unsold);
         }
+        let mut is_overdue = false;
         if !is_done(device, &all_recalled_memo(device))?
             && (device.is_connecting_since_opening(PATIENCE)? || !device.is_offline()?)
         {
-            let patience = (sale.wait.unwrap_or(Basket::new([]).wait) / 2).clamp(SALE_PATIENCE_MIN, PATIENCE);
-            // With no answer it may be a new sale, which a till never refuses for want of a network.
-            asking(ASKING_TIME, recall_one(device, name, patience)).await;
+            is_overdue = !asking(ASKING_TIME, self.recall_in_time(name, sale, waited)).await?;
         }
-        self.standing_as_recalled(name, &Marks::of_sale(sale, is_reservation))
+        Ok(match self.standing_as_recalled(name, &Marks::of_sale(sale, is_reservation))? {
+            Standing::Unsold if is_overdue => {
+                Standing::InDoubt(Error::InDoubt(name.clone(), Doubt::Recalling))
+            }
+            standing => standing,
+        })
+    }
+
+    /// Asks the till's own server about one name, however hasty the sale is, since a slow link must sell no retry again.
+    /// Returns whether the sale may go on. It may if there is no server to answer, since it may be a new one.
+    async fn recall_in_time(&self, name: &SaleName, sale: &Sale, waited: Duration) -> Result<bool, Error> {
+        let (device, prefixes) = (&self.device, [memo_name(name)]);
+        let wait = sale.wait.unwrap_or(Basket::new([]).wait);
+        let connecting = async || {
+            while device.is_connecting_since_opening(PATIENCE) == Ok(true) {
+                sleep(CONNECTION_CHECK_INTERVAL).await;
+            }
+        };
+        let of_own_server = async {
+            connecting().await;
+            patiently(device, PATIENCE, recall(device, &prefixes)).await;
+        };
+        let of_all_servers = async {
+            connecting().await;
+            let at_last = async {
+                hear_past(device).await?;
+                recall(device, &prefixes).await
+            };
+            patiently(device, (wait / 2).clamp(SALE_PATIENCE_MIN, PATIENCE), at_last).await;
+        };
+        let mut of_own_server = pin!(maybe_done(of_own_server));
+        let mut of_all_servers = pin!(maybe_done(of_all_servers));
+        let mut time = wait.saturating_sub(waited).max(SALE_PATIENCE_MIN);
+        while timeout(time, join(&mut of_own_server, &mut of_all_servers)).await.is_err() {
+            // The other servers may be down, which must stop no sale.
+            if of_own_server.as_mut().output_mut().is_some() {
+                timeout(SALE_PATIENCE_MIN, of_all_servers).await.ok();
+                break;
+            }
+            if self.must_keep_deadline(sale)? {
+                return Ok(false);
+            }
+            time = DEADLINE_CHECK_INTERVAL;
+        }
+        Ok(true)
+    }
+
+    /// Whether a sale ends at its deadline, in doubt. One with no stock limit may only be delayed. One from the till's own
+    /// rights waits out a silent link, since a till that is cut off must sell those.
+    fn must_keep_deadline(&self, sale: &Sale) -> Result<bool, Error> {
+        let holds = self.catalog().holds_limited(&sale.lines)?;
+        Ok(holds.contains(&false) || (!holds.is_empty() && self.device.is_catching_up()?))
+    }
+
+    /// The forgotten sale that a reservation repeats, if its customer was corrected as that was confirmed.
+    pub(crate) fn first_try_if_corrected(
+        &self,
+        name: &SaleName,
+        sale: &Sale,
+    ) -> Result<Option<SaleName>, Error> {
+        if !self.device.may_have_forgotten_groups()? || self.has_forgotten(&name.day)? {
+            return Ok(None);
+        }
+        let asked = Marks::of_sale(sale, true);
+        self.first_try(name, |order| asked.may_repeat_corrected(order))
     }
 
     /// The same by what the till has recalled so far.
     pub(crate) fn standing_as_recalled(&self, name: &SaleName, asked: &Marks) -> Result<Standing, Error> {
+        if let Some(sale) = self.first_try(name, |order| asked.may_repeat(order))? {
+            return Ok(Standing::Confirmed(sale));
+        }
+        let erased = self.first_try(name, |order| asked.may_repeat_erased(order))?;
+        Ok(erased.map_or(Standing::Unsold, |sale| Standing::InDoubt(Error::InDoubt(sale, Doubt::Erased))))
+    }
+
+    /// A recalled sale with a name, whose marks fit.
+    fn first_try(&self, name: &SaleName, fits: impl Fn(&Marks) -> bool) -> Result<Option<SaleName>, Error> {
         let recalled = self.device.peek(|view| view.memos(&recalled_memo(name), usize::MAX))?;
-        let first_try = |fits: fn(&Marks, &Marks) -> bool| {
-            let is_it =
-                |(_, marks): &&(_, Vec<u8>)| codec::decode(marks).is_ok_and(|order| fits(asked, &order));
-            let (memo, _): &(String, _) = recalled.iter().find(is_it)?;
-            Some(parse(name.site, &memo[RECALLED_MEMO_PREFIX.len()..])?.0)
-        };
-        Ok(match (first_try(Marks::may_repeat), first_try(Marks::may_repeat_erased)) {
-            (Some(sale), _) => Standing::Confirmed(sale),
-            (None, Some(sale)) => Standing::InDoubt(Error::InDoubt(sale, Doubt::Erased)),
-            (None, None) => Standing::Unsold,
-        })
+        let found = recalled.iter().find(|(_, marks)| codec::decode(marks).is_ok_and(|order| fits(&order)));
+        Ok(found.and_then(|(memo, _)| Some(parse(name.site, &memo[RECALLED_MEMO_PREFIX.len()..])?.0)))
     }
 }
 
@@ -110,20 +176,6 @@ pub(crate) fn begin_recalling(device: &Device) {
     if is_done(device, &all_recalled_memo(device)) == Ok(false) {
         device.begin_chore("recall", RECALL_PAUSE_MAX, |device| Box::pin(recall_all(device)));
     }
-}
-
-/// Asks the till's own server about one name, however hasty the sale is, since a slow link must sell no retry again.
-/// `patience` is for the other servers, which may be down.
-async fn recall_one(device: &Device, name: &SaleName, patience: Duration) {
-    while device.is_connecting_since_opening(PATIENCE) == Ok(true) {
-        sleep(CONNECTION_CHECK_INTERVAL).await;
-    }
-    let prefixes = [memo_name(name)];
-    let at_last = async {
-        hear_past(device).await?;
-        recall(device, &prefixes).await
-    };
-    join(patiently(device, PATIENCE, recall(device, &prefixes)), patiently(device, patience, at_last)).await;
 }
 
 /// Gives a question up after `patience`. Its answer comes behind the till's catch-up, so the time for that does not count.

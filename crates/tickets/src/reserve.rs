@@ -92,9 +92,15 @@ impl Till {
             return if is_repeat { Ok(Ok(reservation)) } else { Err(Error::NameReserved(reservation.sale)) };
         }
         let turn = self.check_unused(&sale, turn, true).await?;
+        // Only `confirm` could tell a retry whose customer was corrected, and a refused app never sends that.
+        let first_try = self.first_try_if_corrected(&name, &sale)?;
+        let refusal = |refused| match first_try {
+            Some(first_try) => Err(Error::InDoubt(first_try, Doubt::OtherCustomer)),
+            None => Ok(Err(refused)),
+        };
         let (basket, intent) = match self.ring_up(sale, &turn).await? {
             Ok(rung_up) => rung_up,
-            Err(closed) => return Ok(Err(closed)),
+            Err(closed) => return refusal(closed),
         };
         let mut kept = Kept { intent: Nested(intent), request_digest };
         // The memo comes first, so that no reservation is ever saved without it.
@@ -127,10 +133,10 @@ impl Till {
         if turn.is_some() && (earlier.is_some() || self.has_gaps(&name.day)?) {
             self.replace_reserved_memo(&name, earlier)?;
         }
-        Ok(match outcome? {
-            Ok(reserved) => Ok(Reservation::of(&reserved)?.0),
-            Err(refused) => Err(self.refusal_of(&kept.intent.0, &basket.needs, refused)?),
-        })
+        match outcome? {
+            Ok(reserved) => Ok(Ok(Reservation::of(&reserved)?.0)),
+            Err(refused) => refusal(self.refusal_of(&kept.intent.0, &basket.needs, refused)?),
+        }
     }
 
     /// Makes a reservation a sale. It needs no network, and a repeat gives the same receipt.

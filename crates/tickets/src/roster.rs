@@ -6,7 +6,7 @@ use std::mem;
 use std::sync::Arc;
 
 use seamline_core::rights::Enrolment;
-use seamline_core::{Identity, Scope, codec};
+use seamline_core::{Scope, codec};
 use seamline_device::{Device, Entry};
 
 use crate::books::{payment_of_day, writer_of};
@@ -76,10 +76,11 @@ impl Roster {
         self.by_tag.get(tag).is_some_and(|names| names.iter().any(|known| known == name))
     }
 
-    /// A device that is enrolled under a used name takes the place of the earlier ones.
-    pub(crate) fn was_replaced(&self, tag: &str, by: &Identity) -> bool {
-        self.has_named(tag, &by.name)
-            && self.certified_unix_s.get(tag) <= self.certified_unix_s.get(&by.device.tag())
+    /// A device that is enrolled under a used name takes the place of the earlier ones. One that has been certified since
+    /// then is a later one, or is still in use.
+    pub(crate) fn was_replaced(&self, tag: &str, by: &Device) -> bool {
+        self.has_named(tag, &by.identity().name)
+            && self.certified_unix_s.get(tag).is_some_and(|&unix_s| unix_s <= by.enrolled_unix_s())
     }
 
     /// Whether a device of the site has this tag.

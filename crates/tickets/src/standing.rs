@@ -5,6 +5,8 @@
 //! until the day is archived. A sale is [`Standing::Unsold`] only if a complete source lacks it. Otherwise it is in doubt, and
 //! the app is told neither to keep a charge nor to reverse it.
 
+use std::time::Duration;
+
 use seamline_core::{Shape, codec};
 use seamline_device::{Error as DeviceError, View, Whose};
 
@@ -52,14 +54,20 @@ pub enum Doubt {
         "it sold these lines under that name before it was restored, to somebody since erased, so use a new name for a new sale"
     )]
     Erased,
+    #[error(
+        "it sold these lines under that name before it was restored, perhaps to this customer with other details, so read that order"
+    )]
+    OtherCustomer,
+    #[error("it was restored, and has yet to hear what it had sold, so repeat the request in a moment")]
+    Recalling,
 }
 
 /// What a request would do with the answer.
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose<'a> {
-    /// It sells unless the name is used. A till sells what it holds whatever the network does, so no name is
-    /// in doubt.
-    Selling { sale: &'a Sale, is_reservation: bool },
+    /// It sells unless the name is used. A till sells what it holds whatever the network does. The request has
+    /// already `waited` for its turn.
+    Selling { sale: &'a Sale, is_reservation: bool, waited: Duration },
     /// It tells the app whether to keep the charge for a reservation that is gone.
     Settling,
 }
@@ -90,17 +98,17 @@ impl Till {
     /// How the sale of a name stands, if that name has no live reservation. What it tells of is saved.
     pub(crate) async fn standing(&self, name: &SaleName, purpose: Purpose<'_>) -> Result<Standing, Error> {
         match (self.remembered(name).await?, purpose) {
-            (Standing::Unsold, Purpose::Selling { sale, is_reservation }) => {
-                self.standing_before_restore(name, sale, is_reservation).await
+            (Standing::Unsold, Purpose::Selling { sale, is_reservation, waited }) => {
+                self.standing_before_restore(name, sale, is_reservation, waited).await
             }
-            (Standing::Confirmed(seen), Purpose::Selling { sale, is_reservation })
+            (Standing::Confirmed(seen), Purpose::Selling { sale, is_reservation, waited })
                 if self.was_taken_by_restore(&seen)? =>
             {
                 recall_among(
                     &self.device,
                     &self.device.peek(|view| held_rows(view, name))?.unwrap_or_default(),
                 )?;
-                self.standing_before_restore(name, sale, is_reservation).await
+                self.standing_before_restore(name, sale, is_reservation, waited).await
             }
             (standing, Purpose::Selling { .. }) => Ok(standing),
             (standing, Purpose::Settling) => self.standing_of_reservation(name, standing).await,
@@ -247,7 +255,8 @@ impl Till {
             (Roster::fetch(&self.device, self.device.home()).await?, self.device.identity());
         let revoked = Vec::from_iter(self.device.topology()?.revoked.iter().map(|it| it.tag()));
         // A revoked device's sale may be in quarantine.
-        let is_gone = |tag: &str| roster.was_replaced(tag, identity) && !revoked.iter().any(|it| it == tag);
+        let is_gone =
+            |tag: &str| roster.was_replaced(tag, &self.device) && !revoked.iter().any(|it| it == tag);
         let mut namesakes =
             roster.devices().filter(|(tag, name)| *name == identity.name && *tag != identity.device.tag());
         Ok(match name.id.is_stamped() {

@@ -28,7 +28,8 @@ static UNDER_WAY: Mutex<BTreeMap<Tap, watch::Sender<()>>> = Mutex::new(BTreeMap:
 pub(crate) struct Turn {
     tap: Tap,
     began: Instant,
-    waited: Duration,
+    /// For the end of earlier taps.
+    pub waited: Duration,
 }
 
 impl Turn {

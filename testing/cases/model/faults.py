@@ -94,14 +94,12 @@ def copy_till(venue: Venue, till: Till) -> None:
     require(till.takings_in_copy is None)
     shutil.copytree(till.device.close().folder, f"{till.name}.copy")
     till.takings_in_copy = till.takings.copy()
-    till.pending_in_copy = [sale for sale in venue.books.sales if sale.state == "pending" and sale.till == till.name]
     reopen(till)
 
 
 def restore_till(venue: Venue, till: Till) -> None:
     """The till has synced, so the servers have all that it forgets."""
     require(not till.offline_since and till.takings_in_copy is not None)
-    require(not any(sale.is_archived for sale in till.pending_in_copy))  # The till would decline it (model-1).
     assert till.takings_in_copy is not None
     till.device.kill()
     shutil.rmtree(till.device.folder)

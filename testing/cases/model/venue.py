@@ -55,7 +55,6 @@ class Till:
     forgotten_days: set[str] = field(default_factory=set)
     takings: Counter[Drawer] = field(default_factory=Counter)
     takings_in_copy: Counter[Drawer] | None = None
-    pending_in_copy: list[Sale] = field(default_factory=list)
 
     @property
     def name(self) -> str:

@@ -7,9 +7,15 @@ use seamline_core::limits::{LOST_EDITIONS_MAX, LOST_SCOPES_MAX};
 use seamline_core::protocol::Lost;
 
 use super::Replica;
+use crate::Error;
 use crate::storage::{Storage, Table, WriteBatch};
 
 impl<S: Storage> Replica<S> {
+    /// Whether the device has ever started over, since its cluster was restored or had lost history.
+    pub fn has_started_over(&self) -> Result<bool, Error> {
+        Ok(self.io.storage().get(&Table::LateRuns.key())?.is_some())
+    }
+
     /// Adds a new topology to a batch, with all that it lacks. Returns that.
     pub(super) fn store_topology(&self, topology: &Topology, batch: &mut WriteBatch) -> Lost {
         let mut lost = self.lost.clone();

@@ -22,6 +22,11 @@ impl Device {
         Ok(())
     }
 
+    /// Whether the device has ever started over, since its cluster was restored or had lost history.
+    pub fn has_started_over(&self) -> Result<bool, Error> {
+        self.shared().look(|replica| replica.has_started_over())
+    }
+
     /// The keys of the [`Self::pendings`], saved or not.
     pub fn pending_keys(&self) -> Result<Vec<String>, Error> {
         self.shared().look(|replica| replica.pending_keys())

@@ -23,11 +23,12 @@ impl Device {
         self.forget_memos_at_once(&memo_name(scope, prefix))
     }
 
+    pub(super) fn has_parting_rows(&self) -> Result<bool, Error> {
+        Ok(self.format()? >= Format::V35 && !self.peek(|view| view.memos(MEMO_PREFIX, 1))?.is_empty())
+    }
+
     /// A move that is tried again writes them again, under other keys, since a role may only be allowed to create them.
     pub(super) fn write_parting_rows(&self) -> Result<(), Error> {
-        if self.format()? < Format::V35 {
-            return Ok(());
-        }
         let (topology, identity) = (self.topology()?, self.identity());
         for memos in self.peek(|view| view.memos(MEMO_PREFIX, usize::MAX))?.chunks(GROUP_ROWS) {
             let written = self.commit(|transaction| {

@@ -63,6 +63,18 @@ impl Catalog {
         Ok(Ok(()))
     }
 
+    /// Of each offer that may have a stock limit, whether the till holds some of its item. It asks no server.
+    pub(crate) fn holds_limited(&self, offers: &[Offer]) -> Result<Vec<bool>, Error> {
+        let mut holds = Vec::new();
+        for Offer { need, .. } in offers.iter().filter(|offer| !offer.is_unlimited) {
+            let listings = self.device.peek(|view| held(view, need.scope, &catalog_prefix_of(&need.item)))?;
+            if !listings.iter().flat_map(BTreeMap::values).any(|listing| listing.unlimited == Some(true)) {
+                holds.push(self.holds_some(need)?);
+            }
+        }
+        Ok(holds)
+    }
+
     async fn complete_one(
         &self,
         offer: &mut Offer,

@@ -5,11 +5,13 @@ use seamline_core::rights::catalog_prefix_of;
 use seamline_device::{Error, Pending, PendingRules, Spends, View, Want};
 
 use super::{Listing, held};
+use crate::archive::marker_for;
 use crate::books::row::{self, Nested};
 use crate::books::{Book, Intent, Slot, Unlimited};
 use crate::{Name, Offer};
 
-pub(super) const RULES: PendingRules = PendingRules { is_ready, is_closed, without_need };
+pub(super) const RULES: PendingRules =
+    PendingRules { is_ready, is_closed, without_need, archive_marker: marker_for };
 
 /// None if the transaction is not a sale.
 pub(crate) fn intent_of(pending: &Pending) -> Option<Intent> {
