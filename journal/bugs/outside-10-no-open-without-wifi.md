@@ -6,7 +6,7 @@
 
 **Cause.** A failure to bind failed the open.
 
-**Fix.** If the device lacks the address, it opens, and tries to bind every 2 s. A port that another program has is still an error, since waiting does not mend that, and the gate would be deaf unnoticed.
+**Fix.** If the device lacks the address, it opens, and tries to bind every 2 s. Waiting does not mend a port that another program has: see [taken-port](taken-port-device-does-not-open.md).
 
 **Cost.** A mistyped address is now only a warning in the log. With port 0, `ready` shows port 0 if the address is missing.
 

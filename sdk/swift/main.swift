@@ -17,7 +17,7 @@ try await device.commit(closure: CheckIn()).received()
 let locker = try await device.fetch(scope: "north", keys: ["locker/swift"], prefixes: []).entries.first
 precondition(locker?.value == Data("Ada".utf8))
 
-let gate = try RawGate(device: device, day: "swift", items: [])
+let gate = try RawGate(device: device, day: "swift", items: nil)
 let list = try gate.shape()
 try device.watch(scope: list.scope, prefix: list.prefix, every: nil)
 try await device.held(scope: list.scope, prefix: list.prefix)

@@ -10,6 +10,7 @@ mod columns;
 mod count;
 mod create;
 mod days;
+mod look;
 mod mangled;
 mod seats;
 mod sheet;

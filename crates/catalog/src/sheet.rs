@@ -1,12 +1,13 @@
 //! The cells of one sheet of a workbook, as a spreadsheet shows them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::Cursor;
 
 use calamine::{Data, DataRef, Dimensions, Range, Xlsx};
 
 use crate::Error;
 use crate::columns::{Cell, Reader};
+use crate::look::{Look, digits_of};
 use crate::mangled::{FAILED_FORMULA, MADE_A_DATE};
 
 /// As in Excel.
@@ -36,10 +37,13 @@ impl Sheet {
         is_uncalculated: bool,
     ) -> Result<Self, calamine::Error> {
         let (mut sheet, mut cells) = (Self::default(), xlsx.worksheet_cells_reader(name)?);
+        let mut looks = BTreeMap::new();
         while let Some((cell, style)) = cells.next_cell_with_style_id()? {
             let format = cells.styles().get(style).and_then(|style| style.number_format.as_ref());
-            let is_formatted = format.is_some_and(|format| !is_plain(&format.format_code));
-            sheet.put(cell.get_position(), Content::of(&cell.get_value().clone().into(), is_formatted));
+            let look = *looks
+                .entry(style)
+                .or_insert_with(|| format.map_or(Look::GENERAL, |it| Look::of_format(&it.format_code)));
+            sheet.put(cell.get_position(), Content::of(&cell.get_value().clone().into(), look));
         }
         drop(cells);
         let mut cells = xlsx.worksheet_cells_reader(name)?;
@@ -56,15 +60,15 @@ impl Sheet {
     }
 
     /// `formatted` are the cells that show their numbers in another way than as plain digits.
-    pub fn of_range(range: &Range<Data>, formatted: &[Dimensions]) -> Self {
-        let cells_of = |&Dimensions { start, end }: &Dimensions| {
-            (start.0..=end.0).flat_map(move |row| (start.1..=end.1).map(move |column| (row, column)))
+    pub fn of_range(range: &Range<Data>, formatted: &[(Dimensions, Look)]) -> Self {
+        let cells_of = |&(Dimensions { start, end }, look): &(Dimensions, Look)| {
+            (start.0..=end.0).flat_map(move |row| (start.1..=end.1).map(move |column| ((row, column), look)))
         };
-        let formatted = BTreeSet::from_iter(formatted.iter().flat_map(cells_of));
+        let formatted = BTreeMap::from_iter(formatted.iter().flat_map(cells_of));
         let (mut sheet, (top, left)) = (Self::default(), range.start().unwrap_or_default());
         for (row, column, value) in range.used_cells() {
             let place = (top + row as u32, left + column as u32);
-            sheet.put(place, Content::of(value, formatted.contains(&place)));
+            sheet.put(place, Content::of(value, formatted.get(&place).copied().unwrap_or(Look::GENERAL)));
         }
         sheet
     }
@@ -119,8 +123,14 @@ impl Content {
         }
     }
 
-    fn of(value: &Data, is_formatted: bool) -> Option<Self> {
-        let number = if is_formatted { Self::Formatted } else { Self::Number };
+    fn of(value: &Data, look: Look) -> Option<Self> {
+        let number = |digits: String| match (look.shows(&digits), look.is_plain) {
+            (true, true) => Self::Number(digits),
+            (true, false) => Self::Formatted(digits),
+            (false, _) => Self::Unusable(
+                "is shown rounded or as a percentage, and so has two meanings: give the cell the format General",
+            ),
+        };
         Some(match value {
             Data::Empty => return None,
             Data::DateTime(_) | Data::DateTimeIso(_) | Data::DurationIso(_) => Self::Unusable(MADE_A_DATE),
@@ -128,15 +138,9 @@ impl Content {
             Data::Float(float) if float.abs() >= 1e15 => Self::Unusable(
                 "has more digits than a spreadsheet keeps: format the cell as text, and type it again",
             ),
-            // A spreadsheet shows 15 digits at most. The rest are what its arithmetic has left over.
-            Data::Float(float) => number(format!("{float:.14e}").parse::<f64>().ok()?.to_string()),
+            Data::Float(float) => number(digits_of(*float)?),
             Data::Int(int) => number(int.to_string()),
             other => Self::Text(other.to_string()),
         })
     }
-}
-
-/// Whether a number's format shows a whole number as just its digits.
-pub fn is_plain(format: &str) -> bool {
-    ["", "general", "0", "@"].iter().any(|plain| plain.eq_ignore_ascii_case(format))
 }

@@ -3,14 +3,14 @@
 //! calamine reads every sheet of those into a full rectangle as it opens the file. So a small file with one stray cell in a
 //! far corner would take gigabytes, and is refused here first.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{BufReader, Cursor, Read};
 
 use calamine::Dimensions;
 use quick_xml::events::{BytesStart, Event};
 
 use crate::Error;
-use crate::sheet::is_plain;
+use crate::look::Look;
 
 /// Of all sheets together. A sheet of a million rows can then have ten columns.
 const CELLS_MAX: u64 = 10_500_000;
@@ -19,8 +19,6 @@ const CELLS_MAX: u64 = 10_500_000;
 const SHEET: u16 = 0x0085;
 const FORMAT: u16 = 0x041E;
 const STYLE: u16 = 0x00E0;
-/// The built-in formats `General`, `0` and `@`.
-const PLAIN_FORMATS: [u16; 3] = [0, 1, 49];
 /// Those that hold a value, and start with its row, column and style.
 const CELLS: [u16; 7] = [0x0006, 0x00D6, 0x00FD, 0x0203, 0x0204, 0x0205, 0x027E];
 /// A run of numbers, which ends with its last column.
@@ -30,7 +28,7 @@ const RUN: u16 = 0x00BD;
 pub struct Survey {
     extent: Extent,
     /// Filled cells that show a number in another way than as its plain digits.
-    pub formatted: Vec<Dimensions>,
+    pub formatted: Vec<(Dimensions, Look)>,
     /// Those of an ods file. calamine has those of an xls file.
     pub merged: Vec<Dimensions>,
 }
@@ -75,7 +73,7 @@ fn survey_xls(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
     let word = |bytes: &[u8], at: usize| Some(u16::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
     let mut rest = &records[..];
     let (mut sheets_by_offset, mut current) = (BTreeMap::new(), 0);
-    let (mut plain_formats, mut styles) = (BTreeSet::from(PLAIN_FORMATS), Vec::new());
+    let (mut formats, mut styles) = (BTreeMap::new(), Vec::new());
     loop {
         current = sheets_by_offset.get(&(records.len() - rest.len())).copied().unwrap_or(current);
         let (kind, length) = (word(rest, 0)?, usize::from(word(rest, 2)?));
@@ -89,7 +87,7 @@ fn survey_xls(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
             FORMAT => {
                 // Its letters have one byte each, or two.
                 let letters = body.iter().skip(3).filter(|byte| **byte > 1).copied().map(char::from);
-                plain_formats.extend(word(body, 0).filter(|_| is_plain(&String::from_iter(letters))));
+                formats.insert(word(body, 0)?, Look::of_format(&String::from_iter(letters)));
             }
             STYLE => styles.push(word(body, 2)?),
             _ if kind == RUN || CELLS.contains(&kind) => {
@@ -98,9 +96,10 @@ fn survey_xls(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
                 sheet.extent.reach(u64::from(row) + 1, u64::from(last) + 1);
                 for (column, style_at) in (first..=last).zip((4..).step_by(6)) {
                     let format = styles.get(usize::from(word(body, style_at)?));
-                    if format.is_some_and(|format| !plain_formats.contains(format)) {
+                    let look = format.map(|&it| *formats.entry(it).or_insert_with(|| Look::of_built_in(it)));
+                    if let Some(look) = look.filter(|look| *look != Look::GENERAL) {
                         let cell = (row.into(), column.into());
-                        sheet.formatted.push(Dimensions { start: cell, end: cell });
+                        sheet.formatted.push((Dimensions { start: cell, end: cell }, look));
                     }
                 }
             }
@@ -121,8 +120,8 @@ fn survey_ods(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
         let tag = match xml.read_event_into(&mut buffer).ok()? {
             Event::Start(tag) | Event::Empty(tag) => tag,
             Event::Text(shown) if !shown.trim().is_empty() => {
-                if let Some((_, area)) = number.take().filter(|(stored, _)| **stored != *shown) {
-                    sheets.last_mut()?.formatted.push(area);
+                if let Some((stored, area)) = number.take().filter(|(stored, _)| **stored != *shown) {
+                    sheets.last_mut()?.formatted.push((area, Look::of_text(&stored, &shown)));
                 }
                 continue;
             }

@@ -6,7 +6,7 @@ use seamline_core::{Shape, Units};
 use seamline_tickets::{self as tickets, BadCode, Direction, Gate, Name, Pass, SaleName, Verdict};
 
 use crate::device::RawDevice;
-use crate::error::{Result, signed, unsigned};
+use crate::error::{Result, invalid, signed, unsigned};
 use crate::loan::Guarded;
 
 /// A row can name more places than fit in memory.
@@ -144,9 +144,13 @@ pub struct Ticket {
 /// Each is the method of that name on `Gate`.
 #[uniffi::export(async_runtime = "tokio")]
 impl RawGate {
-    #[uniffi::constructor]
-    fn new(device: Arc<RawDevice>, day: Name, items: Vec<String>) -> Result<Self> {
-        Ok(Self(Guarded::new(Gate::new(device.device()?.clone(), day).only(items))))
+    /// With `items`, it admits only to those.
+    #[uniffi::constructor(default(items = None))]
+    fn new(device: Arc<RawDevice>, day: Name, items: Option<Vec<String>>) -> Result<Self> {
+        if items.as_ref().is_some_and(Vec::is_empty) {
+            return Err(invalid("the list of items is empty: leave it out to admit to all"));
+        }
+        Ok(Self(Guarded::new(Gate::new(device.device()?.clone(), day).only(items.unwrap_or_default()))))
     }
 
     /// Its list's rows, which the device must watch.

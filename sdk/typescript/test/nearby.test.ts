@@ -10,7 +10,8 @@ test("neighbours find each other, and take a revocation", { timeout: PATIENT.tim
   await assert.rejects(open("somewhere"), { code: "bad_request" });
   await using one = await open("127.0.0.1:0");
   await using other = await open("127.0.0.1:0");
-  await assert.rejects(open(one.nearby!), /cannot take neighbours' calls/);
+  await using third = await open(one.nearby!);
+  assert.notEqual(third.nearby, one.nearby);
   while (other.status().neighbours === 0) await sleep(50, undefined, { signal });
 
   const unusedId = "00000000000000a2";
