@@ -17,6 +17,6 @@
 
 **Cost.** Until it has recalled its sales, a restored till on a slow or silent link fails such a sale where it would have sold it, or left it pending, late. The app repeats it.
 
-**What is left.** An upgrade waits for the catch-up as a refund does, whatever its `wait_ms`.
+**What is left.** An upgrade waits for the catch-up as a refund does, whatever its `wait_ms`. The case `deadline-2` is expected to fail.
 
 **Test.** The case `deadline-1`.

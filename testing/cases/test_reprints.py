@@ -8,14 +8,15 @@ from cases.rig import CONTROL, ENTRY, FRIDAY, NEW, OLD, V34, Cluster, expect, ru
 
 
 @mark.fixed("shift-4")
-def test_a_moved_desks_reprint_admits_on_each_day_and_troubles_no_other_reader():
+@mark.parametrize("role", ["supervisor", "till"])
+def test_a_moved_desks_reprint_admits_on_each_day_and_troubles_no_other_reader(role):
     cluster = Cluster(south=[1, 2, 3])
-    till, desk, gate = cluster.device("till"), cluster.device("supervisor", home="south"), cluster.gate()
+    till, desk, gate = cluster.device("till"), cluster.device(role, "desk", home="south" if role == "supervisor" else "north"), cluster.gate()
     gate.ask("watch_gate", day="sat")
     weekend, single = till.sell(1, ENTRY | {"days": ["fri", "sat"]}), till.sell(2, ENTRY, codes=True)
     sync(till, desk)
     reprint, _ = [desk.ask("codes", sale=receipt["sale"]) for receipt in (weekend, single)]
-    run(NEW, "move", "--data", desk.close().folder, "--token", cluster.token("moved", "supervisor")).must()
+    run(NEW, "move", "--data", desk.close().folder, "--token", cluster.token("moved", role)).must()
     if not CONTROL:
         cluster.must("cluster", "revoke", desk.id)
     time.sleep(2)  # Every server tells its devices.
@@ -28,7 +29,7 @@ def test_a_moved_desks_reprint_admits_on_each_day_and_troubles_no_other_reader()
     assert not cluster.confirmed()
 
 
-@mark.bug("shift-4-till")
+@mark.fixed("shift-4-till")
 def test_a_plain_tills_reprint_admits_after_that_till_has_moved():
     cluster = Cluster(south=[1, 2, 3])
     seller, till, gate = cluster.device("till", "seller"), cluster.device("till"), cluster.gate()
@@ -38,5 +39,42 @@ def test_a_plain_tills_reprint_admits_after_that_till_has_moved():
     run(NEW, "move", "--data", till.close().folder, "--token", cluster.token("moved", "till", "south")).must()
     if not CONTROL:
         cluster.must("cluster", "revoke", till.id)
+    time.sleep(2)
+    expect(gate.sync().scan(reprint) == "admitted", "the ticket is valid and on the gate's list, and is refused")
+
+
+def reprint_and_move(cluster, till):
+    """Each call of the result moves the till, and revokes its old id."""
+    seller = cluster.device("till", "seller")
+    sale = seller.sell(1, ENTRY)["sale"]
+    sync(seller, till)
+
+    def move(name):
+        old_id = till.id
+        run(NEW, "move", "--data", till.close().folder, "--token", cluster.token(name, "till")).must()
+        cluster.must("cluster", "revoke", old_id)
+        till.open().sync()
+
+    return till.ask("codes", sale=sale), move
+
+
+@mark.fixed("shift-4-till")
+def test_a_thief_who_moves_a_plain_till_loses_its_reprints_once_the_new_id_is_revoked():
+    cluster = Cluster()
+    till, gate = cluster.device("till"), cluster.gate()
+    reprint, move = reprint_and_move(cluster, till)
+    move("stolen")
+    cluster.must("cluster", "revoke", till.id)
+    time.sleep(2)
+    expect(gate.sync().scan(reprint) != "admitted", "nobody who is trusted stands for the reprint, and it admits")
+
+
+@mark.bug("shift-4-twice")
+def test_a_plain_tills_reprint_admits_after_that_till_has_moved_twice():
+    cluster = Cluster()
+    till, gate = cluster.device("till"), cluster.gate()
+    reprint, move = reprint_and_move(cluster, till)
+    for name in ["moved"] if CONTROL else ["moved", "moved-again"]:
+        move(name)
     time.sleep(2)
     expect(gate.sync().scan(reprint) == "admitted", "the ticket is valid and on the gate's list, and is refused")

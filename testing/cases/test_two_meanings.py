@@ -73,5 +73,6 @@ def test_an_older_backup_gets_back_what_a_till_sold_five_moves_ago():
             until(lambda: cluster.backup() and len(list(till.folder.glob("former-*/backed-up"))) > number, 3)
     till.close().open().sync()
     cluster.restore(older)
-    is_back = eventually(lambda: len(cluster.confirmed()) == 1, 30, 1)
-    expect(is_back, f"the sale of {old_id} is lost")
+    is_back = eventually(lambda: all(it["reason"] != "absent" for it in cluster.recovery()["missing"]), 30, 1)
+    expect(is_back, f"its first id, {old_id}, stays absent")
+    expect(till.syncs(60) and eventually(lambda: len(cluster.confirmed()) == 1, 20, 1), "a received sale is lost")

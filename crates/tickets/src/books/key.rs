@@ -146,6 +146,11 @@ impl GateList {
         Shape::new(self.site, format!("gate/{}/{STAMP_SIGN}{sale}/add/{line}:", self.day))
     }
 
+    /// The same for devices whose roles may create only their own sales' rows.
+    pub(crate) fn signed_reprints(&self, sale: &SaleName, line: &Name) -> Shape {
+        Shape::new(self.site, format!("gate/{}/{STAMP_SIGN}{sale}:{line}:", self.day))
+    }
+
     /// All of its rows.
     pub fn shape(&self) -> Shape {
         Shape::new(self.site, format!("gate/{}/", self.day))
