@@ -9,8 +9,17 @@ from cases.rig import CONTROL, FRIDAY, Cluster, eventually, expect, seat
 
 @mark.fixed("model-1")
 def test_a_restored_till_does_not_decline_a_sale_that_was_confirmed_and_archived():
-    cluster = Cluster()
-    office, till = cluster.office(arena=["14C"]), cluster.device("till")
+    restore_after_an_archive(Cluster(), "till")
+
+
+@mark.bug("model-1-stall")
+def test_nor_does_one_that_reads_only_its_stall():
+    roles = '[role.stall]\nread = ["@home:order/fri/main/", "*:catalog/"]\nwrite = ["@home:"]\nsell = ["@home:"]\n'
+    restore_after_an_archive(Cluster(roles=roles), "stall")
+
+
+def restore_after_an_archive(cluster, role):
+    office, till = cluster.office(arena=["14C"]), cluster.device(role)
     sale = till.sync().offline().pend(1, seat("14C"))
     shutil.copytree(till.close().folder, "copy")
     assert till.open().settlement(sale)["outcome"] == "confirmed"
