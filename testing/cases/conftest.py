@@ -8,6 +8,7 @@ import pytest
 
 from cases.rig import CLONE, CONTROL, Bug
 from cases.rig.processes import CLEANUP
+from cases.rig.verdict import give_up
 
 
 def pytest_addoption(parser):
@@ -41,7 +42,6 @@ def has(thing):
 
 def pytest_runtest_setup(item):
     if missing := [thing for mark in item.iter_markers("needs") for thing in mark.args if not has(thing)]:
-        give_up = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
         give_up(f"this case needs {', '.join(missing)}")
 
 

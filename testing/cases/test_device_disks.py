@@ -1,13 +1,11 @@
 """A device whose disk is too small, hangs, or is damaged."""
 
-import subprocess
 import time
 
-from pytest import mark, skip
+from pytest import mark
 
 from cases.rig import CONTROL, ENTRY, NEW, Cluster, eventually, expect, line, result, run
-from cases.rig.disks import noise, small_disk
-from cases.rig.processes import spawn
+from cases.rig.disks import hang_disk, noise, small_disk
 
 
 @mark.fixed("handheld-6-overfull")
@@ -45,15 +43,6 @@ def test_a_device_whose_watched_rows_have_outgrown_its_disk_can_unwatch_them():
     van.kill()
     van.open()
     expect(eventually(lambda: "error" not in van.attempt("unwatch", prefix="photo/"), 20), "`unwatch` fails")
-
-
-def hang_disk(process):
-    """Its syncs hang until the result is killed, except in the control."""
-    hang = f"inject=fdatasync:delay_enter={1 if CONTROL else '300s'}"
-    tracer = spawn("strace", "-f", "-o", "/dev/null", "-e", hang, "-p", process.pid, stderr=subprocess.PIPE)
-    if b"attached" not in (said := tracer.stderr.readline()):
-        skip(said.decode())
-    return tracer
 
 
 @mark.fixed("K67")

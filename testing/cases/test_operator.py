@@ -160,9 +160,9 @@ def test_the_package_makes_its_user_where_the_group_exists():
     expect("seamline:" in (etc / "passwd").read_text() or not installed.worked, "postinst succeeded, and the unit's user does not exist")
 
 
-def pages(series, from_minute, to_minute):
+def pages(series, from_minute, to_minute, alerts='severity="page"'):
     """Whether the shipped alerts page anybody in that time, given series with a value for each minute."""
-    count = f'count(count_over_time(ALERTS{{alertstate="firing",severity="page"}}[{to_minute - from_minute}m]))'
+    count = f'count(count_over_time(ALERTS{{alertstate="firing",{alerts}}}[{to_minute - from_minute}m]))'
     test = {
         "interval": "1m",
         "input_series": [{"series": name, "values": values} for name, values in series.items()],
@@ -192,6 +192,20 @@ def test_an_old_alarm_that_another_server_finds_anew_does_not_page():
         'seamline_audit_age_seconds{instance="two"}': "_x201 30x129",
     }
     expect(not pages(series, 100, 320), "an alarm of three hours before paged again")
+
+
+@mark.bug("unseen-38")
+@mark.needs("promtool")
+def test_a_second_alarm_of_one_kind_pages_soon_after_the_first_was_settled():
+    series = {'seamline_alarms{kind="ticket_without_stock"}': f"1x120 stale _x{40 if CONTROL else 5} 1x200", "seamline_audit_age_seconds": "30x400"}
+    expect(pages(series, 125, 320), "a new ticket without stock stood for three hours, and nobody was paged")
+
+
+@mark.bug("unseen-39")
+@mark.needs("promtool")
+def test_a_double_spend_fires_its_alert_although_no_audit_finds_it():
+    series = {"seamline_double_spends_total": "0x100 1x100", "seamline_audit_age_seconds": f"{300 if CONTROL else 30}x200"}
+    expect(pages(series, 100, 200, 'alertname="DoubleSpend"'), "a seam counted a unit in two sales, and no alert fired")
 
 
 @mark.fixed("outside-15")

@@ -1,13 +1,12 @@
 """What a confirmation says and sells, the traces of an erasure's date, and disks that hang or are nearly full."""
 
 import shutil
-import subprocess
 import time
 
-from pytest import mark, skip
+from pytest import mark
 
-from cases.rig import CONTROL, ENTRY, FRIDAY, Cluster, Device, expect, line, result, seat, spawn, sync, until
-from cases.rig.disks import small_disk
+from cases.rig import CONTROL, ENTRY, FRIDAY, Cluster, Device, expect, line, result, seat, sync, until
+from cases.rig.disks import hang_disk, small_disk
 from cases.rig.processes import shifted_clock
 
 NAME = "north/fri/main/1"
@@ -29,15 +28,6 @@ def sell_and_forget(till, ticket, first_customer):
     shutil.copytree("copy", till.folder)
     till.open().sync()
     return sale
-
-
-def hang_disk(process, calls="fdatasync,fsync"):
-    """These system calls hang until the result is killed, except in the control."""
-    hang = f"inject={calls}:delay_enter={1 if CONTROL else '300s'}"
-    tracer = spawn("strace", "-f", "-o", "/dev/null", "-e", hang, "-p", process.pid, stderr=subprocess.PIPE)
-    if b"attached" not in (said := tracer.stderr.readline()):
-        skip(said.decode())
-    return tracer
 
 
 @mark.fixed("pocket-1")
@@ -99,7 +89,7 @@ def test_a_gateway_on_a_hung_disk_says_that_a_confirmation_is_in_doubt():
     cluster, name = Cluster(), "north/fri/web/1"
     gateway = cluster.gateway()
     assert gateway.call("/v1/reservations", {"sale": name, "lines": [ENTRY]})[0] == 201
-    tracer = hang_disk(gateway.process)
+    tracer = hang_disk(gateway.process, "fdatasync,fsync")
     _, answer = gateway.call("/v1/reservations/confirmations", {"sale": name}, limit_s=60)
     tracer.kill()
     until(cluster.confirmed)

@@ -8,10 +8,8 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
 from .processes import CLEANUP, run, spawn
-from .verdict import CONTROL
+from .verdict import CONTROL, give_up
 
 
 def small_disk(size_mib: int, name: str = "disk") -> Path:
@@ -64,9 +62,20 @@ def noise(length: int) -> str:
     return base64.b64encode(os.urandom(length))[:length].decode()
 
 
-def fail_second_sync(process: subprocess.Popen[bytes]) -> None:
-    """From now on, the second sync of each of its threads fails."""
-    tracer = spawn("strace", "-f", "-o", "/dev/null", "-e", "inject=fdatasync:error=EIO:when=2", "-p", process.pid, stderr=subprocess.PIPE)
+def inject(process: subprocess.Popen[bytes], fault: str) -> subprocess.Popen[bytes]:
+    """Has strace tamper with a running program's system calls, until the result is killed."""
+    tracer = spawn("strace", "-f", "-o", "/dev/null", "-e", f"inject={fault}", "-p", process.pid, stderr=subprocess.PIPE)
     assert tracer.stderr
     if b"attached" not in (said := tracer.stderr.readline()):
-        pytest.skip(said.decode())
+        give_up(said.decode())
+    return tracer
+
+
+def fail_second_sync(process: subprocess.Popen[bytes]) -> None:
+    """From now on, the second sync of each of its threads fails."""
+    inject(process, "fdatasync:error=EIO:when=2")
+
+
+def hang_disk(process: subprocess.Popen[bytes], calls: str = "fdatasync") -> subprocess.Popen[bytes]:
+    """These system calls hang until the result is killed, except in the control."""
+    return inject(process, f"{calls}:delay_enter={1 if CONTROL else '300s'}")

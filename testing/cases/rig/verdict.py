@@ -3,7 +3,9 @@
 import os
 import time
 from collections.abc import Callable
-from typing import TypeVar
+from typing import NoReturn, TypeVar
+
+import pytest
 
 T = TypeVar("T")
 
@@ -18,6 +20,13 @@ class Bug(Exception):
 def expect(promise: object, otherwise: str) -> None:
     if not promise:
         raise Bug(otherwise)
+
+
+def give_up(reason: str) -> NoReturn:
+    """Skips a case that this machine cannot run. In CI that is a failure."""
+    if os.environ.get("CI") == "true":
+        pytest.fail(reason)
+    pytest.skip(reason)
 
 
 def eventually(check: Callable[[], T], limit_s: float, pause_s: float = 0.1) -> T:

@@ -6,9 +6,9 @@ const STOCK: u64 = 400;
 /// From a grant's answer until the leader has the sale.
 const SALE_MS: u64 = 100;
 
-/// Customer 0 has bought all the stock, and refunds a unit every 20 ms. Two customers come every 5 ms.
-struct Trade {
-    fleet: Fleet,
+/// Customer 0 has bought all the stock, and refunds a unit every 20 ms.
+pub(super) struct Trade {
+    pub fleet: Fleet,
     refunds: u64,
     /// The customers whose tills have done what they will with their grants.
     done: BTreeSet<usize>,
@@ -16,8 +16,12 @@ struct Trade {
 
 impl Trade {
     fn new() -> Self {
-        let mut fleet = Fleet::with(Supply::Count(STOCK));
-        fleet.ask(Want::Count(STOCK));
+        Self::with_stock(STOCK)
+    }
+
+    pub fn with_stock(stock: u64) -> Self {
+        let mut fleet = Fleet::with(Supply::Count(stock));
+        fleet.ask(Want::Count(stock));
         fleet.close(0, false);
         Self { fleet, refunds: 0, done: [0].into() }
     }
@@ -33,19 +37,38 @@ impl Trade {
         customers.filter(|(number, it)| is_due(it) && !self.done.contains(number)).map(|it| it.0).collect()
     }
 
-    /// Returns how many of the customers who were answered meanwhile heard "sold out", and how many "none now".
+    fn sell_granted(&mut self) {
+        for customer in self.granted() {
+            self.fleet.close(customer as u64, false);
+            self.done.insert(customer);
+        }
+    }
+
+    fn refund(&mut self) {
+        let unit = self.refunds;
+        self.fleet.post_return(0, |_| (unit..unit + 1).into(), false);
+        self.refunds += 1;
+    }
+
+    /// Lets a millisecond pass, in which no customer comes.
+    pub fn tick(&mut self) {
+        if self.fleet.ms.is_multiple_of(5) {
+            self.sell_granted();
+        }
+        if self.fleet.ms.is_multiple_of(20) {
+            self.refund();
+        }
+        self.fleet.run(1);
+    }
+
+    /// Two customers come every 5 ms. Returns how many of those who were answered meanwhile heard "sold out", and how many "none now".
     fn run(&mut self, ms: u64) -> [usize; 2] {
         let began_ms = self.fleet.ms;
         let mut top_ups = BTreeSet::new();
         for step in 0..ms / 5 {
-            for customer in self.granted() {
-                self.fleet.close(customer as u64, false);
-                self.done.insert(customer);
-            }
+            self.sell_granted();
             if step % 4 == 0 {
-                let unit = self.refunds;
-                self.fleet.post_return(0, |_| (unit..unit + 1).into(), false);
-                self.refunds += 1;
+                self.refund();
             }
             // The tills at every router stock up on the item, so their customers are no rush.
             if step % 3 == 0 {
@@ -86,6 +109,15 @@ fn customers_hear_sold_out_although_some_refund_is_always_being_sold_again() {
     assert!(sold_out > 500 && none_now < 200, "{sold_out} against {none_now}");
     trade.fleet.run(2000);
     assert!(trade.fleet.granted() + 5 > trade.refunds, "the refunds are still sold");
+}
+
+/// A unit is refunded every 20 ms, and takes five times as long to sell again.
+#[test]
+#[should_panic(expected = "at no moment was every unit sold")]
+fn nobody_hears_sold_out_while_some_refund_is_always_unsold() {
+    let mut trade = Trade::new();
+    trade.run(2000);
+    assert_eq!(trade.run(2000)[0], 0, "at no moment was every unit sold");
 }
 
 #[test]
