@@ -1,11 +1,12 @@
-"""Whom a recovery fails to wait for, whom it doubts and what it holds up, and a refund that a seam has yet to hear of."""
+"""Whom a recovery fails to wait for, whom it doubts and what it holds up, and some answers that are false or late."""
 
 import shutil
+import signal
 import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, Cluster, Device, eventually, expect, line, result, run, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, NEW, Cluster, Device, eventually, expect, line, result, run, sync, until
 
 
 def missing(cluster):
@@ -140,3 +141,37 @@ def test_a_refunded_unit_is_not_sold_out_while_the_seam_of_its_sale_has_no_leade
     time.sleep(10)
     answer = result(till.offer(3, cap, wait_ms=3000))
     expect(answer != "sold_out", "ten seconds after a refund's receipt, its unit is sold out")
+
+
+@mark.bug("tape-6")
+def test_a_code_whose_refund_crossed_an_upgrade_is_void_at_an_exit_too():
+    cluster = Cluster()
+    desk, other, gate = cluster.device("supervisor"), cluster.device("supervisor", "other"), cluster.gate()
+    desk.ask("watch", prefix="order/")
+    receipt = desk.sell(1, ENTRY, codes=True)
+    sync(desk, other)
+    desk.offline().ask("refund", sale=receipt["sale"], lines=["1"])
+    if not CONTROL:
+        assert result(other.ask("upgrade", sale=receipt["sale"], line="1", new_line="vip", to={**ENTRY, "item": "vip"})) == "confirmed"
+    sync(desk.online(), other, gate)
+    assert gate.scan(receipt) == "void"
+    expect((verdict := gate.scan(receipt, exit=True)) == "void", f"a gate that has the refund says {verdict}")
+
+
+@mark.bug("tape-7")
+def test_a_till_that_was_put_back_answers_by_its_deadline_while_servers_are_silent():
+    cluster = Cluster()
+    till = cluster.device("till")
+    till.sell(1, BEER)
+    till.sync().close()
+    if not CONTROL:
+        shutil.copytree(till.folder.rename("old"), till.folder)
+    for server in cluster.servers.values():
+        server.process.send_signal(signal.SIGSTOP)
+    till.open()
+    began = time.monotonic()
+    till.sell(2, BEER, wait_ms=0)
+    took_s = time.monotonic() - began
+    for server in cluster.servers.values():
+        server.process.send_signal(signal.SIGCONT)
+    expect(took_s < 2, f"a sale that was not to wait took {took_s:.1f} s")
