@@ -6,6 +6,6 @@
 
 **Cause.** A late sale whose unit was out already was moved to a free one. The count was then right, but the other holder could hand the first unit back, and it sold.
 
-**Fix.** Only the sale of a released unit is moved. Any other stays on both loans and raises the alarm, as in format 34. The item's count is then one too high, which two expected failures in `debts.rs` show. A fix would hold a free unit off sale without vacating the first.
+**Fix.** Only the sale of a released unit is moved. Any other stays on both loans and raises the alarm, as in format 34. That left the item's count [one too high](debts-2-shared-number-oversells.md).
 
 **Test.** Four scripts in `lost_disks.rs`, and seed 112, unchanged.

@@ -10,4 +10,6 @@
 
 **What is left.** A till goes by the catalogs that it watches, so it does not see another site's unlimited item close.
 
-**Test.** The case `drawer-5`.
+Fetching that listing before the sale is settled was weighed, and not tried: a sale of this site's stock would then wait for the other site's hosts.
+
+**Tests.** The case `drawer-5`. The case `drawer-5-away` is expected to fail.

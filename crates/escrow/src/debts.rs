@@ -79,8 +79,12 @@ impl Draft<'_> {
         names.iter().for_each(|name| self.pay_debts(name));
     }
 
-    /// Pays what an item's free units can of its debts, and calls in those of its sites and tills for the rest.
+    /// Pays what an item's free units can of its debts and its [spares](super::spares), and calls in those of its sites and
+    /// tills for the rest.
     pub(super) fn pay_debts(&mut self, name: &str) {
+        if !self.keep_spares(name) {
+            self.call_in_for_debts(name);
+        }
         if !self.has_debts(name) {
             return;
         }

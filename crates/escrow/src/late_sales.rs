@@ -10,6 +10,8 @@
 //! | is out already, and is a seat or was never released | it is on both loans, which raises the alarm, and keeps it off sale until both have given it back |
 //! | is any other | the item has a [debt](super::debts). Until that is paid, a unit that is out already is on both loans too. |
 //!
+//! For each counted unit that stays on both loans, a [spare](super::spares) comes off sale.
+//!
 //! Word of one sale may come by several ways. So where its loan cannot tell, a row lists the units that a seam has dealt with for good.
 //! No later word books those again, also not after their refund.
 
@@ -143,6 +145,9 @@ impl Draft<'_> {
         }
         if !twice.is_empty() {
             self.note_lent_again(name, &loan.places(&twice));
+            if !moves_doubled {
+                self.owe_spares(name, twice.len());
+            }
         }
         if passes_on {
             return Some(rest).filter(|rest| !rest.sold.is_empty());

@@ -50,6 +50,7 @@ mod sharing_tests;
 mod slice_tests;
 mod slices;
 mod soundness;
+mod spares;
 mod stock;
 mod switches;
 mod tally;

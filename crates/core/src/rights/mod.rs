@@ -15,6 +15,7 @@
 //! | `$lost-seats/<item> <device>/<hash>` | the item | the seam | a late sale of seats that the map lacks, until they are added |
 //! | `$lost-seats/<item> <device>` | the item | the seam | how many seats that device's sales are waiting for |
 //! | `$debt/<item> $right/<grant>` | the item | the seam | the late sales on that grant that have no unit, until free ones pay for them |
+//! | `$spares/<item>` | the item | the seam | how many counted units must stay frozen, since late sales share numbers with others, and which do |
 //! | `$counted/<grant>` | the item | the seam | the units of that grant's late sales that it has dealt with for good |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |

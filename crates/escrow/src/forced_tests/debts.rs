@@ -70,25 +70,62 @@ fn a_refund_frees_the_unit_that_paid_for_its_sale_and_a_repeated_word_takes_none
     }
 }
 
-/// A unit that is lent again before its late sale comes is on both loans, and no free unit makes up for it.
+/// A unit that is lent again before its late sale comes stays on both loans, so that its number is not sold a third time.
 #[test]
-#[should_panic(expected = "an oversold item has a unit on sale")]
 fn an_oversold_item_sells_no_refunded_or_added_unit_until_every_sale_has_one() {
     let (mut side, sold) = lose_item(Supply::Count(5), false, None);
     assert!(side.change(StockChange::Create(Supply::Count(5))));
     let again = side.sell(root(), Want::Count(5)).unwrap();
     side.upload(word_of(&sold));
-    assert_eq!(out_twice(&side), [sold.units]);
+    assert_eq!(out_twice(&side), [sold.units.clone()]);
 
     side.refund(&again.grant, Units::from_iter([0, 4]));
     assert_eq!(
         (side.item(root()).free.len(), out_twice(&side)[0].len()),
-        (0, 1),
+        (0, 2),
         "an oversold item has a unit on sale"
     );
     assert!(side.change(StockChange::Add(Supply::Count(3))));
     side.settle();
-    assert_eq!((side.item(root()).free.len(), out_twice(&side)), (2, vec![]));
+    assert_eq!((side.item(root()).free.len(), out_twice(&side)), (2, vec![(1..3).into()]));
+    assert!(side.change(StockChange::ReleaseAll));
+    assert_eq!(side.item(root()).free.len(), 2, "a spare is released");
+
+    side.refund(&again.grant, (1..2).into());
+    side.refund(&sold.grant, (2..3).into());
+    let item = side.item(root());
+    assert_eq!((item.free.len(), item.frozen.len(), out_twice(&side)), (4, 0, vec![]));
+    assert!((&item.free & &(0..4).into()).is_empty(), "a valid ticket's number is on sale");
+}
+
+/// Only an item's keeper has spares.
+#[test]
+#[should_panic(expected = "too many units are on sale")]
+fn so_it_is_if_a_site_has_lent_the_unit_again_from_its_slice() {
+    let [mut lost, mut side] = [(); 2].map(|()| Side::with(Supply::Count(100)));
+    let sold = lost.claim(lost.home, Want::Count(3)).unwrap();
+    side.counter = lost.counter;
+    let again = side.sell(side.home, Want::Count(3)).unwrap();
+    assert_eq!(again.units, sold.units);
+    side.upload(word_of(&Right { grant: Grant { number: sold.grant.number + 1, ..sold.grant }, ..sold }));
+    let left = std::iter::from_fn(|| scopes().into_iter().find_map(|at| side.sell(at, Want::Count(1)).ok()));
+    assert_eq!(left.count(), 94, "too many units are on sale");
+}
+
+#[test]
+fn a_restore_leaves_a_spare_frozen_until_it_is_released_and_its_sale_is_refunded() {
+    let (mut side, sold) = lose_item(Supply::Count(5), false, None);
+    assert!(side.change(StockChange::Create(Supply::Count(8))));
+    let again = side.sell(root(), Want::Count(3)).unwrap();
+    side.upload(word_of(&sold));
+    assert_eq!(side.item(root()).free.len(), 2);
+    side.restore();
+    side.refund(&again.grant, (0..1).into());
+    assert_eq!(side.item(root()).free.len(), 0);
+    for _ in 0..2 {
+        assert!(side.change(StockChange::ReleaseAll));
+        assert_eq!(side.item(root()).free.len(), 3);
+    }
 }
 
 #[test]
@@ -120,7 +157,6 @@ proptest! {
 
     /// Four lost grants have each sold some of the same few units, which the seam lends again meanwhile.
     #[test]
-    #[should_panic(expected = "what is on sale is not what is left")]
     fn what_is_on_sale_is_the_stock_less_the_sales_that_stand_in_whatever_order_they_come(
         is_restored: bool,
         lost in prop::array::uniform4((0..8u64, 1..4u64, any::<bool>())),

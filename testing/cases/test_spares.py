@@ -1,0 +1,40 @@
+"""Sales that arrive or settle late, after the stock or the catalog has moved on."""
+
+from pytest import mark
+
+from cases.rig import CONTROL, Cluster, expect, line, result, sync, until
+
+
+@mark.fixed("debts-2")
+def test_a_late_sale_of_units_that_were_sold_again_takes_others_off_sale():
+    cluster = Cluster()
+    office, till = cluster.office(shirt=6), cluster.device("till")
+    backup = cluster.backup()
+    till.hold("shirt", count=2)
+    sale = till.sync().offline().sell(1, line("shirt", count=2))["sale"]
+    cluster.restore(backup)
+    cluster.accept_losses("till")
+    office.sync()
+    cluster.must("release-frozen", "--accept-selling-twice")
+    if not CONTROL:
+        office.sell(2, line("shirt", count=2))
+    sync(till.online(), office)
+    until(lambda: sale in cluster.confirmed())
+    if CONTROL:
+        office.sell(2, line("shirt", count=2))
+    else:
+        until(lambda: "DoubleSpend" in str(cluster.alarms()) or office.sync().ask("stock", item="shirt")["items"][0].get("alarms"))
+    more = [result(office.offer(id, line("shirt"))) for id in range(3, 8)].count("confirmed")
+    expect(more == 2, f"{4 + more} of 6 shirts are sold")
+
+
+@mark.bug("drawer-5-away")
+def test_a_pending_sale_is_declined_if_another_site_has_closed_its_unlimited_item():
+    cluster = Cluster(south=[1, 2, 3])
+    cluster.load("scope,item,stock,price\nnorth,cap,10,45.00\nsouth,party,unlimited,45.00\n").must()
+    office, till = cluster.office(), cluster.device("operator", "desk").sync().offline()
+    sale = till.pend(1, line("cap"), line("party", scope="south", unlimited=True))
+    office.ask("set_item", **({"item": "cap"} if CONTROL else {"scope": "south", "item": "party"}), closed=True)
+    office.sync()
+    settled = till.online().settlement(sale)
+    expect(result(settled) == "closed", f"a closed item is sold: {settled}")
