@@ -77,7 +77,7 @@ fn an_oversold_item_sells_no_refunded_or_added_unit_until_every_sale_has_one() {
     assert!(side.change(StockChange::Create(Supply::Count(5))));
     let again = side.sell(root(), Want::Count(5)).unwrap();
     side.upload(word_of(&sold));
-    assert_eq!(out_twice(&side), [sold.units.clone()]);
+    assert_eq!(out_twice(&side), [(0..3).into()]);
 
     side.refund(&again.grant, Units::from_iter([0, 4]));
     assert_eq!(
