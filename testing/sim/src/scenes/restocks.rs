@@ -49,20 +49,25 @@ fn restock(world: &mut World) -> Verdict {
     catch_moment(world, "the item is restocked", |world| world.oracle.sales.stock[0].surely_gained() > 0)
 }
 
-/// The leader is held up while it is replaced, and the north cannot hear of that. The claim comes just after it goes on.
+/// The leader is held up while it is replaced, and the north cannot hear of that. The claim is waiting when it goes on, or comes just after.
 #[cfg_attr(test, test)]
 pub(crate) fn nobody_hears_sold_out_from_a_leader_that_has_been_replaced() -> Verdict {
+    // Until the till's server has heard a voter again, it may refuse claims itself.
+    [ms(7900), ms(8400)].into_iter().try_for_each(ask_a_replaced_leader)
+}
+
+/// The leader goes on after 8 s.
+fn ask_a_replaced_leader(asked_after: Duration) -> Verdict {
     let (mut world, old) = (sold_out(&[1, 4, 5])?, ServerId(1));
     catch_moment(&mut world, "the north has the lead", |world| {
         show(world, old).leader(scope("root")) == Some(old)
     })?;
     world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5, 6]), false, FOR_GOOD);
-    let until = world.now + ms(8000);
+    let (until, asked_at) = (world.now + ms(8000), world.now + asked_after);
     machine(&mut world, old).paused_until = until;
     restock(&mut world)?;
     assert!(world.now + ms(100) < until, "the leader is replaced while it is held up");
-    // Until the till's server has heard a voter again, it refuses claims itself.
-    world.run_for(until + ms(400) - world.now)?;
+    world.run_for(asked_at - world.now)?;
     ask(&mut world).map(drop)?;
     heal(&mut world)?;
     audit(&mut world, false)
