@@ -117,7 +117,7 @@ def test_one_absent_till_keeps_no_later_edit_from_the_others_after_a_restore():
     expect(eventually(lambda: other.keys("job/"), 20), "an edit that has its receipt does not spread")
 
 
-@mark.bug("tape-5")
+@mark.fixed("tape-5")
 def test_a_refunded_unit_is_not_sold_out_while_the_seam_of_its_sale_has_no_leader():
     """One of the north's hosts is dead, and another restarts. The south's hosts have none of the north's rows."""
     cluster, cap = Cluster(north=[4, 5, 6], south=[1, 2, 3]), line("cap", scope="tour")

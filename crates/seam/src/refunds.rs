@@ -12,6 +12,8 @@ use seamline_core::rights::{
 use seamline_core::{Moment, Row, Scope, codec};
 use seamline_store::disk::Result;
 
+use super::stranded_refunds::{ITEMS_MAX, StrandedRefunds};
+
 /// A refund that is still there after so long, although its seam is at work, has been postponed. That may be for good, so
 /// pending sales stop waiting for it.
 const KEPT_TIME: Duration = Duration::from_secs(60);
@@ -19,7 +21,7 @@ const KEPT_TIME: Duration = Duration::from_secs(60);
 pub(super) const KEPT_MAX: usize = 1 << 16;
 
 /// An item's scope and name, as apps know them.
-type ItemId = (Scope, String);
+pub(super) type ItemId = (Scope, String);
 /// A row's scope and key.
 type Place = (Scope, String);
 /// Reads a row of the cut. None if its scope is not hosted.
@@ -36,6 +38,8 @@ pub(super) struct Refunds {
     decided_at: BTreeMap<Scope, Moment>,
     /// The hosted scopes whose earlier refunds have been read, in the state's order.
     followed: Vec<Scope>,
+    /// Those that other servers have told of.
+    pub stranded: StrandedRefunds,
 }
 
 impl Refunds {
@@ -92,9 +96,12 @@ impl Refunds {
         read: ReadRow<'_>,
     ) -> Result<Refusal> {
         let (scope, item) = Slice::parse_name(&claim.item).unwrap_or((claim.scope, &claim.item));
+        let item = (scope, item.to_owned());
+        if refusal.is_shortage() && self.stranded.has(&item) {
+            return Ok(if claim.is_pending { Refusal::Unavailable } else { Refusal::NoneNow });
+        }
         while refusal.is_shortage()
-            && let Some((waits, at, place)) =
-                self.by_item.get(&(scope, item.to_owned())).and_then(BTreeSet::last).cloned()
+            && let Some((waits, at, place)) = self.by_item.get(&item).and_then(BTreeSet::last).cloned()
         {
             // A row also goes with no cut, when its scope is copied or moved.
             if waits && read(place.0, &place.1)?.is_none_or(|row| row.value().is_none()) {
@@ -106,6 +113,21 @@ impl Refunds {
             }
         }
         Ok(refusal)
+    }
+
+    /// The items whose refunds wait for a scope's seam, other than its own.
+    pub fn waiting_at(&self, scope: Scope) -> BTreeSet<ItemId> {
+        let rows = self.rows.range((scope, String::new())..).take_while(|(place, _)| place.0 == scope);
+        let mut items = BTreeSet::new();
+        for (place, (at, item)) in rows.filter(|(_, (_, item))| item.0 != scope) {
+            if items.len() < ITEMS_MAX
+                && !items.contains(item)
+                && self.by_item.get(item).is_some_and(|rows| rows.contains(&(true, *at, place.clone())))
+            {
+                items.insert(item.clone());
+            }
+        }
+        items
     }
 
     /// Forgets old refunds, but for those that wait for a seam which may be down.
@@ -138,7 +160,7 @@ impl Refunds {
 #[cfg(test)]
 mod tests {
     use seamline_core::rights::{ClaimId, Grant, Want};
-    use seamline_core::{Dot, HolderId, WriterId};
+    use seamline_core::{Dot, HolderId, ServerId, WriterId};
 
     use super::*;
 
@@ -162,7 +184,14 @@ mod tests {
         refunds.note_row(at(1), north, &edit.key, &row);
         assert_eq!(told(&mut refunds, "cap", 2, 2), [Refusal::NoneNow, Refusal::Unavailable]);
         assert_eq!(told(&mut refunds, "mug", 2, 2), [Refusal::SoldOut; 2]);
+        let mut elsewhere = Refunds::default();
+        elsewhere.stranded.hear(at(2), (ServerId(1), north), refunds.waiting_at(north));
+        assert_eq!(told(&mut elsewhere, "cap", 2, 2), [Refusal::NoneNow, Refusal::Unavailable]);
+        assert_eq!(told(&mut elsewhere, "mug", 2, 2), [Refusal::SoldOut; 2]);
+        elsewhere.stranded.tick(at(4));
+        assert_eq!(told(&mut elsewhere, "cap", 4, 4), [Refusal::SoldOut; 2], "word lapses");
         refunds.note_row(at(3), north, &edit.key, &Row::default());
+        assert!(refunds.waiting_at(north).is_empty());
         assert_eq!(told(&mut refunds, "cap", 2, 4), [Refusal::SoldOut, Refusal::Unavailable]);
         assert_eq!(told(&mut refunds, "cap", 4, 4), [Refusal::SoldOut; 2]);
         refunds.note_row(at(5), north, &edit.key, &row);
