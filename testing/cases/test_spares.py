@@ -1,8 +1,8 @@
-"""Sales that arrive or settle late, after the stock or the catalog has moved on."""
+"""Units that are on sale when they should not be, or the reverse."""
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, expect, line, result, sync, until
+from cases.rig import CONTROL, Cluster, eventually, expect, line, result, sync, until
 
 
 @mark.fixed("debts-2")
@@ -38,3 +38,15 @@ def test_a_pending_sale_is_declined_if_another_site_has_closed_its_unlimited_ite
     office.sync()
     settled = till.online().settlement(sale)
     expect(result(settled) == "closed", f"a closed item is sold: {settled}")
+
+
+@mark.bug("turnstile-7-count")
+def test_a_tills_own_forecast_does_not_refuse_its_hold_of_counted_units():
+    cluster = Cluster()
+    cluster.office(cap=20)
+    till = cluster.device("till")
+    if not CONTROL:
+        till.prepare("cap", 5)
+        until(lambda: till.sync().held("cap"))
+    is_held = eventually(lambda: result(till.ask("hold", item="cap", count=20)) == "held", 6, 2)
+    expect(is_held, "the only till cannot hold the caps that its forecast has brought")
