@@ -11,7 +11,8 @@ from cases.rig import CONTROL, ENTRY, FRIDAY, NEW, OLD, V34, Cluster, expect, ru
 @mark.parametrize("role", ["supervisor", "till"])
 def test_a_moved_desks_reprint_admits_on_each_day_and_troubles_no_other_reader(role):
     cluster = Cluster(south=[1, 2, 3])
-    till, desk, gate = cluster.device("till"), cluster.device(role, "desk", home="south" if role == "supervisor" else "north"), cluster.gate()
+    home = "south" if role == "supervisor" else "north"
+    till, desk, gate = cluster.device("till"), cluster.device(role, "desk", home=home), cluster.gate()
     gate.ask("watch_gate", day="sat")
     weekend, single = till.sell(1, ENTRY | {"days": ["fri", "sat"]}), till.sell(2, ENTRY, codes=True)
     sync(till, desk)

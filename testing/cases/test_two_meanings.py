@@ -70,7 +70,7 @@ def test_an_older_backup_gets_back_what_a_till_sold_five_moves_ago():
         run(NEW, "move", "--data", till.sync().close().folder, "--token", cluster.token(f"moved-{number}", "till")).must()
         till.open().sync()
         if number in (0, 3, 4):
-            until(lambda: cluster.backup() and len(list(till.folder.glob("former-*/backed-up"))) > number, 3)
+            until(lambda number=number: cluster.backup() and len(list(till.folder.glob("former-*/backed-up"))) > number, 3)
     till.close().open().sync()
     cluster.restore(older)
     is_back = eventually(lambda: all(it["reason"] != "absent" for it in cluster.recovery()["missing"]), 30, 1)
