@@ -197,7 +197,8 @@ def test_an_old_alarm_that_another_server_finds_anew_does_not_page():
 @mark.bug("unseen-38")
 @mark.needs("promtool")
 def test_a_second_alarm_of_one_kind_pages_soon_after_the_first_was_settled():
-    series = {'seamline_alarms{kind="ticket_without_stock"}': f"1x120 stale _x{40 if CONTROL else 5} 1x200", "seamline_audit_age_seconds": "30x400"}
+    alarms = f"1x120 stale _x{40 if CONTROL else 5} 1x200"
+    series = {'seamline_alarms{kind="ticket_without_stock"}': alarms, "seamline_audit_age_seconds": "30x400"}
     expect(pages(series, 125, 320), "a new ticket without stock stood for three hours, and nobody was paged")
 
 

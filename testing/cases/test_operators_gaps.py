@@ -10,7 +10,22 @@ from pytest import mark
 from cases.rig import BEER, CONTROL, NEW, V34, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.disks import files_with, noise
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
+from cases.test_restore import go_back_and_restore
 from cases.test_rollcall import ends_by_itself, missing
+
+
+@mark.bug("unseen-4")
+def test_a_sale_with_a_receipt_has_a_copy_off_its_site():
+    cluster, name = Cluster(is_proxied=True, south=[4, 5, 6], regions="aaabbb"), noise(24)
+    till = cluster.device("till", home="south").sync()
+    if not CONTROL:
+        cluster.split({1, 2, 3}, {4, 5, 6, "till"})
+    till.sell(1, BEER, customer={"name": name})
+
+    def is_off_site():
+        return any(files_with(name, cluster.servers[number].data) for number in (1, 2, 3))
+
+    expect(not till.delivers() or eventually(is_off_site, 60 if CONTROL else 5), "a fire on site would lose a sale that has its receipt")
 
 
 @mark.bug("unseen-17")
@@ -196,6 +211,14 @@ def test_an_import_that_only_repeated_prices_needs_no_flag():
     expect(ends_by_itself(cluster), f"nothing is lost, and the recovery waits for {missing(cluster)}")
 
 
+@mark.bug("census-6-again")
+def test_what_every_till_gave_up_at_going_back_is_not_missed_when_that_backup_is_restored_again():
+    cluster = Cluster()
+    go_back_and_restore(cluster, again=True)
+    until(lambda: all(reason != "absent" for _, reason in missing(cluster)))
+    expect(ends_by_itself(cluster), f"the operator has given those sales up already, and the recovery waits for {missing(cluster)}")
+
+
 @mark.bug("unseen-31")
 def test_a_deleted_item_and_a_new_one_are_created_together_in_a_stock_scope():
     cluster = Cluster() if CONTROL else Cluster(depot=[1, 2, 3])
@@ -218,5 +241,5 @@ def test_a_till_whose_enrolment_is_lost_before_its_server_is_shut_out_needs_no_o
     assert "is shut out" in cluster.must("cluster", "replace", 3)
     cluster.network.split()
     till.online()
-    until(lambda: till.status("barred") or till.status("synced"))
+    until(lambda: till.status("barred") or till.delivers(1))
     expect(not till.status("barred"), f"an honest till is {till.status('barred')}")
