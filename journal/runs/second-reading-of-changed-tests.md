@@ -36,7 +36,7 @@ Porting the rush's tests showed one thing more. A gateway alone keeps a rush goi
 | K106: the shown view may lag | Fair. No promise bounds that, and the view must still be a true state with all that was told. |
 | K106: thin links drop what is queued at a hang-up | Fair, since TCP does. |
 | K106: no blind write to a held key, no expansion of an abridged stage, format 33's lost cuts, and a device's word on its disk | Still blind spots of the simulator. Other tests cover the blind write, the alarm and the disk. Not undone. |
-| K107: a replaced leader's claim comes 400 ms later | Looser. The scene also passed with the claim at its first moment, so it should ask at both. |
+| K107: a replaced leader's claim comes 400 ms later | Looser. It now asks at both moments, and passes. |
 | K107: `final_answers.rs` allowed `none_now` | Undone with the fix of K31. |
 | K107: the stranded batch's author cannot change servers | Fair. It only holds the set-up still. |
 | K107: the costs in the goodput scenes | Fair as a model: the change did not make the scene pass. But its 90% is the simulator's figure, and processes gave 80%. |

@@ -100,7 +100,8 @@ def test_an_entry_that_a_revoked_gate_never_uploaded_still_counts_once_servers_h
     if not CONTROL:
         cluster.must("cluster", "revoke", stolen.id)
     other.sync()
-    expect(not eventually(lambda: other.scan(used) == "admitted", 10, 1), "a ticket that a neighbour had admitted gets in again")
+    admits = eventually(lambda: other.scan(used) == "admitted", 10 if CONTROL else 60, 1)
+    expect(not admits, "a ticket that a neighbour had admitted gets in again")
 
 
 @mark.bug("unseen-13")

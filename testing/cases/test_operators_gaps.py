@@ -45,7 +45,7 @@ def test_a_refund_never_shows_without_its_sale_after_lost_history():
     def shown():
         return [row["key"] for row in office.attempt("fetch", prefixes=[order], timeout_ms=5000).get("rows", [])]
 
-    keys = eventually(shown, 40, 0.5)
+    keys = eventually(shown, 120, 0.5)
     expect(not keys or order in keys, f"the refund shows without its sale: {keys}")
 
 
@@ -135,7 +135,7 @@ def test_an_office_of_format_34_lists_no_item_as_unlimited_that_has_just_got_sto
     cluster.split({1, 2, "office", "till"}, {3, 4, "old"})
     until(lambda: "error" not in office.attempt("create_items", items=[{"item": "pass", "count": 2}]))
     until(lambda: old.status("server") in (3, 4))
-    old.attempt("set_item", item="pass", price=4500, unlimited=True, timeout_ms=5000)
+    old.attempt("set_item", item="pass", price=4500, unlimited=True, timeout_ms=5000 if CONTROL else 60_000)
     cluster.heal()
     sync(old, till)
     till.offline()
