@@ -44,7 +44,9 @@ Porting the rush's tests showed one thing more. A gateway alone keeps a rush goi
 | K109: the oracle forgets an excuse at a restore | Not looser: it could fail a sound run, and pass no unsound one. Not mended. |
 | K112: `slow-disks.toml` has no limit on false refusals | Too loose: like workloads allow 1%, and it gave 29 to 34%. It now has that limit, and was not run again. |
 
-## A failure that did not show
+## Failures that did not show
 
 A gate had once said `left`, and not `void`, after three upgrades had crossed and a refund followed. With one to three upgrades, and the guest inside or not, it said `void` in all six runs whose refund had seen every upgrade.
 It said `left` in the four in which an upgrade had crossed the refund too. That upgrade stands, so `left` is [the documented answer](../../docs/gates.md#what-a-gate-says). The first run's record was not compared with these.
+
+Rights that come ahead of their listing sold no pass without a code, in eight runs. Four left 40 seats of another site pending. Four had a forecast, round trips of 600 ms, and a till that went offline as soon as it held a unit.
