@@ -22,7 +22,8 @@ def test_an_erasure_with_a_fast_clock_spares_the_later_note_of_a_desk_that_has_n
     desk = cluster.device("supervisor", "desk")
     desk.ask("note", sale=sale, text="needs a ramp")
     desk.sync()
-    expect(not eventually(lambda: "needs a ramp" not in str(cluster.export()), 5 if CONTROL else 60, 1), "a note that has its receipt is gone")
+    is_gone = eventually(lambda: "needs a ramp" not in str(cluster.export()), 5 if CONTROL else 60, 1)
+    expect(not is_gone, "a note that has its receipt is gone")
 
 
 def expect_sale_to_outlive_the_database(cluster, till, sale):
