@@ -148,3 +148,24 @@ async fn a_gate_that_has_never_seen_a_code_cannot_use_its_ticket_up() {
     assert_eq!(verdicts[0], "admitted");
     assert_eq!(verdicts[1], "admitted", "a false scan has kept the holder out");
 }
+
+/// What is left of K45.
+#[tokio::test]
+#[should_panic(expected = "the sale is gone, and no archive has it")]
+async fn an_operator_removes_no_sale_by_posing_as_an_archive() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    till.sell("1", &[json!({ "item": "beer", "price": 6, "unlimited": true })]).await;
+    till.sync().await;
+    let operator = cluster.operator("office", north()).await;
+    let payments = async || operator.fetch(north(), &[], &["ledger/"]).await.unwrap().entries;
+    eventually("the payment", async || !payments().await.is_empty()).await;
+
+    let rows = payments().await;
+    let Ok(removal) = operator.transact(|tx| tx.put_away(&rows)).await else { return };
+    in_time("a verdict", removal.received()).await.ok();
+    in_time("a cut", operator.sync_with_every_host()).await.unwrap();
+    let desk = cluster.device("desk", north()).await;
+    let left = desk.fetch(north(), &[], &["ledger/"]).await.unwrap().entries;
+    assert!(!left.is_empty(), "the sale is gone, and no archive has it");
+}

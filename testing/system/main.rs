@@ -62,6 +62,7 @@ mod newer_app;
 mod off_sale;
 mod on_site;
 mod outputs;
+mod overlapping_calls;
 mod passes;
 mod pipelining;
 mod placement;

@@ -69,3 +69,24 @@ async fn a_restore_gives_it_no_credit_back_and_a_device_whose_enrolment_is_lost_
     assert_eq!(bar_of(&impersonate(&old, &token, &topology).await).await, Some(Bar::Unproven));
     assert_eq!(bar_of(&credentials).await, None);
 }
+
+/// What is left of K41.
+#[tokio::test]
+#[should_panic(expected = "the old key has signed a badge")]
+async fn it_signs_no_badge_that_a_gate_takes() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    Staff::open_shop(&cluster, "office", north()).await.sync().await;
+    let token = cluster.token_as("victim", north(), "till").await;
+    let victim = enrol_at_3(&cluster, &token).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    let old = renew(&mut cluster).await;
+    cluster.restart(3);
+    cluster.until_all_serve().await;
+    let mut gate = open_gate(&cluster).await;
+
+    let code = sell_with_code(&mut till, "dark", "1A").await;
+    let forged = forge(&code, &impersonate_with_secret(&old, &token, &victim.topology).await, &victim);
+    assert_ne!(scan(&mut gate, &forged).await["verdict"], "admitted", "the old key has signed a badge");
+}

@@ -143,7 +143,7 @@ async fn refund(operator: &mut Operator<'_>, console: &Arc<Console>, mut left: V
         let mut part = left.split_off(left.len() - fitting.count().max(1));
         loop {
             let spent = part.iter().map(|it| (it.grant.clone(), it.units.clone())).collect();
-            operator.ask_home(home, DeviceCall::Refund(device, spent)).await?;
+            operator.tell_home(home, DeviceCall::Refund(device, spent)).await?;
             sleep(POLL_INTERVAL).await;
             let before = count(&part);
             part = patiently(|| console.still_out(part.clone())).await?;

@@ -10,7 +10,7 @@ use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Progress, Ruling};
 use tokio::time::{sleep, timeout};
 
-use super::operator::{Operator, PATIENCE, POLL_INTERVAL};
+use super::operator::{Operator, PATIENCE, POLL_INTERVAL, UNCONFIRMED};
 
 /// How long the root's seam has to agree, and then the servers in reach to merge the revocation.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(5);
@@ -51,11 +51,8 @@ pub async fn run(operator: &mut Operator<'_>, device: DeviceId) -> Result<Option
 pub(super) async fn deliver(operator: &mut Operator<'_>, revocation: &Revocation) -> Result<()> {
     let root = operator.overview().placement.topology.root;
     let (call, began_at) = (DeviceCall::Revoke(revocation.clone()), Instant::now());
-    while operator.ask_home(root, call.clone()).await? != DeviceAnswer::Revoke(Progress::Agreed) {
-        ensure!(
-            began_at.elapsed() < PATIENCE,
-            "no two servers have confirmed the revocation: run this again"
-        );
+    while operator.tell_home(root, call.clone()).await? != DeviceAnswer::Revoke(Progress::Agreed) {
+        ensure!(began_at.elapsed() < PATIENCE, "{UNCONFIRMED}: no two servers have confirmed the revocation");
         sleep(POLL_INTERVAL).await;
     }
     Ok(())

@@ -77,7 +77,7 @@ async fn shred(operator: &mut Operator<'_>, home: Scope, group: Dot) -> Result<(
         } else {
             DeviceCall::Shred(after.clone())
         };
-        match operator.ask_home(home, call).await? {
+        match operator.tell_home(home, call).await? {
             DeviceAnswer::Shred(Progress::Agreed, _) => return Ok(()),
             DeviceAnswer::Shred(_, next) if next != after => after = next,
             _ => sleep(POLL_INTERVAL).await,

@@ -175,6 +175,19 @@ fn so_does_one_whose_lead_changes_as_its_last_till_hands_back() {
     assert_eq!(seams.slice(north).reply.report.demand.want, 0);
 }
 
+/// What is left of seam-14.
+#[test]
+#[should_panic(expected = "the site keeps its share")]
+fn so_does_one_whose_leader_goes_just_after_the_hand_back() {
+    let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
+    seams.top_up(north, 400);
+    seams.now = seams.now + Duration::from_secs(100);
+    seams.hand_back(north);
+    seams.change_leader(north, WriterId::of_seam(north));
+    seams.run(1000);
+    assert_eq!(seams.slice(north).reply.report.demand.want, 0, "the site keeps its share");
+}
+
 #[test]
 fn a_hold_is_still_refused_for_what_a_site_wants_now_and_asks_it_once() {
     let ([root, north, south], mut seams) = (scopes(), Seams::with(1000));

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::select_ok;
 use seamline_core::codec;
 use seamline_link::{Doorway, Link, LinkError, Neighbour, Passport};
 use tokio::net::{TcpListener, TcpStream};
@@ -121,11 +122,7 @@ impl Driver {
 
     fn act(&mut self, output: Output) {
         match output {
-            Output::Call(id, address) if self.interfaces.may_call(address) => {
-                let doorway = self.doorway.clone();
-                self.start(id, async move { doorway.call(address).await });
-            }
-            Output::Call(id, _) => self.end(id),
+            Output::Call(id, address) => self.call(id, address),
             Output::Send(id, messages) => {
                 self.callers.remove(&id);
                 if self.links.get(&id).is_some_and(|link| link.try_send(messages).is_err()) {
@@ -134,6 +131,18 @@ impl Driver {
             }
             Output::Close(id) => drop(self.links.remove(&id)),
         }
+    }
+
+    fn call(&mut self, id: LinkId, address: SocketAddr) {
+        let routes = self.interfaces.routes_to(address);
+        if routes.is_empty() {
+            return self.end(id);
+        }
+        let doorway = self.doorway.clone();
+        self.start(id, async move {
+            let calls = routes.into_iter().map(|route| Box::pin(doorway.call(route)));
+            select_ok(calls).await.map(|(shaken, _)| shaken)
+        });
     }
 
     fn answer(&mut self, stream: TcpStream, from: IpAddr) {
@@ -206,7 +215,8 @@ impl Driver {
         self.interfaces = interfaces;
         self.multicast = None;
         if !public.is_empty() {
-            let started = Multicast::start(public, bound.port(), self.passport.clone());
+            let link_local = self.interfaces.link_local_addresses().collect();
+            let started = Multicast::start(public, link_local, bound.port(), self.passport.clone());
             self.multicast = started.inspect_err(|error| tracing::warn!(%error, "could not start mDNS")).ok();
         }
     }

@@ -36,10 +36,16 @@ pub(super) struct Multicast {
 struct Daemon(ServiceDaemon);
 
 impl Multicast {
-    pub fn start(addresses: Vec<IpAddr>, port: u16, passport: Arc<Passport>) -> mdns_sd::Result<Self> {
+    /// Announces `addresses`. It listens at those, and at `link_local`.
+    pub fn start(
+        addresses: Vec<IpAddr>,
+        link_local: Vec<IpAddr>,
+        port: u16,
+        passport: Arc<Passport>,
+    ) -> mdns_sd::Result<Self> {
         let daemon = Daemon(ServiceDaemon::new()?);
         daemon.0.disable_interface(IfKind::All)?;
-        daemon.0.enable_interface(addresses.clone())?;
+        daemon.0.enable_interface([&addresses[..], &link_local].concat())?;
         let name = marked(&format!("{:016x}", rand::random::<u64>()), &passport);
         let service =
             ServiceInfo::new(SERVICE, &name, &format!("{name}.local."), &addresses[..], port, None)?;
