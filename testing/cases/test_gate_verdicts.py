@@ -117,7 +117,7 @@ def test_an_offline_gate_admits_the_codes_of_a_role_that_was_widened_since_its_l
     expect(verdict == "admitted", f"a genuine code is {verdict}")
 
 
-@mark.bug("unseen-20")
+@mark.fixed("unseen-20")
 @mark.needs("namespaces")
 def test_gates_meet_on_a_network_with_only_link_local_addresses():
     (one, other, ticket), wifi = gates_and_ticket(), Wifi()

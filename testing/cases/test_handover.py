@@ -120,7 +120,7 @@ def expect_revoked(stolen):
     expect(eventually(lambda: stolen.status("barred"), 15), "the command said that it was done, and the till is not revoked")
 
 
-@mark.bug("handover-6")
+@mark.fixed("handover-6")
 def test_revoking_by_name_during_a_split_does_not_pick_the_till_that_was_replaced():
     """The replacement has the same name, and is stolen. The control enrols it before the split."""
     cluster = Cluster(is_proxied=True, north=[3, 4, 5])
@@ -136,7 +136,7 @@ def test_revoking_by_name_during_a_split_does_not_pick_the_till_that_was_replace
         expect_revoked(stolen)
 
 
-@mark.bug("handover-6")
+@mark.fixed("handover-6")
 def test_nor_does_it_after_a_restore():
     """The control enrols the replacement before the backup."""
     cluster = Cluster()

@@ -116,7 +116,11 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
         Command::Revoke { device, .. } => {
             let device = match find(operator, &device).await {
                 Ok((device, _)) => device,
-                Err(error) => revocation::find_at_its_hosts(operator, &device).await.ok_or(error)?,
+                Err(error) => {
+                    let found = revocation::find_at_its_hosts(operator, &device).await.ok_or(error)?;
+                    operator.directory().ensure_no_namesake(&device, found)?;
+                    found
+                }
             };
             let Some(order) = revocation::run(operator, device).await? else { return Ok(None) };
             order
@@ -188,6 +192,9 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
                     "{unheard} may have a device named {name:?} too. If you mean {home}/{name}, say that or give its id, \
                      {device}, and run this again"
                 );
+            }
+            if device.to_string() != name {
+                operator.directory().ensure_no_namesake(name, *device)?;
             }
             Ok((*device, Homes { served: vec![*home], unserved: Vec::new() }))
         }

@@ -50,19 +50,8 @@ impl ClusterDirectory<'_> {
         if let Some(device) = text.parse().ok().filter(|device: &DeviceId| device.to_string() == text) {
             return Ok(device);
         }
-        let fits = |named: &str| {
-            let Some(home) = named.split_once(' ').and_then(|(home, _)| home.parse().ok()) else {
-                return false;
-            };
-            let names = [Some(text), text.strip_prefix(&format!("{home}/"))];
-            names.into_iter().flatten().any(|name| name_line(home, name) == named)
-        };
-        let ids = read_list(&self.ids_path())?.unwrap_or_default();
-        let fitting = ids.lines().filter_map(|line| line.split_once(' ')).filter(|(_, named)| fits(named));
-        let devices = Vec::<DeviceId>::from_iter(fitting.filter_map(|(id, _)| id.parse().ok()));
-        // Release 0.1.0 noted only the names.
-        let names = read_list(&self.names_path())?.unwrap_or_default();
-        if names.lines().filter(|named| fits(named)).count() > devices.len() {
+        let (devices, tokens) = self.tokens_named(text)?;
+        if tokens > devices.len() {
             bail!(
                 "this directory has made a token for a device named {text:?} whose id it has not noted: give the id, from \
                  `seamline cluster devices`"
@@ -80,5 +69,36 @@ impl ClusterDirectory<'_> {
                 )
             }
         }
+    }
+
+    /// Fails if a name by which servers know a device may mean another. A split or a restore can hide a token's enrolment.
+    pub fn ensure_no_namesake(&self, text: &str, known: DeviceId) -> Result<()> {
+        let (mut others, tokens) = self.tokens_named(text)?;
+        others.retain(|&device| device != known);
+        if others.is_empty() && tokens <= 1 {
+            return Ok(());
+        }
+        let ids = Vec::from_iter(others.iter().map(DeviceId::to_string)).join(", ");
+        let others = if others.is_empty() { "whose id it has not noted" } else { &format!("as {ids}") };
+        bail!(
+            "nothing was done: the servers in reach know a device named {text:?} as {known}, but this directory has also made \
+             a token of that name, {others}. That may have enrolled unknown to them, so give the id that you mean"
+        )
+    }
+
+    /// The noted ids of the tokens for `SITE/NAME` or a name, and how many such tokens were made. Release 0.1.0 noted no ids.
+    fn tokens_named(&self, text: &str) -> Result<(Vec<DeviceId>, usize)> {
+        let fits = |named: &str| {
+            let Some(home) = named.split_once(' ').and_then(|(home, _)| home.parse().ok()) else {
+                return false;
+            };
+            let names = [Some(text), text.strip_prefix(&format!("{home}/"))];
+            names.into_iter().flatten().any(|name| name_line(home, name) == named)
+        };
+        let ids = read_list(&self.ids_path())?.unwrap_or_default();
+        let fitting = ids.lines().filter_map(|line| line.split_once(' ')).filter(|(_, named)| fits(named));
+        let devices = Vec::from_iter(fitting.filter_map(|(id, _)| id.parse().ok()));
+        let names = read_list(&self.names_path())?.unwrap_or_default();
+        Ok((devices, names.lines().filter(|named| fits(named)).count()))
     }
 }
