@@ -181,7 +181,6 @@ fn so_does_one_whose_lead_changes_as_its_last_till_hands_back() {
 fn so_does_one_whose_leader_goes_just_after_the_hand_back() {
     let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
     seams.top_up(north, 400);
-    seams.now = seams.now + Duration::from_secs(100);
     seams.hand_back(north);
     seams.change_leader(north, WriterId::of_seam(north));
     seams.run(1000);
