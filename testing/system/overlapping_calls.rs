@@ -20,13 +20,17 @@ async fn a_slow_fetch_lacks_nothing_that_a_later_one_has_shown() {
     in_time("every host", office.sync_with_every_host()).await.unwrap();
     in_time("a cut", van.sync_with_every_host()).await.unwrap();
 
-    // It goes on only while it is polled, so it is overtaken however the machine is loaded.
-    let mut slow = pin!(van.fetch(north(), &[], &["job/"]));
-    assert!((&mut slow).now_or_never().is_none(), "the read took no time");
-    van.transact(|tx| tx.put(north(), "job/!own", "x")).await.unwrap();
-    assert_eq!(in_time("a row", van.fetch(north(), &["job/!own"], &[])).await.unwrap().entries.len(), 1);
-    let rows = in_time("the jobs", slow).await.unwrap().entries;
-    assert!(rows.iter().any(|row| row.key == "job/!own"), "the later answer lacks a row of the earlier");
+    // A busy server can take the edit before the first page, so it tries ten times.
+    for number in 0..10 {
+        let own = format!("job/!own-{number}");
+        // It goes on only while it is polled, so it is overtaken however the machine is loaded.
+        let mut slow = pin!(van.fetch(north(), &[], &["job/"]));
+        assert!((&mut slow).now_or_never().is_none(), "the read took no time");
+        van.transact(|tx| tx.put(north(), &own, "x")).await.unwrap();
+        assert_eq!(in_time("a row", van.fetch(north(), &[&own], &[])).await.unwrap().entries.len(), 1);
+        let rows = in_time("the jobs", slow).await.unwrap().entries;
+        assert!(rows.iter().any(|row| row.key == own), "the later answer lacks a row of the earlier");
+    }
 }
 
 /// What is left of clients-4. A disk can be quicker than the cancellation, so it tries twenty times.
@@ -48,6 +52,7 @@ async fn a_cancelled_settle_gives_its_result_or_settles_nothing() {
 
         let settle = || till.settle(|_, _, answer| Ok::<_, Error>(answer.is_ok()));
         if settle().now_or_never().is_none() {
+            in_time("the disk", till.all_saved()).await.unwrap();
             assert!(!till.pendings().unwrap().is_empty(), "it has settled, and told nobody");
             in_time("the settlement", settle()).await.unwrap();
         }

@@ -175,16 +175,32 @@ fn so_does_one_whose_lead_changes_as_its_last_till_hands_back() {
     assert_eq!(seams.slice(north).reply.report.demand.want, 0);
 }
 
+/// What north's owner thinks that it wants, long after its till has handed back in two steps. The second comes too soon after
+/// the first for the item to be shared in the same decision.
+fn want_after_hand_back(does_leader_go: bool) -> u64 {
+    let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
+    seams.top_up(north, 400);
+    seams.now = seams.now + Duration::from_secs(100);
+    let Loan { grant, out, .. } = seams.loans(north).remove(0);
+    seams.decide(north, |draft| draft.take_return(&Return::new(grant, out.lowest(1), false)));
+    seams.hand_back(north);
+    if does_leader_go {
+        seams.change_leader(north, WriterId::of_seam(north));
+    }
+    seams.run(1000);
+    seams.slice(north).reply.report.demand.want
+}
+
+#[test]
+fn so_does_one_whose_last_till_hands_back_in_two_steps() {
+    assert_eq!(want_after_hand_back(false), 0);
+}
+
 /// What is left of seam-14.
 #[test]
 #[should_panic(expected = "the site keeps its share")]
 fn so_does_one_whose_leader_goes_just_after_the_hand_back() {
-    let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
-    seams.top_up(north, 400);
-    seams.hand_back(north);
-    seams.change_leader(north, WriterId::of_seam(north));
-    seams.run(1000);
-    assert_eq!(seams.slice(north).reply.report.demand.want, 0, "the site keeps its share");
+    assert_eq!(want_after_hand_back(true), 0, "the site keeps its share");
 }
 
 #[test]
