@@ -155,7 +155,9 @@
 - [cuts-9: a stolen till could keep a seam busy for hours, also once it was revoked (partly fixed)](cuts-9-made-up-loans.md)
 - [cuts-10: held cuts piled up a layer each, and every read went through them all](cuts-10-layers-pile-up.md)
 - [cuts-11: the removal of a whole crowd took one turn of about 100 ms](cuts-11-dearest-removal.md)
+- [deadline-1: a restored till's sale had no deadline while the till caught up](deadline-1-restored-till-outlasts-its-wait.md)
 - [debts-1: moving a late sale put its unit's number on sale again](debts-1-moved-sale-frees-its-number.md)
+- [debts-2: a late sale of a counted unit that was out again left one too many on sale (partly fixed)](debts-2-shared-number-oversells.md)
 - [deletions-1: one edited file makes another site's hosts delete their scope](deletions-1-edited-file.md)
 - [deletions-2: two backups to one name destroy the last good one](deletions-2-overlapping-backups.md)
 - [deletions-3: a live cluster takes in a restored directory](deletions-3-restored-directory.md)
@@ -222,10 +224,10 @@
 - [drawer-5: a pending sale was confirmed with a closed unlimited line](drawer-5-closed-unlimited-line.md)
 - [drawer-6: a pending pass that said `admits` got no days](drawer-6-pending-pass-without-days.md)
 - [drawer-7: a restored till sold a retry again if its customer had changed](drawer-7-retry-with-a-changed-customer.md)
-- [encore-1: a gateway's key adds stock twice after two restores (open)](encore-1-key-adds-twice.md)
-- [encore-2: a failed move lets a revoked desk's reprints admit (open)](encore-2-failed-move-keeps-reprints.md)
-- [encore-3: a till sells a stocked item as unlimited while two servers are dead (open)](encore-3-probe-gets-no-answer.md)
-- [encore-4: a gateway answers 200 to a change that lost history took (open)](encore-4-change-lost-with-history.md)
+- [encore-1: a gateway's key added stock twice after two restores](encore-1-key-adds-twice.md)
+- [encore-2: a failed move let a revoked desk's reprints admit](encore-2-failed-move-keeps-reprints.md)
+- [encore-3: with two servers dead nobody heard "sold out", and a till sold a stocked item as unlimited](encore-3-probe-gets-no-answer.md)
+- [encore-4: a gateway answered 200 to a change that lost history took](encore-4-change-lost-with-history.md)
 - [erasing-1: a revoked till's uploads keep a customer's name](erasing-1-quarantine.md)
 - [erasing-2: the stored tail of the log kept erased names](erasing-2-stored-tail.md)
 - [erasing-3: erasing an archived customer left copies behind](erasing-3-after-an-archive.md)
@@ -252,11 +254,13 @@
 - [foreign-5: a move gave up on a large group that was on its way](foreign-5-move-on-a-thin-link.md)
 - [fork-1: one edit by a forked child erased its parent's confirmed sale](fork-1-child-erases-a-sale.md)
 - [former-1: an older backup lost a moved device's earlier edits](former-1-older-backup-and-a-moved-device.md)
+- [former-4: a fifth move deletes what an older backup needs (open)](former-4-fifth-move-deletes-edits.md)
 - [fresh-1: under steady writes, a host that had restarted kept a forged row](fresh-1-restarted-host-keeps-a-forgery.md)
 - [fresh-2: a sold seat of an item that was lost with a cut went on sale again, with no alarm](fresh-2-word-stops-at-the-root.md)
 - [fresh-3: a late refusal stopped a claim from counting against its role's limit](fresh-3-late-refusal-ends-the-count.md)
 - [fresh-4: a salvage dropped intact covered groups, if the damage had hit a cut's write](fresh-4-salvage-drops-later-covered-groups.md)
 - [fresh-5: a sale that was taken on trust could fire no alert](fresh-5-sale-on-trust-fires-no-alert.md)
+- [gaps-1: a restore gave out the numbers of lost counted units again](gaps-1-restore-reuses-numbers.md)
 - [gate4-1: a gateway waited for a host that had left long before](gate4-1-waits-for-a-host-of-long-ago.md)
 - [go-back-34: a device of format 34 gave up sales from before the backup](go-back-34-old-app-gives-up-all.md)
 - [guards-1: a site that was cut off refused a sale that its own slice covered](guards-1-last-units-of-a-slice.md)
@@ -275,6 +279,12 @@
 - [A second watch slowed the first](handheld-9-second-watch-slows-first.md)
 - [handheld-10: a set whose key was also a counter could not be edited](handheld-10-set-of-two-kinds.md)
 - [Neighbours never heard of what came before `nearby` was on](handheld-11-no-hints-from-before-nearby.md)
+- [handover-1, tape-1: a till that was revoked while its region was away was excused from the roll](handover-1-revoked-in-a-partial-backup.md)
+- [handover-2: a till that 0.2.0 reinstated after the backup was excused from the roll](handover-2-reinstated-by-an-earlier-release.md)
+- [handover-3: what an earlier release's commands did after the backup was not named](handover-3-commands-of-an-earlier-release.md)
+- [handover-4: after a restore, `erase` knew nothing of an archive that 0.2.0 had made](handover-4-archive-of-an-earlier-release.md)
+- [handover-5: `archive` overlooked a gate of 0.1.0 whose enrolment a restore had lost](handover-5-old-gate-that-a-restore-forgot.md)
+- [handover-6: `revoke SITE/NAME` picked the till that had been replaced](handover-6-revoke-picked-a-namesake.md)
 - [hostile-1: a hand-back that no lender was told of](hostile-1-lone-hand-back.md)
 - [hostile-2: `remove-server` shut out the last copy of edits with receipts](hostile-2-shut-out-too-soon.md)
 - [hostile-3: three more ways to take stock off sale with no alarm](hostile-3-off-sale-unnoticed.md)
@@ -333,6 +343,9 @@
 - [ledger-3: a refused basket counted against its till](ledger-3-refused-basket-still-counts.md)
 - [ledger-6: losing the leader's region stopped a seam that had two voters left](ledger-6-lost-region-stops-a-seam.md)
 - [ledger-7: a force with one voter missing sold a seat twice](ledger-7-force-drops-a-decision.md)
+- [leftover-1: gates with only link-local addresses did not meet](leftover-1-link-local-gates.md)
+- [leftover-4: a `revoke` failed, and took effect later](leftover-4-failed-revoke-took-effect.md)
+- [Known issues that got a test, and no fix](leftovers-shown-and-open.md)
 - [limits-1: a refund or an upgrade showed without its lost sale (partly fixed)](limits-1-refund-without-its-sale.md)
 - [limits-2: a restored copy declined a pending sale that was confirmed](limits-2-pending-declined-unread.md)
 - [limits-3: a gateway with a new disk sold again under a key](limits-3-gateway-sells-again.md)
@@ -371,8 +384,11 @@
 - [minutes-1: a doubt ended without a till that enrolled in the lost history](minutes-1-till-of-the-lost-history.md)
 - [minutes-2: a till refused an unlimited item for good after a doubt](minutes-2-doubt-passes-for-stock.md)
 - [minutes-3: a change to stock from a full disk was lost unnamed](minutes-3-change-from-a-full-disk.md)
-- [minutes-4: while a member is down, a lost cut stops no grant (open)](minutes-4-lost-cut-while-a-member-is-down.md)
-- [minutes-5: a till that was refused during a doubt is not told to offer again (open)](minutes-5-no-offer-after-a-doubt.md)
+- [minutes-4: while a member was down, a lost cut stopped no grant](minutes-4-lost-cut-while-a-member-is-down.md)
+- [minutes-5: a till that was refused during a doubt was not told to offer again](minutes-5-no-offer-after-a-doubt.md)
+- [minutes-6: a new device hid a till that enrolled in the lost history](minutes-6-newcomer-hides-a-lost-till.md)
+- [model-1: a restored till declined a sale that was confirmed and archived](model-1-archived-sale-declined.md)
+- [model-2: other users could read a server's small files](model-2-small-files-of-a-server.md)
 - [moved-1: a new seat that came back after a lost seat's sale had arrived was sold twice](moved-1-doubted-seat-back-on-sale.md)
 - [moved-2: stand-ins brought any number of dear groups out of quarantine in one turn](moved-2-stand-ins-for-dear-groups.md)
 - [nearby-1: a blackout took every device's addresses](nearby-1-a-blackout-took-every-address.md)
@@ -435,12 +451,12 @@
 - [pocket-1: `confirm` gave a reserved ticket the days that were listed since](pocket-1-confirm-changes-the-days.md)
 - [pocket-2: a repeated `confirm` denied a sale that the first had said stands](pocket-2-repeated-confirm-of-a-retry.md)
 - [pocket-3: a gateway's erasure destroyed a slow desk's later note](pocket-3-gateway-leaves-no-date.md)
-- [pocket-4: a restored till refuses the retry of a reservation whose customer was corrected (open)](pocket-4-retry-of-a-corrected-reservation.md)
+- [pocket-4: a restored till refused the retry of a reservation whose customer was corrected](pocket-4-retry-of-a-corrected-reservation.md)
 - [pocket-5: a gateway said that a confirmation had failed, and the sale then stood](pocket-5-gateway-on-a-hung-disk.md)
 - [pocket-6: an erasure's blank note showed](pocket-6-marker-shows.md)
 - [pocket-7: a till answers nothing while its disk hangs in writes (open)](pocket-7-hung-writes.md)
-- [pocket-8: a gate with under 2 MiB free gets no list, although that would fit (open)](pocket-8-spare-room.md)
-- [pocket-9: kiosk-6 returns once the earlier till's certificate is renewed (open)](pocket-9-renewed-namesake.md)
+- [pocket-8: a gate with under 2 MiB free got no list, although that would fit](pocket-8-spare-room.md)
+- [pocket-9: kiosk-6 returned once the earlier till's certificate was renewed](pocket-9-renewed-namesake.md)
 - [probe-1: with tickets of five large maps from before a restore, the alarms took minutes](probe-1-loans-that-take-turns.md)
 - [probe-2: `revoke` failed if its host had just stopped serving](probe-2-host-stops-serving.md)
 - [probe-3: a lost counted item's sale can raise a false `DoubleSpend` for a seat](probe-3-counted-sale-takes-a-seat.md)
@@ -485,6 +501,7 @@
 - [recovery-14: a removed server forgets the cluster in a crash](recovery-14-removed-server.md)
 - [reread-1: the steps that a seam log carries along multiplied with each crash](reread-1-waiting-steps-multiply.md)
 - [resales-1: a best-seller said "none now" for a minute after it had sold out](resales-1-never-sold-out.md)
+- [The simulator took a kept grant for a leak](rest-kept-grant-taken-for-a-leak.md)
 - [restore-1: the stream skipped archived changes in silence](restore-1-stream-skips-archived-changes.md)
 - [restore-2: a counted item that was imported again ignored its sales](restore-2-counted-item-sold-again.md)
 - [restore-3: an archive parted a note from its sale](restore-3-archive-parted-note-from-sale.md)
@@ -525,7 +542,8 @@
 - [rollcall-9: an import that changed nothing needed the flag](rollcall-9-import-that-changed-nothing.md)
 - [rollcall-11: of two lost changes that began alike, one was named](rollcall-11-changes-that-begin-alike.md)
 - [rollcall-12: a recovery waits for a token that enrolled nobody (open)](rollcall-12-token-that-enrolled-nobody.md)
-- [rollcall-13: a till that went back under format 34 is whole for a later backup (open)](rollcall-13-went-back-under-an-earlier-library.md)
+- [rollcall-13: a till that went back under format 34 was whole for a later backup](rollcall-13-went-back-under-an-earlier-library.md)
+- [rollcall-14: a recovery's flag showed edits without a cause that the backup had in quarantine](rollcall-14-accepted-after-the-backup.md)
 - [rollout-1: a moved till lost its earlier sales once servers had moved too](rollout-1-former-device-addresses.md)
 - [rollout-2: lost stock that was added again after `finalize` was oversold](rollout-2-lost-stock-added-after-finalize.md)
 - [rollout-3: an older office app gave an unlimited item stock](rollout-3-older-app-stocks-an-unlimited-item.md)
@@ -639,6 +657,7 @@
 - [shift-2: a gateway answered 200 to a change to stock that was lost](shift-2-gateway-confirms-a-lost-change.md)
 - [shift-3: a key that another scope had used hid a lost withdrawal](shift-3-one-key-in-two-scopes.md)
 - [shift-4: gates refused a moved desk's reprints](shift-4-a-moved-desks-reprints.md)
+- [shift-4-till: gates refused a moved till's reprints](shift-4-till-a-moved-tills-reprints.md)
 - [shift-5: a restore undid `replace-after`](shift-5-restore-forgets-replace-after.md)
 - [shift-6 and shift-8: an erased buyer was stored again](shift-6-erased-buyer-logged-again.md)
 - [shift-7: after a restore, a booked late sale passed for made up](shift-7-late-sale-passes-for-made-up.md)
@@ -651,6 +670,7 @@
 - [shown-7: after a restore, `add-scope` was refused now and then](shown-7-scope-added-twice.md)
 - [shown-8: a stock report could count units as sold that never were](shown-8-torn-stock-report.md)
 - [shown-9: a kill took back a forecast, its end, or a revocation that an answer had told of](shown-9-answer-outruns-a-record.md)
+- [shown-price: `import` took a price that its cell showed as another number](shown-price-read-as-stored.md)
 - [slips-1: Rust's `put_json` stored NaN as null](slips-1-put-json-nan.md)
 - [slips-2: `"count":null` sold one unit](slips-2-null-count.md)
 - [slips-3: a request with a key twice was carried out as another](slips-3-key-twice.md)
@@ -702,6 +722,8 @@
 - [stress-13: one long order stopped the stream, the export and the gateway](stress-13-long-order-stops-readers.md)
 - [stress-14: one order blocked the archive of its day](stress-14-unknown-site-blocks-archive.md)
 - [struck-1: a copy waited for ever while other bulk kept arriving](struck-1-copy-amid-other-bulk.md)
+- [Swift's gate admitted to all if its `items` were empty](swift-gate-with-no-items.md)
+- [taken-port: a device did not open if another program had its `nearby` port](taken-port-device-does-not-open.md)
 - [tally-1: an answered `watch` was forgotten after a kill](tally-1-answered-watch-forgotten.md)
 - [tally-2: one slow answer let a till sell stock as unlimited](tally-2-slow-answer-is-no-stock.md)
 - [tally-3: a restored till waited 5 to 10 s for every sale](tally-3-restored-till-waits-for-each-sale.md)
@@ -709,6 +731,9 @@
 - [tally-5: another site's weekend seat, sold offline, admitted on the wrong day](tally-5-seat-admits-on-the-wrong-day.md)
 - [tally-6: a restore put on sale a unit that a late sale had taken](tally-6-release-frees-a-unit-that-is-owed.md)
 - [tally-7: a pending sale of another site's unlimited item was declined as `unknown_item`](tally-7-pending-unlimited-item-declined.md)
+- [tape-2: a recovery did not wait for a copy from before a move](tape-2-copy-from-before-a-move.md)
+- [tape-3: an honest till was quarantined, since its server had served nobody before the backup](tape-3-sealing-key-noted-late.md)
+- [tape-5: a refunded unit was "sold out" while another site's seam had no leader](tape-5-refund-at-a-seam-with-no-leader.md)
 - [taps-1: each repeated tap waited its whole time again](taps-1-each-repeat-waits-again.md)
 - [thief-1: a till could grow a row without limit, which every host rewrote at each use](thief-1-unbounded-notes.md)
 - [thief-2: a till could sell a seat twice with no alarm](thief-2-ticket-on-a-hand-back.md)
@@ -766,6 +791,7 @@
 - [turns-4: a restore and a device took the data of another cluster](turns-4-another-clusters-data.md)
 - [turns-5: a console's search or a Node request that panicked was waited for for ever](turns-5-tasks-that-die-unseen.md)
 - [turns-6: a `toJSON` that returned a boxed NaN stored null](turns-6-boxed-nan-from-to-json.md)
+- [turnstile-7: a till could not hold a seat that its own forecast had brought (partly fixed)](turnstile-7-own-forecast-refuses-a-hold.md)
 - [twice-1: a sold seat that a restore had lost was sold again when it was added again](twice-1-seat-added-again.md)
 - [twice-2: a copy from the middle of a sale brought back what a power cut had undone](twice-2-copy-from-the-middle-of-a-sale.md)
 - [twice-3: a pending sale that insisted could still miss its recalled seats for ever](twice-3-insisting-turn-too-short.md)

@@ -44,6 +44,7 @@
 - [Promises and their outside checks](promises-and-their-outside-checks.md)
 - [An hour of random faults](random-faults.md)
 - [The second check after 0.1.0](second-check-after-0.1.0.md)
+- [A second reading of the fault tests that were changed](second-reading-of-changed-tests.md)
 - [The sell-out at full size, twice](sellout-at-full-size.md)
 - [What a sale costs a server](server-cost.md)
 - [Starved gates, and founders that stutter](starved-gates-and-stuttering-founders.md)
