@@ -100,7 +100,8 @@ def test_an_entry_that_a_revoked_gate_never_uploaded_still_counts_once_servers_h
     if not CONTROL:
         cluster.must("cluster", "revoke", stolen.id)
     other.sync()
-    expect(not eventually(lambda: other.scan(used) == "admitted", 10, 1), "a ticket that a neighbour had admitted gets in again")
+    admits = eventually(lambda: other.scan(used) == "admitted", 10 if CONTROL else 60, 1)
+    expect(not admits, "a ticket that a neighbour had admitted gets in again")
 
 
 @mark.bug("unseen-13")
@@ -117,7 +118,7 @@ def test_an_offline_gate_admits_the_codes_of_a_role_that_was_widened_since_its_l
     expect(verdict == "admitted", f"a genuine code is {verdict}")
 
 
-@mark.bug("unseen-20")
+@mark.fixed("unseen-20")
 @mark.needs("namespaces")
 def test_gates_meet_on_a_network_with_only_link_local_addresses():
     (one, other, ticket), wifi = gates_and_ticket(), Wifi()
