@@ -19,13 +19,13 @@ def listed_while_off(**listing):
     return till.sync() if CONTROL else till
 
 
-@mark.bug("turnstile-1")
+@mark.fixed("turnstile-1")
 def test_an_unlimited_pass_that_was_listed_while_its_till_was_off_is_sold_with_a_code():
     answer = listed_while_off(**PASS, days=["sat", "sun"]).offer(1, PASS, codes=True)
     expect(result(answer) != "confirmed" or answer["codes"], f"the pass is paid for, and admits nobody: {answer}")
 
 
-@mark.bug("turnstile-1")
+@mark.fixed("turnstile-1")
 def test_a_pending_sale_gives_its_unlimited_pass_the_listed_days():
     cluster = Cluster()
     office, till = cluster.office(cap=10), cluster.device("till").offline()
@@ -37,7 +37,7 @@ def test_a_pending_sale_gives_its_unlimited_pass_the_listed_days():
     expect(till.ask("codes", sale=sale)["codes"], f"the pass is paid for, and admits nobody: {settled['lines'][0]}")
 
 
-@mark.bug("turnstile-2")
+@mark.fixed("turnstile-2")
 def test_a_sale_that_was_declined_as_closed_does_not_stay_pending_after_going_back():
     cluster = Cluster(is_proxied=True, south=[4, 5, 6])
     office, till = cluster.office("south", cap=1), cluster.device("supervisor")
@@ -58,13 +58,13 @@ def test_a_sale_that_was_declined_as_closed_does_not_stay_pending_after_going_ba
     expect(eventually(lambda: office.order(sale).get("state") == "declined", 15), f"nothing will settle {office.order(sale)}")
 
 
-@mark.bug("turnstile-3")
+@mark.fixed("turnstile-3")
 def test_a_till_that_has_just_been_opened_does_not_call_a_listed_item_unknown():
     answer = listed_while_off(**BEER).offer(1, {"item": "beer", "price": 500})
     expect(result(answer) == "confirmed", f"its server has the listing, and answered, but the till says {answer}")
 
 
-@mark.bug("turnstile-4")
+@mark.fixed("turnstile-4")
 def test_a_till_that_has_refused_a_held_item_as_closed_confirms_no_pending_sale_of_it():
     cluster, scope = Cluster(is_proxied=True, south=[1, 2, 3], east=[4, 5, 6]), "north" if CONTROL else "south"
     office, till = cluster.office(scope, show=10), cluster.device("supervisor")
@@ -81,7 +81,7 @@ def test_a_till_that_has_refused_a_held_item_as_closed_confirms_no_pending_sale_
     expect(settled["outcome"] == "declined", f"the till knew that the show is closed, and sold {settled.get('lines')}")
 
 
-@mark.bug("turnstile-5", race=True)
+@mark.fixed("turnstile-5")
 @mark.needs("namespaces")
 def test_a_gateway_on_a_full_disk_does_not_fail_the_repeat_of_a_confirmation():
     cluster, disk, name = Cluster(), small_disk(64, "web"), {"sale": "north/fri/web/1"}
@@ -101,7 +101,7 @@ def test_a_gateway_on_a_full_disk_does_not_fail_the_repeat_of_a_confirmation():
     expect(not reversals, f"of a sale that stands, it says {reversals[:1]}")
 
 
-@mark.bug("turnstile-6")
+@mark.fixed("turnstile-6")
 @mark.parametrize("is_pending", [True, False])
 def test_a_ticket_that_was_rung_up_by_its_listing_keeps_its_day(is_pending):
     cluster, ticket = Cluster(is_proxied=True), {"item": "ticket"}

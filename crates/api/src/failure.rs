@@ -36,11 +36,12 @@ impl Failure {
 
     /// An app reverses the charge if a confirmation has failed, and a hung disk may yet save the sale.
     pub fn of_hung_disk(error: seamline_device::Error, is_confirmation: bool) -> Self {
-        if is_confirmation {
-            Self { state: Some("in_doubt"), ..Self::new(Code::Unavailable, error) }
-        } else {
-            error.into()
-        }
+        if is_confirmation { Self::in_doubt(error) } else { error.into() }
+    }
+
+    /// Tells an app to keep a charge for now.
+    pub fn in_doubt(message: impl ToString) -> Self {
+        Self { state: Some("in_doubt"), ..Self::new(Code::Unavailable, message) }
     }
 
     pub fn bad_request(message: impl ToString) -> Self {

@@ -150,7 +150,7 @@ impl Offer {
         let unlimited =
             self.is_unlimited.then(|| Unlimited { scope: *scope, item: item.clone(), count: want.count() });
         let price = self.price.ok_or_else(|| Error::NoPrice(item.clone()))?;
-        Ok(Terms { price, admits: self.admits, days: self.days.clone(), unlimited })
+        Ok(Terms { price, admits: self.admits, days: self.days.clone(), unlimited, is_listed: None })
     }
 
     fn has_a_possible_price(&self) -> bool {

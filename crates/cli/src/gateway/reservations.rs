@@ -9,6 +9,8 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::Response;
+use futures::TryFutureExt;
+use seamline_api::failure::{Code, Failure};
 use seamline_api::request::Confirm;
 use seamline_api::show;
 use serde_json::Value;
@@ -36,10 +38,19 @@ pub(super) async fn confirm(
 ) -> Result<Response, Problem> {
     let (attempt, confirm): (_, Confirm) = keyed(&gateway, "confirm", request).await?;
     check_no_codes(confirm.codes)?;
+    let mut has_failed = false;
     let confirming = gateway
         .commands
-        .confirm(confirm, |transaction, receipt| attempt.record(transaction, show::confirmed(receipt)));
-    gateway.once.answer(&attempt, confirming).await
+        .confirm(confirm, |transaction, receipt| attempt.record(transaction, show::confirmed(receipt)))
+        .inspect_err(|_| has_failed = true);
+    let outcome = gateway.once.answer(&attempt, confirming).await;
+    // The app reverses the charge after `failed`. But a failure to keep the key's answer says nothing of the sale.
+    outcome.map_err(|problem| match problem {
+        Problem::Command(Failure { code: Code::Failed, message, .. }) if !has_failed => {
+            Failure::in_doubt(message).into()
+        }
+        problem => problem,
+    })
 }
 
 pub(super) async fn cancel(State(gateway): State<Arc<Gateway>>, request: Request) -> Answer {

@@ -169,15 +169,19 @@ impl Refusal {
     }
 }
 
-/// Whether a value is that of a pending sale's row once it is confirmed or declined. Such a value tells nothing else.
+/// Whether a value is that of a pending sale's row once it is confirmed or declined. Such a value tells nothing else, but for
+/// the need of a sale that was declined as closed.
 pub fn is_settlement(value: &[u8]) -> bool {
-    /// As the device library encodes it, before the lengths of the sale's needs and intent.
+    /// As the device library encodes it, before the sale's needs and the length of its intent.
     #[derive(Deserialize, PartialEq)]
     enum State {
         Pending,
         Declined(usize, Refusal),
         Confirmed,
     }
-    crate::codec::decode::<(State, usize, usize)>(value)
-        .is_ok_and(|row| matches!(row, (state, 0, 0) if state != State::Pending))
+    match crate::codec::decode::<(State, Vec<(crate::Scope, String, Want)>, usize)>(value) {
+        Ok((State::Declined(_, Refusal::NotAllowed), needs, 0)) => needs.len() <= 1,
+        Ok((state, needs, 0)) => state != State::Pending && needs.is_empty(),
+        _ => false,
+    }
 }

@@ -88,14 +88,17 @@ impl<S: Storage> Replica<S> {
             for Edit { scope, key, op } in group.edits.iter().filter(|it| it.scope == self.identity.home) {
                 let Op::Write { replaces, value } = op else { continue };
                 // The group that made it pending may have been dropped. Then the settlement must show that it is this device's.
-                let (refused, is_own) = match PendingRow::decode(value).map(|row| row.state) {
+                let (declined, is_own) = match PendingRow::decode(value).map(|row| row.state) {
                     Some(PendingState::Pending) => {
                         pending.insert(key.clone(), (number, group.version()));
                         continue;
                     }
                     _ if !is_settlement(value) => continue,
-                    Some(PendingState::Declined(refused)) => (refused, replaces.is_empty()),
-                    _ => (Refused { need: 0, reason: Refusal::Abandoned }, is_sale),
+                    Some(PendingState::Declined(_)) => (value.clone(), replaces.is_empty()),
+                    _ => {
+                        let abandoned = Refused { need: 0, reason: Refusal::Abandoned };
+                        (PendingRow::settled(PendingState::Declined(abandoned)), is_sale)
+                    }
                 };
                 let replaces = match pending.remove(key) {
                     Some((made, version)) if made < given_up.start => vec![version],
@@ -103,8 +106,7 @@ impl<S: Storage> Replica<S> {
                     _ => continue,
                 };
                 if given_up.contains(&number) {
-                    let op =
-                        Op::Write { replaces, value: PendingRow::settled(PendingState::Declined(refused)) };
+                    let op = Op::Write { replaces, value: declined };
                     groups.push(vec![Edit { scope: *scope, key: key.clone(), op }]);
                 }
             }

@@ -8,8 +8,8 @@ use crate::{Error, View};
 pub struct PendingRules {
     /// Whether it may be claimed for yet.
     pub is_ready: fn(&View<'_>, &Pending) -> Result<bool, Error>,
-    /// Whether it has something that needs no rights, and is closed.
-    pub is_closed: fn(&View<'_>, &Pending) -> Result<bool, Error>,
+    /// The index of a need that is closed, although no watched catalog says so. It is 0 for something that needs no rights.
+    pub closed_need: fn(&View<'_>, &Pending) -> Result<Option<usize>, Error>,
     /// The same transaction without the need at an index, whose item no seam has, if it can do without that.
     pub without_need: fn(&View<'_>, &Pending, usize) -> Result<Option<Pending>, Error>,
     /// For a transaction's key, that of a row in the home which says that settled ones near it have been archived.
@@ -20,7 +20,7 @@ impl Default for PendingRules {
     fn default() -> Self {
         Self {
             is_ready: |_, _| Ok(true),
-            is_closed: |_, _| Ok(false),
+            closed_need: |_, _| Ok(None),
             without_need: |_, _, _| Ok(None),
             archive_marker: |_| None,
         }

@@ -45,30 +45,34 @@ enum Lookup {
 impl Catalog {
     /// Fills in what some offers leave out, or refuses the first that cannot be sold now. `wait` is the sale's. It becomes
     /// zero if a line that needs a seam may be a pass, for all that the till knows, so that the sale is refused or left pending.
+    /// Returns whether each went by a listing's terms.
     pub(crate) async fn complete(
         &self,
         offers: &mut [Offer],
         wait: &mut Option<Duration>,
-    ) -> Result<Result<(), Refused>, Error> {
+    ) -> Result<Result<Vec<bool>, Refused>, Error> {
         self.arrival().await;
         let (began_at, asked_wait) = (Instant::now(), *wait);
+        let mut are_listed = Vec::new();
         for (need, offer) in offers.iter_mut().enumerate() {
-            if let Err(reason) =
-                once_saved(&self.device, self.complete_one(offer, (began_at, asked_wait), wait).await).await?
+            match once_saved(&self.device, self.complete_one(offer, (began_at, asked_wait), wait).await)
+                .await?
             {
-                self.device.all_saved_in_time().await?;
-                return Ok(Err(Refused { need, reason }));
+                Ok(is_listed) => are_listed.push(is_listed),
+                Err(reason) => {
+                    self.device.all_saved_in_time().await?;
+                    return Ok(Err(Refused { need, reason }));
+                }
             }
         }
-        Ok(Ok(()))
+        Ok(Ok(are_listed))
     }
 
     /// Of each offer that may have a stock limit, whether the till holds some of its item. It asks no server.
     pub(crate) fn holds_limited(&self, offers: &[Offer]) -> Result<Vec<bool>, Error> {
         let mut holds = Vec::new();
         for Offer { need, .. } in offers.iter().filter(|offer| !offer.is_unlimited) {
-            let listings = self.device.peek(|view| held(view, need.scope, &catalog_prefix_of(&need.item)))?;
-            if !listings.iter().flat_map(BTreeMap::values).any(|listing| listing.unlimited == Some(true)) {
+            if self.held_listing(need)?.and_then(|listing| listing.unlimited) != Some(true) {
                 holds.push(self.holds_some(need)?);
             }
         }
@@ -80,7 +84,7 @@ impl Catalog {
         offer: &mut Offer,
         (began_at, wait): (Instant, Option<Duration>),
         wait_for_seams: &mut Option<Duration>,
-    ) -> Result<Result<(), Refusal>, Error> {
+    ) -> Result<Result<bool, Refusal>, Error> {
         let mut listing = match self.listing_for(offer, began_at, wait).await? {
             Lookup::Known(listing) if listing.closed == Some(true) => return Ok(Err(Refusal::Closed)),
             Lookup::Known(listing) => listing,
@@ -95,13 +99,48 @@ impl Catalog {
             }
             Lookup::Unknown(reason) => return Ok(Err(reason)),
         };
-        if (offer.is_unlimited || listing.unlimited == Some(true))
-            && self.is_known_to_have_stock(&offer.need, &listing, began_at, wait).await?
-        {
-            listing.unlimited = Some(false);
+        if offer.is_unlimited || listing.unlimited == Some(true) {
+            let has_stock = self.is_known_to_have_stock(&offer.need, &listing, began_at, wait).await?;
+            // The catalog may have come with that answer.
+            listing = self.held_listing(&offer.need)?.unwrap_or(listing);
+            if listing.closed == Some(true) {
+                return Ok(Err(Refusal::Closed));
+            }
+            if has_stock {
+                listing.unlimited = Some(false);
+            }
         }
+        let is_listed = listing.price.is_some() || listing.admits.is_some() || listing.days.is_some();
         let scope = offer.need.scope;
-        listing.complete(offer, |entry| self.role_has(scope, entry)).map(Ok)
+        listing.complete(offer, |entry| self.role_has(scope, entry)).map(|()| Ok(is_listed))
+    }
+
+    /// None unless the view holds the item's part of the catalog.
+    fn held_listing(&self, need: &Need) -> Result<Option<Listing>, Error> {
+        let listings = self.device.peek(|view| held(view, need.scope, &catalog_prefix_of(&need.item)))?;
+        Ok(listings.map(|listings| listings.into_values().next().unwrap_or_default()))
+    }
+
+    /// A line that no listing or right covers needs a server anyway. If the device has yet to catch up, it waits for that
+    /// first, since the item may have been listed as unlimited meanwhile, and a seam would say that there is none.
+    async fn await_catalog(
+        &self,
+        offer: &Offer,
+        began_at: Instant,
+        wait: Option<Duration>,
+    ) -> Result<(), Error> {
+        let (device, wait) = (&self.device, wait.unwrap_or(Basket::new([]).wait).min(WAIT_MAX));
+        if !offer.is_unlimited
+            && !wait.is_zero()
+            && matches!(offer.need.want, Want::Count(_))
+            && self.held_listing(&offer.need)? == Some(Listing::default())
+            && (device.is_catching_up()?
+                || (device.status()?.server.is_none() && device.may_have_server_soon()?))
+            && !self.holds_some(&offer.need)?
+        {
+            timeout_at(began_at + wait, Box::pin(device.fetch(offer.need.scope, &[], &[]))).await.ok();
+        }
+        Ok(())
     }
 
     fn do_without_listing(
@@ -133,8 +172,9 @@ impl Catalog {
             Lookup::Known(listings.into_values().next().unwrap_or_default())
         };
         let prefix = catalog_prefix_of(item);
-        if let Some(listings) = self.device.peek(|view| held(view, *scope, &prefix))? {
-            return Ok(known(listings));
+        self.await_catalog(offer, began_at, wait).await?;
+        if let Some(listing) = self.held_listing(&offer.need)? {
+            return Ok(Lookup::Known(listing));
         }
         // The role may have been widened since the last try.
         self.watch();

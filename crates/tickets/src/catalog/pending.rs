@@ -11,7 +11,7 @@ use crate::books::{Book, Intent, Slot, Unlimited};
 use crate::{Name, Offer};
 
 pub(super) const RULES: PendingRules =
-    PendingRules { is_ready, is_closed, without_need, archive_marker: marker_for };
+    PendingRules { is_ready, closed_need, without_need, archive_marker: marker_for };
 
 /// None if the transaction is not a sale.
 pub(crate) fn intent_of(pending: &Pending) -> Option<Intent> {
@@ -22,18 +22,24 @@ pub(crate) fn intent_of(pending: &Pending) -> Option<Intent> {
 /// Gives the lines that were rung up with no listing what the catalog says, now that their rights have come, of whether they admit.
 pub(crate) fn completed(view: &View<'_>, intent: &Intent, spends: &Spends) -> Result<Intent, Error> {
     let mut intent = intent.clone();
-    let limited = intent.lines.iter_mut().filter(|terms| terms.0.unlimited.is_none());
-    for (Nested(terms), spends) in limited.zip(spends) {
-        if let Some(grant) = spends.first().map(|spend| &spend.grant) {
-            last_known(view, grant.scope, &grant.item)?.complete_kind(&mut terms.admits, &mut terms.days);
+    let mut spends = spends.iter();
+    for Nested(terms) in &mut intent.lines {
+        let item = match &terms.unlimited {
+            Some(Unlimited { scope, item, .. }) => Some((*scope, item)),
+            None => spends.next().and_then(|it| it.first()).map(|it| (it.grant.scope, &it.grant.item)),
+        };
+        let is_listed = terms.is_listed.unwrap_or(terms.admits.is_some());
+        // A line that pays out admits nobody.
+        if let Some((scope, item)) = item.filter(|_| !is_listed && terms.price.0 >= 0) {
+            last_known(view, scope, item)?.complete_kind(&mut terms.admits, &mut terms.days);
         }
     }
     Ok(intent)
 }
 
-/// The same for an upgrade's line.
+/// The same for an upgrade's line that was rung up with no listing.
 pub(crate) fn complete_offer(view: &View<'_>, offer: &mut Offer) -> Result<(), Error> {
-    if !offer.is_unlimited {
+    if offer.price.unwrap_or_default().0 >= 0 {
         last_known(view, offer.need.scope, &offer.need.item)?
             .complete_kind(&mut offer.admits, &mut offer.days);
     }
@@ -49,15 +55,21 @@ fn is_ready(view: &View<'_>, pending: &Pending) -> Result<bool, Error> {
     Ok(true)
 }
 
-fn is_closed(view: &View<'_>, pending: &Pending) -> Result<bool, Error> {
-    let lines = intent_of(pending).map(|intent| intent.lines).unwrap_or_default();
+fn closed_need(view: &View<'_>, pending: &Pending) -> Result<Option<usize>, Error> {
+    let Some(Intent { lines, .. }) = intent_of(pending) else { return Ok(None) };
+    // No seam is asked for units that the till holds. Each need's listing was saved as the sale was rung up, or since.
+    for (index, need) in pending.needs.iter().enumerate() {
+        if last_known(view, need.scope, &need.item)?.closed == Some(true) {
+            return Ok(Some(index));
+        }
+    }
     for Unlimited { scope, item, .. } in lines.into_iter().filter_map(|terms| terms.0.unlimited) {
         let listings = held(view, scope, &catalog_prefix_of(&item))?.unwrap_or_default();
         if listings.values().any(|listing| listing.closed == Some(true)) {
-            return Ok(true);
+            return Ok(Some(0));
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 /// A line that was rung up with no listing counts as limited, until the listing says that it is not.

@@ -1,0 +1,13 @@
+# turnstile-6: a Friday ticket became another day's, at Friday's price
+
+**Found by** the test pass over tills, gates and the gateway.
+
+**How it showed.** A till rang a ticket up by its listing, and waited for its grant or left it pending. The listing had meanwhile got a new price and days, and the sale took just the days.
+
+**Cause.** The fixes of drawer-6 and kiosk-1 took a line with no days for one that had no listing.
+
+**Fix.** Each line's terms say whether a listing gave it a price, `admits` or `days`. Only the other lines are completed later, and an upgrade's likewise. A pending sale of an earlier release does not say, and is completed only if it has no `admits`.
+
+**Cost.** Two bytes a line in a pending sale's row, in a last field that earlier releases skip.
+
+**Tests.** The two cases of `turnstile-6`.
