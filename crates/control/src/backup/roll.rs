@@ -1,7 +1,7 @@
 //! Opening a restored cluster's [recovery](seamline_cluster::Recovery): who is on the roll, and what is known to be lost.
 //!
 //! A device is *due* unless the backup shows that nobody can have seen anything later of it: its role only reads, it had
-//! been revoked, or it had moved. Nothing tells an unused token from an absent till, so a token is due too.
+//! been revoked on every server, or it had moved. Nothing tells an unused token from an absent till, so a token is due too.
 //!
 //! A backup that was taken during a recovery is no better than the one before it. So it passes on its whole roll.
 
@@ -14,17 +14,18 @@ use seamline_cluster::{
 use seamline_core::rights::{Enrolment, StockOutcome};
 use seamline_core::roll::Landmark;
 use seamline_core::{
-    Bytes, DeviceId, Edit, Identity, Incarnation, Op, Position, Scope, Topology, codec, fail_point,
+    Bytes, DeviceId, Dot, Edit, Identity, Incarnation, Op, Position, Scope, Topology, codec, fail_point,
 };
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Frontier, State};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Backup;
+use super::{Backup, Label};
 
 const OUTCOME_PREFIX: &str = "$stocked/";
 const KEYED_OUTCOME_PREFIX: &str = "$stocked/key/";
+const UNNOTED_COMMAND: &str = "any `import` or `archive` of an earlier release";
 const EDITS_PER_GROUP: usize = 1024;
 
 /// What the cluster's directory knows, and a backup may not.
@@ -35,9 +36,19 @@ pub struct Records {
     /// The home and name of each other token. Release 0.1.0 noted no more.
     pub names_without_ids: Vec<(Scope, String)>,
     pub changes: Vec<NotedChange>,
+    /// Each tag that the directory has drawn, oldest first, and whether it knows what for. Earlier releases noted no command.
+    pub tags: Vec<(String, bool)>,
 }
 
 impl Records {
+    /// Whether a command of an earlier release has drawn a tag since the latest device that the backup has.
+    fn has_unnoted_command(&self, enrolled: &BTreeMap<DeviceId, Identity>) -> bool {
+        let known = BTreeSet::from_iter(enrolled.keys().map(|device| device.tag()));
+        let later = self.tags.iter().rev().take_while(|(tag, _)| !known.contains(tag));
+        // Release 0.1.0 noted no token's id either, and those are listed by name.
+        later.filter(|(_, is_noted)| !is_noted).count() > self.unlisted(enrolled).len()
+    }
+
     /// The tokens that no roll can call, since neither the directory nor the backup has their ids.
     fn unlisted(&self, enrolled: &BTreeMap<DeviceId, Identity>) -> Vec<String> {
         let mut counts = BTreeMap::<(Scope, &str), i64>::new();
@@ -71,8 +82,30 @@ pub enum OperatorChange {
     Made(String),
     /// A device's groups were let in, although it may be revoked before and after.
     Admitted(DeviceId),
+    /// The same for those that it had in quarantine, up to this one.
+    Accepted(DeviceId, Dot),
     /// A reinstatement answers the device's signed revocation of this number.
     Lifted(DeviceId, u32),
+}
+
+impl NotedChange {
+    /// Whether the backup that a recovery began from may lack it.
+    pub fn is_lost(&self, recovery: &Recovery) -> bool {
+        match self.cut {
+            Some(cut) => recovery.has_lost(Landmark { incarnation: self.incarnation, cut }),
+            None => self.incarnation >= recovery.settled_before,
+        }
+    }
+}
+
+impl OperatorChange {
+    /// The device whose groups it let in.
+    pub fn admitted(&self) -> Option<DeviceId> {
+        match self {
+            Self::Admitted(device) | Self::Accepted(device, _) => Some(*device),
+            Self::Made(_) | Self::Lifted(..) => None,
+        }
+    }
 }
 
 /// The root's rows to write, or with no value, to remove.
@@ -121,11 +154,8 @@ impl Backup {
             backup: self.frontier.positions().chain(earlier).collect(),
             enrolments_max: self.state.row(root, ENROLMENT_COUNT_KEY)?.count,
         };
-        let is_lost = |noted: &&NotedChange| match noted.cut {
-            Some(cut) => recovery.has_lost(Landmark { incarnation: noted.incarnation, cut }),
-            None => noted.incarnation >= settled_before,
-        };
-        let lost = BTreeSet::from_iter(self.records.changes.iter().filter(is_lost).map(|it| &it.change));
+        let lost = self.records.changes.iter().filter(|noted| noted.is_lost(&recovery));
+        let lost = BTreeSet::from_iter(lost.map(|noted| &noted.change));
         let enrolled = self.enrolled()?;
         let roll = self.roll(topology, &enrolled, &lost, unfinished.is_some())?;
         recovery.enrolments_max +=
@@ -155,6 +185,12 @@ impl Backup {
             if let OperatorChange::Made(command) = change {
                 missing.push((None, command.clone(), Reason::LostChange));
             }
+        }
+        if self.label().extent.is_of_earlier_format
+            && !self.goes_back
+            && self.records.has_unnoted_command(&enrolled)
+        {
+            missing.push((None, UNNOTED_COMMAND.into(), Reason::LostChange));
         }
         let unlisted = self.records.unlisted(&enrolled).into_iter().filter(|_| !self.goes_back);
         missing.extend(unlisted.map(|name| (None, name, Reason::Unlisted)));
@@ -214,15 +250,34 @@ impl Backup {
         }
         let was_due =
             BTreeSet::from_iter(earlier.iter().filter(|it| is_unfinished && it.is_due).map(|it| it.device));
+        let mut admitted = BTreeSet::from_iter(lost.iter().filter_map(|change| change.admitted()));
+        // An earlier release's reinstatement shows only in the configuration.
+        admitted.extend(&self.later_reinstated);
         let entry = |(device, (name, may_act)): (DeviceId, (String, bool))| {
             let is_revoked = self.label().topology.revoked.contains(&device)
-                && !lost.contains(&OperatorChange::Admitted(device));
+                && self.silenced.contains(&device)
+                && !admitted.contains(&device);
             let has_moved = self.state.row(topology.root, &format!("{MOVED_PREFIX}{device}"))?.is_written();
             let is_due = !has_moved && (was_due.contains(&device) || (may_act && !is_revoked));
             Ok((device, RollEntry { device, name, is_due }))
         };
         known.into_iter().map(entry).collect()
     }
+}
+
+/// The devices whose revocation each server had heard of, by some backup that has all of that server's receipts.
+pub(super) fn silenced(labels: &[Label]) -> BTreeSet<DeviceId> {
+    let has_everyone_heard = |device: &DeviceId| {
+        let knowing = labels.iter().filter(|label| label.topology.revoked.contains(device));
+        let away =
+            knowing.map(|label| BTreeSet::from_iter(label.extent.partial.iter().flat_map(|it| &it.away)));
+        away.reduce(|one, other| &one & &other).is_some_and(|unaware| unaware.is_empty())
+    };
+    labels
+        .iter()
+        .flat_map(|label| label.topology.revoked.iter().copied())
+        .filter(has_everyone_heard)
+        .collect()
 }
 
 fn values(state: &State, scope: Scope, prefix: &str) -> Result<Vec<(String, Bytes)>> {
