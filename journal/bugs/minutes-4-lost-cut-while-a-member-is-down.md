@@ -6,7 +6,7 @@
 
 **Cause.** A cut counts as lost only once every member has said that it lacks it.
 
-**Fix.** A cut is *missed* if a device proves it, the server that wrote it is in reach and lacks it, and so do all others in reach, for as long as it takes to count a cut as lost. The root records that, and hosts refuse claims until the cut turns up, a doubt begins, or the operator gives the doubt's flag. A partition alone cannot cause it.
+**Fix.** A cut is *missed* if a device proves it, the server that wrote it is in reach and lacks it, and so do all others in reach, for as long as it takes to count a cut as lost. The root records that, and hosts refuse claims until every member has the cut, a doubt begins, or the operator gives the doubt's flag. A partition alone cannot cause it.
 
 Beginning the doubt itself would have been shorter. But that lasts until every till has synced, although the absent member may bring the cut in a minute. And ending it early would use up the proofs of tills whose cuts really are lost.
 

@@ -11,7 +11,7 @@ from cases.test_forces import force_without_the_far_side, restock, two_offices
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
 
 
-@mark.bug("retake-1")
+@mark.fixed("retake-1")
 def test_stock_stays_in_doubt_when_the_member_that_is_away_is_replaced():
     """`cluster recovery` says to start or replace it. The control starts it."""
     cluster = Cluster(spares=[4])
@@ -46,7 +46,7 @@ def quarantine_a_sale(cluster, home="north"):
     return till.close(), desk, sale
 
 
-@mark.bug("retake-2")
+@mark.fixed("retake-2")
 def test_a_recoverys_flag_repeats_no_accept_that_was_undone_by_going_back():
     """The control takes a new backup after going back, and restores that."""
     cluster = Cluster()
@@ -61,7 +61,7 @@ def test_a_recoverys_flag_repeats_no_accept_that_was_undone_by_going_back():
     expect(not eventually(lambda: desk.sync().order(sale), 3), "a revoked till's sale is merged, although its accept had been undone")
 
 
-@mark.bug("retake-3")
+@mark.fixed("retake-3")
 def test_an_accept_is_repeated_although_its_site_was_down_at_the_flag():
     """The flag is given again once the site is back. In the control the site stays up."""
     cluster = Cluster(south=[4, 5, 6])
@@ -83,7 +83,7 @@ def test_an_accept_is_repeated_although_its_site_was_down_at_the_flag():
     expect("broken" not in desk.sync().books()[sale]["order"], "a refund shows without its sale, which the backup has")
 
 
-@mark.bug("retake-4", race=True)
+@mark.fixed("retake-4")
 def test_grants_wait_until_the_leader_has_a_missed_cut_that_has_turned_up():
     """Server 4 brings a megabyte of history back. The link to the leader is slow, except in the control."""
     cluster = Cluster(is_proxied=True, spares=[4])
@@ -115,7 +115,7 @@ def test_grants_wait_until_the_leader_has_a_missed_cut_that_has_turned_up():
     expect(result(answer) != "confirmed", "with no flag, 14C is sold twice, although the till's own host has its first sale")
 
 
-@mark.bug("retake-5")
+@mark.fixed("retake-5")
 def test_a_lost_device_of_an_earlier_release_hides_no_other_lost_till():
     """Both enrolled in the lost history, and `other` has heard only of the first. In the control the second is of this release."""
     cluster = Cluster()

@@ -10,11 +10,12 @@
 //! | `$heard/<incarnation>/<count>/home/<scope>` | nothing. So have all the tills of that home. |
 //! | `$heard/<incarnation>/<count>/wanted/<device>` | some [`Enrolments`]. The root must have them all, and that device must be heard. |
 //! | `$missed-cut/<incarnation>/<device>` | a [`MissedCut`] |
+//! | `$found-cut/<writer of that version>/<server>` | nothing. That server has merged the cut, and all that came back with it. |
 //!
 //! The lost history may have had enrolments too. No list has those tills, but a device that was told of them reports a higher count.
 //!
 //! While a member is away no cut counts as lost, since that member may have it. But if the server that wrote the cut is here and
-//! lacks it, some disk has gone back. So no stock is granted until the cut turns up, or a doubt begins.
+//! lacks it, some disk has gone back. So no stock is granted until every member has the cut, or a doubt begins.
 //!
 //! No device's word may stop a healthy cluster. So each bookmark carries a code under the cluster's key, and only a lost cut with
 //! a true code begins a doubt. The code covers the incarnation and the number of doubts that had ended, so none can be used twice.
@@ -75,11 +76,14 @@ impl MissedCut {
         row.versions.iter().filter_map(|version| Some((version.dot, codec::decode(&version.value).ok()?)))
     }
 
-    /// Whether it has not turned up, and would begin a doubt if it were known to be lost.
-    pub fn stands(&self, doubt: Doubt, current: &Current) -> bool {
+    /// Whether no doubt has taken its place. A server that is shut out later does not end it.
+    pub fn stands(&self, doubt: Doubt) -> bool {
         self.doubts == doubt.count
-            && Doubt::follows_loss_of(self.cut, current)
-            && !current.state.frontier().includes(self.cut)
+    }
+
+    /// The key by which a server says that it has the cut of this version of a row.
+    pub fn key_of_finder(version: Dot, server: ServerId) -> String {
+        format!("$found-cut/{}/{server}", version.writer)
     }
 }
 

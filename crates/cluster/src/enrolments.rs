@@ -6,7 +6,7 @@
 //! | `$enrolled-at/<seconds since 1970>/<device>` | nothing. It goes into the lane before that device's count. |
 //!
 //! A device that enrols after a loss must not pass for one that was lost. So a count is told with the latest date of its cut, and
-//! those with a later date are left out when it is compared. A device that is counted again gets no date.
+//! those with a later date are left out when it is compared. A device that is counted again has its certificate's date.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -21,19 +21,17 @@ pub const ENROLMENT_COUNT_KEY: &str = "$enrolment-count";
 const DATE_PREFIX: &str = "$enrolled-at/";
 
 impl Current<'_> {
-    /// The groups that count a device, once however often it asks. It has a date if it is enrolling now.
-    pub fn count_of_enrolment(&self, device: DeviceId, unix_s: Option<u64>) -> Result<Vec<Group>> {
+    /// The groups that count a device, once however often it asks.
+    pub fn count_of_enrolment(&self, device: DeviceId, unix_s: u64) -> Result<Vec<Group>> {
         if self.is_counted(device)? {
             return Ok(Vec::new());
         }
         let scope = self.topology.root;
-        let date = unix_s.map(|unix_s| {
-            let op = Op::Write { replaces: Vec::new(), value: Default::default() };
-            let key = format!("{}{device}", prefix_of_date(unix_s));
-            Recovery::group(self.topology, vec![Edit { scope, key, op }])
-        });
+        let key = format!("{}{device}", prefix_of_date(unix_s));
+        let op = Op::Write { replaces: Vec::new(), value: Default::default() };
+        let date = Recovery::group(self.topology, vec![Edit { scope, key, op }]);
         let edits = vec![Edit { scope, key: ENROLMENT_COUNT_KEY.into(), op: Op::Add(1) }];
-        Ok(date.into_iter().chain([Group { dot: self.dot_of_count(device), home: scope, edits }]).collect())
+        Ok(vec![date, Group { dot: self.dot_of_count(device), home: scope, edits }])
     }
 
     /// Those of the latest cut, given those of an earlier one.

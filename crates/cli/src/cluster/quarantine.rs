@@ -8,7 +8,7 @@ use seamline_core::protocol::ReadError;
 use seamline_core::receipts::Whose;
 use seamline_core::rights::Grant;
 use seamline_core::{DeviceId, Dot, Group, Identity, Op, Scope};
-use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling};
+use seamline_server::{DeviceAnswer, DeviceCall, OperatorChange, QuarantinedRun, Ruling};
 use serde_json::json;
 
 use super::devices::{roster, standing};
@@ -179,8 +179,10 @@ pub async fn accept(
     }
     for run in &runs {
         let (home, last) = (run.identity.home, Dot { writer: run.writer, sequence: run.last });
-        let change = seamline_server::OperatorChange::Accepted(device, last);
+        let change = OperatorChange::Admitted(device);
         operator.noting(change, async |it| it.until_accepted(home, last).await).await?;
+        // Only now, since a recovery must not repeat one that was refused or called off.
+        operator.noting(OperatorChange::Accepted(home, last), async |_| Ok(())).await?;
     }
     println!("Merged {} groups.", count_groups(&runs));
     completeness.context(INCOMPLETE)

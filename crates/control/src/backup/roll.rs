@@ -83,8 +83,10 @@ pub enum OperatorChange {
     Made(String),
     /// A device's groups were let in, although it may be revoked before and after.
     Admitted(DeviceId),
-    /// The same for those that it had in quarantine, up to this one.
-    Accepted(DeviceId, Dot),
+    /// The groups that a run had in this home's quarantine were merged, up to this one.
+    Accepted(Scope, Dot),
+    /// The incarnation began with a restore that went back, and so may have undone earlier changes on purpose.
+    WentBack,
     /// A reinstatement answers the device's signed revocation of this number.
     Lifted(DeviceId, u32),
     /// A backup was taken at this cut although servers were away, which its file does not say.
@@ -104,10 +106,7 @@ impl NotedChange {
 impl OperatorChange {
     /// The device whose groups it let in.
     pub fn admitted(&self) -> Option<DeviceId> {
-        match self {
-            Self::Admitted(device) | Self::Accepted(device, _) => Some(*device),
-            Self::Made(_) | Self::Lifted(..) | Self::BackedUpInPart(..) => None,
-        }
+        if let Self::Admitted(device) = self { Some(*device) } else { None }
     }
 }
 

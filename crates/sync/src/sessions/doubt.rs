@@ -27,7 +27,7 @@ pub(super) struct Hearing {
     /// For each home that has been looked at, a till that it was found to wait for.
     awaited: BTreeMap<Scope, Option<DeviceId>>,
     /// Whether a [missed cut](super::missed_cuts) stood at the last tick.
-    misses_a_cut: bool,
+    pub misses_a_cut: bool,
     /// What each session has been refused. No router knows to offer that again.
     refused: BTreeMap<SessionId, BTreeSet<Shortage>>,
 }
@@ -80,13 +80,18 @@ impl Sessions {
     }
 
     /// Counts a device again if lost history has taken its enrolment. Its sales are yet to come, so a doubt must wait for those first.
-    pub(super) fn count_lost_enrolment(&mut self, identity: &Identity, current: &Current) -> Result<()> {
+    pub(super) fn count_lost_enrolment(
+        &mut self,
+        identity: &Identity,
+        unix_s: u64,
+        current: &Current,
+    ) -> Result<()> {
         let Identity { device, home, .. } = *identity;
         if current.state.hosts(home) && !current.state.row(home, &Enrolment::key(device))?.is_written() {
-            if Doubt::load(current)?.is_open() && !identity.is_errand() {
+            if (Doubt::load(current)?.is_open() || self.hearing.misses_a_cut) && !identity.is_errand() {
                 self.await_enrolments(device, Enrolments::default(), current)?;
             }
-            self.count_enrolment(identity, None, current)?;
+            self.count_enrolment(identity, unix_s, current)?;
         }
         Ok(())
     }

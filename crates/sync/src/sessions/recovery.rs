@@ -44,13 +44,8 @@ impl RollCall {
 }
 
 impl Sessions {
-    /// Counts a device, with the time if it is enrolling now.
-    pub fn count_enrolment(
-        &mut self,
-        identity: &Identity,
-        unix_s: Option<u64>,
-        current: &Current,
-    ) -> Result<()> {
+    /// Counts a device, with the time of its enrolment.
+    pub fn count_enrolment(&mut self, identity: &Identity, unix_s: u64, current: &Current) -> Result<()> {
         if current.format() >= Format::V35 && !identity.is_errand() {
             for group in current.count_of_enrolment(identity.device, unix_s)? {
                 self.uploads.clerk.submit(group);

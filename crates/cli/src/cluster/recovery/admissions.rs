@@ -2,12 +2,12 @@
 //!
 //! Others may have been shown those, and have built on them. Their device is on the roll, but it may never call. So before a
 //! recovery is given up, each lost `accept` is made again. A lost `reinstate` named no group, and the device may have been stolen
-//! since, so the operator is only told to choose.
+//! since, so the operator is only told to choose. So too if a `--go-back` may have undone the `accept`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
-use seamline_core::{Dot, WriterId, codec};
+use anyhow::{Context, Result, bail};
+use seamline_core::{Dot, Scope, WriterId, codec};
 use seamline_server::{DeviceRefusal, Missing, OperatorChange, QuarantinedRun, Reason, Recovery};
 
 use crate::cluster::devices::roster;
@@ -20,6 +20,8 @@ pub struct LostAdmissions {
     runs: Vec<QuarantinedRun>,
     /// How far each run had been accepted.
     accepted: BTreeMap<WriterId, u64>,
+    /// A home of those runs that no host serves.
+    unserved: Option<Scope>,
 }
 
 impl LostAdmissions {
@@ -28,15 +30,23 @@ impl LostAdmissions {
         let row = operator.read_row(operator.overview().placement.topology.root, Recovery::KEY).await?;
         let recovery: Recovery = codec::decode(row.value().context("the recovery has no record")?)?;
         let (mut found, mut devices) = (Self::default(), BTreeSet::new());
-        for noted in operator.directory().changes()?.into_iter().filter(|noted| noted.is_lost(&recovery)) {
+        let changes = operator.directory().changes()?;
+        let went_back =
+            changes.iter().find(|it| it.change == OperatorChange::WentBack).map(|it| it.incarnation);
+        let mut accepted_at = BTreeSet::new();
+        for noted in changes.iter().filter(|noted| noted.is_lost(&recovery)) {
             devices.extend(noted.change.admitted());
-            if let OperatorChange::Accepted(_, Dot { writer, sequence }) = noted.change {
+            if let OperatorChange::Accepted(home, Dot { writer, sequence }) = noted.change
+                && Some(noted.incarnation) >= went_back
+            {
                 let last = found.accepted.entry(writer).or_default();
                 *last = sequence.max(*last);
+                accepted_at.insert(home);
             }
         }
         if !devices.is_empty() {
             let (_, homes) = roster(operator).await?;
+            found.unserved = homes.unserved.iter().copied().find(|home| accepted_at.contains(home));
             found.runs = quarantine::runs(operator, &homes).await?.runs;
             found.runs.retain(|run| devices.contains(&run.identity.device));
         }
@@ -44,6 +54,11 @@ impl LostAdmissions {
     }
 
     pub async fn repeat(&self, operator: &mut Operator<'_>) -> Result<()> {
+        if let Some(home) = self.unserved {
+            bail!(
+                "nothing was given up, since uploads that you accepted at {home} must first be merged again: start a host of it"
+            );
+        }
         for run in &self.runs {
             let Some(&last) = self.accepted.get(&run.writer).filter(|&&last| last >= run.first) else {
                 continue;
