@@ -12,6 +12,8 @@ The first guess, that the oracle had become too strict about a recovery's flag, 
 **Fix.** An item whose backup is ahead of the clock [leaps](../../crates/core/src/incarnation.rs) before it gains units. That also covers an addition of many millions. And a gap is no longer a whole number of seconds' worth.
 Keeping gaps within their restore's own million would be exact, but would shrink them from four million to almost nothing for an item that had gained a million.
 
+A later test pass read that such an item also recorded no start of its lost units, so that a sale which format 34 had dropped stayed unbooked. That record now goes by the same number.
+
 **Cost.** None that is stored or sent. Numbers can still meet if two restores are within about a minute by their clocks, a seam was forced between them, and an item gains over 32,768 units. By reading, the late sale is then a debt, so the count stays right.
 
-**Tests.** `a_restore_soon_after_another_reuses_no_number_…` in `escrow`. The seed is back in its theme.
+**Tests.** `a_restore_soon_after_another_reuses_no_number_…` and `so_it_is_if_the_items_numbers_were_ahead_of_the_restores_clock` in `escrow`. The seed is back in its theme.

@@ -49,6 +49,19 @@ fn a_sale_of_lost_stock_is_a_debt_unless_that_stock_was_added_again_at_format_34
 }
 
 #[test]
+fn so_it_is_if_the_items_numbers_were_ahead_of_the_restores_clock() {
+    let stock = 2 * Incarnation(1).first_unit();
+    let mut side = Side { format: Format::V34, ..Side::with(Supply::Count(stock)) };
+    let grant = side.claim(root(), Want::Count(1)).unwrap().grant;
+    side.restore();
+    sell_late(&mut side, &Grant { number: grant.number + 1, ..grant }, (stock..stock + 3).into());
+    side.format = Format::V35;
+    assert!(side.change(StockChange::Add(Supply::Count(5))));
+    finalize(&mut side);
+    assert_eq!(side.item(root()).free.len(), 2);
+}
+
+#[test]
 fn an_item_that_was_unlimited_at_format_34_gets_no_stock_once_its_listing_is_gone() {
     let mut side = Side { format: Format::V34, ..Side::empty(None) };
     let edit = |key, op| Edit { scope: root(), key, op };
