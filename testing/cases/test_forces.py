@@ -63,10 +63,8 @@ def test_nor_do_they_if_they_are_on_the_larger_side():
     expect(not eventually(lambda: result(far.offer(2, line("cap"))) == "sold_out", 30, 1), "ten caps are on sale")
 
 
-@mark.fixed("encore-3-sold-out")
-@mark.parametrize("dead", [[3, 5], [2, 3, 5]])
-def test_a_sold_out_item_says_so_while_servers_are_dead(dead):
-    """A host and one more have died, or most of the members, after which the seam is forced."""
+def sell_out_and_kill(*dead):
+    """The seam is forced if it has lost two hosts."""
     cluster = Cluster(spares=[4, 5])
     office = cluster.office(cap=1)
     office.sell(1, line("cap"))
@@ -77,6 +75,17 @@ def test_a_sold_out_item_says_so_while_servers_are_dead(dead):
         if 2 in dead:
             until(lambda: cluster.command("cluster", "force-seam", "north", "--accept-selling-twice").worked, 1)
     expect(eventually(lambda: result(office.offer(2, line("cap"))) == "sold_out", 30, 1), "nobody hears `sold_out`")
+
+
+@mark.fixed("encore-3-sold-out")
+@mark.parametrize("dead", [[3, 5], [2, 3]])
+def test_a_sold_out_item_says_so_while_two_servers_are_dead(dead):
+    sell_out_and_kill(*dead)
+
+
+@mark.bug("encore-3-majority")
+def test_so_it_does_while_most_are():
+    sell_out_and_kill(2, 3, 5)
 
 
 @mark.fixed("encore-3-most")

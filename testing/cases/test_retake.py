@@ -134,7 +134,7 @@ def test_a_lost_device_of_an_earlier_release_hides_no_other_lost_till():
     expect(not sold, f"with no flag, 14C is sold twice after a device proved the loss: {cluster.recovery()}")
 
 
-@mark.bug("retake-6")
+@mark.fixed("retake-6")
 def test_a_seam_that_was_forced_on_the_smaller_side_calls_no_restocked_item_sold_out():
     cluster, near, far = two_offices()
     far.sell(1, line("cap"))

@@ -8,16 +8,12 @@
 //! passes the forced charter on. So it takes servers that are silent here. For the root those must be a majority. Any other
 //! seam can be forced by two, but to allow for that would let two dead servers end every "sold out".
 
-use seamline_cluster::{Charter, is_majority};
+use seamline_cluster::is_majority;
 use seamline_core::{Scope, ServerId, Topology};
 
-/// Any members can force the root. Another scope takes one of its hosts, and a host that a force has left out is taken for dead.
-pub(super) fn could_force(
-    (scope, charter): (Scope, &Charter),
-    topology: &Topology,
-    is_silent: impl Fn(ServerId) -> bool,
-) -> bool {
-    let is_left_out = |host: &ServerId| !charter.overruled.is_empty() && !charter.voters.contains(host);
-    let has_host = || topology.voters(scope).iter().any(|host| is_silent(*host) && !is_left_out(host));
-    is_majority(topology, &is_silent) && (scope == topology.root || has_host())
+/// Any members can force the root. Another scope takes one of its hosts. A host that a force has left out counts too, since it
+/// may still be deciding.
+pub(super) fn could_force(scope: Scope, topology: &Topology, is_silent: impl Fn(ServerId) -> bool) -> bool {
+    is_majority(topology, &is_silent)
+        && (scope == topology.root || topology.voters(scope).iter().any(|&host| is_silent(host)))
 }
