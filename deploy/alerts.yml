@@ -55,14 +55,11 @@ groups:
         expr: seamline_repaired == 0
         for: 30m
         labels: { severity: ticket }
-      # After a restore, a resale may come back a moment before its refund. That counts here, and the next audit finds nothing.
       - alert: DoubleSpend
         expr: >
-          (increase(seamline_double_spends_total[1h]) > 0
+          increase(seamline_double_spends_total[1h]) > 0
           or (seamline_double_spends_total > 0 unless last_over_time(seamline_double_spends_total[2m] offset 1h))
-          unless (seamline_double_spends_total == last_over_time(seamline_double_spends_total[1d] offset 1h) and seamline:same_counters:1h))
-          unless on () (min(seamline_audit_age_seconds) < 120 unless on () seamline_alarms{kind="double_spend"} > 0)
-        for: 3m
+          unless (seamline_double_spends_total == last_over_time(seamline_double_spends_total[1d] offset 1h) and seamline:same_counters:1h)
         labels: { severity: ticket }
       - alert: LostHistory
         expr: >
@@ -113,7 +110,7 @@ groups:
           max by (kind) (seamline_alarms{kind=~"double_spend|ticket_without_stock|stock_without_order|order_without_payment|removed_server_heard"})
           unless (max by (kind) (seamline_alarms) <= max by (kind) (max_over_time(seamline_alarms[1h] offset 1h))
           unless max by (kind) (max_over_time((
-          (seamline_alarms unless seamline_alarms <= max_over_time(seamline_alarms[15m] offset 1m))
+          (seamline_alarms unless seamline_alarms <= seamline_alarms offset 1m)
           and ignoring (kind) seamline_audit_age_seconds offset 1h
           unless on () max_over_time(absent(seamline_audit_age_seconds)[1h:1m]))[1h:1m])))
         for: 5m

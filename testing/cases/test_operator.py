@@ -194,7 +194,7 @@ def test_an_old_alarm_that_another_server_finds_anew_does_not_page():
     expect(not pages(series, 100, 320), "an alarm of three hours before paged again")
 
 
-@mark.bug("unseen-38")
+@mark.fixed("unseen-38")
 @mark.needs("promtool")
 def test_a_second_alarm_of_one_kind_pages_soon_after_the_first_was_settled():
     alarms = f"1x120 stale _x{40 if CONTROL else 5} 1x200"
@@ -202,7 +202,15 @@ def test_a_second_alarm_of_one_kind_pages_soon_after_the_first_was_settled():
     expect(pages(series, 125, 320), "a new ticket without stock stood for three hours, and nobody was paged")
 
 
-@mark.bug("unseen-39")
+@mark.fixed("unseen-38")
+@mark.needs("promtool")
+@mark.parametrize("gap", ["stale", "stale _x4"])
+def test_an_old_alarm_does_not_page_after_missed_scrapes(gap):
+    series = {'seamline_alarms{kind="ticket_without_stock"}': f"1x200 {gap} 1x200", "seamline_audit_age_seconds": f"30x200 {gap} 30x200"}
+    expect(not pages(series, 150, 390), "an alarm of three hours before paged again")
+
+
+@mark.fixed("unseen-39")
 @mark.needs("promtool")
 def test_a_double_spend_fires_its_alert_although_no_audit_finds_it():
     series = {"seamline_double_spends_total": "0x100 1x100", "seamline_audit_age_seconds": f"{300 if CONTROL else 30}x200"}
