@@ -33,6 +33,7 @@
 - [K33: a code from on site undid a later `reinstate`](K33-reinstate-before-the-code-arrived.md)
 - [An exit on a transferred code did not count](K34-exit-on-the-old-code.md)
 - [Devices of 0.1.0 misjudge some transfers, exits and spellings](K35-devices-of-0.1.0.md)
+- [K38: an honest till that is offline raises *ticket without sale* (open)](K38-offline-till-raises-an-alarm.md)
 - [K39: alarms past the first 50 were never listed](K39-acknowledged-alarms-keep-places.md)
 - [K41: a server's old key outlived its renewal](K41-old-key-outlived-its-renewal.md)
 - [K42: a shut-out server's key still poses to some devices (partly fixed)](K42-shut-out-key-poses-to-devices.md)
@@ -526,6 +527,12 @@
 - [rests-3: a refused copy of a claim was counted too little, or too much](rests-3-refused-copies.md)
 - [rests-4: a sale on trust that was accepted from quarantine moved no counter](rests-4-accepted-sale-not-counted.md)
 - [rests-5: a salvaged till's sold seat stayed on sale if its outbox went through quarantine](rests-5-salvaged-sale-in-quarantine.md)
+- [retake-1: replacing the absent member let grants go on with no doubt](retake-1-missed-cut-and-a-shut-out.md)
+- [retake-2: a recovery's flag repeated an `accept` that had been undone](retake-2-accept-undone-by-going-back.md)
+- [retake-3: an `accept` was never repeated if its site was down at the flag](retake-3-accept-at-a-site-that-is-down.md)
+- [retake-4: when a missed cut turned up, grants went on before the leader had it](retake-4-missed-cut-and-a-lagging-leader.md)
+- [retake-5: a lost device of 0.2.0 hid another lost till](retake-5-old-device-hides-a-lost-till.md)
+- [retake-6: a seam that was forced on the smaller side said "sold out" of what the old voters restocked](retake-6-forced-side-says-sold-out.md)
 - [rings-1: a ring that was lost together with the note dropped saved edits in silence](rings-1-ring-lost-with-the-note.md)
 - [roll-1: a wiped till answered the roll for its former self](roll-1-wiped-till-answers-the-roll.md)
 - [roll-2: a resale that came back before its refund counted as a double spend](roll-2-resale-counted-as-a-double-spend.md)
@@ -791,6 +798,12 @@
 - [turns-4: a restore and a device took the data of another cluster](turns-4-another-clusters-data.md)
 - [turns-5: a console's search or a Node request that panicked was waited for for ever](turns-5-tasks-that-die-unseen.md)
 - [turns-6: a `toJSON` that returned a boxed NaN stored null](turns-6-boxed-nan-from-to-json.md)
+- [turnstile-1: an unlimited pass was paid for, and had no code](turnstile-1-unlimited-pass-with-no-code.md)
+- [turnstile-2: a sale that was declined as closed was pending for good after `--go-back`](turnstile-2-closed-sale-pending-for-good.md)
+- [turnstile-3: a till that had just been opened said `unknown_item` of a listed item](turnstile-3-listed-item-unknown.md)
+- [turnstile-4: a pending sale of a show that its till knew to be closed was confirmed](turnstile-4-pending-sale-of-a-closed-show.md)
+- [turnstile-5: a gateway on a full disk said `failed` to the repeat of a confirmation that stands](turnstile-5-repeated-confirmation-fails.md)
+- [turnstile-6: a Friday ticket became another day's, at Friday's price](turnstile-6-ticket-of-another-day.md)
 - [turnstile-7: a till could not hold a seat that its own forecast had brought (partly fixed)](turnstile-7-own-forecast-refuses-a-hold.md)
 - [twice-1: a sold seat that a restore had lost was sold again when it was added again](twice-1-seat-added-again.md)
 - [twice-2: a copy from the middle of a sale brought back what a power cut had undone](twice-2-copy-from-the-middle-of-a-sale.md)
@@ -813,6 +826,10 @@
 - [unread-4: a copy waited for ever for a source that did not hear it, while other bulk kept arriving](unread-4-copy-from-a-deaf-source.md)
 - [unseen-1: a blind write replaced a value that its device had never shown](unseen-1-blind-write-replaces-unshown-value.md)
 - [unseen-2: three answers did not fit a disk that had yet to sync](unseen-2-answers-and-an-unsynced-disk.md)
+- [unseen-10: a party that comes in partly by name and partly by code can be refused (open)](unseen-10-party-by-name-and-by-code.md)
+- [unseen-12: an entry that a revoked gate never uploaded stops counting (open)](unseen-12-revoked-gates-entries-forgotten.md)
+- [unseen-38: a flaw did not page within 15 minutes of another's settlement](unseen-38-second-flaw-pages-nobody.md)
+- [unseen-39: the alert `DoubleSpend` was silent while an audit found nothing](unseen-39-double-spend-alert-silent.md)
 - [upgrade-1: a till whose servers were all replaced could never deliver](upgrade-1-stranded-till.md)
 - [upgrade-2: a change of members put dead addresses back](upgrade-2-dead-addresses-come-back.md)
 - [upgrade-3: `revoke --on-site` named the honest till](upgrade-3-code-named-the-honest-till.md)
