@@ -6,7 +6,9 @@
 
 **Cause.** Each host let claims through as soon as it had the cut itself. The leader decided them from its old books.
 
-**Fix.** Each member writes a row once it has merged the cut, and all that the members held when the last came back. Grants go on when every member has.
+**Fix.** Each member writes a row once it has merged the cut, and a second once it has every member's first, and so all that they brought back. Grants go on when every member has written both.
+
+The first try had each wait for all that the members' logs held. In 7 of 16 runs that stalled an idle cluster: the last batch of a lane was not merged elsewhere until more was written.
 
 **What is left.** A leader whose disk went back decides from its old books if no device has called with a missed cut.
 

@@ -10,7 +10,7 @@
 //! | `$heard/<incarnation>/<count>/home/<scope>` | nothing. So have all the tills of that home. |
 //! | `$heard/<incarnation>/<count>/wanted/<device>` | some [`Enrolments`]. The root must have them all, and that device must be heard. |
 //! | `$missed-cut/<incarnation>/<device>` | a [`MissedCut`] |
-//! | `$found-cut/<writer of that version>/<server>` | nothing. That server has merged the cut, and all that came back with it. |
+//! | `$found-cut/<writer of that version>/<round>/<server>` | nothing. That server has merged the cut, and in the second round all rows of the first. |
 //!
 //! The lost history may have had enrolments too. No list has those tills, but a device that was told of them reports a higher count.
 //!
@@ -82,8 +82,8 @@ impl MissedCut {
     }
 
     /// The key by which a server says that it has the cut of this version of a row.
-    pub fn key_of_finder(version: Dot, server: ServerId) -> String {
-        format!("$found-cut/{}/{server}", version.writer)
+    pub fn key_of_finder(version: Dot, round: u8, server: ServerId) -> String {
+        format!("$found-cut/{}/{round}/{server}", version.writer)
     }
 }
 

@@ -48,40 +48,42 @@ impl Sessions {
     }
 
     /// Once every member is here, has a recorded cut begin a doubt if it is lost, and be forgotten if all have merged it.
-    ///
-    /// All must have, since any may lead a seam, and one that lags would grant the units of that history again.
     pub(super) fn settle_missed_cuts(&mut self, census: Option<&Census>, current: &Current) -> Result<()> {
         let Some(census) = census.filter(|it| it.is_complete && self.hearing.misses_a_cut) else {
-            self.lost_cuts.reunion = None;
+            self.lost_cuts.reunited_at = None;
             return Ok(());
         };
-        let (since, held) = self.lost_cuts.reunion.get_or_insert_with(|| (current.now, census.held.clone()));
-        let (doubt, root, merged) = (Doubt::load(current)?, current.topology.root, current.state.frontier());
-        let (has_waited, has_caught_up) =
-            (current.now - *since >= TIMEOUTS * census.timeout, merged.covers(held));
+        let since = *self.lost_cuts.reunited_at.get_or_insert(current.now);
+        let (doubt, has_waited) = (Doubt::load(current)?, current.now - since >= TIMEOUTS * census.timeout);
         for (version, missed) in MissedCut::load_all(current)?.into_iter().filter(|(_, it)| it.stands(doubt))
         {
             let cut = missed.cut;
             if has_waited && !census.held.includes(cut) && !census.stale.contains(&cut.lane) {
                 self.await_enrolments(missed.shown_to.device, Enrolments::default(), current)?;
-                self.submit_once(doubt.next_step(root), current)?;
-            } else if has_caught_up && merged.includes(cut) {
-                let op = Op::Write { replaces: Vec::new(), value: Default::default() };
-                self.submit_once(
-                    root_group(MissedCut::key_of_finder(version, current.me), op, current),
-                    current,
-                )?;
-                let mut have_all = true;
-                for &server in current.topology.servers.keys() {
-                    have_all &=
-                        current.state.row(root, &MissedCut::key_of_finder(version, server))?.is_written();
-                }
-                if have_all {
-                    self.forget_missed_cut(version, &missed, current)?;
-                }
+                self.submit_once(doubt.next_step(current.topology.root), current)?;
+            } else if current.state.frontier().includes(cut) && self.have_all_found(version, current)? {
+                self.forget_missed_cut(version, &missed, current)?;
             }
         }
         Ok(())
+    }
+
+    /// Says that this server has a missed cut, and returns whether every member has all the history that came back with it.
+    ///
+    /// Any may lead a seam, and one that lags would grant that history's units again. A row follows all that its server had
+    /// merged. So whoever writes its row of the second round, having seen all of the first, has all that any member brought.
+    fn have_all_found(&mut self, version: Dot, current: &Current) -> Result<bool> {
+        for round in 1..=2 {
+            let key = |server| MissedCut::key_of_finder(version, round, server);
+            let op = Op::Write { replaces: Vec::new(), value: Default::default() };
+            self.submit_once(root_group(key(current.me), op, current), current)?;
+            for &server in current.topology.servers.keys() {
+                if !current.state.row(current.topology.root, &key(server))?.is_written() {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     fn forget_missed_cut(&mut self, version: Dot, missed: &MissedCut, current: &Current) -> Result<()> {
