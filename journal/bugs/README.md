@@ -751,6 +751,7 @@
 - [third-1: a starting voter copied a proposal that its leader could still forget](third-1-told-before-its-sync.md)
 - [third-2: a pending sale never got past a slow site's slice](third-2-stuck-at-a-slow-slice.md)
 - [third-3: after a force, a refunded unit could stay off sale for good](third-3-refund-lost-to-a-hand-back.md)
+- [third-4: after a second restore, unsold units stay frozen (open)](third-4-stale-doubles.md)
 - [tickets-1: after a restore, a gate gave no verdict on good tickets, and admitted a refunded one](tickets-1-gate-after-a-restore.md)
 - [tickets-2: typed JSON changed numbers](tickets-2-numbers-changed.md)
 - [tickets-3: half of an async closure was committed](tickets-3-async-closure.md)
@@ -804,7 +805,7 @@
 - [turnstile-4: a pending sale of a show that its till knew to be closed was confirmed](turnstile-4-pending-sale-of-a-closed-show.md)
 - [turnstile-5: a gateway on a full disk said `failed` to the repeat of a confirmation that stands](turnstile-5-repeated-confirmation-fails.md)
 - [turnstile-6: a Friday ticket became another day's, at Friday's price](turnstile-6-ticket-of-another-day.md)
-- [turnstile-7: a till could not hold a seat that its own forecast had brought (partly fixed)](turnstile-7-own-forecast-refuses-a-hold.md)
+- [turnstile-7: a till cannot hold what its own forecast has brought (open)](turnstile-7-own-forecast-refuses-a-hold.md)
 - [twice-1: a sold seat that a restore had lost was sold again when it was added again](twice-1-seat-added-again.md)
 - [twice-2: a copy from the middle of a sale brought back what a power cut had undone](twice-2-copy-from-the-middle-of-a-sale.md)
 - [twice-3: a pending sale that insisted could still miss its recalled seats for ever](twice-3-insisting-turn-too-short.md)

@@ -141,7 +141,7 @@ def test_gates_meet_by_link_local_addresses_if_only_one_has_an_address_on_anothe
     expect_one_entry(one, other, ticket)
 
 
-@mark.bug("third-7")
+@mark.fixed("third-7")
 def test_a_hold_of_one_seat_leaves_a_till_its_forecast_to_sell_offline():
     """The control holds a seat that its forecast has not brought."""
     cluster = Cluster()

@@ -120,7 +120,7 @@ def test_a_ticket_that_was_rung_up_by_its_listing_keeps_its_day(is_pending):
     expect(verdict == "admitted" or receipt["total"] == 9000, f"Friday's ticket was paid for, and this was sold: {receipt['lines']}")
 
 
-@mark.fixed("turnstile-7")
+@mark.bug("turnstile-7")
 def test_a_tills_own_forecast_does_not_refuse_its_hold_of_a_seat():
     cluster = Cluster()
     cluster.office(arena=[f"A{number}" for number in range(1000)])

@@ -88,9 +88,6 @@ impl Draft<'_> {
                 self.recall(&claim.item, recall);
                 Outcome::Waiting
             }
-            Verdict::Recallable | Verdict::Recalled if self.recalls_own_seats(claimant, claim, &wanted) => {
-                Outcome::Waiting
-            }
             // "None now" would decline the sale for good. This way it is tried again.
             Verdict::Refuse(Refusal::NoneNow)
                 if self.awaits_site(claim) || self.is_in_own_way(claimant, claim, &wanted) =>
@@ -102,19 +99,6 @@ impl Draft<'_> {
                 Outcome::Refused(Refusal::NoneNow)
             }
         }
-    }
-
-    /// Recalls what a till has by its forecast, if that would meet its own hold of seats. Returns whether it would.
-    fn recalls_own_seats(&mut self, claimant: Claimant, claim: &Claim, wanted: &Wanted<'_>) -> bool {
-        if !self.item(&claim.item).is_some_and(|item| item.seated) {
-            return false;
-        }
-        let prefix = Loan::open_prefix_of_holder(&claim.item, claimant.holder);
-        let loans = self.scan_for(claimant.device, |draft| draft.read_all::<Loan>(&prefix));
-        let is_forecast = |loan: &&Loan| matches!(loan.terms, Terms::ForLater | Terms::Recalled);
-        let own = places_out(loans.iter().flatten().filter(is_forecast));
-        let seats = self.item(&claim.item).and_then(|item| wanted.among(&(&item.free | &own)));
-        seats.map(|seats| self.recall(&claim.item, Recall { seats, units: 0 })).is_some()
     }
 
     /// Whether [`Self::claim`] would make a new loan for a sale.
