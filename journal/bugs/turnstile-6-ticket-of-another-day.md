@@ -6,8 +6,8 @@
 
 **Cause.** The fixes of drawer-6 and kiosk-1 took a line with no days for one that had no listing.
 
-**Fix.** Each line's terms say whether a listing gave it a price, `admits` or `days`. Only the other lines are completed later, and an upgrade's likewise. A pending sale of an earlier release does not say, and is completed only if it has no `admits`.
+**Fix.** The till notes whether a listing gave each line a price, `admits` or `days`. Only the other lines are completed later, and an upgrade's likewise. A pending sale of an earlier release does not say, and is completed only if it has no `admits`.
 
-**Cost.** Two bytes a line in a pending sale's row, in a last field that earlier releases skip.
+**Cost.** A memo for each pending sale, until `forget_day`. A first try put that in the sale's row, whose type is frozen.
 
 **Tests.** The two cases of `turnstile-6`.

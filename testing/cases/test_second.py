@@ -6,13 +6,12 @@ import time
 from pathlib import Path
 
 import openpyxl
-from pytest import mark
+from pytest import mark, param
 
 from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, OLD, Cluster, Device, code_of, expect, result, run, sync, until
 
 
-@mark.bug("second-1")
-@mark.parametrize("scope", ["north", "south"])
+@mark.parametrize("scope", [param("north", marks=mark.bug("second-1-unheard")), param("south", marks=mark.fixed("second-1"))])
 def test_a_restored_till_that_is_catching_up_only_delays_a_sale_with_no_stock_limit(scope):
     """The home's item is listed after the till's copy. The other site's is listed before, and the till has sold it.
 
@@ -85,7 +84,7 @@ def test_an_archive_waits_for_an_old_gate_whose_enrolment_was_lost_with_no_recov
     expect(verdict != "admitted", "the gate admits a ticket that it had shown as refunded")
 
 
-@mark.bug("second-3")
+@mark.fixed("second-3")
 def test_a_gateways_replacement_confirms_no_withdrawal_that_lost_history_took():
     """The first gateway brings its answer back, and then loses its disk. In the control it keeps that."""
     cluster = Cluster()
@@ -123,7 +122,7 @@ def import_price(price, number_format, kind):
     return cluster.command("import", f"saved/catalog.{kind}", "--decimals", 2)
 
 
-@mark.bug("second-4")
+@mark.fixed("second-4")
 @mark.needs("soffice")
 @mark.parametrize("number_format", ["[$-807]#,##0.00", '0.00" / 2 days"'], ids=["swiss", "suffix"])
 def test_a_price_that_an_ods_cell_shows_in_full_is_imported(number_format):
@@ -132,7 +131,7 @@ def test_a_price_that_an_ods_cell_shows_in_full_is_imported(number_format):
     expect(imported.worked, imported.said)
 
 
-@mark.bug("second-5")
+@mark.fixed("second-5")
 @mark.needs("soffice")
 @mark.parametrize("cell", [(12345, "0.00E+00", "xlsx"), (12.5, "[<10]0.00;0", "xlsx"), (45000, "#,##0,", "ods")])
 def test_a_price_that_a_rare_format_shows_as_another_number_is_refused(cell):

@@ -5,8 +5,12 @@ use std::sync::LazyLock;
 use regex::Regex;
 
 /// The parts of a format that are shown as they are, or not at all.
-static LITERAL: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r#""[^"]*"|\[[^\]]*\]|[\\_*]."#).expect("the pattern is valid"));
+static LITERAL: LazyLock<Regex> = LazyLock::new(|| pattern(r#""[^"]*"|\[[^\]]*\]|[\\_*]."#));
+static CONDITION: LazyLock<Regex> = LazyLock::new(|| pattern(r"\[[<>=]"));
+/// A number in a cell's text, without and with spaces between its thousands.
+static NUMBERS: LazyLock<[Regex; 2]> =
+    LazyLock::new(|| [r"[.,]?[0-9]([.,'’]?[0-9])*", r"[0-9]([.,'’\s]?[0-9])*"].map(pattern));
+static FRACTION: LazyLock<Regex> = LazyLock::new(|| pattern("[0-9] +[0-9]+/[0-9]"));
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Look {
@@ -22,18 +26,10 @@ impl Look {
     /// That of a format's code, such as `#,##0.00`.
     pub fn of_format(format: &str) -> Self {
         let is_plain = ["", "general", "0", "@"].iter().any(|plain| plain.eq_ignore_ascii_case(format));
-        let is_digit = |c: char| matches!(c, '0' | '#' | '?');
-        let bare = LITERAL.replace_all(format, "");
-        let first = bare.split(';').next().unwrap_or_default();
-        let decimals_max = match first.rsplit_once(is_digit) {
-            // A comma after the last digit divides by a thousand.
-            Some((_, after)) if first.contains('%') || after.starts_with(',') => None,
-            Some(_) if !first.contains('/') => {
-                Some(first.split_once('.').map_or(0, |(_, decimals)| decimals.matches(is_digit).count()))
-            }
-            _ => Some(usize::MAX),
-        };
-        Self { is_plain, decimals_max }
+        // With conditions, any section may be that of a positive number.
+        let sections = if CONDITION.is_match(format) { usize::MAX } else { 1 };
+        let decimals_max = LITERAL.replace_all(format, "").split(';').take(sections).map(decimals_of).min();
+        Self { is_plain, decimals_max: decimals_max.flatten() }
     }
 
     /// That of a format which an xls file has only by its number.
@@ -50,11 +46,21 @@ impl Look {
 
     /// That of a cell of an ods file, which has the text that it shows.
     pub fn of_text(stored: &str, shown: &str) -> Self {
-        let significant =
-            |text: &str| text.replace(|c: char| !c.is_ascii_digit(), "").trim_matches('0').to_owned();
-        let is_stored = |stored: String| significant(&stored) == significant(shown);
-        let is_true = !shown.contains(|c: char| c.is_ascii_digit())
-            || (!shown.contains('%') && stored.parse().ok().and_then(digits_of).is_none_or(is_stored));
+        let meant = stored.parse().ok().map(f64::abs).and_then(digits_of);
+        let is_meant = |whole: &str, decimals: &str| {
+            let number = format!("0{}.{decimals}", whole.replace(|c: char| !c.is_ascii_digit(), ""));
+            number.parse().ok().and_then(digits_of) == meant
+        };
+        // The file does not say which mark is the decimal one, nor which of the text's numbers is the cell's.
+        let mut numbers = NUMBERS.iter().flat_map(|it| it.find_iter(shown)).map(|it| it.as_str()).peekable();
+        let is_true = numbers.peek().is_none()
+            || FRACTION.is_match(shown)
+            || numbers.any(|number| {
+                is_meant(number, "")
+                    || number
+                        .rsplit_once(['.', ','])
+                        .is_some_and(|(whole, decimals)| is_meant(whole, decimals))
+            });
         Self { is_plain: stored == shown, decimals_max: is_true.then_some(usize::MAX) }
     }
 
@@ -63,6 +69,29 @@ impl Look {
         let decimals = digits.split_once('.').map_or(0, |(_, decimals)| decimals.len());
         self.decimals_max.is_some_and(|decimals_max| decimals <= decimals_max)
     }
+}
+
+/// The [`Look::decimals_max`] of one section of a format, without its literals.
+fn decimals_of(section: &str) -> Option<usize> {
+    let is_digit = |c: char| matches!(c, '0' | '#' | '?');
+    match section.rsplit_once(is_digit) {
+        // A comma after the last digit divides by a thousand.
+        Some((before, after))
+            if section.contains('%')
+                || before.to_ascii_uppercase().contains("E+")
+                || after.starts_with(',') =>
+        {
+            None
+        }
+        Some(_) if !section.contains('/') => {
+            Some(section.split_once('.').map_or(0, |(_, decimals)| decimals.matches(is_digit).count()))
+        }
+        _ => Some(usize::MAX),
+    }
+}
+
+fn pattern(text: &str) -> Regex {
+    Regex::new(text).expect("the pattern is valid")
 }
 
 /// A spreadsheet shows 15 digits at most. The rest are what its arithmetic has left over.

@@ -115,13 +115,27 @@ fn survey_ods(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
     let (mut top, mut rows, mut columns, mut buffer) = (0_u64, 0_u64, 0_u64, Vec::new());
     // The number whose text comes next, and the cells that have it.
     let mut number: Option<(String, Dimensions)> = None;
+    let mut shown = String::new();
     loop {
         buffer.clear();
         let tag = match xml.read_event_into(&mut buffer).ok()? {
             Event::Start(tag) | Event::Empty(tag) => tag,
-            Event::Text(shown) if !shown.trim().is_empty() => {
-                if let Some((stored, area)) = number.take().filter(|(stored, _)| **stored != *shown) {
-                    sheets.last_mut()?.formatted.push((area, Look::of_text(&stored, &shown)));
+            Event::Text(text) if number.is_some() => {
+                shown.push_str(&text);
+                continue;
+            }
+            // The only entity that can be among a number's digits.
+            Event::GeneralRef(_) if number.is_some() => {
+                shown.push('\'');
+                continue;
+            }
+            Event::End(tag) if tag.name().0 == "text:p" => {
+                let shown = std::mem::take(&mut shown);
+                let shown = shown.trim();
+                if let Some((stored, area)) =
+                    number.take().filter(|(stored, _)| !shown.is_empty() && stored != shown)
+                {
+                    sheets.last_mut()?.formatted.push((area, Look::of_text(&stored, shown)));
                 }
                 continue;
             }
@@ -146,6 +160,7 @@ fn survey_ods(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
                 if tag.attributes().flatten().any(|attribute| is_content(attribute.key.0)) {
                     sheet.extent.reach(rows, columns);
                 }
+                shown.clear();
                 let stored = tag.try_get_attribute("office:value").ok().flatten();
                 number =
                     stored.map(|it| it.value.into_owned()).zip(area(top, left, rows - top, columns - left));

@@ -10,9 +10,10 @@ test("neighbours find each other, and take a revocation", { timeout: PATIENT.tim
   await assert.rejects(open("somewhere"), { code: "bad_request" });
   await using one = await open("127.0.0.1:0");
   await using other = await open("127.0.0.1:0");
-  await using third = await open(one.nearby!);
-  assert.notEqual(third.nearby, one.nearby);
   while (other.status().neighbours === 0) await sleep(50, undefined, { signal });
+  await using third = await open(one.nearby!);
+  assert.match(third.nearby!, /^127\.0\.0\.1:[1-9]\d*$/);
+  assert.notEqual(third.nearby, one.nearby);
 
   const unusedId = "00000000000000a2";
   const command = ["cluster", "revoke", unusedId, "--on-site", "--cluster", process.env.SEAMLINE_CLUSTER!];

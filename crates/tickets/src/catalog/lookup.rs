@@ -14,6 +14,7 @@ use seamline_core::{Scope, spelling};
 use seamline_device::{Basket, Error as DeviceError, Need, Outcome, Refused, Spends, Transaction, Want};
 use tokio::time::{Instant, timeout_at};
 
+use super::pending::last_known;
 use super::{Catalog, Listing, PATIENCE, held};
 use crate::open::once_saved;
 use crate::order_of_calls::{ASKING_TIME, asking};
@@ -72,7 +73,8 @@ impl Catalog {
     pub(crate) fn holds_limited(&self, offers: &[Offer]) -> Result<Vec<bool>, Error> {
         let mut holds = Vec::new();
         for Offer { need, .. } in offers.iter().filter(|offer| !offer.is_unlimited) {
-            if self.held_listing(need)?.and_then(|listing| listing.unlimited) != Some(true) {
+            // An item that was ever listed as unlimited stays so.
+            if self.device.peek(|view| last_known(view, need.scope, &need.item))?.unlimited != Some(true) {
                 holds.push(self.holds_some(need)?);
             }
         }

@@ -87,7 +87,7 @@ fn without_need(view: &View<'_>, pending: &Pending, index: usize) -> Result<Opti
     Ok(Some(Pending { key: pending.key.clone(), needs, intent: row::encode(&intent).into() }))
 }
 
-fn last_known(view: &View<'_>, scope: Scope, item: &str) -> Result<Listing, Error> {
+pub(super) fn last_known(view: &View<'_>, scope: Scope, item: &str) -> Result<Listing, Error> {
     let saved = view.saved_listing(scope, item)?.as_deref().map(Listing::read_all);
     let listings = held(view, scope, &catalog_prefix_of(item))?.or(saved);
     Ok(listings.unwrap_or_default().into_values().next().unwrap_or_default())
