@@ -14,7 +14,8 @@ use seamline_cluster::{
 use seamline_core::rights::{Enrolment, StockOutcome};
 use seamline_core::roll::Landmark;
 use seamline_core::{
-    Bytes, DeviceId, Dot, Edit, Identity, Incarnation, Op, Position, Scope, Topology, codec, fail_point,
+    Bytes, DeviceId, Dot, Edit, Identity, Incarnation, LaneId, Op, Position, Scope, Topology, codec,
+    fail_point,
 };
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Frontier, State};
@@ -82,10 +83,14 @@ pub enum OperatorChange {
     Made(String),
     /// A device's groups were let in, although it may be revoked before and after.
     Admitted(DeviceId),
-    /// The same for those that it had in quarantine, up to this one.
-    Accepted(DeviceId, Dot),
+    /// The groups that a run had in this home's quarantine were merged, up to this one.
+    Accepted(Scope, Dot),
+    /// The incarnation began with a restore that went back, and so may have undone earlier changes on purpose.
+    WentBack,
     /// A reinstatement answers the device's signed revocation of this number.
     Lifted(DeviceId, u32),
+    /// A backup was taken at this cut although servers were away, which its file does not say.
+    BackedUpInPart(LaneId, u64),
 }
 
 impl NotedChange {
@@ -101,10 +106,7 @@ impl NotedChange {
 impl OperatorChange {
     /// The device whose groups it let in.
     pub fn admitted(&self) -> Option<DeviceId> {
-        match self {
-            Self::Admitted(device) | Self::Accepted(device, _) => Some(*device),
-            Self::Made(_) | Self::Lifted(..) => None,
-        }
+        if let Self::Admitted(device) = self { Some(*device) } else { None }
     }
 }
 
@@ -253,8 +255,11 @@ impl Backup {
         let mut admitted = BTreeSet::from_iter(lost.iter().filter_map(|change| change.admitted()));
         // An earlier release's reinstatement shows only in the configuration.
         admitted.extend(&self.later_reinstated);
+        let in_part = OperatorChange::BackedUpInPart(self.label().cut.lane, self.label().cut.number);
+        let has_all_receipts = self.records.changes.iter().all(|noted| noted.change != in_part);
         let entry = |(device, (name, may_act)): (DeviceId, (String, bool))| {
             let is_revoked = self.label().topology.revoked.contains(&device)
+                && has_all_receipts
                 && self.silenced.contains(&device)
                 && !admitted.contains(&device);
             let has_moved = self.state.row(topology.root, &format!("{MOVED_PREFIX}{device}"))?.is_written();
