@@ -615,9 +615,13 @@
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
 - [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
 - [second-1: under steady writes, a forged row stayed at hosts and gates until a lull](second-1-forgery-under-load.md)
+- [second-1: a restored till failed a sale that has no stock limit](second-1-unlimited-sale-in-doubt.md)
 - [second-2: Python refused raw JSON beside a null, and TypeScript stored null for a date that was not valid](second-2-raw-json-and-dates.md)
 - [second-3: a customer was refused for the held seats of the party ahead](second-3-held-seats-counted-ahead.md)
+- [second-3: a replaced gateway said 200 to a withdrawal that lost history took](second-3-replaced-gateway.md)
+- [second-4: `import` refused an ods price that was shown in full](second-4-ods-price-refused.md)
 - [second-4: `show` said that orders were lost while another command was giving one](second-4-show-sees-lost-orders.md)
+- [second-5: three formats showed another number, and were imported](second-5-rare-formats.md)
 - [security-1: a revoked device froze its site's hosts](security-1-quarantine-freeze.md)
 - [security-2: a till's orders exhausted a server's memory](security-2-orders-exhaust-memory.md)
 - [security-3: a stolen till spent all the stock on nothing](security-3-spent-on-nothing.md)
