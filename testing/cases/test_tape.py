@@ -6,7 +6,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, NEW, Cluster, Device, eventually, expect, line, result, run, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, NEW, V34, Cluster, Device, eventually, expect, line, result, run, sync, until
 
 
 def missing(cluster):
@@ -143,7 +143,7 @@ def test_a_refunded_unit_is_not_sold_out_while_the_seam_of_its_sale_has_no_leade
     expect(answer != "sold_out", "ten seconds after a refund's receipt, its unit is sold out")
 
 
-@mark.bug("tape-6")
+@mark.fixed("tape-6")
 def test_a_code_whose_refund_crossed_an_upgrade_is_void_at_an_exit_too():
     cluster = Cluster()
     desk, other, gate = cluster.device("supervisor"), cluster.device("supervisor", "other"), cluster.gate()
@@ -156,6 +156,17 @@ def test_a_code_whose_refund_crossed_an_upgrade_is_void_at_an_exit_too():
     sync(desk.online(), other, gate)
     assert gate.scan(receipt) == "void"
     expect((verdict := gate.scan(receipt, exit=True)) == "void", f"a gate that has the refund says {verdict}")
+
+
+@mark.fixed("tape-6")
+@mark.parametrize("change", ["upgrade", "transfer"])
+def test_the_old_code_of_a_change_at_format_34_is_not_taken_for_a_refunded_one(change):
+    cluster = Cluster(binary=V34)
+    desk, gate = cluster.device("supervisor"), cluster.gate(binary=NEW)
+    old = desk.sell(1, ENTRY, codes=True)
+    desk.sync().ask(change, sale=old["sale"], to=ENTRY | {"item": "vip"} if change == "upgrade" else {"name": "Bo"}, codes=True)
+    sync(desk, gate)
+    expect(gate.scan(old, exit=True) == "left", "the exit of a guest whose entry this gate missed does not count")
 
 
 @mark.bug("tape-7")

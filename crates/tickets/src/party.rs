@@ -88,12 +88,14 @@ impl Party {
 
 impl Shown {
     /// Whoever came in on a code may leave on it, although a transfer or an upgrade has since given its place to another.
+    /// A refunded code lets nobody out, even if an upgrade that crossed the refund has kept its place valid.
     fn still_lets_out(&self, ticket: &Ticket, entries: &[Entry]) -> bool {
         let last_entry = ticket.scans.iter().rfind(|scan| scan.brings_in(&self.place));
         let is_anothers_stay = self.place.is_subset(&ticket.inside())
             && last_entry
                 .zip(self.place.iter().next())
                 .is_some_and(|(entry, place)| !Ticket::is_entry_on(entries, entry, &self.line, place));
-        self.is_for_this_gate && self.place.is_subset(&ticket.valid()) && !is_anothers_stay
+        let is_refunded = self.place.iter().any(|place| ticket.is_refunded(entries, &self.line, place));
+        self.is_for_this_gate && self.place.is_subset(&ticket.valid()) && !is_anothers_stay && !is_refunded
     }
 }

@@ -4,9 +4,10 @@
 //! gate that had not heard, so it is flagged. No till sees the gate list, so only the clocks can say which came first.
 //! Clocks can be wrong, so that never changes who is inside.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::pages::{Handover, Page};
+use super::{Admission, Line};
 use crate::Name;
 
 /// When one sale's codes became void.
@@ -19,9 +20,22 @@ impl OldCodes {
 
     /// Whether the code of an ended place was void at some time. None if its ending has no clock, as before format 35.
     pub fn was_void(&self, line: &Name, place: u64, clock_ms: u64) -> Option<bool> {
-        let handovers = self.0.get(line).into_iter().flatten();
-        let of_place = handovers.filter(|it| it.ending.part().is_none_or(|part| part.contains(place)));
         // No row ends a transfer that has lost to a rival edit. It was never valid.
-        of_place.map(|it| it.clock_ms).min().map_or(Some(true), |ended_ms| Some(ended_ms? < clock_ms))
+        let first = self.endings(line, place).map(|it| it.clock_ms).min();
+        first.map_or(Some(true), |ended_ms| Some(ended_ms? < clock_ms))
+    }
+
+    /// Whether any ending of a place gave it to no other of the sale's `lines`.
+    pub fn is_refunded(&self, line: &Name, place: u64, lines: &[Line<Admission>]) -> bool {
+        // Before format 35 no ending has a clock. A transfer or an upgrade then shows only by the line that its device added.
+        let added =
+            lines.iter().filter(|it| it.id != *line && !it.id.is_of_basket() && it.places.contains(place));
+        let adders = BTreeSet::from_iter(added.map(|it| it.id.device_tag()));
+        self.endings(line, place).any(|it| it.clock_ms.is_none() && !adders.contains(it.stamp.device_tag()))
+    }
+
+    fn endings(&self, line: &Name, place: u64) -> impl Iterator<Item = &Handover> {
+        let handovers = self.0.get(line).into_iter().flatten();
+        handovers.filter(move |it| it.ending.part().is_none_or(|part| part.contains(place)))
     }
 }
