@@ -4,7 +4,6 @@ Each was listed with no test. Each now has one that is expected to fail. No fix 
 
 | the bug | its test | where it was found |
 | --- | --- | --- |
-| The console shows a seam as led, although none of its voters answers. It goes by the other servers' word, which took about four seconds longer. | `leftover-3` | [screens](screens-S3-S12-console-pages.md) |
 | A `supervisor` or a `gateway` erases the buyer of another site's order. The shipped roles grant that on purpose, so narrowing them takes it from whoever relies on it. | `leftover-5` | the reading of promise 94 |
 | A busy till of 0.1.0 is quarantined after a restore. | `leftover-6` | [sealing keys](../decisions/sealing-keys.md) |
 | So is a till whose right was sealed by a start that the restore has lost, if that server is then shut out. | `leftover-7` | the same |

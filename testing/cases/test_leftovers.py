@@ -40,7 +40,7 @@ def test_gates_meet_by_link_local_addresses_although_each_has_an_address_on_anot
     expect_one_entry(one, other, ticket)
 
 
-@mark.bug("leftover-3", race=True)
+@mark.fixed("leftover-3")
 def test_the_console_does_not_show_a_silent_scope_as_sound():
     cluster = Cluster(south=[4, 5, 6])
 
