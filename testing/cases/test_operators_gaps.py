@@ -143,7 +143,7 @@ def test_an_office_of_format_34_lists_no_item_as_unlimited_that_has_just_got_sto
     expect(sold <= 2, f"{sold} of 2 passes are sold")
 
 
-@mark.bug("unseen-26")
+@mark.fixed("unseen-26")
 @mark.parametrize(("stock", "search"), [("5", "Weekend"), ("unlimited", "pass")], ids=["title", "unlimited"])
 def test_the_console_finds_an_item(stock, search):
     cluster = Cluster()
@@ -154,6 +154,23 @@ def test_the_console_finds_an_item(stock, search):
 
     until(lambda: found("cap"))
     expect(eventually(lambda: "pass" in found("pass" if CONTROL else search), 5), f"a search for {search} does not find the pass")
+
+
+@mark.fixed("unseen-26")
+@mark.parametrize("search", ["", "day"])
+def test_the_console_pages_through_every_kind_of_item_once(search):
+    cluster = Cluster()
+    names = [f"{start}{number:02}" for start in ("day", "night") for number in range(40)]
+    lines = (f"north,{name},{5 if index % 3 else 'unlimited'},9.00,Any Day\n" for index, name in enumerate(names))
+    cluster.load("scope,item,stock,price,title\n" + "".join(lines)).must()
+
+    def listed(after=""):
+        page = cluster.console(f"/api/items?scope=north&search={search}{after}")
+        return [it["item"] for it in page.get("items", [])] + (listed(f"&after={page['next']}") if page.get("next") else [])
+
+    expect(eventually(lambda: listed() == names, 10), f"the pages have {listed()}")
+    expect(cluster.console("/api/item?scope=north&item=day00").get("unlimited"), "an unlimited item has no page")
+    expect("unlimited" in cluster.command("status", "stock", "north", "day00").said, "`status` shows it as out of stock")
 
 
 def sell_and_erase(cluster, till, name):

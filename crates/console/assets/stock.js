@@ -69,7 +69,7 @@ export function glance(signal, cluster) {
 }
 
 function itemTable(items, listings, filter, chosen) {
-  const figure = (part, tone) => (item) => make(item[part] ? `span${tone}` : "span.faint", count(item[part]));
+  const figure = (part, tone) => (item) => make(item[part] ? `span${tone}` : "span.faint", item.unlimited ? "–" : count(item[part]));
   return table(items, [
     ["Item", ({ item }) => [link("stock", { ...filter, item }, make(item === chosen ? "span.chosen" : "span", item)), terms(listings, item)]],
     ["~", bar],
@@ -81,9 +81,10 @@ function itemTable(items, listings, filter, chosen) {
   ], "No item matches.");
 }
 
-const bar = (item) => make(".bar", PARTS.map((part) => make(`.${part}`, { style: `flex: ${item[part]}` })));
+const bar = (item) => item.unlimited ? make("span.faint", "unlimited") : make(".bar", PARTS.map((part) => make(`.${part}`, { style: `flex: ${item[part]}` })));
 
 function picture(item, scope) {
+  if (item.unlimited) return [heading(link("stock", { scope, item: item.item }, item.item), `${scope}, unlimited`), terms(item.listings, item.item)];
   const parts = PARTS.toReversed().filter((part) => part !== "frozen" || item.frozen);
   return [
     heading(link("stock", { scope, item: item.item }, item.item), `${scope}, ${count(item.stock)} ${item.seated ? "seats" : "units"}`),

@@ -24,7 +24,7 @@ const HOLDINGS_MAX: usize = 50;
 pub struct ItemFilter {
     /// The scope that owns them.
     pub scope: Scope,
-    /// What their names start with. If none does, any part of their names, whatever its case, spaces and signs.
+    /// What their names start with. After those, any part of their names or titles, whatever its case, spaces and signs.
     #[serde(default)]
     pub search: String,
     /// Only names after this one.
@@ -41,12 +41,14 @@ pub struct ItemPage {
 }
 
 /// One item: `stock = free + held + stranded + sold + frozen`.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Default, Serialize)]
 pub struct ItemRow {
     /// Its name.
     pub item: String,
     /// Whether it has a seat map.
     pub seated: bool,
+    /// Whether it has no stock limit. Its figures are then all zero, since no seam counts its sales.
+    pub unlimited: bool,
     /// All that was added, less what was withdrawn.
     pub stock: u64,
     /// What a seam can grant.
@@ -152,7 +154,12 @@ impl Console {
         names.truncate(PAGE_ITEMS);
         let (reports, fleet) =
             tokio::try_join!(report_on_items(&**self, filter.scope, &names), self.fleet())?;
-        Ok(ItemPage { items: reports.iter().map(|report| ItemRow::new(report, &fleet)).collect(), next })
+        let mut items = Vec::from_iter(reports.iter().map(|report| ItemRow::new(report, &fleet)));
+        let unstocked = names.iter().filter(|name| reports.iter().all(|report| report.item != **name));
+        let unlimited = self.unlimited(filter.scope, unstocked.map(String::as_str).collect()).await?;
+        items.extend(unlimited.into_iter().map(ItemRow::unlimited));
+        items.sort_by_key(|row| names.iter().position(|name| *name == row.item));
+        Ok(ItemPage { items, next })
     }
 
     /// Shows one item.
@@ -161,7 +168,11 @@ impl Console {
         let seats = Read { scope, keys: vec![SeatMap::key(item)], prefixes: Vec::new(), after: None };
         let (mut reports, mut seats, fleet) =
             tokio::try_join!(report_on_items(&**self, scope, &names), self.read_all(seats), self.fleet())?;
-        let report = reports.pop().ok_or_else(|| Error::UnknownItem(scope, item.to_owned()))?;
+        let Some(report) = reports.pop() else {
+            let sums = self.unlimited(scope, vec![item]).await?.pop().map(ItemRow::unlimited);
+            let sums = sums.ok_or_else(|| Error::UnknownItem(scope, item.to_owned()))?;
+            return Ok(ItemDetail { sums, holder_count: 0, holders: Vec::new(), rows: Vec::new() });
+        };
         if report.seated && report.keeper != scope {
             // A stock scope has a map of its own once seats have been added.
             let keys = vec![SeatMap::key(&Slice::name(scope, item))];
@@ -193,15 +204,20 @@ impl Console {
         };
         let begins = |name: &str| name.starts_with(&filter.search);
         let is_past_those = filter.after.as_deref().is_some_and(|after| !begins(after));
-        let mut names =
-            if is_past_those { Vec::new() } else { self.names_found(search.clone(), begins).await? };
+        let mut names = Vec::new();
+        if !is_past_those {
+            let stocked = self.names_found(search.clone(), begins).await?;
+            names = self.with_listed_names(stocked, &search, (&filter.search, ""), begins).await?;
+        }
         if names.len() < count
             && filter.search.contains(char::is_alphanumeric)
             && self.roll_call().await?.statuses().all(|status| status.formats.latest >= Format::V34)
         {
             let (prefix, sieve) = (ITEM_PREFIX.to_owned(), Sieve::NameResembles(filter.search.clone()));
             let search = Search { prefix, sieve, after: search.after.filter(|_| is_past_those), ..search };
-            names.extend(self.names_found(search, |name| !begins(name)).await?);
+            let is_other = |name: &str| !begins(name);
+            let stocked = self.names_found(search.clone(), is_other).await?;
+            names.extend(self.with_listed_names(stocked, &search, ("", &filter.search), is_other).await?);
         }
         Ok(names)
     }
@@ -232,7 +248,12 @@ impl ItemRow {
     fn new(report: &ItemReport, fleet: &Fleet) -> Self {
         let ItemReport { seated, stock, free, held, sold, frozen, .. } = *report;
         let stranded = units_of(report, |holder| !fleet.can_reach(holder.holder)).len();
-        Self { item: report.item.clone(), seated, stock, free, held: held - stranded, stranded, sold, frozen }
+        let item = report.item.clone();
+        Self { item, seated, unlimited: false, stock, free, held: held - stranded, stranded, sold, frozen }
+    }
+
+    fn unlimited(item: String) -> Self {
+        Self { item, unlimited: true, ..Self::default() }
     }
 }
 

@@ -7,6 +7,8 @@ use std::ops::ControlFlow;
 use seamline_control::Overview;
 use seamline_core::protocol::{KeyedRow, Page, Read};
 use seamline_core::receipts::{Shortfall, Whose};
+use seamline_core::register::value_of;
+use seamline_core::rights::CATALOG_PREFIX;
 use seamline_core::{Position, Row, Scope, Shape, key};
 use seamline_store::disk::Result;
 use seamline_store::{ScopeSnapshot, State, StoredRow};
@@ -128,6 +130,9 @@ pub enum Sieve {
     UsedTwice,
     /// Those whose keys have these letters and digits together after the prefix, whatever their case, their accents and the signs between. Since format 34.
     NameResembles(String),
+    /// Of a catalog: the rows that give an item no stock limit, if its name resembles this as in [`Self::NameResembles`], and
+    /// the titles that do. No title resembles the empty string. Since format 35.
+    ListingResembles(String),
 }
 
 impl Inquiry {
@@ -151,6 +156,20 @@ type Visit<'a> = &'a mut dyn FnMut(StoredRow) -> Result<ControlFlow<()>>;
 
 fn plain(text: &str) -> String {
     seamline_core::spelling::searchable(text).chars().filter(|it| it.is_alphanumeric()).collect()
+}
+
+fn listing_if_resembling(stored: &StoredRow, text: &str) -> Result<Option<Row>> {
+    let place = stored.key.strip_prefix(CATALOG_PREFIX).and_then(|rest| rest.split_once(' '));
+    Ok(match place {
+        Some((item, "unlimited")) if plain(item).contains(&plain(text)) => {
+            Some(stored.decode()?).filter(|row| row.value().is_some_and(|value| value_of(value) == b"true"))
+        }
+        Some((_, "title")) if !text.is_empty() => Some(stored.decode()?).filter(|row| {
+            let title = row.value().and_then(|value| serde_json::from_slice::<String>(value_of(value)).ok());
+            title.is_some_and(|title| plain(&title).contains(&plain(text)))
+        }),
+        _ => None,
+    })
 }
 
 impl Search {
@@ -182,6 +201,7 @@ impl Search {
                 Sieve::KeyContains(_) | Sieve::NameResembles(_) => {
                     Some(stored.decode()?).filter(|row| !row.is_empty())
                 }
+                Sieve::ListingResembles(text) => listing_if_resembling(&stored, text)?,
                 Sieve::UsedTwice => Some(stored.decode()?).filter(Row::was_used_twice),
             };
             if let Some(row) = found {

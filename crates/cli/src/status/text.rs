@@ -161,8 +161,11 @@ pub fn item(ItemDetail { sums, holder_count, holders, rows }: &ItemDetail) -> Ve
 
 fn stock_table(items: &[ItemRow]) -> String {
     let row = |it: &ItemRow| {
-        let figures: [&dyn Display; 7] =
-            [&it.item, &it.stock, &it.free, &it.held, &it.stranded, &it.sold, &it.frozen];
+        let figures: [&dyn Display; 7] = if it.unlimited {
+            [&it.item, &"unlimited", &"-", &"-", &"-", &"-", &"-"]
+        } else {
+            [&it.item, &it.stock, &it.free, &it.held, &it.stranded, &it.sold, &it.frozen]
+        };
         figures.map(ToString::to_string)
     };
     table(["item", "stock", "free", "held", "stranded", "sold", "frozen"], items.iter().map(row))
