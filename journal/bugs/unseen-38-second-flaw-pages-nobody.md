@@ -12,4 +12,4 @@
 
 **What is left.** The rule sees only counts. So a flaw that takes another's place within one minute, or within an hour of a gap in the audit's series, may raise only `AlarmsStand`.
 
-**Tests.** The cases `unseen-38`.
+**Tests.** The cases `unseen-38`. `unseen-38-gap` is expected to fail.

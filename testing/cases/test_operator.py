@@ -210,6 +210,14 @@ def test_an_old_alarm_does_not_page_after_missed_scrapes(gap):
     expect(not pages(series, 150, 390), "an alarm of three hours before paged again")
 
 
+@mark.bug("unseen-38-gap")
+@mark.needs("promtool")
+def test_a_second_alarm_of_one_kind_pages_soon_after_a_gap_in_the_audit():
+    ages = f"30x128 {30 if CONTROL else 'stale'} 30x270"
+    series = {'seamline_alarms{kind="ticket_without_stock"}': "1x120 stale _x15 1x200", "seamline_audit_age_seconds": ages}
+    expect(pages(series, 125, 320), "a new ticket without stock stood for three hours, and nobody was paged")
+
+
 @mark.fixed("unseen-39")
 @mark.needs("promtool")
 def test_a_double_spend_fires_its_alert_although_no_audit_finds_it():
