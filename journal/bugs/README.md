@@ -345,6 +345,7 @@
 - [ledger-6: losing the leader's region stopped a seam that had two voters left](ledger-6-lost-region-stops-a-seam.md)
 - [ledger-7: a force with one voter missing sold a seat twice](ledger-7-force-drops-a-decision.md)
 - [leftover-1: gates with only link-local addresses did not meet](leftover-1-link-local-gates.md)
+- [leftover-3: the console showed a silent seam as led](leftover-3-silent-seam-shown-as-led.md)
 - [leftover-4: a `revoke` failed, and took effect later](leftover-4-failed-revoke-took-effect.md)
 - [Known issues that got a test, and no fix](leftovers-shown-and-open.md)
 - [limits-1: a refund or an upgrade showed without its lost sale (partly fixed)](limits-1-refund-without-its-sale.md)
@@ -745,6 +746,7 @@
 - [tape-2: a recovery did not wait for a copy from before a move](tape-2-copy-from-before-a-move.md)
 - [tape-3: an honest till was quarantined, since its server had served nobody before the backup](tape-3-sealing-key-noted-late.md)
 - [tape-5: a refunded unit was "sold out" while another site's seam had no leader](tape-5-refund-at-a-seam-with-no-leader.md)
+- [tape-6: an exit said `left` of a refunded code](tape-6-refunded-code-leaves.md)
 - [taps-1: each repeated tap waited its whole time again](taps-1-each-repeat-waits-again.md)
 - [thief-1: a till could grow a row without limit, which every host rewrote at each use](thief-1-unbounded-notes.md)
 - [thief-2: a till could sell a seat twice with no alarm](thief-2-ticket-on-a-hand-back.md)
@@ -832,7 +834,9 @@
 - [unseen-1: a blind write replaced a value that its device had never shown](unseen-1-blind-write-replaces-unshown-value.md)
 - [unseen-2: three answers did not fit a disk that had yet to sync](unseen-2-answers-and-an-unsynced-disk.md)
 - [unseen-10: a party that comes in partly by name and partly by code can be refused (open)](unseen-10-party-by-name-and-by-code.md)
+- [unseen-11: a whole order's refund leaves an upgraded ticket valid (open)](unseen-11-refund-leaves-an-upgrade-valid.md)
 - [unseen-12: an entry that a revoked gate never uploaded stops counting (open)](unseen-12-revoked-gates-entries-forgotten.md)
+- [unseen-26: the console found no item by its title, and listed no unlimited one](unseen-26-console-misses-items.md)
 - [unseen-38: a flaw did not page within 15 minutes of another's settlement](unseen-38-second-flaw-pages-nobody.md)
 - [unseen-39: the alert `DoubleSpend` was silent while an audit found nothing](unseen-39-double-spend-alert-silent.md)
 - [upgrade-1: a till whose servers were all replaced could never deliver](upgrade-1-stranded-till.md)
