@@ -12,6 +12,9 @@ def ends_by_itself(cluster):
 def expect_no_refund_alone(cluster, desk, sale):
     if ends_by_itself(cluster):
         expect("broken" not in desk.sync().books()[sale]["order"], "with no flag, a received sale is gone and its refund shows")
+    else:
+        listed = {(it["subject"], it["reason"]) for it in cluster.recovery()["missing"]}
+        expect(listed in ({("till", "absent")}, {("till", "barred")}), f"the recovery waits, but for {listed}")
 
 
 @mark.fixed("handover-1")
@@ -68,6 +71,9 @@ def test_an_import_that_an_earlier_release_made_after_the_backup_is_named():
     if ends_by_itself(cluster):
         assert till.sync().order(sale)
         expect(till.offer(2, line("cup")).get("reason") != "unknown_item", "with no flag, a sale shows without its item")
+    else:
+        listed = {(it["subject"], it["reason"]) for it in cluster.recovery()["missing"]}
+        expect({reason for _, reason in listed} == {"lost_change"}, f"the recovery waits, but for {listed}")
 
 
 @mark.fixed("handover-4")

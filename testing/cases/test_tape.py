@@ -29,6 +29,9 @@ def expect_no_refund_alone(cluster, desk, sale):
     if ends_by_itself(cluster):
         order = until(lambda: desk.syncs() and desk.books().get(sale))["order"]
         expect("broken" not in order, f"with no flag, a refund shows without its sale: {order}. Alarms: {cluster.alarms()}")
+    else:
+        listed = missing(cluster)
+        expect(listed & {("till", "absent"), ("supervisor", "unlisted")}, f"the recovery waits, but for {listed}")
 
 
 @mark.fixed("tape-1")

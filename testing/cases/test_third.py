@@ -12,7 +12,7 @@ from cases.test_nearby import expect_one_entry, gates_and_ticket, open_on
 from cases.test_tape import ends_by_itself, expect_no_refund_alone, missing, refund
 
 
-@mark.bug("third-1")
+@mark.fixed("third-1")
 def test_a_recovery_waits_for_a_copy_that_was_already_running_when_its_original_moved():
     """A spare stands in for a till under repair, which then goes to another site. In the control the spare connects again."""
     cluster = Cluster(south=[1, 2, 3])
@@ -50,7 +50,7 @@ def test_a_recovery_waits_for_a_till_that_an_earlier_release_reinstated_and_revo
     expect_no_refund_alone(cluster, desk, sale)
 
 
-@mark.bug("third-3")
+@mark.fixed("third-3")
 def test_a_recovery_names_an_import_that_an_earlier_release_made_after_finalize():
     """The control imports with this release's command."""
     cluster = Cluster(binary=V34)
@@ -68,6 +68,8 @@ def test_a_recovery_names_an_import_that_an_earlier_release_made_after_finalize(
     if ends_by_itself(cluster):
         assert till.sync().order(sale)
         expect(result(till.offer(2, line("cup"))) != "unknown_item", "with no flag, a sale shows without its item")
+    else:
+        expect("lost_change" in {reason for _, reason in missing(cluster)}, f"the recovery waits, but for {missing(cluster)}")
 
 
 @mark.bug("third-4")

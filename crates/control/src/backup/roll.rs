@@ -188,10 +188,7 @@ impl Backup {
                 missing.push((None, command.clone(), Reason::LostChange));
             }
         }
-        if self.label().extent.is_of_earlier_format
-            && !self.goes_back
-            && self.records.has_unnoted_command(&enrolled)
-        {
+        if !self.goes_back && self.records.has_unnoted_command(&enrolled) {
             missing.push((None, UNNOTED_COMMAND.into(), Reason::LostChange));
         }
         let unlisted = self.records.unlisted(&enrolled).into_iter().filter(|_| !self.goes_back);

@@ -35,7 +35,6 @@ impl<R: Read> Reader<R> {
         if format >= Format::V34 {
             label.extent = reader.read()?;
         }
-        label.extent.is_of_earlier_format = format < Format::V35;
         Ok((reader, label))
     }
 

@@ -116,22 +116,32 @@ impl Sessions {
         Ok(())
     }
 
-    /// No later roll waits for a moved device's former self, once that has delivered all. But a copy from before the move may run again.
+    /// No later roll waits for a moved device's former self, once that has delivered all.
     fn note_move(&mut self, id: SessionId, current: &Current) -> Result<()> {
         let Session { identity, report, .. } = &self.sessions[&id];
         let key = format!("{MOVED_PREFIX}{}", identity.device);
-        let replaces = current.state.row(current.topology.root, &key)?.dots();
-        if report.has_moved && replaces.is_empty() {
-            let op = Op::Write { replaces, value: Default::default() };
+        if report.has_moved && current.state.row(current.topology.root, &key)?.dots().is_empty() {
+            let op = Op::Write { replaces: Vec::new(), value: Default::default() };
             self.roll_call.due.insert(id, vec![root_group(key, op, current)]);
-        } else if !report.has_moved && !replaces.is_empty() {
-            // A backup may show it as moved. So it counts as one more device, which whoever sees its edits will report.
-            let scope = current.topology.root;
-            let edits = [(key, Op::Remove { replaces }), (ENROLMENT_COUNT_KEY.into(), Op::Add(1))];
-            let edits = edits.map(|(key, op)| Edit { scope, key, op });
-            self.submit_once(Recovery::group(current.topology, edits.into()), current)?;
         }
-        Ok(())
+        self.note_unmoved_copy(id, current)
+    }
+
+    /// Takes that back if the session is of a copy from before the move. Call it at each upload too, since that may have called first.
+    pub(super) fn note_unmoved_copy(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        let (Session { identity, report, .. }, scope) = (&self.sessions[&id], current.topology.root);
+        if report.has_moved || !current.state.hosts(scope) {
+            return Ok(());
+        }
+        let key = format!("{MOVED_PREFIX}{}", identity.device);
+        let replaces = current.state.row(scope, &key)?.dots();
+        if replaces.is_empty() {
+            return Ok(());
+        }
+        // A backup may show it as moved. So it counts as one more device, which whoever sees its edits will report.
+        let edits = [(key, Op::Remove { replaces }), (ENROLMENT_COUNT_KEY.into(), Op::Add(1))];
+        let edits = edits.map(|(key, op)| Edit { scope, key, op });
+        self.submit_once(Recovery::group(current.topology, edits.into()), current)
     }
 
     /// Takes the word of a device that has started over, and had been told of enrolments that the root lacks.
