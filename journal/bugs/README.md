@@ -754,10 +754,14 @@
 - [thin-1: a backup, the status and an enrolment gave up on answers that were arriving](thin-1-backup-and-status.md)
 - [thin-2: repeated claims filled a thin uplink, and no pending sale ever settled](thin-2-repeats-fill-the-link.md)
 - [thin-3: a server was never rebuilt over a link on which a page took 30 s (partly fixed)](thin-3-page-between-servers.md)
+- [third-1: a recovery did not wait for a copy that was connected when its original moved](third-1-copy-that-called-before-the-move.md)
 - [third-1: a starting voter copied a proposal that its leader could still forget](third-1-told-before-its-sync.md)
+- [third-2: a till that 0.2.0 reinstated and revoked again is excused from the roll (open)](third-2-reinstated-and-revoked-again.md)
 - [third-2: a pending sale never got past a slow site's slice](third-2-stuck-at-a-slow-slice.md)
+- [third-3: an earlier release's `import` into a finalized cluster was lost unnamed](third-3-earlier-import-after-finalize.md)
 - [third-3: after a force, a refunded unit could stay off sale for good](third-3-refund-lost-to-a-hand-back.md)
 - [third-4: after a second restore, unsold units stay frozen (open)](third-4-stale-doubles.md)
+- [third-8: two partial backups that both lack one server make every revoked till due (open)](third-8-server-away-from-both-backups.md)
 - [tickets-1: after a restore, a gate gave no verdict on good tickets, and admitted a refunded one](tickets-1-gate-after-a-restore.md)
 - [tickets-2: typed JSON changed numbers](tickets-2-numbers-changed.md)
 - [tickets-3: half of an async closure was committed](tickets-3-async-closure.md)
