@@ -615,9 +615,13 @@
 - [seats-1: after a restore, one made-up sale took an item's new seats off sale, with no alarm](seats-1-new-seats-frozen-unnoticed.md)
 - [seats-2: stand-ins brought uses of made-up rights out of quarantine at no charge](seats-2-stand-ins-for-made-up-rights.md)
 - [second-1: under steady writes, a forged row stayed at hosts and gates until a lull](second-1-forgery-under-load.md)
+- [second-1: a restored till failed a sale that has no stock limit](second-1-unlimited-sale-in-doubt.md)
 - [second-2: Python refused raw JSON beside a null, and TypeScript stored null for a date that was not valid](second-2-raw-json-and-dates.md)
 - [second-3: a customer was refused for the held seats of the party ahead](second-3-held-seats-counted-ahead.md)
+- [second-3: a replaced gateway said 200 to a withdrawal that lost history took](second-3-replaced-gateway.md)
+- [second-4: `import` refused an ods price that was shown in full](second-4-ods-price-refused.md)
 - [second-4: `show` said that orders were lost while another command was giving one](second-4-show-sees-lost-orders.md)
+- [second-5: three formats showed another number, and were imported](second-5-rare-formats.md)
 - [security-1: a revoked device froze its site's hosts](security-1-quarantine-freeze.md)
 - [security-2: a till's orders exhausted a server's memory](security-2-orders-exhaust-memory.md)
 - [security-3: a stolen till spent all the stock on nothing](security-3-spent-on-nothing.md)
@@ -748,10 +752,14 @@
 - [thin-1: a backup, the status and an enrolment gave up on answers that were arriving](thin-1-backup-and-status.md)
 - [thin-2: repeated claims filled a thin uplink, and no pending sale ever settled](thin-2-repeats-fill-the-link.md)
 - [thin-3: a server was never rebuilt over a link on which a page took 30 s (partly fixed)](thin-3-page-between-servers.md)
+- [third-1: a recovery did not wait for a copy that was connected when its original moved](third-1-copy-that-called-before-the-move.md)
 - [third-1: a starting voter copied a proposal that its leader could still forget](third-1-told-before-its-sync.md)
+- [third-2: a till that 0.2.0 reinstated and revoked again is excused from the roll (open)](third-2-reinstated-and-revoked-again.md)
 - [third-2: a pending sale never got past a slow site's slice](third-2-stuck-at-a-slow-slice.md)
+- [third-3: an earlier release's `import` into a finalized cluster was lost unnamed](third-3-earlier-import-after-finalize.md)
 - [third-3: after a force, a refunded unit could stay off sale for good](third-3-refund-lost-to-a-hand-back.md)
 - [third-4: after a second restore, unsold units stay frozen (open)](third-4-stale-doubles.md)
+- [third-8: two partial backups that both lack one server make every revoked till due (open)](third-8-server-away-from-both-backups.md)
 - [tickets-1: after a restore, a gate gave no verdict on good tickets, and admitted a refunded one](tickets-1-gate-after-a-restore.md)
 - [tickets-2: typed JSON changed numbers](tickets-2-numbers-changed.md)
 - [tickets-3: half of an async closure was committed](tickets-3-async-closure.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A directory with no list of changes passed for one whose commands had changed nothing.
 
-**Fix.** Such a command draws a tag in the directory, and this release now marks the tags of its own. If an unmarked tag that is no token's follows those of all the backup's devices, the recovery lists a `lost_change`. Listing one for every old backup would be simpler, but then none could restore with no flag.
+**Fix.** Such a command draws a tag in the directory, and this release now marks every tag that it draws. If an unmarked tag that is no token's follows those of all the backup's devices, the recovery lists a `lost_change`. Listing one for every old backup would be simpler, but then none could restore with no flag.
 
 **What is left.** That release's `remove-row` draws no tag.
 

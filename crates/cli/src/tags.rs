@@ -5,7 +5,7 @@
 //! whose list is old or lost is no worse off than with none. Two copies of a directory can give out one tag. One site then
 //! enrols only the first of the two devices, and two sites raise an alarm.
 //!
-//! A command that enrols a device of its own draws a tag too. This release marks that tag on a second line, so a restore can tell
+//! A command that enrols a device of its own draws a tag too. This release marks each tag on a second line, so a restore can tell
 //! when an earlier release's command has run, which noted none of its [changes](crate::changes).
 
 use std::collections::HashSet;
@@ -17,11 +17,6 @@ use std::path::Path;
 use seamline_core::DeviceId;
 
 const MARK: &str = "+";
-
-/// The line that marks the tag of a command's own device.
-pub fn mark(device: DeviceId) -> String {
-    format!("{MARK}{}", device.tag())
-}
 
 /// A list's tags in order, each with whether it is marked or is that of one of these tokens.
 pub fn list(text: &str, tokens: impl Iterator<Item = DeviceId>) -> Vec<(String, bool)> {
@@ -41,7 +36,8 @@ pub fn draw_devices(path: &Path, count: usize) -> io::Result<Vec<DeviceId>> {
     let drawn = repeat_with(|| DeviceId(rand::random()));
     let devices: Vec<_> = drawn.filter(|device| taken.insert(device.tag())).take(count).collect();
     // The line break comes first, so that a line which a crash cut short spoils no other.
-    let lines: String = devices.iter().flat_map(|device| ["\n".to_owned(), device.tag()]).collect();
+    let lines: String =
+        devices.iter().map(|device| format!("\n{tag}\n{MARK}{tag}", tag = device.tag())).collect();
     file.write_all(lines.as_bytes())?;
     file.unlock()?;
     file.sync_all()?;
