@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use seamline_core::protocol::Read;
 use seamline_core::receipts::Whose;
-use seamline_core::{Identity, Row, ServerId, ServerInfo, Topology};
+use seamline_core::{Identity, ServerId, ServerInfo, Topology};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAnswer, DeviceCall, Doubt, Finding, Inquiry, Missing, Progress, RecoveryStage};
 use serde_json::json;
@@ -107,8 +107,8 @@ pub async fn run(
 /// Those that a doubt about stock waits for. It then ends that doubt, if the operator has said so.
 async fn unheard_tills(operator: &mut Operator<'_>, is_accepted: bool) -> Result<Vec<Identity>> {
     let Topology { root, incarnation, .. } = operator.overview().placement.topology;
-    let rows = read_all(operator, Doubt::read(root, incarnation)).await?;
-    let (doubt, mut unheard) = Doubt::list(incarnation, rows.iter().map(|(key, row)| (key.as_str(), row)));
+    let rows = operator.read_all(Doubt::read(root, incarnation)).await?;
+    let (doubt, mut unheard) = Doubt::list(incarnation, rows.iter().map(|it| (it.key.as_str(), &it.row)));
     if doubt.is_open() {
         (unheard, _) = roster_of(operator, DeviceCall::Unheard).await?;
     } else if unheard.is_empty() {
@@ -132,20 +132,8 @@ async fn unheard_tills(operator: &mut Operator<'_>, is_accepted: bool) -> Result
 }
 
 async fn read(operator: &mut Operator<'_>) -> Result<(Option<RecoveryStage>, Vec<Missing>)> {
-    let rows = read_all(operator, Missing::read(operator.overview().placement.topology.root)).await?;
-    Ok(Missing::list(rows.iter().map(|(key, row)| (key.as_str(), row))))
-}
-
-async fn read_all(operator: &mut Operator<'_>, mut read: Read) -> Result<Vec<(String, Row)>> {
-    let mut rows = Vec::new();
-    loop {
-        let page = operator.read_page(read.clone()).await?;
-        rows.extend(page.rows.iter().map(|keyed| (keyed.0.clone(), keyed.1.clone())));
-        read.go_on(page.stopped_at);
-        if read.after.is_none() {
-            return Ok(rows);
-        }
-    }
+    let rows = operator.read_all(Missing::read(operator.overview().placement.topology.root)).await?;
+    Ok(Missing::list(rows.iter().map(|it| (it.key.as_str(), &it.row))))
 }
 
 async fn until_heard(
