@@ -239,6 +239,7 @@
 - [F1: the example till charged twice after Back](f1-stale-step.md)
 - [F4: a reload brought back a cleared basket](f4-stale-basket.md)
 - [famine-1: under heavy slowness, doomed pending sales queued for another line's last unit](famine-1-doomed-sales-queue.md)
+- [famine-2: a pending sale repeats a claim whose refusal can never be final](famine-2-stale-claim-insists.md)
 - [A till's pending sales waited for each other in a famine](famine-pending-sales-in-a-circle.md)
 - [fetch-1: a slow `fetch` lacked rows that a later one had shown](fetch-1-overtaken-fetch.md)
 - [files-1: after a salvage, a sale stayed pending](files-1-salvaged-sale-stays-pending.md)
