@@ -75,7 +75,7 @@ def test_a_gateways_replacement_repeats_an_answer_at_once_while_its_seam_is_sile
     expect(took_s < 5, f"an answer that the gateway has took {took_s:.0f} s")
 
 
-@mark.bug("coda-4")
+@mark.fixed("coda-4")
 def test_stock_is_listed_during_a_recovery_although_an_item_was_once_deleted():
     cluster = Cluster()
     office = cluster.office(cap=5, scarf=3)
@@ -114,7 +114,7 @@ def test_a_recovery_needs_no_flag_for_an_earlier_releases_command_from_before_it
     expect(ends_by_itself(cluster), f"the backup lacks nothing, and the recovery waits for {missing(cluster)}")
 
 
-@mark.bug("coda-6")
+@mark.fixed("coda-6")
 def test_a_refunded_code_is_void_at_an_exit_although_the_refunding_desk_once_transferred_its_place():
     """The refund crosses an upgrade. In the control the other desk makes both transfers."""
     cluster = Cluster()
@@ -153,10 +153,38 @@ def test_a_till_that_is_catching_up_answers_a_sale_of_an_unlisted_item_by_its_de
     expect(took_s < 1.7, f"a sale that may wait a second said {result(answer)} after {took_s:.1f} s")
 
 
-@mark.bug("coda-8")
+@mark.fixed("coda-8")
 @mark.needs("soffice")
 @mark.parametrize(("number_format", "kind"), [("[<1000]0.00;#,##0", "xlsx"), ("[$-401]0.00", "ods")], ids=["condition", "arabic"])
 def test_a_price_that_its_cell_shows_with_both_decimals_is_imported(number_format, kind):
     """Both show 12.50, the second with the Arabic decimal mark."""
     imported = import_price(12.5, "0.00" if CONTROL else number_format, kind)
     expect(imported.worked, imported.said)
+
+
+@mark.fixed("coda-8")
+@mark.needs("soffice")
+@mark.parametrize("kind", ["xlsx", "xls", "ods"])
+@mark.parametrize("price", [12.4, 12.5])
+def test_a_price_that_is_shown_as_a_fraction_is_imported_only_if_it_equals_that(price, kind):
+    """Both show 12 1/2."""
+    imported = import_price(price, "# ?/2", kind)
+    expect(imported.worked == (price == 12.5), imported.said)
+
+
+@mark.bug("coda-6-upgraded")
+def test_a_refunded_code_is_void_at_an_exit_although_the_refunding_desk_once_upgraded_its_place():
+    """The refund crosses a further upgrade. In the control the other desk makes every change but the refund."""
+    cluster = Cluster()
+    desk, other, gate = cluster.device("supervisor"), cluster.device("supervisor", "other"), cluster.gate()
+    desk.ask("watch_orders", day="fri")
+    sale = desk.sell(1, ENTRY)["sale"]
+    sync(desk, other)
+    (other if CONTROL else desk).ask("upgrade", sale=sale, to=ENTRY | {"item": "plus"})
+    sync(desk, other)
+    receipt = other.ask("transfer", sale=sale, to={"name": "Cy"}, codes=True)
+    sync(other, desk)
+    desk.offline().ask("refund", sale=sale)
+    other.ask("upgrade", sale=sale, to=ENTRY | {"item": "vip"})
+    sync(desk.online(), other, gate)
+    expect((verdict := gate.scan(receipt, exit=True)) == "void", f"a gate that has the refund says {verdict}")

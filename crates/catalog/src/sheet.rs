@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Cursor;
+use std::rc::Rc;
 
 use calamine::{Data, DataRef, Dimensions, Range, Xlsx};
 
@@ -40,7 +41,7 @@ impl Sheet {
         let mut looks = BTreeMap::new();
         while let Some((cell, style)) = cells.next_cell_with_style_id()? {
             let format = cells.styles().get(style).and_then(|style| style.number_format.as_ref());
-            let look = *looks
+            let look = looks
                 .entry(style)
                 .or_insert_with(|| format.map_or(Look::GENERAL, |it| Look::of_format(&it.format_code)));
             sheet.put(cell.get_position(), Content::of(&cell.get_value().clone().into(), look));
@@ -60,15 +61,16 @@ impl Sheet {
     }
 
     /// `formatted` are the cells that show their numbers in another way than as plain digits.
-    pub fn of_range(range: &Range<Data>, formatted: &[(Dimensions, Look)]) -> Self {
-        let cells_of = |&(Dimensions { start, end }, look): &(Dimensions, Look)| {
-            (start.0..=end.0).flat_map(move |row| (start.1..=end.1).map(move |column| ((row, column), look)))
-        };
-        let formatted = BTreeMap::from_iter(formatted.iter().flat_map(cells_of));
+    pub fn of_range(range: &Range<Data>, formatted: &[(Dimensions, Rc<Look>)]) -> Self {
+        let formatted =
+            BTreeMap::from_iter(formatted.iter().flat_map(|(Dimensions { start, end }, look)| {
+                (start.0..=end.0)
+                    .flat_map(move |row| (start.1..=end.1).map(move |column| ((row, column), &**look)))
+            }));
         let (mut sheet, (top, left)) = (Self::default(), range.start().unwrap_or_default());
         for (row, column, value) in range.used_cells() {
             let place = (top + row as u32, left + column as u32);
-            sheet.put(place, Content::of(value, formatted.get(&place).copied().unwrap_or(Look::GENERAL)));
+            sheet.put(place, Content::of(value, formatted.get(&place).copied().unwrap_or(&Look::GENERAL)));
         }
         sheet
     }
@@ -123,7 +125,7 @@ impl Content {
         }
     }
 
-    fn of(value: &Data, look: Look) -> Option<Self> {
+    fn of(value: &Data, look: &Look) -> Option<Self> {
         let number = |digits: String| match (look.shows(&digits), look.is_plain) {
             (true, true) => Self::Number(digits),
             (true, false) => Self::Formatted(digits),

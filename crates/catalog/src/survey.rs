@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufReader, Cursor, Read};
+use std::rc::Rc;
 
 use calamine::Dimensions;
 use quick_xml::events::{BytesStart, Event};
@@ -28,7 +29,7 @@ const RUN: u16 = 0x00BD;
 pub struct Survey {
     extent: Extent,
     /// Filled cells that show a number in another way than as its plain digits.
-    pub formatted: Vec<(Dimensions, Look)>,
+    pub formatted: Vec<(Dimensions, Rc<Look>)>,
     /// Those of an ods file. calamine has those of an xls file.
     pub merged: Vec<Dimensions>,
 }
@@ -87,7 +88,7 @@ fn survey_xls(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
             FORMAT => {
                 // Its letters have one byte each, or two.
                 let letters = body.iter().skip(3).filter(|byte| **byte > 1).copied().map(char::from);
-                formats.insert(word(body, 0)?, Look::of_format(&String::from_iter(letters)));
+                formats.insert(word(body, 0)?, Rc::new(Look::of_format(&String::from_iter(letters))));
             }
             STYLE => styles.push(word(body, 2)?),
             _ if kind == RUN || CELLS.contains(&kind) => {
@@ -96,8 +97,10 @@ fn survey_xls(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
                 sheet.extent.reach(u64::from(row) + 1, u64::from(last) + 1);
                 for (column, style_at) in (first..=last).zip((4..).step_by(6)) {
                     let format = styles.get(usize::from(word(body, style_at)?));
-                    let look = format.map(|&it| *formats.entry(it).or_insert_with(|| Look::of_built_in(it)));
-                    if let Some(look) = look.filter(|look| *look != Look::GENERAL) {
+                    let look = format.map(|&it| {
+                        Rc::clone(formats.entry(it).or_insert_with(|| Look::of_built_in(it).into()))
+                    });
+                    if let Some(look) = look.filter(|look| **look != Look::GENERAL) {
                         let cell = (row.into(), column.into());
                         sheet.formatted.push((Dimensions { start: cell, end: cell }, look));
                     }
@@ -135,7 +138,7 @@ fn survey_ods(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
                 if let Some((stored, area)) =
                     number.take().filter(|(stored, _)| !shown.is_empty() && stored != shown)
                 {
-                    sheets.last_mut()?.formatted.push((area, Look::of_text(&stored, shown)));
+                    sheets.last_mut()?.formatted.push((area, Look::of_text(&stored, shown).into()));
                 }
                 continue;
             }

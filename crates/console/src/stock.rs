@@ -156,7 +156,11 @@ impl Console {
             tokio::try_join!(report_on_items(&**self, filter.scope, &names), self.fleet())?;
         let mut items = Vec::from_iter(reports.iter().map(|report| ItemRow::new(report, &fleet)));
         let unstocked = names.iter().filter(|name| reports.iter().all(|report| report.item != **name));
-        let unlimited = self.unlimited(filter.scope, unstocked.map(String::as_str).collect()).await?;
+        let unlimited = match self.unlimited(filter.scope, unstocked.map(String::as_str).collect()).await {
+            // A recovery hides the catalog, and so the items that only it has.
+            Err(Error::Recovering) => Vec::new(),
+            unlimited => unlimited?,
+        };
         items.extend(unlimited.into_iter().map(ItemRow::unlimited));
         items.sort_by_key(|row| names.iter().position(|name| *name == row.item));
         Ok(ItemPage { items, next })

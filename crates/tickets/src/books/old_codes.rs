@@ -27,11 +27,15 @@ impl OldCodes {
 
     /// Whether any ending of a place gave it to no other of the sale's `lines`.
     pub fn is_refunded(&self, line: &Name, place: u64, lines: &[Line<Admission>]) -> bool {
-        // Before format 35 no ending has a clock. A transfer or an upgrade then shows only by the line that its device added.
+        // Before format 35 no ending has a clock. A transfer's names its heir, but an upgrade shows only by the line that its device added.
+        let heirs = BTreeSet::from_iter(self.0.values().flatten().filter_map(|it| it.heir.as_ref()));
         let added =
             lines.iter().filter(|it| it.id != *line && !it.id.is_of_basket() && it.places.contains(place));
-        let adders = BTreeSet::from_iter(added.map(|it| it.id.device_tag()));
-        self.endings(line, place).any(|it| it.clock_ms.is_none() && !adders.contains(it.stamp.device_tag()))
+        let upgraders =
+            BTreeSet::from_iter(added.filter(|it| !heirs.contains(&it.id)).map(|it| it.id.device_tag()));
+        self.endings(line, place).any(|it| {
+            it.clock_ms.is_none() && it.heir.is_none() && !upgraders.contains(it.stamp.device_tag())
+        })
     }
 
     fn endings(&self, line: &Name, place: u64) -> impl Iterator<Item = &Handover> {
