@@ -4,7 +4,7 @@ import shutil
 import signal
 import time
 
-from pytest import mark
+from pytest import mark, param
 
 from cases.rig import CONTROL, ENTRY, NEW, V34, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.disks import noise
@@ -13,7 +13,7 @@ from cases.test_second import import_price
 from cases.test_tape import ends_by_itself, missing
 
 
-@mark.bug("coda-1")
+@mark.fixed("coda-1")
 def test_a_doubt_ends_once_a_lost_till_of_an_earlier_release_is_back():
     """It was the last to enrol in the lost history. In the control it is of this release."""
     cluster = Cluster()
@@ -87,8 +87,7 @@ def test_stock_is_listed_during_a_recovery_although_an_item_was_once_deleted():
     expect(listed.worked and "cap" in listed.said, listed.said)
 
 
-@mark.bug("coda-5")
-@mark.parametrize("command", ["killed", "undone"])
+@mark.parametrize("command", [param("killed", marks=mark.bug("coda-5-killed")), param("undone", marks=mark.fixed("coda-5"))])
 def test_a_recovery_needs_no_flag_for_an_earlier_releases_command_from_before_its_backup(command):
     """An export never reached a server, or an import was undone by going back. The control runs them with this release."""
     cluster = Cluster(binary=V34)

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::{OwnGroup, RequestId};
-use crate::{Identity, Incarnation, Position, Role, Scope};
+use crate::{Identity, Incarnation, Position, Role, Scope, WriterId};
 
 /// How many stock requests a report has. [`Blanks::earlier_requests`] stands for those before.
 pub const REPORTED_REQUESTS_MAX: usize = 128;
@@ -35,6 +35,8 @@ pub struct Enrolments {
     pub count: i64,
     /// None of them enrolled after this time, by the clock of the server that it asked.
     pub latest_unix_s: u64,
+    /// A hash of those that enrolled in that very second, unless they are many.
+    pub latest_hash: Option<WriterId>,
 }
 
 /// The parts of a device's past that it can neither bring back nor list, although its files are sound.

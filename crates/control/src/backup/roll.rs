@@ -42,9 +42,19 @@ pub struct Records {
 }
 
 impl Records {
-    /// Whether a command of an earlier release has drawn a tag since the latest device that the backup has.
-    fn has_unnoted_command(&self, enrolled: &BTreeMap<DeviceId, Identity>) -> bool {
-        let known = BTreeSet::from_iter(enrolled.keys().map(|device| device.tag()));
+    /// Whether a command of an earlier release has drawn a tag since the latest device that the backup has, and since
+    /// the restore that settled what came before.
+    fn has_unnoted_command(
+        &self,
+        enrolled: &BTreeMap<DeviceId, Identity>,
+        settled_before: Incarnation,
+    ) -> bool {
+        let mut known = BTreeSet::from_iter(enrolled.keys().map(|device| device.tag()));
+        for noted in self.changes.iter().filter(|noted| noted.incarnation == settled_before) {
+            if let OperatorChange::BeganAfterTag(tag) = &noted.change {
+                known.insert(tag.clone());
+            }
+        }
         let later = self.tags.iter().rev().take_while(|(tag, _)| !known.contains(tag));
         // Release 0.1.0 noted no token's id either, and those are listed by name.
         later.filter(|(_, is_noted)| !is_noted).count() > self.unlisted(enrolled).len()
@@ -87,6 +97,8 @@ pub enum OperatorChange {
     Accepted(Scope, Dot),
     /// The incarnation began with a restore that went back, and so may have undone earlier changes on purpose.
     WentBack,
+    /// The incarnation began with a restore, when this was the last tag that the directory had drawn.
+    BeganAfterTag(String),
     /// A reinstatement answers the device's signed revocation of this number.
     Lifted(DeviceId, u32),
     /// A backup was taken at this cut although servers were away, which its file does not say.
@@ -188,7 +200,7 @@ impl Backup {
                 missing.push((None, command.clone(), Reason::LostChange));
             }
         }
-        if !self.goes_back && self.records.has_unnoted_command(&enrolled) {
+        if !self.goes_back && self.records.has_unnoted_command(&enrolled, settled_before) {
             missing.push((None, UNNOTED_COMMAND.into(), Reason::LostChange));
         }
         let unlisted = self.records.unlisted(&enrolled).into_iter().filter(|_| !self.goes_back);

@@ -84,6 +84,7 @@ impl Sessions {
         &mut self,
         identity: &Identity,
         unix_s: u64,
+        is_mute: bool,
         current: &Current,
     ) -> Result<()> {
         let Identity { device, home, .. } = *identity;
@@ -91,7 +92,7 @@ impl Sessions {
             if (Doubt::load(current)?.is_open() || self.hearing.misses_a_cut) && !identity.is_errand() {
                 self.await_enrolments(device, Enrolments::default(), current)?;
             }
-            self.count_enrolment(identity, unix_s, current)?;
+            self.count_enrolment(identity, unix_s, is_mute, current)?;
         }
         Ok(())
     }

@@ -44,10 +44,16 @@ impl RollCall {
 }
 
 impl Sessions {
-    /// Counts a device, with the time of its enrolment.
-    pub fn count_enrolment(&mut self, identity: &Identity, unix_s: u64, current: &Current) -> Result<()> {
+    /// Counts a device, with the time of its enrolment. It is mute if it is counted again and reports no count of its own.
+    pub fn count_enrolment(
+        &mut self,
+        identity: &Identity,
+        unix_s: u64,
+        is_mute: bool,
+        current: &Current,
+    ) -> Result<()> {
         if current.format() >= Format::V35 && !identity.is_errand() {
-            for group in current.count_of_enrolment(identity.device, unix_s)? {
+            for group in current.count_of_enrolment(identity.device, unix_s, is_mute)? {
                 self.uploads.clerk.submit(group);
             }
         }
