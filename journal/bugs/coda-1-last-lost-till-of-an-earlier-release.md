@@ -8,8 +8,8 @@
 
 **Fix.** It is counted with its true date, and a mark. Devices are also told a hash of those that enrolled in the latest second. A marked device of that second counts only if the second has that hash again. Dropping the extra second alone would have brought retake-5 back.
 
-**What is left.** The flag is still needed if that second has over 64 devices, or one that the witness was not told of. By the code it is also needed if a lost device's certificate was renewed in the lost history, since that has the later date. That was not run or mended, and has no case: it takes the first date in the certificate, and there was no time.
+**What is left.** The flag is still needed if that second has over 64 devices, or one that the witness was not told of. It is also needed if a lost device's certificate was renewed in the lost history, since that has the later date. That is open, and no fix was built: a certificate would have to carry its first date too, and there was no time for that.
 
 **Cost.** In format 35, a count of enrolments takes 11 more bytes. A host reads up to 65 more dates at a cut with a new enrolment, and at a greeting. That was not measured.
 
-**Test.** The case `coda-1`.
+**Test.** The case `coda-1`. `coda-1-renewed` is expected to fail.
