@@ -126,6 +126,11 @@
 - [A rejected watch left a shape watched](clients-14-rejected-watch-stays.md)
 - [clients-15: a counter wrapped with no error](clients-15-counter-wraps.md)
 - [clock-1: a wrong clock raised an alarm](clock-1-alarm-for-an-allowed-fault.md)
+- [coda-1: a doubt did not end if the last lost device ran 0.2.0](coda-1-last-lost-till-of-an-earlier-release.md)
+- [coda-4: `status stock` failed during a recovery if an item had ever been deleted](coda-4-stock-unlisted-in-recovery.md)
+- [coda-5: a recovery named an earlier release's command from before its backup (partly open)](coda-5-old-command-before-the-backup.md)
+- [coda-6: an exit said `left` of a refunded code whose desk had once transferred its place](coda-6-refund-taken-for-a-transfer.md)
+- [coda-8: `import` refused prices that were shown in full, and took some that were shown as another fraction](coda-8-prices-shown-in-full-refused.md)
 - [copies-1: putting covered groups back took many times their size in memory](copies-1-requeued-in-memory.md)
 - [copies-2: a till that held nothing was told that it held too many](copies-2-false-too-many.md)
 - [copies-3: a hold that was still waiting handed its own grant back](copies-3-hold-gives-back-its-own-grant.md)
