@@ -29,7 +29,7 @@ def test_a_doubt_ends_once_a_lost_till_of_an_earlier_release_is_back():
     expect(sold, f"every till has synced, and no stock is granted: {cluster.must('cluster', 'recovery')}")
 
 
-@mark.bug("coda-2")
+@mark.fixed("coda-2")
 def test_a_pending_sale_is_not_declined_as_closed_after_its_item_was_reopened():
     """The sale waits for a third site. In the control the till is not asked for the show while that is closed."""
     cluster = Cluster(is_proxied=True, south=[1, 2, 3], east=[4, 5, 6])
@@ -132,7 +132,7 @@ def test_a_refunded_code_is_void_at_an_exit_although_the_refunding_desk_once_tra
     expect((verdict := gate.scan(receipt, exit=True)) == "void", f"a gate that has the refund says {verdict}")
 
 
-@mark.bug("coda-7")
+@mark.fixed("coda-7")
 def test_a_till_that_is_catching_up_answers_a_sale_of_an_unlisted_item_by_its_deadline():
     """A catalog was imported while it was off, and its link is thin. In the control the item has a listing, which the till has."""
     cluster = Cluster(is_proxied=True)

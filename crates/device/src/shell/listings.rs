@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seamline_core::limits::{KEY_BYTES_MAX, READ_TARGETS_MAX};
-use seamline_core::rights::{CATALOG_PREFIX, catalog_prefix_of};
+use seamline_core::rights::{CATALOG_PREFIX, Switch, catalog_prefix_of};
 use seamline_core::{Row, Scope, Shape, codec};
 
 use super::Device;
@@ -83,6 +83,7 @@ impl Device {
                 None => self.forget_memos_at_once(&memo)?,
             }
         }
+        listings.extend(self.closed_listings_of_pendings()?);
         let lacked = self.lacked(listings)?;
         let mut fetches = Vec::new();
         for of_scope in lacked.chunk_by(|one, other| one.scope == other.scope) {
@@ -91,6 +92,19 @@ impl Device {
             }
         }
         futures::future::join_all(fetches).await.into_iter().try_for_each(|fetched| fetched.map(drop))
+    }
+
+    /// The saved listings that would have a pending sale declined. Their items may have been reopened.
+    fn closed_listings_of_pendings(&self) -> Result<Vec<Shape>, Error> {
+        let needs = self.pendings()?.into_iter().flat_map(|pending| pending.needs);
+        let mut closed = Vec::new();
+        for (scope, item) in BTreeSet::from_iter(needs.map(|need| (need.scope, need.item))) {
+            let saved = self.peek(|view| view.saved_listing(scope, &item))?.unwrap_or_default();
+            if saved.iter().any(|entry| entry.key == Switch::Closed.key(&item) && Switch::is_on(&entry.row)) {
+                closed.push(listing_of(scope, &item));
+            }
+        }
+        Ok(closed)
     }
 
     async fn fetch_listings_in(&self, scope: Scope, listings: &[Shape]) -> Result<Vec<Entry>, Error> {

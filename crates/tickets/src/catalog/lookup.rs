@@ -27,6 +27,8 @@ const UNLISTED_TRUST_TIME: Duration = Duration::from_secs(1);
 const LISTED_TRUST_TIME: Duration = Duration::from_secs(60);
 /// Any read has failed by then.
 const WAIT_MAX: Duration = Duration::from_secs(3600);
+/// A claim's wait once its sale's is over. It is not zero, so that the sale ends as any does whose seam was silent.
+const WAIT_SPENT: Duration = Duration::from_millis(1);
 const TRUSTED_ITEMS_MAX: usize = 4096;
 /// Before a scope and an item, this says that the item has had stock. It is then never unlimited.
 const STOCKED_MEMO_PREFIX: &str = "till/stocked/";
@@ -87,6 +89,7 @@ impl Catalog {
         (began_at, wait): (Instant, Option<Duration>),
         wait_for_seams: &mut Option<Duration>,
     ) -> Result<Result<bool, Refusal>, Error> {
+        self.await_catalog(offer, (began_at, wait), wait_for_seams).await?;
         let mut listing = match self.listing_for(offer, began_at, wait).await? {
             Lookup::Known(listing) if listing.closed == Some(true) => return Ok(Err(Refusal::Closed)),
             Lookup::Known(listing) => listing,
@@ -125,11 +128,12 @@ impl Catalog {
 
     /// A line that no listing or right covers needs a server anyway. If the device has yet to catch up, it waits for that
     /// first, since the item may have been listed as unlimited meanwhile, and a seam would say that there is none.
+    /// If that takes all of the sale's wait, the seam gets none, since its answer would come behind the catalog.
     async fn await_catalog(
         &self,
         offer: &Offer,
-        began_at: Instant,
-        wait: Option<Duration>,
+        (began_at, wait): (Instant, Option<Duration>),
+        wait_for_seams: &mut Option<Duration>,
     ) -> Result<(), Error> {
         let (device, wait) = (&self.device, wait.unwrap_or(Basket::new([]).wait).min(WAIT_MAX));
         if !offer.is_unlimited
@@ -139,8 +143,9 @@ impl Catalog {
             && (device.is_catching_up()?
                 || (device.status()?.server.is_none() && device.may_have_server_soon()?))
             && !self.holds_some(&offer.need)?
+            && timeout_at(began_at + wait, Box::pin(device.fetch(offer.need.scope, &[], &[]))).await.is_err()
         {
-            timeout_at(began_at + wait, Box::pin(device.fetch(offer.need.scope, &[], &[]))).await.ok();
+            *wait_for_seams = Some(wait_for_seams.unwrap_or(wait).min(WAIT_SPENT));
         }
         Ok(())
     }
@@ -174,7 +179,6 @@ impl Catalog {
             Lookup::Known(listings.into_values().next().unwrap_or_default())
         };
         let prefix = catalog_prefix_of(item);
-        self.await_catalog(offer, began_at, wait).await?;
         if let Some(listing) = self.held_listing(&offer.need)? {
             return Ok(Lookup::Known(listing));
         }
