@@ -8,4 +8,4 @@
 
 **Fix.** The SDK keeps those events for the app's first stream.
 
-**Test.** The case `kiosk-12`.
+**Test.** The case `kiosk-12`. It first killed the app some time after the sale had settled, and failed about one run in six. The SDK had then passed the event on and forgotten it, so none was owed. It now kills the app as the event arrives, which is always before that. It passed 60 runs of 60, and fails without the fix.

@@ -225,9 +225,7 @@ def test_typescript_tells_of_a_sale_that_a_killed_run_had_settled():
     till.offline().pend(1, line("shirt"))
     till.close()
     node("""
-        while (device.status().pending) await new Promise(setImmediate);
-        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 500);
-        process.kill(process.pid, "SIGKILL");
+        for await (const { event } of device.events()) if (event === "settled") process.kill(process.pid, "SIGKILL");
     """)
     if CONTROL:
         events = [it["event"] for it in till.open().sync().events]
