@@ -127,9 +127,12 @@
 - [clients-15: a counter wrapped with no error](clients-15-counter-wraps.md)
 - [clock-1: a wrong clock raised an alarm](clock-1-alarm-for-an-allowed-fault.md)
 - [coda-1: a doubt did not end if the last lost device ran 0.2.0](coda-1-last-lost-till-of-an-earlier-release.md)
+- [coda-2: a pending sale was declined as closed after its item was reopened](coda-2-reopened-item-declined.md)
+- [coda-3: a gateway's replacement takes 10 s to repeat an answer while its seam is silent](coda-3-replacement-waits-for-a-silent-seam.md)
 - [coda-4: `status stock` failed during a recovery if an item had ever been deleted](coda-4-stock-unlisted-in-recovery.md)
 - [coda-5: a recovery named an earlier release's command from before its backup (partly open)](coda-5-old-command-before-the-backup.md)
 - [coda-6: an exit said `left` of a refunded code whose desk had once transferred its place](coda-6-refund-taken-for-a-transfer.md)
+- [coda-7: a till that was catching up answered a sale a second late](coda-7-sale-late-behind-the-catalog.md)
 - [coda-8: `import` refused prices that were shown in full, and took some that were shown as another fraction](coda-8-prices-shown-in-full-refused.md)
 - [copies-1: putting covered groups back took many times their size in memory](copies-1-requeued-in-memory.md)
 - [copies-2: a till that held nothing was told that it held too many](copies-2-false-too-many.md)
@@ -234,6 +237,7 @@
 - [encore-2: a failed move let a revoked desk's reprints admit](encore-2-failed-move-keeps-reprints.md)
 - [encore-3: with two servers dead nobody heard "sold out", and a till sold a stocked item as unlimited](encore-3-probe-gets-no-answer.md)
 - [encore-4: a gateway answered 200 to a change that lost history took](encore-4-change-lost-with-history.md)
+- [epilogue-1: repeated taps of one sale each wait a whole `wait_ms` (open)](epilogue-1-repeated-taps-wait-in-turn.md)
 - [erasing-1: a revoked till's uploads keep a customer's name](erasing-1-quarantine.md)
 - [erasing-2: the stored tail of the log kept erased names](erasing-2-stored-tail.md)
 - [erasing-3: erasing an archived customer left copies behind](erasing-3-after-an-archive.md)
