@@ -24,6 +24,7 @@
 - [The checks before 0.1.0](checks-before-0.1.0.md)
 - [Comparing with PostgreSQL](comparing-with-postgres.md)
 - [What a device costs](cost-of-a-device.md)
+- [What all the fixes cost](cost-of-all-the-fixes.md)
 - [What the first fixes cost](cost-of-the-first-fixes.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [What the upgrades, the seals and the safe defaults cost](cost-of-the-safe-defaults.md)
