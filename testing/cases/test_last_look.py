@@ -1,0 +1,100 @@
+"""Tills that hide others after lost history, a backup that is restored twice, and prices in ods files."""
+
+import time
+
+from pytest import mark, skip
+
+from cases.rig import CONTROL, NEW, V34, Cluster, Device, eventually, expect, result, seat, sync
+from cases.test_minutes import ARENA, copy_disks, put_disks_back
+from cases.test_second import import_price
+from cases.test_tape import ends_by_itself, missing
+
+
+@mark.bug("last-look-1")
+def test_a_till_whose_enrolment_an_earlier_loss_took_hides_no_till_of_a_later_one():
+    """`spare` is switched off from the first loss until after the second. In the control its enrolment is in the disks' copies."""
+    cluster = Cluster()
+    office, other = cluster.office(arena=ARENA).close(), cluster.device("till", "other").close()
+    if not CONTROL:
+        copy_disks(cluster)
+    spare = cluster.device("till", "spare").sync().close()
+    if CONTROL:
+        copy_disks(cluster)
+    put_disks_back(cluster)
+    copy_disks(cluster)
+    till = cluster.device("till")
+    till.sync().sell(1, seat("14C"))
+    sync(till, other.open())
+    till.close()
+    other.close()
+    put_disks_back(cluster)
+    assert other.open().syncs() and cluster.alarm_names("lost_history") and cluster.alarm_names("recovering")
+    assert office.open().syncs() and result(other.offer(2, seat("14C"))) == "none_now"
+    assert spare.open().syncs()
+    sold = eventually(lambda: result(other.offer(2, seat("14C"))) == "confirmed", 15, 1)
+    expect(not sold, f"with no flag, 14C is sold twice after a device proved the loss: {cluster.recovery()}")
+
+
+@mark.bug("last-look-2")
+def test_a_backup_that_is_restored_again_needs_no_flag_for_an_import_that_was_undone_before_it():
+    """The import was an earlier release's. In the control the backup is restored only once."""
+    cluster = Cluster(binary=V34)
+    till = cluster.device("till", binary=NEW)
+    cluster.upgrade()
+    cluster.must("cluster", "finalize")
+    till.sync()
+    earlier = cluster.backup()
+    cluster.binary = V34
+    cluster.load("scope,item,stock\nnorth,cup,10\n").must()
+    cluster.binary = NEW
+    cluster.restore(earlier, "--go-back")
+    till.sync()
+    backup = cluster.backup()
+    for _ in range(1 if CONTROL else 2):
+        cluster.restore(backup)
+    assert till.delivers()
+    expect(ends_by_itself(cluster), f"the backup lacks nothing, and the recovery waits for {missing(cluster)}")
+
+
+@mark.bug("last-look-3")
+@mark.needs("soffice")
+def test_a_price_that_an_ods_cell_shows_rounded_in_arabic_digits_is_refused():
+    """It shows thirteen. In the control it does so in Western digits."""
+    imported = import_price(12.5, "0" if CONTROL else "[$-2000401]0", "ods")
+    expect(not imported.worked, "a cell that shows 13 is imported as 12.50")
+
+
+@mark.bug("last-look-4")
+@mark.needs("soffice")
+def test_a_price_that_an_ods_cell_shows_as_a_fraction_with_no_whole_part_is_imported():
+    """It shows 1/2. In the control it shows 12 1/2."""
+    imported = import_price(12.5 if CONTROL else 0.5, "# ?/?", "ods")
+    expect(imported.worked, imported.said)
+
+
+@mark.bug("last-look-5", race=True)
+def test_a_lost_device_that_has_been_upgraded_since_hides_no_till_of_the_same_second():
+    """`other` has heard only of the first of the two. In the control the second is not upgraded."""
+    cluster = Cluster()
+    office, other = cluster.office(arena=ARENA).close(), cluster.device("till", "other")
+    copy_disks(cluster)
+    other.sync()
+    tokens = [cluster.token(name, "till") for name in ("till", "second")]
+    time.sleep(1.01 - time.time() % 1)
+    began_s = int(time.time())
+    till = Device("till").open("--token", tokens[0])
+    sync(till, other)
+    other.close()
+    second = Device("second", binary=V34).open("--token", tokens[1])
+    if int(time.time()) != began_s:
+        skip("the two did not enrol in one second")
+    till.sync().sell(1, seat("14C"))
+    till.sync().close()
+    second.sync().close()
+    put_disks_back(cluster)
+    assert other.open().syncs() and cluster.alarm_names("lost_history") and cluster.alarm_names("recovering")
+    assert office.open().syncs() and result(other.offer(2, seat("14C"))) == "none_now"
+    second.binary = V34 if CONTROL else NEW
+    assert second.open().syncs()
+    sold = eventually(lambda: result(other.offer(2, seat("14C"))) == "confirmed", 15, 1)
+    expect(not sold, f"with no flag, 14C is sold twice after a device proved the loss: {cluster.recovery()}")
