@@ -345,6 +345,10 @@
 - [lanes-4: one server's start spoilt another's vouch](lanes-4-notes-of-other-namespaces.md)
 - [last-1: a forger can make hosts differ while their digests agree](last-1-digests-made-equal.md)
 - [last-2: two copies of a device scatter a right until servers refuse an outbox](last-2-scattered-by-twins.md)
+- [last-look-1: after two losses of history, a late device hides a lost till (open)](last-look-1-two-losses-hide-a-till.md)
+- [last-look-2: a second restore of one backup needs a needless flag (open)](last-look-2-second-restore-forgets-a-tag.md)
+- [last-look-3, last-look-4: `import` misjudges two looks of an ods price (open)](last-look-3-two-looks-of-an-ods-price.md)
+- [last-look-5: an upgraded device hides a lost till of the same second (open)](last-look-5-upgraded-device-hides-a-till.md)
 - [late-1: a postponed sale that could never be booked froze its seat, and nothing showed why](late-1-postponed-sale-freezes-a-seat.md)
 - [late-2: each small made-up sale could have 64 MB of postponed ones read again](late-2-large-sales-read-again.md)
 - [late-3: just after an election, a seat whose sale is postponed can be put on sale](late-3-postponed-sale-after-an-election.md)
