@@ -19,6 +19,7 @@
 - [The baseline: 0.1.0 on own disks](baseline-on-own-disks.md)
 - [Benchmarks up to 0.1.0](benchmarks-before-0.1.0.md)
 - [The check of the first fixes](check-of-the-first-fixes.md)
+- [The check of the last fixes](check-of-the-last-fixes.md)
 - [The check of the fixes of restores, gates, tills and stock](check-of-the-second-fixes.md)
 - [The check of the fixes of stalls](check-of-the-third-fixes.md)
 - [The checks before 0.1.0](checks-before-0.1.0.md)
