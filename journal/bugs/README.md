@@ -545,6 +545,7 @@
 - [retake-1: replacing the absent member let grants go on with no doubt](retake-1-missed-cut-and-a-shut-out.md)
 - [retake-2: a recovery's flag repeated an `accept` that had been undone](retake-2-accept-undone-by-going-back.md)
 - [retake-3: an `accept` was never repeated if its site was down at the flag](retake-3-accept-at-a-site-that-is-down.md)
+- [retake-4-early: a seat sells twice if a missed cut turns up just after it was noted (open)](retake-4-early-cut-turns-up-at-once.md)
 - [retake-4: when a missed cut turned up, grants went on before the leader had it](retake-4-missed-cut-and-a-lagging-leader.md)
 - [retake-5: a lost device of 0.2.0 hid another lost till](retake-5-old-device-hides-a-lost-till.md)
 - [retake-6: a seam that was forced on the smaller side said "sold out" of what the old voters restocked](retake-6-forced-side-says-sold-out.md)

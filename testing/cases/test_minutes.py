@@ -147,6 +147,11 @@ def test_a_till_that_was_refused_during_a_doubt_is_told_to_offer_again():
     expect(is_told, f"25 s after the shirts came back on sale, the till still does not offer {shortages}")
 
 
+def let_every_host_hear():
+    """`cluster recovery` may ask the server that has just noted a missed cut. The others stop granting about 0.1 s later."""
+    time.sleep(2)
+
+
 def miss_a_cut(cluster):
     """Server 4 is down, and the others' disks go back to before a sale."""
     office = cluster.office(arena=ARENA).close()
@@ -164,6 +169,7 @@ def miss_a_cut(cluster):
     till.open()
     expect(eventually(lambda: cluster.recovery()["unheard"] == ["till"], 40, 1), "nothing says that the till's cut is missed")
     assert cluster.alarm_names("recovering")
+    let_every_host_hear()
     return office, till, other.open().sync()
 
 

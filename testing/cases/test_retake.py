@@ -8,7 +8,7 @@ from pytest import mark
 from cases.rig import BEER, CONTROL, NEW, V34, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.disks import noise
 from cases.test_forces import force_without_the_far_side, restock, two_offices
-from cases.test_minutes import ARENA, copy_disks, put_disks_back
+from cases.test_minutes import ARENA, copy_disks, let_every_host_hear, put_disks_back
 
 
 @mark.fixed("retake-1")
@@ -25,6 +25,7 @@ def test_stock_stays_in_doubt_when_the_member_that_is_away_is_replaced():
     cluster.kill(4)
     till.open()
     until(lambda: cluster.recovery()["unheard"] == ["till"], 1)
+    let_every_host_hear()
     assert result(other.open().sync().offer(2, seat("14B"))) == "none_now"
     if CONTROL:
         cluster.start(4)
@@ -85,6 +86,15 @@ def test_an_accept_is_repeated_although_its_site_was_down_at_the_flag():
 
 @mark.fixed("retake-4")
 def test_grants_wait_until_the_leader_has_a_missed_cut_that_has_turned_up():
+    expect_a_found_cut_to_count(is_early=False)
+
+
+@mark.bug("retake-4-early", race=True)
+def test_a_missed_cut_counts_although_it_turns_up_just_after_it_was_noted():
+    expect_a_found_cut_to_count(is_early=not CONTROL)
+
+
+def expect_a_found_cut_to_count(is_early):
     """Server 4 brings a megabyte of history back. The link to the leader is slow, except in the control."""
     cluster = Cluster(is_proxied=True, spares=[4])
     cluster.office(arena=ARENA, cap=100).close()
@@ -106,7 +116,12 @@ def test_grants_wait_until_the_leader_has_a_missed_cut_that_has_turned_up():
     until(lambda: cluster.recovery()["unheard"] == ["till"], 1)
     leader = until(lambda: cluster.leaders(1, 2, 3).get("north"))
     cluster.network.allow(lambda caller, server: caller != "other" or server == leader % 3 + 1)
-    assert result(other.open().sync().offer(1, line("cap"))) == "none_now"
+    if not is_early:
+        let_every_host_hear()
+    other.open().sync()
+    if is_early:
+        until(lambda: result(other.offer(0, seat("A1", "no-such-item"))) == "none_now")
+    assert result(other.offer(1, line("cap"))) == "none_now"
     if not CONTROL:
         cluster.network.throttle(lambda _, receiver: receiver == leader, 400_000)
     cluster.start(4)
