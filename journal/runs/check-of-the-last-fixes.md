@@ -16,6 +16,8 @@ The product is that of `34f7a8e8`. Some of the check ran on `8eb30a40`, which la
 | with no restore, a clean one and a lossy one, from 950101 | `34f7a8e8` | 10 of 12, 5 of 5, and 5 of 6 passed. |
 | `scripts/demo`, in a fresh clone | just before the `coda` fixes | It passed. |
 
+Two runs of `scripts/test` each had one case that fails only now and then. One was the test's own race, in `kiosk-12`. The other led to [retake-4-early](../bugs/retake-4-early-cut-turns-up-at-once.md).
+
 ## The records that failed
 
 | seed | promise | cause |
