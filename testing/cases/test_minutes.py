@@ -168,8 +168,8 @@ def miss_a_cut(cluster):
     until(lambda: cluster.serves(1, 2, 3))
     till.open()
     expect(eventually(lambda: cluster.recovery()["unheard"] == ["till"], 40, 1), "nothing says that the till's cut is missed")
-    assert cluster.alarm_names("recovering")
     let_every_host_hear()
+    assert cluster.alarm_names("recovering")
     return office, till, other.open().sync()
 
 

@@ -114,10 +114,10 @@ def expect_a_found_cut_to_count(is_early):
     until(lambda: cluster.serves(1, 2, 3))
     till.open()
     until(lambda: cluster.recovery()["unheard"] == ["till"], 1)
-    leader = until(lambda: cluster.leaders(1, 2, 3).get("north"))
-    cluster.network.allow(lambda caller, server: caller != "other" or server == leader % 3 + 1)
     if not is_early:
         let_every_host_hear()
+    leader = until(lambda: cluster.leaders(1, 2, 3).get("north"))
+    cluster.network.allow(lambda caller, server: caller != "other" or server == leader % 3 + 1)
     other.open().sync()
     if is_early:
         until(lambda: result(other.offer(0, seat("A1", "no-such-item"))) == "none_now")
