@@ -17,6 +17,7 @@ The product is that of `34f7a8e8`. Some of the check ran on `8eb30a40`, which la
 | `scripts/demo`, in a fresh clone | just before the `coda` fixes | It passed. |
 
 Two runs of `scripts/test` each had one case that fails only now and then. One was the test's own race, in `kiosk-12`. The other led to [retake-4-early](../bugs/retake-4-early-cut-turns-up-at-once.md).
+In a third, beside another run, two system tests found their ports taken. What held those was not seen. Test servers now get ports that the kernel never picks by itself, and a test that takes a stopped server's address waits until it is free.
 
 ## The records that failed
 

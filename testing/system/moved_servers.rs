@@ -103,7 +103,8 @@ async fn peers_and_devices_learn_one_servers_new_address_from_the_cluster_once_i
 #[tokio::test]
 async fn a_server_that_is_known_by_a_name_listens_on_both_families() {
     let mut cluster = Cluster::configure(3).await;
-    let port = cluster.address(1).port();
+    // It will listen on all addresses, so no other test's server may have this port.
+    let port = crate::harness::listen_within([0; 4].into(), 30_000..32_000).local_addr().unwrap().port();
     readdress(&cluster, cluster.address(1), &format!("localhost:{port}"));
     start_directly(&mut cluster, 1);
     let has_ipv6 = std::net::TcpListener::bind("[::1]:0").is_ok();

@@ -783,7 +783,7 @@ async fn sell_to_a_thief(countersigner: u16, sends_cuts: bool) -> (Cluster, Devi
     till.sync().await.unwrap();
     till.set_offline(true).unwrap();
     let stolen = shut_out(&mut cluster).await;
-    let listener = TcpListener::bind(cluster.address(3)).await.unwrap();
+    let listener = crate::harness::take_over(cluster.address(3)).await;
     let sale = bump(&till, north(), "sold").await;
     till.set_offline(false).unwrap();
 

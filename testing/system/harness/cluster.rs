@@ -301,10 +301,16 @@ impl Drop for Cluster {
     }
 }
 
+/// Give ports that the kernel never picks by itself, or any process that listens on all addresses could take one.
+pub fn listen_within(host: Ipv4Addr, ports: std::ops::Range<u16>) -> TcpListener {
+    let mut tries = (0..100).map(|_| TcpListener::bind((host, rand::random_range(ports.clone()))));
+    tries.find_map(Result::ok).expect("some port is free")
+}
+
 /// Each server has a loopback address to itself, so that nothing takes its ports while it is down.
 pub fn free_addresses() -> [SocketAddr; 2] {
     let [second, third, fourth] = std::array::from_fn(|_| rand::random_range(1..255));
     let listeners =
-        [(); 2].map(|()| TcpListener::bind((Ipv4Addr::new(127, second, third, fourth), 0)).unwrap());
+        [(); 2].map(|()| listen_within(Ipv4Addr::new(127, second, third, fourth), 20_000..30_000));
     listeners.map(|listener| listener.local_addr().unwrap())
 }

@@ -18,7 +18,7 @@ use seamline_device::{Commit, Device, Error};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
-pub use self::cluster::{Cluster, free_addresses};
+pub use self::cluster::{Cluster, free_addresses, listen_within};
 pub use self::raw::{RUN, RawDevice, RawSession, add, blind_write, hello};
 pub use self::shop::{Answer, Events, Gateway, Shop};
 pub use self::staff::{Staff, assert_has, disconnect, has, line, sale, unstamped};
@@ -53,6 +53,19 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
         }
     })
     .await;
+}
+
+/// Listens where something has just stopped listening. A process that another test is starting may have a copy of that socket.
+pub async fn take_over(address: std::net::SocketAddr) -> tokio::net::TcpListener {
+    in_time("a free address", async {
+        loop {
+            match tokio::net::TcpListener::bind(address).await {
+                Ok(listener) => return listener,
+                Err(_) => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    })
+    .await
 }
 
 /// A `seamline` command that does not outlive its test.

@@ -6,7 +6,6 @@ use seamline_core::protocol::{Bookmark, Cut, Goodbye, Hello, ToDevice, ToServer,
 use seamline_core::rights::Grant;
 use seamline_core::{Edit, Incarnation, Op, Position, ServerId, Topology, codec};
 use seamline_link::{Acceptor, Caller, DeviceCertificate};
-use tokio::net::TcpListener;
 
 use super::{deliver_one, fresh_count};
 use crate::harness::*;
@@ -35,7 +34,7 @@ async fn outlasts_in(mut cluster: Cluster, lie: impl FnOnce(Call) -> Vec<ToDevic
     till.set_offline(true).unwrap();
     bump(&till, north(), "sold").await;
     cluster.kill(3).await;
-    let listener = TcpListener::bind(cluster.address(3)).await.unwrap();
+    let listener = crate::harness::take_over(cluster.address(3)).await;
     let acceptor = Acceptor::new(&identity_of(&cluster, 3)).unwrap();
     cluster.let_reach(&till, &[3]);
     till.set_offline(false).unwrap();

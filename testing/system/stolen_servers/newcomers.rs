@@ -6,7 +6,7 @@ use super::*;
 
 /// Has the key of server 3 answer a newcomer in a format of its choice. Returns whether it was shown the token.
 async fn is_shown_a_token(cluster: &Cluster, stolen: &ServerIdentity, token: &Token, format: Format) -> bool {
-    let listener = TcpListener::bind(cluster.address(3)).await.unwrap();
+    let listener = crate::harness::take_over(cluster.address(3)).await;
     let posing = async {
         loop {
             let (stream, _) = listener.accept().await.unwrap();
@@ -48,7 +48,7 @@ async fn a_device_that_has_only_enrolled_takes_no_link_of_format_33_from_a_stole
     let topology = cluster.device("guide", north()).await.topology().unwrap();
     let member = identity_of(&cluster, 1);
     let stolen = shut_out(&mut cluster).await;
-    let listener = TcpListener::bind(cluster.address(3)).await.unwrap();
+    let listener = crate::harness::take_over(cluster.address(3)).await;
     cluster.let_name_reach("till", &[3]);
     // The enrolment stands for one from before the shut-out, so a member countersigns it.
     let is_greeted = async {

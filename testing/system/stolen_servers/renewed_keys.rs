@@ -42,7 +42,7 @@ async fn it_is_no_peer_opens_no_console_and_passes_for_no_device_but_its_devices
 async fn members_send_it_nothing_if_it_answers_at_its_servers_address() {
     let mut cluster = Cluster::start(3).await;
     let old = renew(&mut cluster).await;
-    let listener = TcpListener::bind(cluster.address(3)).await.unwrap();
+    let listener = crate::harness::take_over(cluster.address(3)).await;
     eventually("a member's call", async || {
         let (stream, _) = listener.accept().await.unwrap();
         let Ok((Caller::Server(_), link)) = Acceptor::new(&old).unwrap().accept(stream).await else {
