@@ -141,11 +141,12 @@ async fn a_made_up_cut_puts_no_stock_in_doubt_and_a_true_one_does_so_only_once()
 
     for (shown, is_believed) in [(made_up, false), (bookmark.clone(), true), (bookmark, false)] {
         thief.welcomed(&cluster, 1).await;
-        let mut session = thief.connect(&cluster, 1).await;
-        let mut message = ToServer::Hello(Hello { shown: Some(shown), ..hello(vec![RUN]) });
+        let opening = [ToServer::Hello(Hello { shown: Some(shown), ..hello(vec![RUN]) })];
         let is_answer = |it: &ToDevice| matches!(it, ToDevice::Waiting | ToDevice::StartOver(_));
-        while session.ask(message, is_answer).await == ToDevice::Waiting {
-            message = ToServer::Heartbeat;
+        let (mut session, answer) = thief.open_with(&cluster, &opening, is_answer).await;
+        let mut answer = answer.unwrap();
+        while answer == ToDevice::Waiting {
+            answer = session.ask(ToServer::Heartbeat, is_answer).await;
         }
         let said = cluster.order("recovery --accept-selling-twice").await;
         assert_eq!(said.contains("granted again"), is_believed, "{said}");

@@ -139,8 +139,9 @@ async fn outboxes_that_need_a_lost_scope_are_delivered_with_no_operator() {
 
     // Another cluster's seal makes no scope.
     let forged = Authority::generate().seal_scope("a-forgery".parse().unwrap(), false);
-    let mut session = RawDevice::join(&cluster, north()).await.connect(&cluster, 1).await;
-    session.sender.send(&ToServer::Lost(Lost { editions: Vec::new(), scopes: vec![forged] })).await.unwrap();
+    let lost = ToServer::Lost(Lost { editions: Vec::new(), scopes: vec![forged] });
+    let forger = RawDevice::join(&cluster, north()).await;
+    drop(forger.open_with(&cluster, &[lost, ToServer::Hello(hello(vec![RUN]))], |_| true).await);
 
     cluster.let_reach(&resident, &[1, 2, 3]);
     crate::recovery::until_recovery(&cluster, "open", &["visitor: absent"]).await;

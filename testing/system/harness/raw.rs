@@ -94,6 +94,32 @@ impl RawDevice {
         RawSession { sender, receiver }
     }
 
+    /// Opens a session with these messages, and returns it with the first answer that is wanted, or why there will be none.
+    ///
+    /// A server that serves still turns callers away while it has not lately heard its peers, as just after its start or
+    /// on a busy machine. The library then calls again, and so does this.
+    pub async fn open_with(
+        &self,
+        cluster: &Cluster,
+        opening: &[ToServer],
+        is_wanted: impl Fn(&ToDevice) -> bool,
+    ) -> (RawSession<ToServer>, Result<ToDevice, Goodbye>) {
+        in_time("a server to take a call", async {
+            loop {
+                let mut session = self.connect(cluster, 1).await;
+                for message in opening {
+                    session.sender.queue(message);
+                }
+                session.sender.flush().await.unwrap();
+                match session.until(&is_wanted).await {
+                    Err(Goodbye::Isolated) => {}
+                    answer => return (session, answer),
+                }
+            }
+        })
+        .await
+    }
+
     /// A session that the server has welcomed. On a busy machine, a server may be out of touch for a moment.
     pub async fn welcomed(&self, cluster: &Cluster, server: u16) -> RawSession<ToServer> {
         let (session, bar) = self.greeted(cluster, server).await;

@@ -64,10 +64,10 @@ async fn a_moved_device_offers_the_edits_of_its_revoked_id_and_keeps_them_once_a
 async fn a_gap_is_still_named_once_the_server_that_heard_of_it_has_lost_its_disk() {
     let mut cluster = Cluster::start(3).await;
     let till = RawDevice::join(&cluster, north()).await;
-    let mut session = till.connect(&cluster, 1).await;
     let past = Past { last_dropped: Some(OwnGroup { run: RUN, sequence: 7 }), ..Past::default() };
-    session.sender.send(&ToServer::Past(past)).await.unwrap();
-    session.ask(ToServer::Hello(hello(vec![RUN])), |it| matches!(it, ToDevice::Welcome)).await;
+    let opening = [ToServer::Past(past), ToServer::Hello(hello(vec![RUN]))];
+    let (_session, answer) = till.open_with(&cluster, &opening, |it| matches!(it, ToDevice::Welcome)).await;
+    answer.unwrap();
     let office = cluster.operator("office", north()).await;
     cluster.move_to(&office, 2).await;
     eventually("the record", async || {

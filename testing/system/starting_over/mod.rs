@@ -251,7 +251,7 @@ async fn a_device_of_format_33_must_first_put_its_groups_back_and_is_named_unles
     let hear_of_restore = async |cluster: &Cluster| {
         old.welcomed(cluster, 1).await;
         let is_news = |it: &ToDevice| matches!(it, ToDevice::Topology(_) | ToDevice::StartOver(_));
-        old.connect(cluster, 1).await.ask(greeting.clone(), is_news).await
+        old.open_with(cluster, std::slice::from_ref(&greeting), is_news).await.1.unwrap()
     };
 
     restore(&mut cluster, 3, "first").await;
