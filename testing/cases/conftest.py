@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from cases.rig import CLONE, CONTROL, Bug
+from cases.rig import CLONE, CONTROL, Bug, schedule
 from cases.rig.processes import CLEANUP
 from cases.rig.verdict import give_up
 
@@ -14,9 +14,13 @@ from cases.rig.verdict import give_up
 def pytest_addoption(parser):
     parser.addoption("--case", action="append", default=[], help="run only the cases of this bug")
     parser.addoption("--control", action="store_true", help="leave each bug's trigger out, so that every case must pass")
+    parser.addoption("--quick", action="store_true", help="leave out the cases that slow.tsv lists")
+    parser.addoption("--list-slow", action="store_true", help="write slow.tsv again, from this run's times")
 
 
-def pytest_configure():
+def pytest_configure(config):
+    if config.getoption("list_slow") and not hasattr(config, "workerinput"):
+        config.pluginmanager.register(schedule.Stopwatch())
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
@@ -29,6 +33,8 @@ def pytest_collection_modifyitems(config, items):
         if unknown := wanted.difference(*map(ids_of, items)):
             raise pytest.UsageError(f"no case has the id {', '.join(sorted(unknown))}")
         items[:] = [item for item in items if wanted & ids_of(item)]
+    workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    items[:] = schedule.quick(items) if config.getoption("quick") else schedule.longest_first(items, workers)
     for item in items:
         if (mark := item.get_closest_marker("bug")) and not CONTROL:
             item.add_marker(pytest.mark.xfail(reason=", ".join(mark.args), raises=Bug, strict=not mark.kwargs.get("race")))
