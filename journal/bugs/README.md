@@ -605,6 +605,7 @@
 - [screens-3: the console's search box lost keystrokes](screens-3-a-search-box-lost-keystrokes.md)
 - [F2, F3, F5 and F7 to F9: the example app misled its cashier](screens-F2-F9-example-dead-ends.md)
 - [S3 and S6 to S12: the console's pages misled an operator](screens-S3-S12-console-pages.md)
+- [Screens that outlived what they showed](screens-that-outlive-their-step.md)
 - [seals-1: a claim that had just been granted was refused when its till sent it again](seals-1-granted-claim-is-refused.md)
 - [seals-2: after a restore, a true right could be spent on any seat](seals-2-late-sale-names-any-seat.md)
 - [seals-3: after a server was replaced, restoring an earlier backup quarantined honest tills](seals-3-restore-after-a-shut-out.md)
@@ -763,6 +764,7 @@
 - [tape-5: a refunded unit was "sold out" while another site's seam had no leader](tape-5-refund-at-a-seam-with-no-leader.md)
 - [tape-6: an exit said `left` of a refunded code](tape-6-refunded-code-leaves.md)
 - [taps-1: each repeated tap waited its whole time again](taps-1-each-repeat-waits-again.md)
+- [Tests that called a server once](tests-that-call-once.md)
 - [thief-1: a till could grow a row without limit, which every host rewrote at each use](thief-1-unbounded-notes.md)
 - [thief-2: a till could sell a seat twice with no alarm](thief-2-ticket-on-a-hand-back.md)
 - [thief-3: a use that outran its right made hosts differ](thief-3-use-before-its-grant.md)

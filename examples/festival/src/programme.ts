@@ -22,7 +22,3 @@ export const GATES = [
   { id: "gate-a", title: "Gate A" },
   { id: "gate-b", title: "Gate B" },
 ];
-
-export function labelOf(item: string): string {
-  return [STAGE, ...GOODS].find((it) => it.item === item)?.label ?? item;
-}

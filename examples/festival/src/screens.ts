@@ -26,6 +26,8 @@ export interface TillScreen extends HandheldScreen {
   catalog: Record<string, { title: string; price: number; closed: boolean; unlimited: boolean }>;
   seats: Record<string, Availability | "sold">;
   goods: Record<string, { held: number; availability: Availability }>;
+  /** Grows whenever one of the day's orders changes. */
+  orderChanges: number;
   own: Takings;
   /** Null while the till is offline. */
   site: Takings | null;

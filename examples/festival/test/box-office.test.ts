@@ -77,6 +77,7 @@ test("another till finds an order by part of a name, and with no network reprint
   await photograph(page, "festival-phone-order");
   await loseAnswer(page, "transfer", "reset");
   await button(east, "Transfer").click();
+  await button(east, "Transfer anyway").click();
   await sees(east, "Transferred to Grace");
   const transferred = await printedTicket(east);
   await button(east, "Next").click();

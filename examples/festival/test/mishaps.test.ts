@@ -124,7 +124,7 @@ test("a double tap or a double read at a gate is one entry, and refunding a used
   const scan = button(gate.getByRole("listitem").filter({ hasText: "13A" }), "Scan");
   await scan.scrollIntoViewIfNeeded();
   await doubleTap(scan, "Welcome");
-  await sees(gate, /Online · all sent[^]*Welcome\s*Main Stage 13A/);
+  await sees(gate, /Online · all sent[^]*Welcome\s*main-stage 13A/);
 
   await hearsOfTheEntry("west-till", "13A");
   await button(till, "Refund").click();
@@ -132,7 +132,7 @@ test("a double tap or a double read at a gate is one entry, and refunding a used
   await sees(till, "A ticket has already been used to get in.");
   await photograph(page, "festival-phone-refund");
   await button(till, "Yes, refund").click();
-  const flag = gate.getByRole("alert").filter({ hasText: "Void Main Stage 13A got in, and is no longer valid" });
+  const flag = gate.getByRole("alert").filter({ hasText: "Void main-stage 13A got in, and is no longer valid" });
   await flag.waitFor();
   await sees(gate.getByRole("status"), "Welcome");
   assert.equal(await gate.getByText("got in twice").count(), 0);

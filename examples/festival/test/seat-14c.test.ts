@@ -36,12 +36,12 @@ test("seat 14C is sold and admitted with no network, and the books then agree", 
   await button(gateB.getByRole("listitem").filter({ hasText: "14C" }), "Altered copy").click();
   await sees(gateB.getByRole("status"), /Refused\s*altered/);
   await show(gateA, ticket);
-  await sees(gateA.getByRole("status"), /Welcome\s*Main Stage 14C\s*Signed by its till/);
+  await sees(gateA.getByRole("status"), /Welcome\s*main-stage 14C\s*Signed by its till/);
   await photograph(page, "festival");
   await show(gateA, ticket);
   await sees(gateA.getByRole("status"), "Already in");
   await show(gateB, ticket);
-  await sees(gateB.getByRole("status"), /Welcome\s*Main Stage 14C/);
+  await sees(gateB.getByRole("status"), /Welcome\s*main-stage 14C/);
   assert.equal(await page.getByText("Second entry").count(), 0);
 
   await west.getByRole("tab", { name: "Takings" }).click();
@@ -49,7 +49,7 @@ test("seat 14C is sold and admitted with no network, and the books then agree", 
   await sees(west, "need a network");
 
   for (const one of all) await switchWifi(one, true);
-  for (const gate of [gateA, gateB]) await sees(gate.getByRole("alert"), "Second entry Main Stage 14C got in twice");
+  for (const gate of [gateA, gateB]) await sees(gate.getByRole("alert"), "Second entry main-stage 14C got in twice");
   await button(east, "14C").and(page.locator(".sold:disabled")).waitFor();
   await east.getByRole("tab", { name: "Takings" }).click();
   await sees(east.getByRole("table", { name: "This till" }), /£53\.00\s*Bram\s*card/);
@@ -79,7 +79,7 @@ test("on a phone, a seat that cannot be had greys out, and a refunded one comes 
   assert.match(await pay(east, "Cash"), /Confirmed/);
   const ticket = await printedTicket(east);
   await show(gate, ticket);
-  await sees(gate.getByRole("status"), /Welcome\s*Main Stage 11K/);
+  await sees(gate.getByRole("status"), /Welcome\s*main-stage 11K/);
   await photograph(gatePage, "festival-phone-gate");
   await button(east, "Refund").click();
   await button(east, "Yes, refund").click();

@@ -45,11 +45,11 @@ test("with the uplink down, a ticket that has been through one gate is refused a
   for (const one of [west, gateA, gateB]) await sees(one, /No uplink · .* · 3 neighbours/);
   const ticket = await sell(west, "14C");
   await show(gateA, ticket);
-  await sees(gateA.getByRole("status"), /Welcome\s*Main Stage 14C\s*Signed by its till/);
+  await sees(gateA.getByRole("status"), /Welcome\s*main-stage 14C\s*Signed by its till/);
   await sees(gateA, "1 inside");
   await hearsOfAScan("gate-b");
   await show(gateB, ticket);
-  await sees(gateB.getByRole("status"), /Already in\s*Main Stage 14C\s*Came in at Gate A at .*Heard from a neighbour/);
+  await sees(gateB.getByRole("status"), /Already in\s*main-stage 14C\s*Came in at Gate A at .*Heard from a neighbour/);
   await photograph(page, "festival-no-uplink");
 
   await page.getByRole("switch", { name: "Uplink" }).click();

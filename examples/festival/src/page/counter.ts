@@ -3,7 +3,7 @@
 import { type TemplateResult, html, nothing } from "lit-html";
 import { ROWS, STAGE } from "../programme.js";
 import type { Basket, TillScreen } from "../screens.js";
-import { type Taps, money, requestId } from "./handheld.js";
+import { type Taps, money, redraw, requestId } from "./handheld.js";
 
 export type Choices = Pick<Basket, "seats" | "goods" | "name">;
 
@@ -25,17 +25,22 @@ export class Counter {
   }
 
   draw(screen: TillScreen, notice: unknown): TemplateResult {
-    const { seats, goods, name } = this.#basket;
+    const { seats, name } = this.#basket;
+    // An item that has left the catalog leaves the basket too.
+    const goods = Object.fromEntries(Object.entries(this.#basket.goods).filter(([item]) => item in screen.catalog));
     const stage = screen.catalog[STAGE.item];
     if (!stage) return html`<p class="prompt">Waiting for the catalog.</p>`;
     const lines = Object.entries(goods).map(([item, count]) => ({ count, ...screen.catalog[item]! }));
     const total = lines.reduce((sum, { count, price }) => sum + count * price, seats.length * stage.price);
     const chosen = [...seats, ...lines.map(({ count, title }) => `${count} × ${title}`)];
     const pay = (tender: Basket["tender"], label: string) => {
-      const tap = this.taps.handler(() => this.pay({ ...this.#basket, id: requestId(), tender }));
+      const tap = this.taps.handler(() => this.pay({ ...this.#basket, goods, id: requestId(), tender }));
       return html`<button class="primary" ?disabled=${chosen.length === 0 || this.taps.guard.isUp} @click=${tap}>${label}</button>`;
     };
-    const named = ({ target }: { target: HTMLInputElement }) => this.#choose({ name: target.value });
+    const named = ({ target }: { target: HTMLInputElement }) => {
+      this.#choose({ name: target.value });
+      redraw();
+    };
     return html`<div class="stage">${stage.title} · ${stage.closed ? "closed" : money(stage.price)}</div>
       <div class="seats">${ROWS.map((row) => html`<span>${parseInt(row[0]!)}</span>${row.map((seat) => this.#seat(screen, seat))}`)}</div>
       <p class="legend"><span class="held">Held here</span><span class="free">Free</span><span class="out">Not here</span><span class="sold">Sold</span></p>
@@ -43,7 +48,7 @@ export class Counter {
       ${notice}
       <div class="basket">
         <span>${chosen.join(", ") || "Tap a seat or an item"}</span>
-        ${chosen.length > 0 ? html`<button class="quiet" @click=${this.taps.handler(() => this.#choose({ seats: [], goods: {} }))}>Clear</button>` : nothing}
+        ${chosen.length > 0 ? html`<button class="quiet" @click=${this.taps.handler(() => this.#choose(emptyBasket()))}>Clear</button>` : nothing}
         <b>${money(total)}</b>
       </div>
       <div class="pair">

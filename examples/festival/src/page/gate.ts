@@ -1,8 +1,11 @@
-/** A gate's screen. A code comes from a scanner that types it, from a photograph, or from the queue of recent customers. */
+/**
+ * A gate's screen. A code comes from a scanner that types it, from a photograph, or from the queue of recent customers.
+ * A gate's role reads no catalog, so it calls an item by the name in its code.
+ */
 
 import { type TemplateResult, html, nothing } from "lit-html";
 import type { Scanned } from "seamline";
-import { GATES, labelOf } from "../programme.js";
+import { GATES } from "../programme.js";
 import type { GateScreen, Judged, Paper } from "../screens.js";
 import { TapGuard, frame, insist, redraw, requestId } from "./handheld.js";
 
@@ -24,11 +27,12 @@ export class GatePage {
   draw(screen: GateScreen, papers: Paper[]): TemplateResult {
     const { tone, headline, what, why } = this.#shown;
     const scan = (code: string | Promise<string>) => this.#scan(screen, code);
-    const typed = (event: KeyboardEvent & { target: HTMLInputElement }) => event.key === "Enter" && scan(take(event.target));
+    // Some scanners end a code with two line endings.
+    const typed = ({ key, target }: KeyboardEvent & { target: HTMLInputElement }) => key === "Enter" && target.value.trim() && scan(take(target));
     const photographed = ({ target }: { target: HTMLInputElement }) => scan(readPhoto(target.files![0]!).finally(() => take(target)));
     const customer = ({ code, item, seat }: Paper) =>
       html`<li>
-        <span>${labelOf(item)} <b>${seat}</b></span>
+        <span>${item} <b>${seat}</b></span>
         <button class="quiet" @click=${() => scan(altered(code))}>Altered copy</button>
         <button ?disabled=${this.#isBusy} @click=${() => scan(code)}>Scan</button>
       </li>`;
@@ -85,7 +89,7 @@ function flag(gate: string, { id, kind, what }: GateScreen["flagged"][number]): 
 
 function show(scan: Judged): Shown {
   if (scan.verdict === "refused") return { tone: "stop", headline: "Refused", what: scan.reason.replace("_", " "), why: scan.message };
-  const what = `${labelOf(scan.item)} ${scan.seat ?? ""}`;
+  const what = `${scan.item} ${scan.seat ?? ""}`;
   const source = scan.hinted_by.length > 0 ? " Heard from a neighbour." : "";
   switch (scan.verdict) {
     case "admitted":

@@ -1,7 +1,7 @@
 /** What a till's screen and a gate's have in common. */
 
 import { type TemplateResult, html, nothing } from "lit-html";
-import type { Actions, HandheldScreen } from "../screens.js";
+import type { Actions, HandheldScreen, TillScreen } from "../screens.js";
 
 /** The second tap of a double tap comes within this time, and must not press whatever has appeared under the finger. */
 const DOUBLE_TAP_MS = 600;
@@ -13,6 +13,11 @@ const pounds = new Intl.NumberFormat("en-GB", { style: "currency", currency: "GB
 
 export function money(pence: number): string {
   return pounds.format(pence / 100);
+}
+
+/** An item that has left the catalog goes by its name. */
+export function titleOf(catalog: TillScreen["catalog"], item: string): string {
+  return catalog[item]?.title ?? item;
 }
 
 /** Draws the page again, after a change to something that only the page knows. */
@@ -56,8 +61,9 @@ export class Taps {
   }
 }
 
+/** It begins with the time, so sales that are named by it sort in the order of their making. */
 export function requestId(): string {
-  return [...crypto.getRandomValues(new Uint32Array(2))].map((number) => number.toString(36)).join("");
+  return [Date.now(), ...crypto.getRandomValues(new Uint32Array(2))].map((number) => number.toString(36)).join("");
 }
 
 /** The handheld's own answer, that it did not do what it was asked. After any other error, it may have. */

@@ -1,11 +1,10 @@
-/** The way back to a sale: the latest orders, a search by name, and one order with its tickets. */
+/** The way back to a sale: the latest orders, a search, and one order with its tickets. */
 
 import { type TemplateResult, html, nothing } from "lit-html";
 import type { Order } from "seamline";
 import { each } from "../places.js";
-import { labelOf } from "../programme.js";
-import type { Actions, TicketName } from "../screens.js";
-import { type Taps, ask, money, redraw } from "./handheld.js";
+import type { Actions, TicketName, TillScreen } from "../screens.js";
+import { type Taps, ask, money, redraw, titleOf } from "./handheld.js";
 
 export interface OrderActions {
   reprint(ticket: TicketName): unknown;
@@ -33,23 +32,23 @@ export class OrdersPage {
     redraw();
   }
 
-  drawList(open: (sale: string) => unknown): TemplateResult {
+  drawList(catalog: TillScreen["catalog"], open: (sale: string) => unknown): TemplateResult {
     const typed = ({ target }: { target: HTMLInputElement }) => this.search(target.value);
     const row = (order: Order) => {
-      const valid = unitsOf(order).map(({ what }) => what);
+      const valid = unitsOf(order, catalog).map(({ what }) => what);
       return html`<li><button @click=${this.taps.handler(() => open(order.sale))}>
         <b>${order.customer.name ?? "No name"}</b><small>${valid.join(", ") || "Refunded"}</small>
       </button></li>`;
     };
     const found = this.#found;
-    const hint = typeof found === "string" ? found : found.more ? "There are more. Type a name." : found.orders.length > 0 ? "" : "No order matches.";
-    return html`<input type="search" aria-label="Find an order" placeholder="Part of a name" maxlength="60" .value=${this.#text} @input=${typed} />
+    const hint = typeof found === "string" ? found : found.more ? "There are more. Type a name, a seat or an id." : found.orders.length > 0 ? "" : "No order matches.";
+    return html`<input type="search" aria-label="Find an order" placeholder="A name, a seat or a ticket's id" maxlength="100" .value=${this.#text} @input=${typed} />
       <ul class="orders">${typeof found === "string" ? nothing : found.orders.map(row)}</ul>
       <p class="hint">${hint}</p>`;
   }
 
-  drawOrder(order: Order, actions: OrderActions, notice: unknown): TemplateResult {
-    const units = unitsOf(order);
+  drawOrder(catalog: TillScreen["catalog"], order: Order, actions: OrderActions, notice: unknown): TemplateResult {
+    const units = unitsOf(order, catalog);
     const total = units.reduce((sum, { line }) => sum + line.price, 0);
     const named = ({ target }: { target: HTMLInputElement }) => (this.#newHolder = target.value);
     const unit = ({ line, place, what }: (typeof units)[number]) => {
@@ -72,9 +71,9 @@ export class OrdersPage {
 }
 
 /** Each unit of an order that has not been refunded or passed on. */
-function unitsOf({ lines }: Order): { line: Order["lines"][number]; place: number; what: string }[] {
+function unitsOf({ lines }: Order, catalog: TillScreen["catalog"]): { line: Order["lines"][number]; place: number; what: string }[] {
   const units = lines.flatMap((line) =>
-    each(line.places).map((place, index) => ({ line, place, what: `${labelOf(line.item)} ${line.seats[index] ?? ""}`.trim() })),
+    each(line.places).map((place, index) => ({ line, place, what: `${titleOf(catalog, line.item)} ${line.seats[index] ?? ""}`.trim() })),
   );
   return units.filter(({ line, place }) => !each(line.ended_places).includes(place));
 }

@@ -5,10 +5,9 @@
  */
 
 import type { Code, Order, Refusal, Refused, Reservation } from "seamline";
-import { labelOf } from "../programme.js";
-import type { Basket, Handover, Sold } from "../screens.js";
+import type { Basket, Handover, Sold, TillScreen } from "../screens.js";
 import type { Choices } from "./counter.js";
-import { ask, insist, money } from "./handheld.js";
+import { ask, insist, money, titleOf } from "./handheld.js";
 
 export type Paid = Sold & { basket: Basket };
 
@@ -27,7 +26,7 @@ export type Step =
   | { at: "receipt"; paid: Paid }
   | { at: "order"; order: Order }
   | { at: "transferring"; order: Order; handover: Handover }
-  | { at: "warning"; order: Order; handover: Handover }
+  | { at: "warning"; order: Order; handover: Handover; warning: string }
   | { at: "tickets"; title: string; sale: string; codes: Code[] }
   | { at: "asking"; reversal: Reversal; warning: string; back: Step }
   | { at: "reversing"; reversal: Reversal; id: string; back: Step }
@@ -53,11 +52,11 @@ export function saveStep(till: string, step: Step): void {
 }
 
 /** Sends the request that a step stands for. Null if the step waits for the cashier instead. */
-export function carryOut(till: string, step: Step): Promise<Outcome> | null {
+export function carryOut(till: string, step: Step, catalog: () => TillScreen["catalog"]): Promise<Outcome> | null {
   const orBackTo = (back: Step) => (error: Error): Outcome => [back, error.message];
   switch (step.at) {
     case "selling":
-      return sell(till, step.basket).catch(orBackTo({ at: "counter", basket: step.basket }));
+      return sell(till, step.basket, catalog).catch(orBackTo({ at: "counter", basket: step.basket }));
     case "confirming":
       return confirm(till, step.basket, step.reservation);
     case "cancelling":
@@ -71,37 +70,42 @@ export function carryOut(till: string, step: Step): Promise<Outcome> | null {
   }
 }
 
-/** Finds out whether the tickets have been used, before the cashier is asked to go ahead. */
-export async function askToReverse(till: string, reversal: Reversal, admits: boolean, back: Step): Promise<Step> {
-  const used = admits ? await ask(till, "used", { sale: reversal.sale }).catch(() => null) : 0;
+/** Finds out whether the tickets have been used or passed on, before the cashier is asked to go ahead. */
+export async function askToReverse(till: string, reversal: Reversal, back: Step): Promise<Step> {
+  const { lines } = await ask(till, "order", { sale: reversal.sale });
+  const used = lines.some((line) => line.admits) ? await ask(till, "used", { sale: reversal.sale }).catch(() => null) : 0;
   const warning =
     used === null ? "This till cannot find out just now whether the tickets have been used."
     : used > 0 ? `${used === 1 ? "A ticket has" : `${used} tickets have`} already been used to get in.`
     : "";
-  return { at: "asking", reversal, warning, back };
+  const holders = new Set(lines.flatMap((line) => (line.ended ? [] : (line.holder?.name ?? []))));
+  const transferred = holders.size > 0 ? `This also voids what was transferred to ${[...holders].join(", ")}.` : "";
+  return { at: "asking", reversal, warning: `${warning} ${transferred}`.trim(), back };
 }
 
 /** A transfer does not make a used ticket good again, so the cashier is asked first. */
 export async function askToTransfer(till: string, order: Order, handover: Handover): Promise<Step> {
   const used = await ask(till, "used", { sale: handover.sale, place: handover.place }).catch(() => null);
-  return { at: used ? "warning" : "transferring", order, handover };
+  if (used === 0) return { at: "transferring", order, handover };
+  const warning = used === null ? "This till cannot find out just now whether the ticket has been used." : "This ticket has already been used to get in.";
+  return { at: "warning", order, handover, warning };
 }
 
 /** Cash is in the hand already. A card may be declined, so its basket is only reserved. */
-async function sell(till: string, basket: Basket): Promise<Outcome> {
+async function sell(till: string, basket: Basket, catalog: () => TillScreen["catalog"]): Promise<Outcome> {
   const answer = await insist(till, basket.tender === "card" ? "reserve" : "sell", basket);
   if (answer.outcome === "confirmed") return [{ at: "receipt", paid: { ...answer, basket } }];
   if (answer.outcome === "reserved") return [{ at: "charging", basket, reservation: answer }];
-  return withoutRefusedLine(basket, answer);
+  return withoutRefusedLine(basket, answer, catalog());
 }
 
-function withoutRefusedLine(basket: Basket, { reason, index }: Refused): Outcome {
+function withoutRefusedLine(basket: Basket, { reason, index }: Refused, catalog: TillScreen["catalog"]): Outcome {
   if (reason === "unavailable") return [{ at: "counter", basket }, "No sale. No answer in time. Please try again."];
   const seat = basket.seats[index];
   const item = Object.keys(basket.goods)[index - basket.seats.length];
   const seats = basket.seats.filter((other) => other !== seat);
   const goods = Object.fromEntries(Object.entries(basket.goods).filter(([other]) => other !== item));
-  const what = seat ? `Seat ${seat}` : labelOf(item ?? "That");
+  const what = seat ? `Seat ${seat}` : titleOf(catalog, item ?? "That");
   // The network may be back in a moment.
   const rest = reason === "offline" ? basket : { ...basket, seats, goods };
   return [{ at: "counter", basket: rest }, `No sale. ${what} ${REFUSALS[reason] ?? `was refused: ${reason}.`}`];

@@ -3,10 +3,9 @@
 import { type TemplateResult, html, nothing, svg } from "lit-html";
 import type { Code, Order } from "seamline";
 import { encode } from "uqr";
-import { labelOf } from "../programme.js";
 import type { Basket, TillScreen } from "../screens.js";
 import { type Choices, Counter } from "./counter.js";
-import { Taps, ask, frame, money, redraw, requestId } from "./handheld.js";
+import { Taps, ask, frame, money, redraw, requestId, titleOf } from "./handheld.js";
 import { type OrderActions, OrdersPage } from "./orders.js";
 import { takings } from "./takings.js";
 import { type Paid, type Reversal, type Step, askToReverse, askToTransfer, carryOut, saveStep, savedStep } from "./till-steps.js";
@@ -17,6 +16,7 @@ export class TillPage {
   #tab: (typeof TABS)[number] = "Sell";
   #notice = "";
   #step: Step;
+  #screen: TillScreen | undefined;
   readonly #taps = new Taps(() => (this.#notice = ""));
   readonly #counter = new Counter(this.#taps, (basket) => this.#go({ at: "selling", basket }), (choices) => this.#choose(choices));
   readonly #orders: OrdersPage;
@@ -33,6 +33,8 @@ export class TillPage {
   }
 
   draw(screen: TillScreen): TemplateResult {
+    if (screen.orderChanges !== this.#screen?.orderChanges) void this.#reloadOrder();
+    this.#screen = screen;
     const tab = (name: (typeof TABS)[number]) => {
       const choose = this.#taps.handler(() => {
         this.#tab = name;
@@ -54,7 +56,7 @@ export class TillPage {
       case "counter":
         if (screen.trouble?.isBarred) return nothing;
         if (this.#tab === "Sell") return this.#counter.draw(screen, notice);
-        return [notice, this.#orders.drawList((sale) => this.#goLater(ask(this.id, "order", { sale }).then((order) => ({ at: "order", order }))))];
+        return [notice, this.#orders.drawList(screen.catalog, (sale) => this.#goLater(ask(this.id, "order", { sale }).then((order) => ({ at: "order", order }))))];
       case "charging":
         return html`<p class="prompt">Charge ${money(step.reservation.total)} to the card
             <small>Set aside until ${new Date(step.reservation.expires_ms).toLocaleTimeString("en-GB", { timeStyle: "short" })}</small></p>
@@ -64,14 +66,14 @@ export class TillPage {
       case "receipt":
         return this.#receipt(step.paid, screen.catalog, notice);
       case "order":
-        return this.#orders.drawOrder(step.order, this.#actionsOn(step.order), notice);
+        return this.#orders.drawOrder(screen.catalog, step.order, this.#actionsOn(step.order), notice);
       case "tickets":
         return html`<p class="confirmed">${step.title}</p>
-          <div class="tickets">${step.codes.map((code) => ticket(step.sale, code))}</div>
+          <div class="tickets">${tickets(step.sale, step.codes, screen.catalog)}</div>
           <div class="pair">${this.#taps.button("Print", () => printOnly(this.id))}${goTo("Next", { at: "counter" }, "primary")}</div>`;
       case "warning":
-        return html`<p class="prompt" role="alert">This ticket has already been used to get in.</p>
-          <div class="pair">${goTo("Keep it", { at: "order", order: step.order })}${goTo("Transfer anyway", { ...step, at: "transferring" }, "primary")}</div>`;
+        return html`<p class="prompt" role="alert">${step.warning}</p>
+          <div class="pair">${goTo("Keep it", { at: "order", order: step.order })}${goTo("Transfer anyway", { at: "transferring", order: step.order, handover: step.handover }, "primary")}</div>`;
       case "asking":
         return this.#question(step);
       case "advising":
@@ -82,11 +84,11 @@ export class TillPage {
   }
 
   #receipt({ sale, total, lines, codes, codes_error, basket: { tender } }: Paid, catalog: TillScreen["catalog"], notice: unknown): TemplateResult {
-    const reverse = (kind: Reversal["kind"]) => () => this.#askToReverse({ kind, sale, total, tender }, lines);
+    const reverse = (kind: Reversal["kind"]) => () => this.#askToReverse({ kind, sale, total, tender });
     return html`<p class="confirmed">Confirmed · ${money(total)} ${tender}</p>
-      ${lines.map((line) => (line.admits ? nothing : html`<p class="handover">Hand over ${line.count} × ${catalog[line.item]?.title ?? line.item}</p>`))}
+      ${lines.map((line) => (line.admits ? nothing : html`<p class="handover">Hand over ${line.count} × ${titleOf(catalog, line.item)}</p>`))}
       <div class="tickets">
-        ${codes?.map((code) => ticket(sale, code))}
+        ${tickets(sale, codes ?? [], catalog)}
         ${codes_error ? html`<p class="notice" role="alert">No ticket could be printed: ${codes_error.message}</p>` : nothing}
       </div>
       ${notice}
@@ -117,19 +119,19 @@ export class TillPage {
         if (name) void this.#goLater(askToTransfer(this.id, order, { ...ticket, id: requestId(), name }));
         else this.#notice = "Type the new holder's name first.";
       },
-      refund: (total) => this.#askToReverse({ kind: "refund", sale: order.sale, total, tender: null }, order.lines),
+      refund: (total) => this.#askToReverse({ kind: "refund", sale: order.sale, total, tender: null }),
       close: () => this.#go({ at: "counter" }),
     };
   }
 
-  #askToReverse(reversal: Reversal, lines: Paid["lines"]): Promise<void> {
-    return this.#goLater(askToReverse(this.id, reversal, lines.some((line) => line.admits), this.#step));
+  #askToReverse(reversal: Reversal): Promise<void> {
+    return this.#goLater(askToReverse(this.id, reversal, this.#step));
   }
 
   /** Shows the saved step if another tab, or a page before the browser's Back, has moved on. Returns whether one has. */
   #catchUp(): boolean {
     const saved = savedStep(this.id);
-    if (JSON.stringify(saved) === JSON.stringify(this.#step)) return false;
+    if (isSame(saved, this.#step)) return false;
     this.#step = saved;
     this.#notice = "";
     this.#counter.fill(saved.at === "counter" ? saved.basket : undefined);
@@ -157,8 +159,20 @@ export class TillPage {
     this.#notice = notice;
     this.#taps.guard.raise();
     if (step.at === "counter" && this.#tab === "Orders") void this.#orders.search();
-    void carryOut(this.id, step)?.then((outcome) => this.#go(...outcome));
+    void this.#reloadOrder();
+    void carryOut(this.id, step, () => this.#screen?.catalog ?? {})?.then((outcome) => {
+      // Another page may have had the same answer, and seen the customer through.
+      if (isSame(this.#step, step)) this.#go(...outcome);
+    });
     redraw();
+  }
+
+  /** Another till may have refunded or transferred the order that is open. */
+  async #reloadOrder(): Promise<void> {
+    const before = this.#step;
+    if (before.at !== "order") return;
+    const order = await ask(this.id, "order", { sale: before.order.sale }).catch(() => before.order);
+    if (this.#step === before && !isSame(before, { at: "order", order })) this.#go({ at: "order", order });
   }
 
   /** Goes to a step that needs only a look at the handheld, unless the cashier has moved on meanwhile. */
@@ -174,16 +188,25 @@ export class TillPage {
   }
 }
 
+function isSame(one: Step, other: Step): boolean {
+  return JSON.stringify(one) === JSON.stringify(other);
+}
+
 function printOnly(till: string): void {
   for (const handheld of document.querySelectorAll<HTMLElement>(".handheld")) handheld.toggleAttribute("data-unprinted", handheld.id !== till);
   print();
 }
 
-function ticket(sale: string, { code, item, seat, days }: Code): TemplateResult {
+/** A phone has room for one, so each says how many there are. */
+function tickets(sale: string, codes: Code[], catalog: TillScreen["catalog"]): TemplateResult[] {
+  return codes.map((code, index) => ticket(sale, code, titleOf(catalog, code.item), codes.length > 1 ? ` · ${index + 1} of ${codes.length}` : ""));
+}
+
+function ticket(sale: string, { code, seat, days }: Code, title: string, ordinal: string): TemplateResult {
   const { data, size } = encode(code, { ecc: "M", border: 4 });
   const path = data.flatMap((row, y) => row.map((isDark, x) => (isDark ? `M${x} ${y}h1v1h-1z` : ""))).join("");
   return html`<article class="ticket">
-    <div><small>Brightwater · ${days.join(", ")}</small><b>${labelOf(item)}</b></div>
+    <div><small>Brightwater · ${days.join(", ")}${ordinal}</small><b>${title}</b></div>
     <strong>${seat ?? "Admit 1"}</strong>
     <svg role="img" aria-label="QR code" viewBox="0 0 ${size} ${size}" shape-rendering="crispEdges">${svg`<path d=${path} />`}</svg>
     <code>${sale}</code>

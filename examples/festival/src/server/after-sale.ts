@@ -8,6 +8,13 @@ import type { Actions, Handover, Printed, Refunded, Repayment, Sold, TicketName 
 /** A customer is waiting for this. */
 const USED_WAIT_MS = 4000;
 const LISTED_MAX = 20;
+/** Shorter texts would match ids by chance. */
+const ID_PART_MIN = 8;
+
+/** The screen's id for a sale, which begins with its time. */
+function idOf(sale: string): string {
+  return sale.slice(sale.lastIndexOf("/") + 1);
+}
 
 export class AfterSale {
   /** By the screen's id for the request, so that one which is sent again gets the first answer. */
@@ -16,17 +23,21 @@ export class AfterSale {
   constructor(
     private readonly till: Till,
     private readonly cashier: string,
-    /** The day's sales, in the order in which this device heard of them. */
-    private readonly sales: () => string[],
+    /** The day's sales that this device has heard of, with their seats. */
+    private readonly sales: ReadonlyMap<string, string[]>,
     private readonly isOnline: () => boolean,
   ) {}
 
-  /** With no text, the latest. The till watches the day's orders, so this needs no network. */
+  /** By name, seat or id, or with no text the latest. The till watches the day's orders, so this needs no network. */
   async find({ text }: { text: string }): Promise<ReturnType<Actions["find"]>> {
-    if (text.trim()) return this.till.findOrders(text, { days: [DAY], limit: LISTED_MAX });
-    const sales = this.sales().reverse();
+    const wanted = text.trim();
+    const sales = [...this.sales]
+      .filter(([sale, seats]) => !wanted || seats.includes(wanted.toUpperCase()) || (wanted.length >= ID_PART_MIN && sale.includes(wanted)))
+      .map(([sale]) => sale)
+      .sort((one, other) => (idOf(one) < idOf(other) ? 1 : -1));
     const orders = await Promise.all(sales.slice(0, LISTED_MAX).map((sale) => this.till.order(sale)));
-    return { orders, more: sales.length > LISTED_MAX };
+    const named = wanted ? await this.till.findOrders(wanted, { days: [DAY], limit: LISTED_MAX }) : { orders: [], more: false };
+    return { orders: [...named.orders.filter(({ sale }) => !sales.includes(sale)), ...orders], more: named.more || sales.length > LISTED_MAX };
   }
 
   order({ sale }: { sale: string }): Promise<ReturnType<Actions["order"]>> {

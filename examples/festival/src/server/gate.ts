@@ -2,7 +2,7 @@
 
 import { Gate, type Ticket } from "seamline";
 import { each } from "../places.js";
-import { DAY, labelOf } from "../programme.js";
+import { DAY } from "../programme.js";
 import type { GateScreen, Judged } from "../screens.js";
 import type { Handheld } from "./handheld.js";
 
@@ -39,5 +39,5 @@ function flags({ sale, lines, scans }: Ticket): GateScreen["flagged"] {
 function describe(lines: Ticket["lines"], places: number[]): string {
   const flagged = lines.filter((line) => each(line.places).some((place) => places.includes(place)));
   // A transfer leaves two lines for one seat.
-  return [...new Set(flagged.map((line) => [labelOf(line.item), ...line.seats].join(" ")))].join(", ") || "A ticket sold offline";
+  return [...new Set(flagged.map((line) => [line.item, ...line.seats].join(" ")))].join(", ") || "A ticket sold offline";
 }

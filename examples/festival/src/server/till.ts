@@ -18,6 +18,7 @@ export class BoxOffice {
   readonly #till: Till;
   /** The seats of each sale that this device has heard of, less those refunded. */
   readonly #seatsBySale = new Map<string, string[]>();
+  #orderChanges = 0;
   #siteTakings: Takings | null = null;
 
   private constructor(
@@ -25,7 +26,7 @@ export class BoxOffice {
     readonly post: (typeof TILLS)[number],
   ) {
     this.#till = new Till(handheld.device);
-    this.afterSale = new AfterSale(this.#till, post.cashier, () => [...this.#seatsBySale.keys()], () => handheld.screen().isOnline);
+    this.afterSale = new AfterSale(this.#till, post.cashier, this.#seatsBySale, () => handheld.screen().isOnline);
   }
 
   static async open(handheld: Handheld, post: (typeof TILLS)[number]): Promise<BoxOffice> {
@@ -84,7 +85,7 @@ export class BoxOffice {
       goods[item] = { held, availability: availability(item, item, held > 0 || catalog[item]!.unlimited) };
     }
     const own = await this.#till.takings(DAY);
-    return { ...screen, cashier: this.post.cashier, catalog, seats, goods, own, site: screen.isOnline ? this.#siteTakings : null };
+    return { ...screen, cashier: this.post.cashier, catalog, seats, goods, orderChanges: this.#orderChanges, own, site: screen.isOnline ? this.#siteTakings : null };
   }
 
   /** The lines name no price, so the catalog's counts. Each seat has a line, so that a refusal says which one it is about. */
@@ -133,6 +134,7 @@ export class BoxOffice {
         const { lines } = await this.#till.order(sale);
         this.#seatsBySale.set(sale, lines.flatMap((line) => (line.ended ? [] : line.seats)));
       }
+      this.#orderChanges++;
       // A seat of its block may have come back.
       if (ended.length > 0) void this.handheld.inBackground("stock up", () => this.#stockUp());
     }

@@ -92,16 +92,20 @@ export function serve(tills: BoxOffice[], gates: Entrance[], router: Router): Se
     return response.writeHead(200, { "content-type": TYPES[extname(file)] ?? "text/javascript" }).end(content);
   }
 
-  return createServer((request, response) => answer(request, response).catch((error) => response.writeHead(statusOf(request, error)).end(forCashier(error))));
+  return createServer((request, response) => answer(request, response).catch((error) => response.writeHead(statusOf(request, error)).end(forCashier(request, error))));
 }
 
 /** The library's messages are for a programmer, who finds them in the log. */
-function forCashier(error: Error): string {
+function forCashier(request: IncomingMessage, error: Error): string {
   if (!(error instanceof SeamlineError)) return error.message;
+  const conflicts: Record<string, string> = {
+    confirm: "That basket is no longer set aside.",
+    void: "That sale can no longer be voided. Refund it instead.",
+  };
   const words: Record<string, string> = {
     unavailable: "That needs the network. Try again once this handheld is online.",
     not_found: "This handheld cannot find that. It may have expired.",
-    conflict: "That sale has changed. Open it again under Orders.",
+    conflict: conflicts[request.url!.split("/").at(-1)!] ?? "That sale has changed. Open it again under Orders.",
   };
   if (words[error.code]) console.error(error.message);
   return words[error.code] ?? error.message;
