@@ -155,6 +155,7 @@
 - [What a gate costs](what-a-gate-costs.md)
 - [What a gate remembers after a restore](what-a-gate-remembers.md)
 - [What a vouch can check](what-a-vouch-can-check.md)
+- [What cannot be prevented](what-cannot-be-prevented.md)
 - [What servers refuse, and why no honest device meets it](what-servers-refuse.md)
 - [Whom a returning server waits for](whom-to-wait-for.md)
 - [Noticing a backup that is put back in place](witness-marker.md)
