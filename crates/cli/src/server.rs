@@ -31,6 +31,9 @@ pub struct Arguments {
     /// This is the first start of a new cluster. Never give it again, least of all after losing a disk
     #[arg(long)]
     found: bool,
+    /// Raise data of format 33 or 34 to format 35, for good. Stop every server first, and give this to each
+    #[arg(long, env = "SEAMLINE_RAISE_FORMAT")]
+    raise_format: bool,
     /// Where to listen, if not at this server's address in the configuration, as behind NAT
     #[arg(long, value_name = "ADDR", env = "SEAMLINE_LISTEN")]
     listen: Option<SocketAddr>,
@@ -87,6 +90,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         tuning,
         data,
         found,
+        raise_format: arguments.raise_format,
         listen,
         admin,
         proxy,

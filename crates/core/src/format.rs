@@ -2,6 +2,8 @@
 //!
 //! A later format only adds to an earlier one: variants at the end of an enum, new types and new keys. So whoever
 //! speaks a format can read all those before it, and a format is only ever a reason not to *send* or *write* something.
+//!
+//! No link and no running cluster is below [`Format::SPOKEN_MIN`]. What the formats before it have stored is still read.
 
 use std::fmt;
 
@@ -29,12 +31,19 @@ pub enum Format {
 pub struct UnknownFormat(pub u32);
 
 impl Format {
-    /// All that this release speaks, the oldest first.
+    /// All whose stored data this release reads, the oldest first.
     pub const ALL: [Self; 3] = [Self::V33, Self::V34, Self::V35];
     /// The first that was released.
     pub const OLDEST: Self = Self::V33;
+    /// The oldest that this release speaks, or runs a cluster at.
+    pub const SPOKEN_MIN: Self = Self::V35;
     /// The one that a new cluster starts at.
     pub const LATEST: Self = Self::V35;
+
+    /// All that this release speaks, the oldest first.
+    pub fn spoken() -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().filter(|&format| format >= Self::SPOKEN_MIN)
+    }
 }
 
 impl From<Format> for u32 {

@@ -137,7 +137,8 @@ async fn one_server_cannot_answer_for_another() {
 #[tokio::test]
 async fn both_ends_are_told_of_a_version_mismatch() {
     let cluster = Cluster::new().await;
-    for protocols in [vec!["seamline/1".into()], Vec::new()] {
+    let unspoken = vec!["seamline/33".into(), "seamline/34".into()];
+    for protocols in [vec!["seamline/1".into()], unspoken, Vec::new()] {
         let dialer = Dialer::new(cluster.identity.credentials(), None).unwrap().offering(protocols);
         let ends = tokio::join!(dialer.connect::<(), ()>(SERVER, cluster.address()), cluster.accept());
         assert!(matches!(ends, (Err(LinkError::Version), Err(LinkError::Version))));

@@ -37,7 +37,7 @@ pub fn protocol(format: Format) -> Vec<u8> {
 }
 
 fn format_named(name: &[u8]) -> Option<Format> {
-    Format::ALL.into_iter().find(|&format| protocol(format) == name)
+    Format::spoken().find(|&format| protocol(format) == name)
 }
 
 /// How long a caller waits for the next bytes of a handshake, unless it has a limit of its own.
@@ -108,7 +108,7 @@ impl Dialer {
                 .map_err(InvalidCredentials::because)?,
             None => builder.with_no_client_auth(),
         };
-        config.alpn_protocols = Format::ALL.map(protocol).into();
+        config.alpn_protocols = Format::spoken().map(protocol).collect();
         config.resumption = Resumption::disabled();
         config.max_fragment_size =
             credentials.and_then(Credentials::identity).map(|_| DEVICE_RECORD_BYTES_MAX);
@@ -126,9 +126,9 @@ impl Dialer {
         certificate::has_always_countersigned(&self.root)
     }
 
-    /// The same dialer, for links of no earlier format than `oldest`. At first a dialer offers every format.
+    /// The same dialer, for links of no earlier format than `oldest`. At first a dialer offers every format that is spoken.
     pub fn at_least(&self, oldest: Format) -> Self {
-        self.offering(Format::ALL.into_iter().filter(|&format| format >= oldest).map(protocol).collect())
+        self.offering(Format::spoken().filter(|&format| format >= oldest).map(protocol).collect())
     }
 
     /// The same dialer, for links of no later format than `latest`, as an older release would make.
@@ -237,14 +237,18 @@ impl Acceptor {
             .map_err(InvalidCredentials::because)?;
         config.send_tls13_tickets = 0;
         let config_at = |cluster| {
-            let (reached, ahead): (Vec<_>, Vec<_>) = Format::ALL.into_iter().partition(|&it| it <= cluster);
+            let (reached, ahead): (Vec<_>, Vec<_>) = Format::spoken().partition(|&it| it <= cluster);
             let mut config = config.clone();
             config.alpn_protocols = reached.into_iter().rev().chain(ahead).map(protocol).collect();
             (cluster, Arc::new(config))
         };
         let root = PublicKey::of_certificate(&credentials.root)
             .ok_or_else(|| InvalidCredentials::because("the root's key is not P-256"))?;
-        Ok(Self { configs: Format::ALL.map(config_at).into(), incarnation: identity.incarnation(), root })
+        Ok(Self {
+            configs: Format::spoken().map(config_at).collect(),
+            incarnation: identity.incarnation(),
+            root,
+        })
     }
 
     /// Shakes hands for a cluster of the latest format, and says who called.
@@ -252,7 +256,7 @@ impl Acceptor {
         self.accept_at(Format::LATEST, stream).await
     }
 
-    /// The same for a cluster of any format. The link gets the latest that both the caller and the cluster have. It gets
+    /// The same for a cluster of any spoken format. The link gets the latest that both the caller and the cluster have. It gets
     /// a later one only if the caller [offers no other](Dialer::at_least), and it is for the server to judge that.
     pub async fn accept_at(&self, cluster: Format, stream: TcpStream) -> Result<(Caller, Link), LinkError> {
         stream.set_nodelay(true)?;
@@ -299,7 +303,7 @@ fn agreed(
     let agreed = stream.get_ref().1.alpn_protocol().and_then(format_named);
     let (agreed, offered) = agreed.zip(offered).ok_or(LinkError::Version)?;
     let challenge = match &stream {
-        _ if !is_challenged || agreed < Format::V34 => None,
+        _ if !is_challenged => None,
         TlsStream::Client(stream) => countersignature::challenge(stream.get_ref().1),
         TlsStream::Server(stream) => countersignature::challenge(stream.get_ref().1),
     };

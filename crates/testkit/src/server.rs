@@ -25,6 +25,7 @@ impl Server {
             topology: topology.clone(),
             tuning: Tuning::default(),
             found: !data.exists(),
+            raise_format: false,
             data,
             listen: None,
             admin: None,
