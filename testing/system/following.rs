@@ -58,7 +58,7 @@ impl Festival {
             })
         })
         .await;
-        let mut follower = Follower::start(&console).await.unwrap();
+        let mut follower = Some(Follower::start(&console).await.unwrap());
         assert_eq!(round(&mut follower).await, [].into());
         follower
     }

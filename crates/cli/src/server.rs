@@ -8,10 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use seamline_console::{Console, start_patrol};
 use seamline_link::{AddressBook, Dialer, Proxy, ServerIdentity};
+use seamline_server::FOUNDING_VERSION;
 use seamline_server::shell::{self, Addresses, Admin, Options};
-use seamline_server::{FOUNDING_VERSION, Restater};
-use seamline_tickets::archive::{closes, closing_prefix};
-use seamline_tickets::{end_lost_heirs, endings_around};
 
 use crate::config::{Config, HAS_PEERS_NOTE};
 use crate::open_files::allow_many_connections;
@@ -83,7 +81,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         anyhow::Ok(Admin { address, logins: config.logins.unwrap_or_default(), console, alarms })
     });
     let admin = admin.transpose()?;
-    let restater = Some(Restater { set_of: endings_around, restate: end_lost_heirs, closing_prefix, closes });
     let options = Options {
         identity,
         topology,
@@ -96,7 +93,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         proxy,
         addresses,
         real_time,
-        restater,
         summaries: &seamline_tickets::SUMMARIES,
     };
     Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)

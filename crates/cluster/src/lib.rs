@@ -46,4 +46,4 @@ pub use pressure::Pressure;
 pub use probe::{Phase, Probe, Wait};
 pub use recovery::{MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry};
 pub use rulings::{AccessOrder, AccessRefusal, Ruling, Rulings};
-pub use settings::{InvalidTuning, Restater, Settings, Tuning};
+pub use settings::{InvalidTuning, Settings, Tuning};

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
+use seamline_core::Scope;
 use seamline_core::protocol::Read;
 use seamline_core::rights::{CATALOG_PREFIX, ITEM_PREFIX, catalog_prefix_of};
 use seamline_core::spelling::composed;
-use seamline_core::{Format, Scope};
 use seamline_server::{Inquiry, Search, Sieve};
 use seamline_stock_report::RowSource;
 use seamline_tickets::Listing;
@@ -51,9 +51,6 @@ impl Console {
         (start, text): (&str, &str),
         is_wanted: impl Fn(&str) -> bool,
     ) -> Result<Vec<String>, Error> {
-        if self.roll_call().await?.statuses().any(|status| status.formats.latest < Format::V35) {
-            return Ok(names);
-        }
         let past = |item: &str| format!("{}{}", catalog_prefix_of(item), char::MAX);
         let count = search.rows_max;
         // No later name would be on the page.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use seamline_core::{Format, ServerId, Topology};
+use seamline_core::{ServerId, Topology};
 use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{Finding, Inquiry};
@@ -92,16 +92,10 @@ impl Lines {
         }
     }
 
-    /// A server of a later release than format 33 has more to report, even while its cluster is still at that format.
     async fn dial(&self, server: ServerId, address: &str, activity: &Activity) -> Result<Line, LinkError> {
-        match self.dialer.at_least(Format::V34).connect_noting(server, address, activity).await {
-            Ok((mut calls, answers)) => {
-                calls.queue(&OperatorCall::PreferJson);
-                Ok((calls, answers))
-            }
-            Err(LinkError::Version) => self.dialer.connect_noting(server, address, activity).await,
-            Err(error) => Err(error),
-        }
+        let (mut calls, answers) = self.dialer.connect_noting(server, address, activity).await?;
+        calls.queue(&OperatorCall::PreferJson);
+        Ok((calls, answers))
     }
 }
 

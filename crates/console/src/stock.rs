@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use seamline_core::protocol::{Page, Read};
 use seamline_core::rights::{ITEM_PREFIX, Item, SeatMap, Slice};
-use seamline_core::{Entry, Format, Scope, ServerId, Units, codec};
+use seamline_core::{Entry, Scope, ServerId, Units, codec};
 use seamline_server::{Finding, Inquiry, Search, Sieve};
 use seamline_stock_report::{HolderUnits, ItemReport, RowSource, report_on_items};
 use serde::{Deserialize, Serialize};
@@ -213,10 +213,7 @@ impl Console {
             let stocked = self.names_found(search.clone(), begins).await?;
             names = self.with_listed_names(stocked, &search, (&filter.search, ""), begins).await?;
         }
-        if names.len() < count
-            && filter.search.contains(char::is_alphanumeric)
-            && self.roll_call().await?.statuses().all(|status| status.formats.latest >= Format::V34)
-        {
+        if names.len() < count && filter.search.contains(char::is_alphanumeric) {
             let (prefix, sieve) = (ITEM_PREFIX.to_owned(), Sieve::NameResembles(filter.search.clone()));
             let search = Search { prefix, sieve, after: search.after.filter(|_| is_past_those), ..search };
             let is_other = |name: &str| !begins(name);

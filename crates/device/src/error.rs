@@ -43,7 +43,7 @@ pub enum Error {
     #[error("{0}")]
     InvalidArgument(String),
     #[error(
-        "this needs format 34, which no server has shown this device: sync it, or run `seamline cluster finalize`"
+        "this needs a later format than any server has shown this device: sync it, or run `seamline cluster finalize`"
     )]
     NotFinalized,
     #[error("there is no reservation {0:?}: it has expired or ended, or was never made on this device")]

@@ -1,4 +1,4 @@
-//! What a seam makes up for once its cluster is at format 35, since it could not record it before.
+//! What a seam makes up for, since it could not record it before format 35.
 //!
 //! It goes through its catalog, for the names that are [unlimited](super::unlimited). After a restore it also goes through its
 //! devices' rights, for [sales of lost stock](super::retold_sales). Each decision takes a page. Either pass may be repeated, and
@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use seamline_core::rights::{CATALOG_PREFIX, RIGHT_PREFIX, Switch};
-use seamline_core::{Format, Row, Scope};
+use seamline_core::{Row, Scope};
 
 use super::{Draft, Rows};
 
@@ -18,10 +18,9 @@ const NAMES_MAX: usize = 1 << 16;
 /// One leader's progress.
 pub struct Backfill {
     scope: Scope,
-    is_finalized: bool,
     listings: Option<Pass>,
     rights: Option<Pass>,
-    /// The items that have been listed as unlimited under this leader. An older app does that without asking the seam.
+    /// The items that have been listed as unlimited under this leader. An older app saved such listings without asking the seam.
     names: BTreeSet<String>,
 }
 
@@ -37,11 +36,7 @@ impl Backfill {
     pub fn new(scope: Scope, cut: &dyn Rows) -> Self {
         let listings = Pass::if_due(CATALOG_PREFIX, cut);
         let rights = cut.incarnation().is_restored().then(|| Pass::if_due(RIGHT_PREFIX, cut)).flatten();
-        Self { scope, is_finalized: false, listings, rights, names: BTreeSet::new() }
-    }
-
-    pub fn note_format(&mut self, format: Format) {
-        self.is_finalized = format >= Format::V35;
+        Self { scope, listings, rights, names: BTreeSet::new() }
     }
 
     /// Notes that a field of any scope's catalog has been set to true.
@@ -55,7 +50,7 @@ impl Backfill {
     }
 
     pub fn has_work(&self) -> bool {
-        self.is_finalized && (self.listings.is_some() || self.rights.is_some() || !self.names.is_empty())
+        self.listings.is_some() || self.rights.is_some() || !self.names.is_empty()
     }
 
     /// Does one decision's share. It should come before that decision's requests.
@@ -83,7 +78,7 @@ impl Pass {
     }
 
     fn if_due(prefix: &'static str, cut: &dyn Rows) -> Option<Self> {
-        let may_have_rows = cut.format() < Format::V35 || !cut.scan_after(prefix, None, 1).is_empty();
+        let may_have_rows = !cut.scan_after(prefix, None, 1).is_empty();
         (may_have_rows && cut.row(&done_key(prefix)).is_empty()).then(|| Self::new(prefix))
     }
 

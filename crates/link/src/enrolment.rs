@@ -19,7 +19,7 @@ use std::time::{Duration, SystemTime};
 use rcgen::SubjectPublicKeyInfo;
 use seamline_core::limits::time_on_a_thin_link;
 use seamline_core::rights::Enrolment;
-use seamline_core::{Format, Issuance, ServerId, Topology, codec};
+use seamline_core::{Issuance, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
@@ -147,7 +147,7 @@ async fn ask(
 ) -> Result<Answer, LinkError> {
     let needs_second = dialer.has_always_countersigned() && token.hosts().len() >= COUNTERSIGNING_SERVERS_MIN;
     let (mut sender, mut receiver) = if needs_second {
-        let (dialer, activity) = (dialer.at_least(Format::V35), Activity::default());
+        let activity = Activity::default();
         let connecting = dialer.connect_countersigned(host, address, &activity);
         let (sender, receiver, signer) = activity.unless_silent(DIAL_SILENCE_MAX, connecting).await??;
         // The cluster may have been restored onto one server.

@@ -131,7 +131,7 @@ impl Dialer {
         self.offering(Format::spoken().filter(|&format| format >= oldest).map(protocol).collect())
     }
 
-    /// The same dialer, for links of no later format than `latest`, as an older release would make.
+    /// The same dialer, which names every format up to `latest`. If a server picks one that is not spoken, the handshake fails.
     pub fn at_most(&self, latest: Format) -> Self {
         self.offering(Format::ALL.into_iter().filter(|&format| format <= latest).map(protocol).collect())
     }

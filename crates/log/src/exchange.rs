@@ -7,7 +7,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use seamline_cluster::Edition;
-use seamline_core::{Format, LaneId, Position, Scope, ServerId, codec, fail_point};
+use seamline_core::{LaneId, Position, Scope, ServerId, codec, fail_point};
 use seamline_store::Frontier;
 use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
@@ -276,7 +276,7 @@ impl Lanes {
             unsupplied.retain(|&last| last != position);
         }
         let supply = LaneMessage::Supply { pull, batches, more: !unsupplied.is_empty() };
-        if supply.is_bulk() && context.state.format >= Format::V35 {
+        if supply.is_bulk() {
             context.tell_peer(to, LaneMessage::Supplying(pull));
         }
         context.tell_peer(to, supply);

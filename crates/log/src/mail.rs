@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use seamline_cluster::{Checkpoint, ClusterMap, Counters, Floor, Pressure};
-use seamline_core::{Format, Group, Position, Scope, ServerId};
+use seamline_core::{Group, Position, Scope, ServerId};
 use seamline_store::{Digest, Frontier, State};
 
 use crate::peers::Peers;
@@ -97,7 +97,6 @@ pub struct StoreSummary {
     position: Option<Position>,
     frontier: Frontier,
     digests: BTreeMap<Scope, Digest>,
-    pub(crate) format: Format,
     pub cluster_map: Arc<ClusterMap>,
     pub floor: Floor,
     pub checkpoint: Checkpoint,
@@ -150,7 +149,6 @@ impl StoreSummary {
             position: state.position(),
             frontier: state.frontier().clone(),
             digests: hosted.map(|(scope, kept)| (scope, kept.digest.shared())).collect(),
-            format: state.format(),
             cluster_map,
             floor: floor.clone(),
             checkpoint: checkpoint.clone(),

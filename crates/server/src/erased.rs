@@ -5,7 +5,7 @@ use std::time::Duration;
 use seamline_cluster::Current;
 use seamline_control::Retention;
 use seamline_core::erasure::TALLY_KEY;
-use seamline_core::{Edit, Format, Moment, Op, Position, Scope};
+use seamline_core::{Edit, Moment, Op, Position, Scope};
 use seamline_log::{Batch, LogLink};
 use seamline_seam::Seams;
 use seamline_store::disk::Result;
@@ -52,9 +52,7 @@ pub(crate) fn prune(floor: &Frontier, root: Scope, state: &mut State, seams: &mu
     if tally == 0 {
         return Ok(());
     }
-    if state.format() >= Format::V35 {
-        state.note_tally(tally)?;
-    }
+    state.note_tally(tally)?;
     if state.reclaim_below(floor, tally)? {
         seams.rewrite_log();
     }

@@ -33,7 +33,6 @@ impl Server {
             addresses: Default::default(),
             real_time: false,
             summaries: &[],
-            restater: None,
         };
         let (stop, stopped) = oneshot::channel();
         let (announce, serving) = oneshot::channel();

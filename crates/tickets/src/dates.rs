@@ -6,7 +6,7 @@
 
 use seamline_core::erasure::{BLANK, written_at_ms};
 use seamline_core::lasting_erasure::{MARKER_ID, is_marker};
-use seamline_core::{DeviceId, Format, codec};
+use seamline_core::{DeviceId, codec};
 use seamline_device::{Device, Entry, Error, Transaction, View};
 
 use crate::SaleName;
@@ -16,15 +16,12 @@ use crate::till::memo_name;
 /// Before the key of a marker that the device has fetched, this names the memo of its date.
 pub(crate) const ERASED_MEMO_PREFIX: &str = "till/erased/";
 
-/// The date for a note or a holder, or 0 if the cluster's format has none. `rows` are those of the sale that are at hand.
+/// The date for a note or a holder. `rows` are those of the sale that are at hand.
 pub(crate) fn date_of_row(
     transaction: &Transaction<'_>,
     sale: &SaleName,
     rows: &[Entry],
 ) -> Result<u64, Error> {
-    if transaction.format() < Format::V35 {
-        return Ok(0);
-    }
     Ok(transaction.clock_ms().max(last_erased_ms(transaction, sale, rows)?))
 }
 

@@ -3,7 +3,7 @@
 use seamline_core::erasure::{BLANK, GROUP_ERASURES_MAX};
 use seamline_core::lasting_erasure::LastingErasure;
 use seamline_core::limits::{GROUP_BYTES_MAX, KEY_BYTES_MAX};
-use seamline_core::{Dot, Format, Op, Row, Units, codec, spelling};
+use seamline_core::{Dot, Op, Row, Units, codec, spelling};
 use seamline_device::{Entry, Transaction};
 
 use crate::books::{Book, Details, Landmark, Slot, parse};
@@ -120,9 +120,6 @@ impl Till {
         has_buyer: bool,
         has_holders: bool,
     ) -> Result<Option<Dot>, Error> {
-        if self.device.format()? < Format::V35 {
-            return Ok(None);
-        }
         let (scope, key) = Book::Orders.place(sale, &Slot::Sale);
         let bind = |transaction: &mut Transaction<'_>| {
             let clock_ms = date_of_erasure(transaction, sale, rows)?;

@@ -54,7 +54,7 @@ mod void;
 pub use books::{
     Account, Admission, Books, Broken, Customer, Ending, Endings, GateList, Landmark, Line, Listed, News,
     Newsreader, Order, Paid, Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust,
-    Unlimited, Verdict, end_lost_heirs, endings_around, rows_around_line,
+    Unlimited, Verdict, rows_around_line,
 };
 pub use catalog::{Catalog, Listing, Seat, SeatState, Shelved};
 pub use code::{BadCode, Code, Pass};

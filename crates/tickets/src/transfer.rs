@@ -1,6 +1,6 @@
 //! Passing a ticket on to somebody else. `books::transfers` says how every race of that ends.
 
-use seamline_core::{Format, Units};
+use seamline_core::Units;
 
 use crate::books::hints::tell_gates;
 use crate::books::write::{Writer, stamp};
@@ -10,7 +10,7 @@ use crate::open::valid_places;
 use crate::till::{check_customer, check_line_unused};
 use crate::{Customer, Drawer, Error, Line, Name, OpenOrder, Order, Purchase, Receipt, Till};
 
-/// A server settles one sale's transfers for gates of format 33, and bounds that work. See `books::crossings`.
+/// Whoever lists one sale's endings settles its transfers, and bounds that work. See `books::crossings`.
 pub(crate) const TRANSFERS_MAX: usize = 500;
 
 /// Which tickets go to whom.
@@ -41,10 +41,6 @@ impl Till {
         also: impl FnOnce(&mut seamline_device::Transaction<'_>, &Receipt) -> Result<(), seamline_device::Error>,
     ) -> Result<Receipt, Error> {
         check_customer(&transfer.to)?;
-        // The audit of format 33 would take the new line for a second sale of its units.
-        if self.device.format()? < Format::V34 {
-            return Err(seamline_device::Error::NotFinalized.into());
-        }
         // It must not void a code that it cannot replace. The transaction reports any other fault.
         if let Ok(order) = self.device.peek(|view| order.read_to_transfer(view))
             && let Ok((line, places)) = transfer.chosen(&order)

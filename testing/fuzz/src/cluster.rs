@@ -90,7 +90,6 @@ impl Cluster {
         let start = |(&id, disk): (&ServerId, &Volumes)| {
             let seed = seed ^ (u64::from(id.0) << 1 | 1);
             let settings = Settings {
-restater: None,
                 id,
                 topology: topology.clone(),
                 found,

@@ -57,6 +57,6 @@ pub use fail_points::{Catch, Guard, Miss};
 pub use metadata::{Metadata, measure_metadata};
 pub use nearby::{DarkSite, PlainPapers, measure_dark_site, run_dark_site};
 pub use script::Script;
-pub use story::{Outcome, run, run_upgrading};
+pub use story::{Outcome, run};
 pub use theme::Theme;
 pub use violation::{Rule, Violation};

@@ -33,9 +33,6 @@ struct Arguments {
     /// With --seed: also print the devices' messages; twice, the servers' too.
     #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
     verbose: u8,
-    /// Start each run at the oldest format, and finalize it on the way. Some devices keep to the oldest.
-    #[arg(long)]
-    upgrade: bool,
     /// Commit this bug in every run. Only the build of `scripts/fail-points` can.
     #[arg(long, value_parser = guard)]
     fail_point: Option<&'static Guard>,
@@ -97,10 +94,9 @@ fn main() -> ExitCode {
 }
 
 fn run_seeds(arguments: &Arguments) -> ExitCode {
-    let story = if arguments.upgrade { seamline_sim::run_upgrading } else { seamline_sim::run };
     let run = |seed| match arguments.fail_point {
-        Some(guard) => fail_points::with(guard.name, || story(seed)),
-        None => story(seed),
+        Some(guard) => fail_points::with(guard.name, || seamline_sim::run(seed)),
+        None => seamline_sim::run(seed),
     };
     let seeds = (arguments.from..arguments.from.saturating_add(arguments.seeds)).into_par_iter();
     let summary = match arguments.seed {

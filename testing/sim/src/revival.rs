@@ -48,7 +48,6 @@ fn stranded_batch(world: &mut World) -> Verdict {
     let author = world.add_device(root);
     heal(world)?;
     let server = |world: &World| world.handhelds[author].status(world.now).and_then(|status| status.server);
-    // A finalize may have ended its session just now.
     if server(world).is_none() {
         wait(world, RECOVERY_TIME_MAX, |world| {
             server(world).is_none().then(|| "the author has no server".into())
@@ -57,7 +56,7 @@ fn stranded_batch(world: &mut World) -> Verdict {
     let server = server(world).expect("the wait has seen to that");
     let mut others = world.dice.shuffled(world.servers().into_iter().filter(|&other| other != server));
     world.links.divide(&[server], &others, false, FOR_GOOD);
-    // A finalize ends every session. An author that then saw another server's cut would rightly wait for that server.
+    // An author that saw another server's cut would rightly wait for that server.
     world.handhelds[author].confined_to = Some(server);
     edit(world, author, root)?;
     world.run_for(SEALING_TIME)?;

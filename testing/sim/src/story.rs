@@ -68,20 +68,10 @@ pub struct Outcome {
 
 /// Runs one seed.
 pub fn run(seed: u64) -> Outcome {
-    run_prepared(seed, |_| {})
-}
-
-/// Runs one seed from the oldest format, with an upgrade on the way and some devices that never follow it.
-pub fn run_upgrading(seed: u64) -> Outcome {
-    run_prepared(seed, World::start_before_upgrade)
-}
-
-fn run_prepared(seed: u64, prepare: fn(&mut World)) -> Outcome {
     let mut dice = Dice::new(seed);
     let plan = Theme::of(seed).draw_plan(&mut dice.fork());
     tracing::warn!(?plan);
     let mut world = World::new(plan, dice);
-    prepare(&mut world);
     let verdict = survive(|| tell(&mut world));
     let (ended_at, trace_hash) = (world.now, world.trace_hash());
     Outcome { seed, violation: verdict.err(), ended_at, trace_hash, coverage: world.coverage }

@@ -1,7 +1,7 @@
 //! The first seeds of each theme. `seamline-sim --seed N` replays one.
 
 use rayon::prelude::*;
-use seamline_sim::{Coverage, Theme, run, run_upgrading};
+use seamline_sim::{Coverage, Theme, run};
 
 /// What the first seeds must reach between them. If one of these stops happening, the simulator has gone blind.
 const RARE_PATHS: &[&str] = &[
@@ -208,11 +208,4 @@ fn the_ticket_books_outlast_changes_to_the_cluster_and_a_restore() {
 fn nothing_starts_again_for_good_on_a_thin_link() {
     let paths = ["thin: a large group got through", "thin: a large row got through", "thin: under 8 kbit/s"];
     assert_theme(Theme::Thin, 24, &paths);
-}
-
-#[test]
-fn a_cluster_keeps_every_promise_before_and_after_it_is_finalized() {
-    for outcome in (0..40).into_par_iter().map(run_upgrading).collect::<Vec<_>>() {
-        assert_eq!(outcome.violation, None, "in seed {}, with --upgrade", outcome.seed);
-    }
 }

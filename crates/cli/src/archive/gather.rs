@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use seamline_device::{Device, Entry, Shape};
-use seamline_tickets::archive::{Archive, Lot, Stays, Whole, lists_in};
-use seamline_tickets::{Books, GateList, Name, SaleName, Sample};
+use seamline_tickets::archive::{Archive, Lot, Stays, Whole};
+use seamline_tickets::{Books, Name, SaleName, Sample};
 
 use super::file::Writer;
 use crate::errand::{Meter, Rows};
@@ -29,8 +29,6 @@ pub struct Staying {
 pub struct Gathered {
     pub sales: u64,
     pub staying: BTreeMap<Stays, Staying>,
-    /// The lists that the written sales are on.
-    pub lists: BTreeSet<GateList>,
 }
 
 struct Gatherer<'a, IsPast> {
@@ -106,11 +104,8 @@ impl<IsPast: Fn(&Name) -> bool> Gatherer<'_, IsPast> {
 
     /// Returns whether the rows are archived.
     fn add(&mut self, sale: &SaleName, rows: Result<Vec<Entry>, Stays>) -> Result<bool> {
-        match rows.and_then(|rows| Ok((lists_in(&rows), self.lot.add(rows)?))) {
-            Ok((lists, full)) => {
-                self.gathered.lists.extend(lists);
-                full.map_or(Ok(()), |lot| self.writer.add_lot(&lot)).map(|()| true)
-            }
+        match rows.and_then(|rows| self.lot.add(rows)) {
+            Ok(full) => full.map_or(Ok(()), |lot| self.writer.add_lot(&lot)).map(|()| true),
             Err(reason) => {
                 let staying = self.gathered.staying.entry(reason).or_default();
                 staying.count += 1;

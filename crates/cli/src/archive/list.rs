@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use seamline_core::Format;
 use seamline_device::{Entry, Read, Scope};
 use seamline_tickets::archive::{Archive, Stage, Standing};
 use seamline_tickets::{Books, Name};
@@ -66,9 +65,9 @@ impl Known {
     }
 }
 
-/// Adds the archives that a cluster of this format may have, since the commands of release 0.2.0 keep no list.
-pub async fn note_earlier(format: Format, operator: &mut Operator<'_>) -> Result<()> {
-    if format != Format::V34 {
+/// Adds the archives that a cluster may have if it was founded before format 35, since the commands of release 0.2.0 keep no list.
+pub async fn note_earlier(operator: &mut Operator<'_>) -> Result<()> {
+    if operator.directory().dialer(None)?.has_always_countersigned() {
         return Ok(());
     }
     let mut archives = Vec::new();

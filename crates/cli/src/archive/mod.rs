@@ -8,25 +8,19 @@ pub mod file;
 mod gather;
 pub mod list;
 pub mod notes;
-pub mod old_devices;
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use seamline_core::Format;
 use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
-use seamline_tickets::archive::{
-    Archive, Remover, Stage, Standing, close, is_ending, keep_endings, lists_in, marker_of,
-};
-use seamline_tickets::{Books, GateList, Money, Name, Roster};
+use seamline_tickets::archive::{Archive, Remover, Stage, Standing, is_ending, keep_endings, marker_of};
+use seamline_tickets::{Books, Money, Name, Roster};
 use time::Date;
 use tokio::time::timeout;
 
 use self::file::{Label, Reader, Writer};
 use self::list::Known;
-use crate::cluster::Operator;
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 use crate::erase::list::recorded;
 use crate::errand::{self, Meter, PATIENCE, Rows};
@@ -50,13 +44,6 @@ pub struct Arguments {
     /// in every time zone
     #[arg(long, value_name = "DAYS", value_delimiter = ',')]
     past: Vec<Name>,
-    /// Go ahead although the site has a gateway of release 0.1.0, whose stream shows every archived sale as gone
-    #[arg(long)]
-    accept_old_gateways: bool,
-    /// Go ahead although a gate may run release 0.1.0. If it still scans for a day of these sales, it admits their codes, used
-    /// and refunded ones too
-    #[arg(long)]
-    accept_old_gates: bool,
     /// Only check that the file is intact, and say what it holds. That needs no cluster
     #[arg(long, conflicts_with_all = ["site", "day", "past"])]
     check: bool,
@@ -74,13 +61,10 @@ struct Contents {
     sales: u64,
     rows: u64,
     takings: Money,
-    lists: BTreeSet<GateList>,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(
-    Arguments { file, site, day, past, accept_old_gateways, accept_old_gates, cluster, proxy, .. }: Arguments,
-) -> Result<()> {
+pub async fn run(Arguments { file, site, day, past, cluster, proxy, .. }: Arguments) -> Result<()> {
     let Some((site, day)) = site.zip(day) else {
         return check(&file).map(|contents| println!("{} is intact. It has {contents}.", file.display()));
     };
@@ -89,18 +73,9 @@ pub async fn run(
     let directory = ClusterDirectory(&cluster);
     let cluster = directory.authority()?.cluster_name();
     let token = errand::token(&directory, "archiver", site, Role::Operator)?;
-    let operator = async || Operator::open(&directory, proxy.clone(), true).await;
-    let check_gates = async |lists: &BTreeSet<GateList>| {
-        if accept_old_gates { Ok(()) } else { old_devices::check_gates(lists, &mut operator().await?).await }
-    };
     let work = async |device: &Device| {
-        ensure!(device.format()? >= Format::V34, Error::NotFinalized);
-        if !accept_old_gateways {
-            old_devices::check_gateways(device, &mut operator().await?).await?;
-        }
         if !file.try_exists()?
-            && !write(device, (&file, &directory), (cluster.clone(), day.clone()), is_past, &check_gates)
-                .await?
+            && !write(device, (&file, &directory), (cluster.clone(), day.clone()), is_past).await?
         {
             println!("{site} has no sale of {day} to archive, so no file was written.");
             return Ok(());
@@ -113,7 +88,7 @@ pub async fn run(
             "{} is the archive of another day, site or cluster: name a new file",
             file.display()
         );
-        let removal = remove(device, (&file, &directory), &contents, &check_gates);
+        let removal = remove(device, (&file, &directory), &contents);
         directory.noting(format!("seamline archive --site {site} --day {day}"), device, removal).await?;
         println!("Archived {contents}. {} now has the only copy: keep it safe.", file.display());
         Ok(())
@@ -136,7 +111,6 @@ async fn write(
     (path, directory): (&Path, &ClusterDirectory<'_>),
     (cluster, day): (String, Name),
     is_past: impl Fn(&Name) -> bool,
-    check_gates: impl AsyncFn(&BTreeSet<GateList>) -> Result<()>,
 ) -> Result<bool> {
     errand::hear_all_receipts(device)
         .await?
@@ -163,8 +137,6 @@ async fn write(
         println!("  {which} are: {}", Vec::from_iter(names.iter().map(ToString::to_string)).join(", "));
     }
     if gathered.sales > 0 {
-        // A refusal at this point leaves no file to grow stale.
-        check_gates(&gathered.lists).await?;
         Known::note(directory, &label.archive, path, false)?;
         writer.finish().with_context(cannot_write)?;
     }
@@ -174,14 +146,12 @@ async fn write(
 fn check(path: &Path) -> Result<Contents> {
     let mut reader = Reader::open(path)?;
     let (mut remover, mut sales, mut rows) = (Remover::new(reader.label.archive.clone()), 0, 0);
-    let mut lists = BTreeSet::new();
     while let Some(lot) = reader.next_lot()? {
         remover.add(&lot);
-        lists.extend(lists_in(&lot));
         sales += sales_in(&lot);
         rows += lot.len() as u64;
     }
-    Ok(Contents { label: reader.label, sales, rows, takings: remover.takings(), lists })
+    Ok(Contents { label: reader.label, sales, rows, takings: remover.takings() })
 }
 
 fn sales_in(lot: &[Entry]) -> u64 {
@@ -193,8 +163,7 @@ fn sales_in(lot: &[Entry]) -> u64 {
 async fn remove(
     device: &Device,
     (path, directory): (&Path, &ClusterDirectory<'_>),
-    Contents { label, sales, lists, .. }: &Contents,
-    check_gates: impl AsyncFn(&BTreeSet<GateList>) -> Result<()>,
+    Contents { label, sales, .. }: &Contents,
 ) -> Result<()> {
     let (archive, name) = (&label.archive, std::path::absolute(path)?.display().to_string());
     let reached = begin(device, label, &name).await?;
@@ -205,17 +174,13 @@ async fn remove(
         println!("This archive was finished already. Sales that have come since need a new file.");
         return repeat_erasures().await;
     }
-    for list in lists {
-        send(device, |it| close(it, list)).await?;
-    }
-    check_gates(lists).await?;
     let (mut reader, mut remover) = (Reader::open(path)?, Remover::new(archive.clone()));
     let mut meter = Meter::new("sales removed", Some(*sales));
     while let Some(lot) = reader.next_lot()? {
         let stage = remover.add(&lot);
         if stage > reached {
             let mut endings = Vec::from_iter(lot.iter().filter(|entry| is_ending(entry)).cloned());
-            while !endings.is_empty() && device.format()? >= Format::V35 {
+            while !endings.is_empty() {
                 send(device, |it| keep_endings(it, &mut endings)).await?;
             }
             send(device, |it| remover.write(it, &lot).and_then(|()| archive.reach(it, stage, &name))).await?;

@@ -1,7 +1,7 @@
 //! `seamline cluster set-addresses`: has the cluster agree the addresses in cluster.toml, and so tell every device.
 
-use anyhow::{Context, Result, ensure};
-use seamline_core::{Format, Topology};
+use anyhow::{Context, Result};
+use seamline_core::Topology;
 use seamline_server::Order;
 use seamline_server::shell::OperatorCall;
 
@@ -10,10 +10,6 @@ use crate::config::moved;
 
 /// Every server must answer at its new address first. Devices that were told a wrong one could not be told again.
 pub async fn order_for(configured: &Topology, operator: &Operator<'_>) -> Result<Order> {
-    ensure!(
-        operator.format() >= Format::V34,
-        "this needs `seamline cluster finalize`. Until then, servers go by their files too"
-    );
     let agreed = &operator.overview().placement.topology;
     let moved = moved(configured, agreed);
     for (&server, address) in &moved {

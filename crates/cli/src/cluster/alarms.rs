@@ -3,7 +3,6 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use seamline_core::Format;
 use seamline_link::unix_seconds;
 use seamline_server::{Acknowledgement, DeviceAnswer, DeviceCall, Progress};
 
@@ -27,7 +26,6 @@ pub async fn acknowledge(
     operator: &mut Operator<'_>,
     Arguments { ids, note, undo }: Arguments,
 ) -> Result<()> {
-    ensure!(operator.format() >= Format::V34, "this needs `seamline cluster finalize`");
     let bytes_max = Acknowledgement::NOTE_BYTES_MAX;
     ensure!(note.as_ref().is_none_or(|note| note.len() <= bytes_max), "a note has at most {bytes_max} bytes");
     let found = find_alarms(&operator.console(), &ids).await?;

@@ -4,17 +4,16 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use seamline_console::{Standing, Terms};
 use seamline_core::receipts::Whose;
-use seamline_core::{DeviceId, Format, Identity, Permissions, Role};
+use seamline_core::{DeviceId, Identity, Permissions, Role};
 use seamline_link::unix_seconds;
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
 use serde_json::json;
 
 use super::operator::{Homes, Operator};
 use super::{erasure, on_site, quarantine, release, revocation};
-use crate::archive::old_devices;
 use crate::config::parse_roles;
 
 #[derive(clap::Subcommand)]
@@ -26,13 +25,7 @@ pub enum Command {
         json: bool,
     },
     /// Define or change the roles in a file's [role.NAME] tables. Other roles stay as they are
-    SetRoles {
-        file: PathBuf,
-        /// Go ahead although a device that may run release 0.1.0 could then scan for an archived day. It would admit that day's
-        /// codes, used and refunded ones too
-        #[arg(long)]
-        accept_old_gates: bool,
-    },
+    SetRoles { file: PathBuf },
     /// Stop a device from reading and claiming, and quarantine whatever it uploads. It works in an outage too
     Revoke {
         device: String,
@@ -106,13 +99,7 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
                 .await
                 .map(|()| None);
         }
-        Command::SetRoles { file, accept_old_gates } => {
-            let roles = read_roles(&file)?;
-            if !accept_old_gates {
-                old_devices::check_roles(&roles, operator).await?;
-            }
-            AccessOrder::SetRoles(roles)
-        }
+        Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
         Command::Revoke { device, .. } => {
             let device = match find(operator, &device).await {
                 Ok((device, _)) => device,
@@ -137,7 +124,6 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
             let now = unix_seconds(SystemTime::now());
             let is_discarded = operator.overview().placement.rulings.on(device) == Some(Ruling::Discarded);
             if is_discarded && accept_selling_twice {
-                ensure!(operator.format() >= Format::V34, "this needs `seamline cluster finalize`");
                 AccessOrder::UndoDiscard(device, now)
             } else {
                 AccessOrder::Rule(device, Ruling::Reinstated(now))

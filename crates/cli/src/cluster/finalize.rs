@@ -15,7 +15,6 @@ use crate::archive::list::note_earlier;
 const TARGET: Format = Format::LATEST;
 
 pub async fn run(operator: &mut Operator<'_>) -> Result<()> {
-    let before = operator.format();
     // An older release then fails the handshake, and is sent no call that it cannot read.
     operator.insist_on(TARGET);
     let asked = members(operator);
@@ -26,7 +25,7 @@ pub async fn run(operator: &mut Operator<'_>) -> Result<()> {
         "nothing was changed, since every server is needed:\n  {}",
         obstacles.join("\n  ")
     );
-    note_earlier(before, operator).await.context("nothing was changed: run this again")?;
+    note_earlier(operator).await.context("nothing was changed: run this again")?;
 
     take_step(operator, UpgradeStep::Require(TARGET)).await?;
     println!("No server can be rolled back any more.");

@@ -4,7 +4,7 @@
 //! brings those to the servers first. It notes them too, since a restore may lose them while a gate still has one.
 
 use anyhow::{Context, Result};
-use seamline_core::{DeviceId, Format, Revocation};
+use seamline_core::{DeviceId, Revocation};
 use seamline_device::revocation_code;
 use seamline_server::{AccessOrder, OperatorChange, Order, Ruling};
 
@@ -35,9 +35,6 @@ pub fn revoke(directory: &ClusterDirectory<'_>, name: &str) -> Result<()> {
 
 /// Has the cluster agree each code that this directory has made against a device that is being reinstated.
 pub(super) async fn deliver_codes(operator: &mut Operator<'_>, device: DeviceId) -> Result<()> {
-    if operator.format() < Format::V34 {
-        return Ok(());
-    }
     let list = read_list(&operator.directory().codes_path())?.unwrap_or_default();
     // A line with no full stop was cut short.
     let number_in = |line: &str| line.strip_prefix(&format!("{device} "))?.strip_suffix('.')?.parse().ok();

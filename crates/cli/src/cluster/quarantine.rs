@@ -1,14 +1,11 @@
 //! Looking at what revoked devices have uploaded, and accepting it.
 
-use std::slice;
-
 use anyhow::{Context, Result, bail};
 use seamline_console::{Deed, PaymentLine, SoldLine, describe_edit};
 use seamline_core::protocol::ReadError;
 use seamline_core::receipts::Whose;
-use seamline_core::rights::Grant;
-use seamline_core::{DeviceId, Dot, Group, Identity, Op, Scope};
-use seamline_server::{DeviceAnswer, DeviceCall, OperatorChange, QuarantinedRun, Ruling};
+use seamline_core::{DeviceId, Dot, Group};
+use seamline_server::{DeviceAnswer, DeviceCall, OperatorChange, QuarantinedRun};
 use serde_json::json;
 
 use super::devices::{roster, standing};
@@ -22,13 +19,6 @@ pub struct Listing {
     pub runs: Vec<QuarantinedRun>,
     /// An error if servers that are out of touch may have more.
     pub completeness: Result<(), ReadError>,
-}
-
-impl Listing {
-    /// The runs, if they are all that there are.
-    fn whole(self) -> Result<Vec<QuarantinedRun>> {
-        self.completeness.context(INCOMPLETE).map(|()| self.runs)
-    }
 }
 
 /// One line for each device.
@@ -71,41 +61,6 @@ pub async fn may_have_groups(
         is_unseen || completeness.is_err() || runs.iter().any(|run| run.identity.device == device)
     });
     Ok(devices)
-}
-
-/// Fails if a quarantined group that may yet be accepted sells one of some items, or if a quarantine is out of reach.
-///
-/// It is only for a cluster from before format 35, whose servers cannot search for themselves.
-pub async fn ensure_no_sale_waits(
-    operator: &mut Operator<'_>,
-    is_concerned: impl Fn(Scope, &str) -> bool,
-) -> Result<()> {
-    let (_, homes) = roster(operator).await?;
-    if let Some(home) = homes.unserved.first() {
-        bail!(
-            "sales of these units may be waiting in quarantine at {home}, and no host of it is serving: start one"
-        );
-    }
-    for run in runs(operator, &homes).await?.whole()? {
-        let Identity { device, name, .. } = &run.identity;
-        if operator.overview().placement.rulings.on(*device) == Some(Ruling::Discarded) {
-            continue;
-        }
-        let mut sold = None;
-        read_groups(operator, slice::from_ref(&run), usize::MAX, |group| {
-            let spends = group.edits.iter().filter(|edit| matches!(edit.op, Op::Spend(..)));
-            let mut grants = spends.filter_map(|edit| Grant::of_right_key(&edit.key));
-            sold = sold.take().or_else(|| grants.find(|grant| is_concerned(grant.scope, &grant.item)));
-        })
-        .await?;
-        if let Some(Grant { scope, item, .. }) = sold {
-            bail!(
-                "device {device} ({name:?}) has a sale of {item:?} of {scope} waiting in quarantine. See `seamline \
-                 cluster quarantine {device}`, and `accept` or `discard` it first, or leave the item out with --except"
-            );
-        }
-    }
-    Ok(())
 }
 
 /// A reinstatement merges nothing by itself, since only a new upload has its causes and its rights checked.

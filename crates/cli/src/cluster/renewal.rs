@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
-use seamline_core::{Format, Generation, Issuer, ServerId};
+use seamline_core::{Generation, Issuer, ServerId};
 
 use super::{Operator, removal};
 
@@ -13,11 +13,8 @@ pub async fn run(operator: &mut Operator<'_>, id: ServerId) -> Result<()> {
         operator.overview().placement.topology.servers.contains_key(&id),
         "the cluster has no server {id}"
     );
-    let is_lasting = operator.format() >= Format::V35;
-    if is_lasting {
-        // So the devices that the old key has certified are known even if a restore loses their enrolments.
-        removal::extend_the_roll(operator, id).await?;
-    }
+    // So the devices that the old key has certified are known even if a restore loses their enrolments.
+    removal::extend_the_roll(operator, id).await?;
     let topology = &operator.overview().placement.topology;
     let in_use = topology.distrust.generation_of(Issuer { server: id, incarnation: topology.incarnation });
     // The date puts it after any earlier renewal whose file was never used.
@@ -25,12 +22,10 @@ pub async fn run(operator: &mut Operator<'_>, id: ServerId) -> Result<()> {
     let generation = Generation(unix_ms.max(in_use.0.saturating_add(1))).max(Generation::RENEWED_MIN);
     let directory = operator.directory();
     directory.replace_identity(id, generation, topology)?;
-    let old_file =
-        if is_lasting { "stops working at that restart" } else { "works until `seamline cluster finalize`" };
     println!(
         "Wrote new keys and certificates to {}.\n\
          Give that file to server {id}, and restart it with the same data. Let it serve again before you restart another.\n\
-         The old file {old_file}. Gates go on believing it, so destroy every copy. If it may have leaked, `replace` the \
+         The old file stops working at that restart. Gates go on believing it, so destroy every copy. If it may have leaked, `replace` the \
          server and `shut-out` it instead.",
         directory.identity_path(id).display()
     );

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use seamline_core::{DeviceId, Format, Revocation, ServerId, ServerInfo};
+use seamline_core::{DeviceId, Revocation, ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Progress, Ruling};
 use tokio::time::{sleep, timeout};
@@ -24,7 +24,7 @@ pub async fn run(operator: &mut Operator<'_>, device: DeviceId) -> Result<Option
     // The step is random, so that the two sides of a partition do not sign the same number.
     let highest = operator.overview().placement.rulings.revocations_of(device).max(Revocation::NUMBER_MIN);
     let number = highest.checked_add(rand::random_range(1..Revocation::NUMBER_MIN));
-    let Some(number) = number.filter(|_| operator.format() >= Format::V34) else { return Ok(Some(order)) };
+    let Some(number) = number else { return Ok(Some(order)) };
     let revocation = operator.directory().authority()?.revoke(device, number);
     deliver(operator, &revocation).await?;
     let noted = operator.directory().note_revocation(&revocation);

@@ -1,7 +1,7 @@
 //! The quarantine's part in `seamline erase`.
 
 use anyhow::{Context, Result, bail};
-use seamline_core::{Dot, Entry, Format, Group, Identity, Row, Scope};
+use seamline_core::{Dot, Entry, Group, Identity, Row, Scope};
 use seamline_server::{DeviceAnswer, DeviceCall, Progress, QuarantinedRun, Ruling};
 use tokio::time::sleep;
 
@@ -68,19 +68,12 @@ async fn groups_with(
     Ok(found)
 }
 
-/// Servers of format 34 can only shred all that a home has discarded.
 async fn shred(operator: &mut Operator<'_>, home: Scope, group: Dot) -> Result<()> {
-    let mut after = None;
-    loop {
-        let call = if operator.format() >= Format::V35 {
-            DeviceCall::ShredGroup(group)
-        } else {
-            DeviceCall::Shred(after.clone())
-        };
-        match operator.tell_home(home, call).await? {
-            DeviceAnswer::Shred(Progress::Agreed, _) => return Ok(()),
-            DeviceAnswer::Shred(_, next) if next != after => after = next,
-            _ => sleep(POLL_INTERVAL).await,
-        }
+    while !matches!(
+        operator.tell_home(home, DeviceCall::ShredGroup(group)).await?,
+        DeviceAnswer::Shred(Progress::Agreed, _)
+    ) {
+        sleep(POLL_INTERVAL).await;
     }
+    Ok(())
 }

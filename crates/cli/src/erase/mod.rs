@@ -11,8 +11,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ArgGroup;
+use seamline_core::Units;
 use seamline_core::erasure::GROUP_ERASURES_MAX;
-use seamline_core::{Format, Units};
 use seamline_device::{Device, Entry, Proxy, Role, Transaction};
 use seamline_tickets::{Books, Customer, Erased, Name, SaleName, Till, has_note, sale_naming};
 
@@ -95,7 +95,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 impl Eraser<'_> {
     async fn erase_from_books(&mut self, device: &Device) -> Result<()> {
         let Arguments { archives: files, deleted_archives, dry_run, .. } = self.arguments;
-        ensure!(*dry_run || device.format()? >= Format::V34, seamline_device::Error::NotFinalized);
         errand::hear_all_receipts(device).await?.context("nothing was searched or erased")?;
         let given = files.iter().map(|path| Ok(Reader::open(path)?.label.archive.id));
         let accounted = given.chain(deleted_archives.iter().cloned().map(Ok)).collect::<Result<_>>()?;

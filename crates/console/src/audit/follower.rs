@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use seamline_core::rights::{CLOSED_PREFIX, Grant, Loan, OPEN_PREFIX, RIGHT_PREFIX};
-use seamline_core::{Entry, Format, Position, Row, Scope, Shape};
+use seamline_core::{Entry, Position, Row, Scope, Shape};
 use seamline_server::{Changed, Changes, Finding, Inquiry};
 use seamline_tickets::{Books, Listed, Order, SaleName, Sold, rows_around_line};
 use tokio::task::{JoinHandle, yield_now};
@@ -111,18 +111,15 @@ impl NewSales {
 }
 
 impl Follower {
-    /// None while a server is of a release that cannot list changes.
-    pub async fn start(console: &Arc<Console>) -> Result<Option<Self>, Error> {
+    /// Follows each scope from the latest cut of one of its hosts.
+    pub async fn start(console: &Arc<Console>) -> Result<Self, Error> {
         let (roll_call, mut hosts) = (console.roll_call().await?, BTreeMap::new());
-        if roll_call.statuses().any(|status| status.formats.latest < Format::V34) {
-            return Ok(None);
-        }
         for scope in roll_call.scopes() {
             hosts.insert(scope, *roll_call.hosts(scope)?.first().ok_or(Error::Unserved(scope))?);
         }
         let cuts = cuts_of(console, hosts, false).await?;
         let topology_version = roll_call.overview.placement.topology.version;
-        Ok(Some(Self { console: console.clone(), topology_version, cuts, accounts: None }))
+        Ok(Self { console: console.clone(), topology_version, cuts, accounts: None })
     }
 
     /// Goes through all that has changed since the last round. Some doubts come only in the round after their cause.

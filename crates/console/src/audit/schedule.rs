@@ -70,7 +70,7 @@ impl Console {
 
     async fn run_audit(self: Arc<Self>) {
         if lock(&self.surveys.audit).following_since.is_none()
-            && let Some(follower) = outcome_of(Follower::start(&self)).await.flatten()
+            && let Some(follower) = outcome_of(Follower::start(&self)).await
         {
             lock(&self.surveys.audit).following_since = Some(Instant::now());
             tokio::spawn(self.clone().follow(follower));

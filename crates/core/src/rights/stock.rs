@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{SeatMap, Switch};
 use crate::id::{RequestId, fingerprint};
 use crate::limits::{STOCK_CHANGES_MAX, STOCK_SEATS_MAX};
-use crate::{DeviceId, Format, Permit, Scope, codec, fail_point};
+use crate::{DeviceId, Permit, Scope, codec, fail_point};
 
 /// Changes to the items of one scope, made all together or not at all.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,15 +100,6 @@ pub enum StockChange {
 }
 
 impl StockChange {
-    /// The first format that has it.
-    pub fn format(&self) -> Format {
-        match self {
-            Self::MakeUnlimited => Format::V35,
-            Self::Delete => Format::V34,
-            _ => Format::OLDEST,
-        }
-    }
-
     /// How many seats it names.
     pub fn seats(&self) -> usize {
         match self {

@@ -4,14 +4,13 @@
 use std::time::Duration;
 
 use rand::Rng;
-use seamline_core::erasure::{PUT_AWAY_KEY, TALLY_KEY};
 use seamline_core::protocol::{Bar, Hold, Read, ReadError, RequestId, ToServer};
 use seamline_core::receipts::Whose;
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::summary::Question;
 use seamline_core::{
-    Dot, Edit, EditionId, Format, HolderId, Identity, Moment, Op, Permit, Scope, ServerId, Shape, Topology,
-    WriterId, codec, fail_point, invariant,
+    Dot, Edit, EditionId, HolderId, Identity, Moment, Op, Permit, Scope, ServerId, Shape, Topology, WriterId,
+    codec, fail_point, invariant,
 };
 
 use super::status::waiting_for;
@@ -222,7 +221,7 @@ impl<S: Storage> Replica<S> {
         self.uplink.request(now, id, ToServer::ReadHeld(id, read, hold))
     }
 
-    /// Either of those, with a question about the rows. The cluster must have shown format 34.
+    /// Either of those, with a question about the rows.
     pub fn request_summary(
         &mut self,
         now: Moment,
@@ -256,9 +255,6 @@ impl<S: Storage> Replica<S> {
 
     /// Asks for a cut with all that has a receipt by now.
     pub fn request_all_receipts(&mut self, now: Moment, whose: Whose) -> Result<RequestId, Error> {
-        if self.format < Format::V35 {
-            return Err(Error::NotFinalized);
-        }
         self.uplink.check_not_barred()?;
         let id = RequestId(self.random.random());
         self.uplink.request(now, id, ToServer::HearAll(id, whose))
@@ -276,9 +272,6 @@ impl<S: Storage> Replica<S> {
         // Most likely a variable that was never set, which would give many requests one key.
         if key.as_deref() == Some("") {
             return Err(Error::InvalidArgument("an idempotency key cannot be empty".into()));
-        }
-        if changes.iter().any(|(_, change)| self.format < change.format()) {
-            return Err(Error::NotFinalized);
         }
         self.uplink.check_not_barred()?;
         let id = RequestId(self.random.random());
@@ -383,17 +376,6 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn check(&self, edits: Vec<Edit>, edition: EditionId) -> Result<Checked, Error> {
-        // A server of format 33 would refuse the group, and the outbox would be stuck behind it.
-        let is_refund = |edit: &Edit| edit.key.starts_with(seamline_core::rights::REFUND_PREFIX);
-        if self.format < Format::V34 && self.permit().permissions.only_voids() && edits.iter().any(is_refund)
-        {
-            return Err(Error::NotFinalized);
-        }
-        if self.format < Format::V34
-            && edits.iter().any(|edit| [TALLY_KEY, PUT_AWAY_KEY].contains(&&*edit.key))
-        {
-            return Err(Error::NotFinalized);
-        }
         self.wallet.check_uses(&edits, &self.latest_view())?;
         // Only a pending sale goes by a lost edition, and only by its own.
         let lost =

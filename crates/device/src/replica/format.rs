@@ -2,6 +2,8 @@
 //!
 //! The device may save edits of that format, offline too, and a server of an earlier one could not take them. So the
 //! format is stored before any such edit, it only rises, and the device stays on no link of an earlier one.
+//!
+//! It is never below [`Format::SPOKEN_MIN`], whatever was stored, since the device can reach no cluster that is.
 
 use seamline_core::protocol::Cut;
 use seamline_core::{Format, Moment};

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use seamline_core::protocol::{OwnGroup, Past, ToServer};
 use seamline_core::rights::{Refusal, is_settlement};
-use seamline_core::{Edit, Format, Incarnation, Moment, Op};
+use seamline_core::{Edit, Incarnation, Moment, Op};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
@@ -26,9 +26,6 @@ struct Requeued {
 impl<S: Storage> Replica<S> {
     /// Comes before a connection's first greeting.
     pub(super) fn tell_past(&mut self, now: Moment) -> Result<(), StorageError> {
-        if self.uplink.format() < Some(Format::V34) {
-            return Ok(());
-        }
         let storage = self.io.storage();
         let recent = Recent::load(storage)?;
         let past = Past {

@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
+use seamline_core::Moment;
 use seamline_core::protocol::{RequestId, ToServer};
 use seamline_core::receipts::Whose;
 use seamline_core::rights::{StockChange, StockRequest};
 use seamline_core::roll::{Blanks, Enrolments, Landmark, Memory, REPORTED_REQUESTS_MAX, Report, SentRequest};
-use seamline_core::{Format, Moment};
 
 use super::Replica;
 use crate::Error;
@@ -56,9 +56,7 @@ impl<S: Storage> Replica<S> {
         let (incarnation, has_moved) =
             (self.topology.incarnation, self.io.storage().get(&Table::Moved.key())?.is_some());
         let has_started_over = self.view.stacks().memory().ended_in().is_some();
-        if self.uplink.format() < Some(Format::V35)
-            || !(incarnation.is_restored() || has_moved || has_started_over)
-        {
+        if !(incarnation.is_restored() || has_moved || has_started_over) {
             return Ok(());
         }
         let mut stock_requests = self.sent.requests.clone();
@@ -106,7 +104,6 @@ impl<S: Storage> Replica<S> {
         } else if self.healing.ask_at.is_some_and(|at| at <= now)
             && self.uplink.is_up_to_date()
             && !self.uplink.has_stock_requests()
-            && self.format >= Format::V35
         {
             let id = RequestId(self.random.random());
             let Blanks { before_update, earlier_requests, .. } = self.blanks()?;

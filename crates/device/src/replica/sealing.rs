@@ -3,10 +3,10 @@
 //! A right that came on a link of format 33 has no seal, and the seal of a server that has been shut out is as good as none.
 //! So after a session's first cut the device asks for those that it lacks.
 
+use seamline_core::Moment;
 use seamline_core::limits::SEALS_ASKED_MAX;
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::rights::SealedRight;
-use seamline_core::{Format, Moment};
 
 use super::Replica;
 use crate::outbox::Recent;
@@ -21,9 +21,6 @@ impl<S: Storage> Replica<S> {
 
     /// Asks for the seals of the next few rights that lack one, after the right with this key.
     pub(super) fn ask_for_seals(&mut self, now: Moment, after: &str) -> Result<(), Error> {
-        if self.uplink.format() < Some(Format::V34) {
-            return Ok(());
-        }
         let mut lacking = Vec::new();
         for key in self.wallet.right_keys().filter(|key| key.as_str() > after) {
             if lacking.len() == SEALS_ASKED_MAX {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use seamline_core::{Distrust, Format, Incarnation, ServerId, Topology};
+use seamline_core::{Distrust, Incarnation, ServerId, Topology};
 use seamline_link::{Activity, COUNTERSIGNING_SERVERS_MIN, Dialer, LinkError};
 
 use super::connections::Halves;
@@ -36,10 +36,8 @@ impl Doubt {
         }
         let (sender, receiver, signer) = dialer.connect_countersigned(server, address, activity).await?;
         let (issuer, generation) = receiver.key_of(server);
-        // A device leaves a link of format 33 if it has ever seen a later one. A server of a later incarnation may have
-        // been restored alone, and only tells the device of that restore.
-        let may_be_old = sender.format() < Format::V34 && !dialer.has_always_countersigned();
-        let is_excused = may_be_old || receiver.incarnation() > Some(self.incarnation);
+        // A server of a later incarnation may have been restored alone, and only tells the device of that restore.
+        let is_excused = receiver.incarnation() > Some(self.incarnation);
         match signer {
             Ok(_) if self.distrust.covers_key(issuer, generation) => Err(LinkError::Alone(Vec::new())),
             _ if is_excused => Ok((sender, receiver)),

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use seamline_core::limits::KEY_BYTES_MAX;
-use seamline_core::{DeviceId, Edit, Format, Op, codec, key, register};
+use seamline_core::{DeviceId, Edit, Op, codec, key, register};
 use seamline_nearby::shell::{Neighbourhood, Standing};
 use seamline_nearby::{BadRevocation, CHANNELS_MAX, HINT_BYTES_MAX, Heard, Hint, read_revocation_code};
 use tokio::sync::{Notify, mpsc, watch};
@@ -168,17 +168,11 @@ impl Device {
     pub async fn revoke_on_site(&self, code: &str) -> Result<DeviceId, Error> {
         let invalid = |error: BadRevocation| Error::InvalidArgument(error.to_string());
         let revocation = read_revocation_code(code).map_err(invalid)?;
-        let format = self.shared().look(|replica| Ok::<_, Error>(replica.format()))?;
         let nearby = self.among_neighbours().ok_or_else(|| {
             Error::InvalidArgument(
                 "this device talks to no neighbours: open it with the option `nearby`".into(),
             )
         })?;
-        if format < Format::V34 {
-            return Err(Error::InvalidArgument(
-                "this device has not seen its cluster finalized, and no server could take the revocation from it".into(),
-            ));
-        }
         let device = revocation.device;
         nearby.neighbourhood.call(|mesh, _| mesh.revoke(revocation)).map_err(invalid)?;
         nearby.neighbourhood.sync().await.map_err(StorageError::from)?;

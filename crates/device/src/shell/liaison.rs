@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use seamline_core::nearby::CheckIn;
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_core::{EditionId, Format, Moment, Shape, codec};
+use seamline_core::{EditionId, Moment, Shape, codec};
 use seamline_device_store::Store;
 use seamline_link::{Enrolled, Passport, Proxy};
 use seamline_nearby::shell::{Neighbourhood, Options, SYNC_INTERVAL};
@@ -158,9 +158,7 @@ impl Liaison {
         replica.keep_revocations_on_site(&standing.revocations);
         replica.set_revoked_on_site(standing.revoked.contains(&replica.identity().device));
 
-        let connection = self.session.filter(|_| {
-            replica.format() >= Format::V34 && (replica.is_recovering() || !replica.is_offline(now))
-        })?;
+        let connection = self.session.filter(|_| replica.is_recovering() || !replica.is_offline(now))?;
         let check_in = &standing.check_in;
         if neighbourhood.address().is_none() && standing.revoked.is_empty() {
             return None;

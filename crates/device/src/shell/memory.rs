@@ -14,7 +14,7 @@ impl Device {
         self.shared().call(|replica, _| replica.remember(entries))
     }
 
-    /// Servers send some rows of the ticket books to a device of format 33 with changed values. This has `as_written` undo
+    /// Servers once sent some rows of the ticket books to a device of format 33 with changed values. This has `as_written` undo
     /// that, once in the database's life. Ticketing calls it.
     pub fn mend_rows_of_format_33(&self, as_written: Mender) -> Result<(), Error> {
         self.shared().call(|replica, _| replica.mend_rows_of_format_33(as_written))

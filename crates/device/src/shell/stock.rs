@@ -18,7 +18,7 @@ const PIPELINE_REQUESTS: usize = 4;
 pub type StockChanges = Vec<(String, StockChange)>;
 
 impl Device {
-    /// The latest format that the cluster has shown. Some calls need one that `seamline cluster finalize` brings.
+    /// The latest format that the cluster has shown.
     pub fn format(&self) -> Result<Format, Error> {
         self.shared().look(|replica| Ok(replica.format()))
     }

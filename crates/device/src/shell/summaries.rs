@@ -1,13 +1,13 @@
 //! Asking a host what many rows [come to](seamline_core::summary), in place of fetching them.
 //!
 //! A host's answer lacks the device's own edits that have not reached it. So the device lets those arrive first. If they
-//! take long, or the cluster is at format 33, it fetches the rows, lays its edits on top, and works the answer out itself.
+//! take long, it fetches the rows, lays its edits on top, and works the answer out itself.
 
 use std::time::Duration;
 
 use seamline_core::protocol::{Hold, Page, Read};
 use seamline_core::summary::{Question, Summary};
-use seamline_core::{Bytes, Entry, Format, Shape};
+use seamline_core::{Bytes, Entry, Shape};
 
 use super::Device;
 use crate::{Error, Reply, Signal};
@@ -51,9 +51,7 @@ impl Device {
     }
 
     async fn may_ask_host(&self, read: &Read) -> Result<bool, Error> {
-        if self.format()? < Format::V34 {
-            return Ok(false);
-        } else if !read.has_app_rows() {
+        if !read.has_app_rows() {
             return Ok(true);
         }
         let last = self.shared().look(|replica| Ok::<_, Error>(replica.committed_through()))?;

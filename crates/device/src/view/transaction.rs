@@ -60,7 +60,7 @@ impl<'a> Transaction<'a> {
             dot,
             version,
             unix_ms,
-            format: seamline_core::Format::OLDEST,
+            format: seamline_core::Format::SPOKEN_MIN,
             edits,
             local,
             causes,

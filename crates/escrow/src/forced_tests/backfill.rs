@@ -6,7 +6,6 @@ fn finalize(side: &mut Side) {
     side.format = Format::V35;
     for scope in scopes() {
         let mut backfill = side.decide(scope, |draft| Backfill::new(scope, draft.cut));
-        backfill.note_format(side.format);
         while backfill.has_work() {
             side.decide(scope, |draft| backfill.step(draft));
         }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use seamline_core::codec::{self, Malformed};
 use seamline_core::limits::FRAME_BYTES_MAX;
-use seamline_core::{Format, LaneId, Position, Topology};
+use seamline_core::{LaneId, Position, Topology};
 use seamline_store::Frontier;
 use seamline_store::disk::{Result, Volume};
 
@@ -40,8 +40,8 @@ const REPLAY_IDLE_TICKS: u32 = 10;
 const LANE_IDLE_TICKS: u32 = 300;
 
 /// Whether a cluster's lanes are chained.
-pub fn is_chained(format: Format, topology: &Topology) -> bool {
-    format >= Format::V34 && topology.servers.len() >= WIDE_SERVERS_MIN
+pub fn is_chained(topology: &Topology) -> bool {
+    topology.servers.len() >= WIDE_SERVERS_MIN
 }
 
 /// The body of a chained batch. It begins with an odd number, where a zstd frame of its own begins with an even one.

@@ -121,8 +121,7 @@ fn one_bad_bit_costs_one_batch_and_not_the_rest_of_its_chain() -> Result<()> {
 #[test]
 fn a_lane_whose_chain_was_pruned_begins_another_although_the_floor_is_forgotten() -> Result<()> {
     let (directory, me, now) = (tempfile::tempdir().unwrap(), ServerId(2), Moment::default());
-    let mut state = State::open(Box::new(Database::open(&directory.path().join("state"))?), 1)?;
-    state.set_format(Format::V34);
+    let state = State::open(Box::new(Database::open(&directory.path().join("state"))?), 1)?;
     let (incarnation, version, roles, revoked, distrust, sealed_scopes, stock_scopes) = Default::default();
     let info = ServerInfo { address: "server".into(), region: String::new() };
     let (root, servers) = ("root".parse().unwrap(), (1..=6).map(|id| (ServerId(id), info.clone())).collect());

@@ -10,12 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use seamline_cluster::{SessionId, TICK_INTERVAL};
-use seamline_core::{Distrust, Format, Generation, Incarnation, Issuer, ServerId};
+use seamline_core::{Distrust, Generation, Incarnation, Issuer, ServerId};
 use seamline_link::LinkError;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::SharedPeerLinks;
 use crate::shell::{Inbox, Input};
 use crate::{AccessOrder, DeviceAnswer, DeviceCall, OperatorAnswer, OperatorCall, Order};
 
@@ -62,14 +61,11 @@ impl Generations {
     }
 
     /// Orders whatever it has seen to be recorded, until that is agreed.
-    pub async fn record(self, me: Issuer, peers: SharedPeerLinks, inbox: Inbox) {
+    pub async fn record(self, me: Issuer, inbox: Inbox) {
         let mut wanted = Distrust::default();
         let mut listed = BTreeSet::new();
         loop {
             sleep(TICK_INTERVAL).await;
-            if peers.format() < Format::V35 {
-                continue;
-            }
             for (issuer, generation) in self.renewals(me.incarnation) {
                 if listed.contains(&(issuer, generation)) {
                     continue;

@@ -1,7 +1,7 @@
 //! What must not be decided on one host's word: a host knows nothing of the receipts that two other servers have given.
 //!
 //! `census` gets every receipt into this server's cut, for any device or operator that asks, and before any release.
-//! `releases` also looks for sales that have not reached their seam. Both need format 35.
+//! `releases` also looks for sales that have not reached their seam.
 
 mod census;
 mod releases;
@@ -13,6 +13,7 @@ use seamline_cluster::{Current, SessionId};
 use seamline_core::limits::READS_MAX;
 use seamline_core::protocol::{RequestId, ToDevice};
 use seamline_core::receipts::Whose;
+use seamline_core::rights::StockError;
 use seamline_core::{DeviceId, Moment, Position, Scope, ServerId};
 use seamline_log::LogLink;
 use seamline_seam::Seams;
@@ -165,9 +166,7 @@ impl Receipts {
         judged.extend(self.releases.judge(&mut self.census, log, current, &mut self.outbox));
         for (session, identity, request, refusal) in judged {
             let answer = match refusal {
-                Some(reason) => {
-                    Some(ToDevice::Stock(request.id, Err(sessions.refusal_of_release(session, reason))))
-                }
+                Some(reason) => Some(ToDevice::Stock(request.id, Err(StockError::NotYet(reason)))),
                 None => seams.on_stock(session, &identity, request, current),
             };
             answer.into_iter().for_each(|answer| self.outbox.tell_device(session, answer));

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::{Dot, Fingerprint, Format, Scope, WriterId};
+use seamline_core::{Dot, Fingerprint, Scope, WriterId};
 
 use super::State;
 use super::fingerprints::Fingerprints;
@@ -29,9 +29,6 @@ impl State {
         coming: &Fingerprints,
         changes: &mut Changes,
     ) -> Result<Vec<Scope>> {
-        if self.format() < Format::V34 {
-            return Ok(Vec::new());
-        }
         let (mut ends, mut met) = (BTreeMap::<Scope, Fingerprint>::new(), BTreeSet::new());
         for &(scope, dot) in forged.iter().filter(|&&it| met.insert(it)) {
             let link = Dot { writer: dot.writer.derive("forged", &[]), ..dot };

@@ -22,7 +22,7 @@
 
 use seamline_core::rights::{Grant, Head, Item, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, SeatPrint};
 use seamline_core::{
-    Dot, Edit, Format, Group, Incarnation, Op, Row, Scope, Units, Usage, WriterId, codec, fail_point,
+    Dot, Edit, Group, Incarnation, Op, Row, Scope, Units, Usage, WriterId, codec, fail_point,
 };
 
 use super::{State, StoredRow, late, layout};
@@ -166,7 +166,7 @@ impl State {
         Ok(groups)
     }
 
-    /// Word of a sale that a seam would not hear of in time otherwise, and that seam. From format 35.
+    /// Word of a sale that a seam would not hear of in time otherwise, and that seam.
     ///
     /// The lender must hear if it has taken the units back. And after a restore it is the item's keeper that has them, frozen.
     /// The word in the sale's own group goes by way of the lender, whose seam may have no leader.
@@ -176,9 +176,6 @@ impl State {
         (units, seats): (&Units, &[SeatPrint]),
         absence: Absence,
     ) -> Result<Option<(Scope, Return)>> {
-        if self.format() < Format::V35 {
-            return Ok(None);
-        }
         let grant = self.incarnation.is_restored().then(|| Grant::of_right_key(key)).flatten();
         let Some(grant) = grant.filter(|grant| grant.is_from_before(self.incarnation)) else {
             let word = Return::sale_of_returned(&self.row(home, key)?, units);

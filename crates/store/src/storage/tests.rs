@@ -19,7 +19,7 @@ fn directory_of(stamped: Format, reached: Format) -> TempDir {
 
 fn start(path: &Path, may_raise: bool) -> Result<Format, DirectoryError> {
     let mut directory = DataDirectory::lock(path, OWNER, false, may_raise)?;
-    directory.open().unwrap();
+    drop(directory.open().unwrap());
     Ok(directory.format())
 }
 

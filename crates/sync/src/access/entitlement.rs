@@ -10,7 +10,7 @@ use seamline_cluster::{Current, Ruling};
 use seamline_core::protocol::{Bar, Goodbye};
 use seamline_core::rights::Enrolment;
 use seamline_core::{
-    Edit, EditionId, Forbidden, Format, Identity, Incarnation, Issuance, KeyPrint, Moment, Negotiated, Op,
+    Edit, EditionId, Forbidden, Identity, Incarnation, Issuance, KeyPrint, Moment, Negotiated, Op,
     SealedEdition, key,
 };
 use seamline_store::disk;
@@ -143,11 +143,6 @@ impl Entitlement {
         let Issuance { edition, next_edition, .. } = self.presented.issuance;
         editions.retain(|it| it.role == identity.role && (it.id == edition || it.id >= next_edition));
         self.lost_editions = editions;
-    }
-
-    /// Whether the device's rights come with seals on this link.
-    pub fn has_seals(&self) -> bool {
-        self.presented.link.agreed >= Format::V34
     }
 
     /// The key that signs those seals.

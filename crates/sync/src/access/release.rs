@@ -9,7 +9,7 @@
 //! A command that loses its host asks another, and the first may still deliver. The two need not have seen the same rights
 //! and sales. So a hand-back goes by way of a [row of its own](Right::released_key), which passes each unit on only once.
 //!
-//! From format 34 it is the lender that makes that hand-back, of the units that it has freed, since the device may have handed
+//! It is the lender that makes that hand-back, of the units that it has freed, since the device may have handed
 //! them back itself. The host only raises the count of the right's row, so that the device sells no more of it.
 
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ use std::ops::ControlFlow;
 
 use seamline_cluster::{Current, Progress, Ruling};
 use seamline_core::rights::{Grant, Return, Right};
-use seamline_core::{DeviceId, Edit, Format, Identity, Op, Scope, Units, codec};
+use seamline_core::{DeviceId, Edit, Identity, Op, Scope, Units, codec};
 use seamline_store::disk::Result;
 use seamline_store::{State, may_be_lost};
 use serde::{Deserialize, Serialize};
@@ -86,12 +86,8 @@ pub(super) fn release(
     let (mut edits, mut bytes) = (Vec::new(), 0);
     let Page { rights, next } = unsold_rights(home, device, after.as_deref(), current)?;
     for (grant, units) in rights {
-        let (key, returned) = (grant.right_key(), Return::new(grant, units.clone(), true));
-        let pair = if current.format() >= Format::V34 {
-            [returned.release_edit(), Edit { scope: home, key, op: Op::Add(1) }]
-        } else {
-            [returned.edit(), Edit { scope: home, key: Right::released_key(&key), op: Op::HandBack(units) }]
-        };
+        let (key, returned) = (grant.right_key(), Return::new(grant, units, true));
+        let pair = [returned.release_edit(), Edit { scope: home, key, op: Op::Add(1) }];
         bytes += codec::encoded_len(&pair);
         edits.extend(pair);
         if bytes >= GROUP_BYTES {

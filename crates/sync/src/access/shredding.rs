@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use seamline_cluster::{Current, Progress, Ruling};
 use seamline_core::erasure::{PUT_AWAY_KEY, TALLY_KEY};
-use seamline_core::{DeviceId, Dot, Edit, Format, Moment, Op, Scope};
+use seamline_core::{DeviceId, Dot, Edit, Moment, Op, Scope};
 use seamline_store::disk::Result;
 
 use super::{Clerk, quarantine, sweeping};
@@ -83,7 +83,7 @@ pub(super) fn shred(
     current: &Current,
 ) -> Result<Turn> {
     let mut turn = Turn { progress: Progress::Submitted, after, has_undecided: false };
-    if current.format() < Format::V34 || clerk.is_releasing(current.state)? {
+    if clerk.is_releasing(current.state)? {
         return Ok(turn);
     }
     let (groups, next) = quarantine::index_page(current.state, home, turn.after.as_deref(), PAGE_GROUPS)?;

@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 
 use seamline_cluster::Current;
-use seamline_core::{DeviceId, Dot, Edit, Format, Group, Op, WriterId};
+use seamline_core::{DeviceId, Dot, Edit, Group, Op, WriterId};
 use seamline_store::disk::Result;
 
 fn prefix(device: DeviceId) -> String {
@@ -24,7 +24,7 @@ fn is_recorded(device: DeviceId, current: &Current) -> Result<bool> {
 /// The group that records a device's tag, unless the root has that. Every server makes the same one.
 pub(crate) fn note(device: DeviceId, current: &Current) -> Result<Option<Group>> {
     let root = current.topology.root;
-    if current.format() < Format::V35 || !current.state.hosts(root) || is_recorded(device, current)? {
+    if !current.state.hosts(root) || is_recorded(device, current)? {
         return Ok(None);
     }
     let edit = Edit { scope: root, key: key(device), op: Op::Add(1) };

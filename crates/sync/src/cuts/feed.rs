@@ -27,8 +27,7 @@ const ABRIDGED_ROWS_MIN: usize = 128;
 pub(super) struct Feed {
     session: SessionId,
     pub home: Scope,
-    /// The device, if its link has seals.
-    pub sealed_for: Option<DeviceId>,
+    device: DeviceId,
     pub followers: BTreeMap<ShapeId, Follower>,
     /// The device's runs, and those of their marks that it has not been told.
     pub writers: Vec<WriterId>,
@@ -72,7 +71,7 @@ pub(super) struct Served {
 impl Feed {
     pub fn new(
         session: SessionId,
-        home: Scope,
+        (device, home): (DeviceId, Scope),
         writers: Vec<WriterId>,
         late: LateGroups,
         now: Moment,
@@ -80,7 +79,7 @@ impl Feed {
         Self {
             session,
             home,
-            sealed_for: None,
+            device,
             followers: BTreeMap::new(),
             writers,
             marks: BTreeMap::new(),
@@ -235,8 +234,7 @@ impl Feed {
             && let Some(stage) = follower.scan(watches, current.state, latest, budget)?
         {
             self.announce_stage(&stage, current, outbox);
-            // A link that has seals is of format 34.
-            let message = if self.sealed_for.is_some() && stage.rows.len() >= ABRIDGED_ROWS_MIN {
+            let message = if stage.rows.len() >= ABRIDGED_ROWS_MIN {
                 ToDevice::AbridgedStage(stage.into())
             } else {
                 ToDevice::Stage(stage)
@@ -255,7 +253,7 @@ impl Feed {
         current: &Current,
         outbox: &mut Outbox,
     ) {
-        if let Some(seals) = self.sealed_for.and_then(|device| seals_for(rows, (device, cut), current)) {
+        if let Some(seals) = seals_for(rows, (self.device, cut), current) {
             outbox.tell_device(self.session, seals);
         }
     }

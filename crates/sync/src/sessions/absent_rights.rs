@@ -8,8 +8,8 @@
 //! | no seal, within the allowance | merges it. If the right may be lost, the lender books a sale as [unproven](Absence::Unproven). |
 //! | either of those, beyond the allowance | puts the group into quarantine, with all that follow it. No seam hears of it. |
 //!
-//! The allowance is for copies of a device, and for format 33, which has no seals. It gives a thief no more stock than one claim would.
-//! A device that has once sold on a link with seals is [noted](note_of_seals), and gets no stock that way again, whatever it speaks.
+//! The allowance is for copies of a device, and for rights that format 33 stored without seals. It gives a thief no more stock than one claim would.
+//! A device that has once sold on a link with seals is [noted](note_of_seals), and gets no stock that way again.
 //!
 //! A device has one [`Allowance`] in the whole cluster. Each charge goes into the lane ahead of its use. Hosts that have not
 //! heard from each other may together charge too much, and lenders then book no more of that device's unproven sales.
@@ -19,9 +19,7 @@ use std::collections::BTreeMap;
 use seamline_cluster::Current;
 use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{Allowance, Grant, Right, SealedRight, SeatPrint, ShownSeals};
-use seamline_core::{
-    DeviceId, Dot, Edit, Format, Group, Identity, Op, Permit, Scope, Units, codec, fail_point,
-};
+use seamline_core::{DeviceId, Dot, Edit, Group, Identity, Op, Permit, Units, codec, fail_point};
 use seamline_store::Absence;
 use seamline_store::disk::Result as DiskResult;
 
@@ -33,8 +31,6 @@ const UNLIMITED_ROLES_UNITS: u64 = SEATS_MAX as u64;
 
 /// The share of its [`Allowance`] that each device had used at this server's last charge, which the cut may not show yet.
 /// An allowance is as much as the device's role lets it hold, which is about what its outbox can have sold.
-///
-/// A cluster of format 33 has no row for the count, so there this is all that a host knows.
 #[derive(Default)]
 pub(super) struct Allowances(BTreeMap<DeviceId, i64>);
 
@@ -142,7 +138,8 @@ impl Claimant<'_> {
                 || self.pay(&grant, units.ranges().len() as u64, allowance, current)?
         };
         if is_allowed && takes_stock && is_from_before {
-            self.note(grant.lender, Allowance::unproven_key(&grant), 1, current);
+            let key = Allowance::unproven_key(&grant);
+            self.charges.0.push(Edit { scope: grant.lender, key, op: Op::Add(1) });
         }
         Ok(is_allowed.then_some(if may_be_lost { Absence::Unproven } else { Absence::Retired }))
     }
@@ -203,13 +200,7 @@ impl Claimant<'_> {
             return Ok(false);
         }
         *charged = used;
-        self.note(root, key, share, current);
+        self.charges.0.push(Edit { scope: root, key, op: Op::Add(share) });
         Ok(true)
-    }
-
-    fn note(&mut self, scope: Scope, key: String, amount: i64, current: &Current) {
-        if current.format() >= Format::V34 {
-            self.charges.0.push(Edit { scope, key, op: Op::Add(amount) });
-        }
     }
 }

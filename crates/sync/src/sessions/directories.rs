@@ -10,7 +10,7 @@ use std::time::Duration;
 use seamline_cluster::{Current, SessionId};
 use seamline_core::nearby::{CheckIn, Contact, Directory, Interest};
 use seamline_core::protocol::ToDevice;
-use seamline_core::{DeviceId, Edit, Format, Identity, Moment, Op, Revocation, Scope, codec};
+use seamline_core::{DeviceId, Edit, Identity, Moment, Op, Revocation, Scope, codec};
 use seamline_store::disk::Result;
 
 use super::{Phase, Sessions};
@@ -32,7 +32,7 @@ pub(super) struct Directories {
 impl Sessions {
     pub(super) fn on_check_in(&mut self, id: SessionId, check_in: CheckIn, current: &Current) -> Result<()> {
         let session = &self.sessions[&id];
-        if matches!(session.phase, Phase::Open(_)) && session.link.agreed >= Format::V34 {
+        if matches!(session.phase, Phase::Open(_)) {
             let directory =
                 self.directories.check_in(&session.identity, check_in, &mut self.uploads.clerk, current)?;
             self.outbox.tell_device(id, ToDevice::Directory(directory));
@@ -92,7 +92,7 @@ impl Directories {
 fn keep(revocation: &Revocation, clerk: &mut Clerk, current: &Current) -> Result<()> {
     let scope = current.topology.root;
     let key = Revocation::key(revocation.device);
-    if current.format() < Format::V34 || !current.state.hosts(scope) {
+    if !current.state.hosts(scope) {
         return Ok(());
     }
     let row = current.state.row(scope, &key)?;

@@ -3,7 +3,7 @@
 use seamline_cluster::{Current, SessionId};
 use seamline_core::erasure::{Erasure, TALLY_KEY, Voucher};
 use seamline_core::protocol::{Bar, OwnGroup, Read, RequestId, Scrub, ToDevice};
-use seamline_core::{Dot, Edit, Format, Group, Identity, RunId, Salt, Scope, WriterId, check_edits, key};
+use seamline_core::{Dot, Edit, Group, Identity, RunId, Salt, Scope, WriterId, check_edits, key};
 use seamline_store::Blanker;
 use seamline_store::disk::Result;
 
@@ -19,12 +19,9 @@ impl Sessions {
     pub(super) fn follow_erasures(&mut self, current: &Current) -> Result<()> {
         let tally = current.state.row(current.topology.root, TALLY_KEY)?.count;
         for (&id, session) in self.sessions.iter_mut().filter(|(_, session)| session.erasures != tally) {
-            let since = match session.phase {
-                Phase::Open(_) => Format::V34,
-                Phase::Barred if session.entitlement.bar == Some(Bar::Revoked) => Format::V35,
-                _ => continue,
-            };
-            if session.link.agreed >= since {
+            let is_revoked =
+                matches!(session.phase, Phase::Barred) && session.entitlement.bar == Some(Bar::Revoked);
+            if is_revoked || matches!(session.phase, Phase::Open(_)) {
                 session.erasures = tally;
                 self.outbox.tell_device(id, ToDevice::Erasures(tally));
             }

@@ -8,16 +8,13 @@
 //! | --- | --- |
 //! | keeps it | the device starts over, as after a [lost cut](super::lost_cuts), and offers it again |
 //! | has dropped it | there is a gap that nobody can fill, which raises the same alarm |
-//!
-//! A device of format 33 drops its covered groups when it hears of a restore, but offers them again after a lost cut. So it is
-//! first told to start over in its own incarnation. It names nothing, so no server can rule out a gap, and that raises the alarm too.
 
 use seamline_cluster::{Action, Current, SessionId};
-use seamline_core::protocol::{Goodbye, Hello, OwnGroup, Past, ToDevice};
-use seamline_core::{Dot, Format, Identity, Position, Topology, WriterId};
+use seamline_core::protocol::{Hello, OwnGroup, Past, ToDevice};
+use seamline_core::{Dot, Identity, Position, WriterId};
 use seamline_store::disk::Result;
 
-use super::{Phase, Session, Sessions};
+use super::{Session, Sessions};
 
 #[derive(Clone, Copy)]
 pub(super) enum Verdict {
@@ -38,11 +35,6 @@ pub(super) fn judge(session: &Session, hello: &Hello, current: &Current) -> Resu
     {
         let backed_up = last_merged(past, hello, identity, current)?;
         let has_all = backed_up.is_some() && backed_up == last_of_runs(hello).last();
-        if session.link.agreed < Format::V35 {
-            // Such a link can only have all given up. An earlier library remembers no rows, so it need not hear if it has nothing later.
-            let is_spared = has_all && session.link.offered < Format::V35;
-            return Ok(if is_spared { Verdict::Whole } else { Verdict::GivenUp(None) });
-        }
         // The next greeting will name the run in which the backup ends. Until then, the device offers only what is merged.
         let is_beyond = session.has_more_runs && has_all;
         return Ok(if is_beyond { Verdict::Whole } else { Verdict::GivenUp(backed_up) });
@@ -96,42 +88,7 @@ fn last_merged(
     Ok(last)
 }
 
-impl Session {
-    /// Whether a topology might make the device drop its covered groups. Only its greeting can tell.
-    pub(super) fn may_drop_groups(&self, current: &Current) -> bool {
-        matches!(self.phase, Phase::Connected)
-            && self.link.agreed < Format::V34
-            && current.topology.incarnation.is_restored()
-    }
-}
-
 impl Sessions {
-    /// Takes the greeting of a device that [may drop groups](Session::may_drop_groups), and ends its session if it must first put
-    /// them back in its outbox, or has called no host of its home.
-    pub(super) fn save_covered_groups(
-        &mut self,
-        id: SessionId,
-        hello: &Hello,
-        current: &Current,
-    ) -> Result<()> {
-        if !current.state.hosts(current.topology.root) {
-            self.dismiss(id, Goodbye::CatchingUp);
-        } else if hello.shown.is_some()
-            && hello.incarnation < current.topology.incarnation
-            && !current.has_given_up(hello.incarnation)?
-        {
-            // Until then, every link has format 33.
-            if current.format() >= Format::V34 {
-                self.raise_lost_history(id, current);
-            }
-            let own = Topology { incarnation: hello.incarnation, ..current.topology.clone() };
-            self.close_with(id, ToDevice::StartOver(own));
-        } else {
-            self.send_home(id, current);
-        }
-        Ok(())
-    }
-
     /// Acts on a verdict, and returns whether the device may be welcomed.
     pub(super) fn act_on_past(&mut self, id: SessionId, verdict: Verdict, current: &Current) -> bool {
         match verdict {

@@ -3,11 +3,11 @@
 use seamline_cluster::{Current, SessionId};
 use seamline_core::protocol::{Page, ReadError, RequestId, ToDevice};
 use seamline_core::receipts::{Shortfall, Whose};
-use seamline_core::rights::{StockError, StockRequest};
-use seamline_core::{Format, Identity, Moment};
+use seamline_core::rights::StockRequest;
+use seamline_core::{Identity, Moment};
 use seamline_seam::Seams;
 
-use super::{Sessions, Trouble};
+use super::Sessions;
 use crate::access::is_release;
 
 pub enum Referral {
@@ -34,26 +34,12 @@ impl Sessions {
             && current.topology.permit(identity).permissions.change_stock
             && current.topology.scopes.contains_key(&request.scope)
             && !request.is_too_large();
-        if may_release && current.format() >= Format::V35 {
+        if may_release {
             self.referrals.push((id, Referral::Release(identity.clone(), request)));
         } else {
             let refusal = seams.on_stock(id, identity, request, current);
             self.answer(id, refusal);
         }
-    }
-
-    pub(super) fn hear(
-        &mut self,
-        id: SessionId,
-        request: RequestId,
-        whose: Whose,
-        current: &Current,
-    ) -> Result<(), Trouble> {
-        if current.format() < Format::V35 {
-            return Err("a census needs format 35".into());
-        }
-        self.referrals.push((id, Referral::HearAll(request, whose)));
-        Ok(())
     }
 
     pub fn answer_hearing(
@@ -65,14 +51,5 @@ impl Sessions {
     ) {
         let answer = outcome.map(|()| Page::default()).map_err(ReadError::Unheard);
         self.cuts.tell_after_cut(id, ToDevice::Read(request, answer), now);
-    }
-
-    /// The error for a release that was held back, in a form that the device can read.
-    pub fn refusal_of_release(&self, id: SessionId, reason: String) -> StockError {
-        if self.sessions.get(&id).is_some_and(|session| session.link.agreed >= Format::V35) {
-            StockError::NotYet(reason)
-        } else {
-            StockError::Change { index: 0, reason }
-        }
     }
 }

@@ -3,7 +3,7 @@
 use seamline_cluster::{Current, SessionId};
 use seamline_core::protocol::{KeyedRow, ToDevice};
 use seamline_core::rights::{Right, Seal, SealedRight, SealedRoot, ShownSeals};
-use seamline_core::{Bytes, DeviceId, Edit, Format, Identity, Issuer, KeyPrint, Position};
+use seamline_core::{Bytes, DeviceId, Edit, Identity, Issuer, KeyPrint, Position};
 use seamline_store::disk::Result;
 
 use super::Sessions;
@@ -46,7 +46,7 @@ impl Sessions {
 
     /// The same before any device calls, since a backup may come first. Call it at every tick.
     pub(super) fn note_first_sealing_key(&mut self, current: &Current) {
-        let can_note = current.format() >= Format::V35 && current.state.hosts(current.topology.root);
+        let can_note = current.state.hosts(current.topology.root);
         if let Some((key, unix_s)) = self.first_sealing_key.take_if(|_| can_note) {
             self.note_key(key, unix_s, current);
         }

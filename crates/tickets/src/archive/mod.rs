@@ -9,7 +9,7 @@
 //! | `order/<day>/~/archived/<archive>.<lot>` | the units that the orders named, for the audit |
 //! | `<a book's prefix for the day>~archived` | a *marker*, which rises with each lot |
 //! | `order/<day>/~/archiving/<archive>` | the archive's [`Stage`] |
-//! | `~archived/gate/<day>` | word that gates of release 0.1.0 must [not be given](close) that list |
+//! | `~archived/gate/<day>` | nothing that is read. Earlier releases wrote it for gates of format 33 |
 //! | `~archived/<the key of an ending>` | a [copy](keep_endings) of that ending, from an earlier group. Since format 35 |
 //!
 //! A lot's group depends only on the archive's file, and the greatest value of each row wins. So any number of runs may
@@ -18,14 +18,12 @@
 
 mod endings;
 mod lot;
-mod old_gates;
 mod stage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use endings::{ENDINGS_PREFIX, is_ending, keep_endings};
 pub use lot::{Lot, Stays, Whole};
-pub use old_gates::{close, closed_list, closes, closing_prefix, lists_in, may_scan};
 use seamline_core::byline::Byline;
 use seamline_core::rights::Spend;
 use seamline_core::{Scope, Shape};

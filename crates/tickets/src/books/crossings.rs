@@ -1,10 +1,7 @@
-//! Crossed transfers, for a reader of format 33.
+//! Crossed transfers, by one sale's endings alone.
 //!
-//! Such a reader knows neither of the [two rules](super::transfers), so a row must tell it that an heir has lost. No device
-//! can be relied on to write that row, since neither till need ever learn of the other. So a server works the rules out as it
-//! sends a sale's endings to such a reader, and has the transfer's own row end what its heir has lost. Nothing is stored.
-//!
-//! A loser never gets a place back, so a row that was once sent like that stays true.
+//! No row says that an heir has lost, so whoever lists endings must work the [two rules](super::transfers) out. Servers once did
+//! that for devices of format 33, and sent them transfers that also ended what their heirs had lost. A device may still store those.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,30 +14,15 @@ use super::transfers::Descent;
 use super::{Ending, Landmark, Line, Slot, parse, row};
 use crate::Name;
 
-/// Bounds one sale's heirs times the runs of places in its endings, and so a server's work for a forged sale.
+/// Bounds one sale's heirs times the runs of places in its endings, and so the work for a forged sale.
 const WORK_MAX: usize = 1 << 21;
 
 /// If this row of any book is an ending: the prefix of all its sale's endings there.
-pub fn endings_around(scope: Scope, key: &str) -> Option<&str> {
+pub(super) fn endings_around(scope: Scope, key: &str) -> Option<&str> {
     let prefix = &key[..=key.rmatch_indices('/').nth(1)?.0];
     let is_ending = prefix.ends_with(Landmark::Ending.key_part())
         && matches!(parse(scope, key), Some((_, Slot::Ended { .. })));
     is_ending.then_some(prefix)
-}
-
-/// Of one sale's endings in one book, the transfers whose heirs have lost places. Each now ends those too.
-pub fn end_lost_heirs(endings: &[Entry]) -> Vec<Entry> {
-    let mut losses = lost_places(endings);
-    let restated = endings.iter().filter_map(|entry| {
-        let mut transfer = EndRowWithHeir::read(entry.row.value()?);
-        let heir = transfer.heir.clone()?;
-        transfer.row.others.extend([losses.remove_entry(&heir)?]);
-        let clock_ms = EndRowWithHeir::clock_ms(entry.row.value()?);
-        let mut entry = entry.clone();
-        entry.row.versions[0].value = row::encode(&(transfer, clock_ms)).into();
-        Some(entry)
-    });
-    restated.collect()
 }
 
 /// Has a device that was once of format 33 put back the rows as their tills wrote them, so that it equals other replicas.
@@ -50,7 +32,7 @@ pub(crate) fn mend_restated(device: &Device) {
     }
 }
 
-/// None unless a value is from [`end_lost_heirs`]. No till has a transfer end its own heir.
+/// None unless a value was changed by a server. No till has a transfer end its own heir.
 fn as_written(scope: Scope, key: &str, value: &[u8]) -> Option<Vec<u8>> {
     endings_around(scope, key)?;
     let mut transfer = EndRowWithHeir::read(value);

@@ -28,7 +28,6 @@ mod transfers;
 pub(crate) mod write;
 
 pub use audit::{Listed, Sold, rows_around_line};
-pub use crossings::{end_lost_heirs, endings_around};
 pub use gate::{Admission, Scan, Ticket, Trust, Verdict};
 pub(crate) use gate::{Reading, ScanRow, valid};
 pub(crate) use key::{Book, Slot, parse};

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use seamline_core::Scope;
 use seamline_device::{Changes, Entry};
 
-use super::crossings::lost_places;
-use super::{Books, News, endings_around};
+use super::crossings::{endings_around, lost_places};
+use super::{Books, News};
 use crate::SaleName;
 
 /// Reads a live query of any book. Give it all the query's changes, the first included.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use seamline_core::byline::Byline;
 use seamline_core::rights::Spend;
-use seamline_core::{DeviceId, Format, InvalidGroup, Units, fail_point};
+use seamline_core::{DeviceId, InvalidGroup, Units, fail_point};
 use seamline_device::{Error, Identity, Transaction};
 use serde::Serialize;
 
@@ -119,8 +119,7 @@ impl Writer<'_, '_> {
             self.end(endings, &stamp, &lists, is_large)?;
         }
         for line in &receipt.sold {
-            let is_passed_on = self.transaction.format() >= Format::V35
-                && ended.iter().any(|(old, _)| order.holder_of(old).is_some());
+            let is_passed_on = ended.iter().any(|(old, _)| order.holder_of(old).is_some());
             self.add_line(line, (&Customer::new(), 0), &lists, is_passed_on)?;
             payment.added.insert(line.id.clone(), line.detail.cost());
         }
@@ -279,8 +278,7 @@ impl Writer<'_, '_> {
     ) -> Result<(), Error> {
         let Some(Ended { line, ending, heir, is_replaced }) = endings.next() else { return Ok(()) };
         let others = endings.map(|other| (other.line.id.clone(), other.ending.clone())).collect();
-        let is_timed =
-            *is_replaced && matches!(book, Book::Gate(_)) && self.transaction.format() >= Format::V35;
+        let is_timed = *is_replaced && matches!(book, Book::Gate(_));
         let row = EndRowWithHeir {
             row: EndRow { ending: ending.clone(), basket_day, others },
             heir: heir.cloned(),

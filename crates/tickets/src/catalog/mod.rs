@@ -20,7 +20,7 @@ pub(crate) use lookup::note_stocked;
 pub(crate) use pending::{complete_offer, completed, intent_of};
 use seamline_core::limits::{GROUP_EDITS_MAX, READ_TARGETS_MAX};
 use seamline_core::rights::{CATALOG_PREFIX, Item, Switch, catalog_prefix_of};
-use seamline_core::{Format, Scope, Shape, spelling};
+use seamline_core::{Scope, Shape, spelling};
 use seamline_device::{
     Commit, Device, Error as DeviceError, StockChange, StockChanges, Transaction, View, Whose,
 };
@@ -123,10 +123,6 @@ impl Catalog {
         scope: Scope,
         changes: &BTreeMap<String, Listing>,
     ) -> Result<Vec<Result<Listing, Error>>, Error> {
-        if self.device.format()? < Format::V35 && changes.values().any(|it| it.unlimited == Some(true)) {
-            // No seam will check that the item has no stock.
-            self.device.hear_all_receipts(Whose::Anyone).await?;
-        }
         let mut listings = self.fetch(scope, changes.keys().filter(|item| is_name(item))).await?;
         let mut outcomes = Vec::new();
         for (item, change) in changes {
@@ -223,9 +219,7 @@ impl Catalog {
                 changes.push((item.clone(), StockChange::MakeUnlimited));
             }
         }
-        if self.device.format()? >= Format::V35 {
-            self.device.change_stock_in_bulk(scope, changes, false, drop).await?;
-        }
+        self.device.change_stock_in_bulk(scope, changes, false, drop).await?;
         Ok(())
     }
 

@@ -31,7 +31,6 @@ impl Host {
         let seed = Dice::new(u64::from(id.0) << 32 | self.starts as u64).number();
         let topology = network.topology.clone();
         let settings = Settings {
-            restater: None,
             id,
             topology,
             found: self.starts == 0,

@@ -138,7 +138,6 @@ impl World {
         };
         restore().map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
         self.coverage.note("backup: restored");
-        self.finalize();
         if goes_back {
             self.oracle.excuse_losses();
         } else {

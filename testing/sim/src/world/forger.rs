@@ -47,11 +47,7 @@ impl World {
             topology_version: 0,
         };
         for event in [
-            Event::Connected(
-                session,
-                identity,
-                Presented { link: self.negotiate_latest(), ..Presented::default() },
-            ),
+            Event::Connected(session, identity, Presented::default()),
             Event::Device(session, ToServer::Hello(hello)),
             Event::Device(session, message),
         ] {

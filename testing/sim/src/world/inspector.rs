@@ -75,11 +75,7 @@ impl World {
             Event::Connected(
                 SESSION,
                 identity,
-                Presented {
-                    issuance: super::recovery::issued_in(hello.incarnation),
-                    link: self.negotiate_latest(),
-                    ..Presented::default()
-                },
+                Presented { issuance: super::recovery::issued_in(hello.incarnation), ..Presented::default() },
             ),
             Event::Device(SESSION, ToServer::Insist),
             Event::Device(SESSION, ToServer::Hello(hello)),

@@ -140,7 +140,7 @@ impl World {
         if now < link.cut_until || dice.percent(weather.lost_percent) {
             return Ok(());
         }
-        link.encoder.is_dense = self.format >= seamline_core::Format::V34;
+        link.encoder.is_dense = true;
         let frame = link.encoder.encode(message);
         frame.hash(&mut self.trace);
         let decoded = link.decoder.decode(&frame);

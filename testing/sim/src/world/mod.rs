@@ -18,7 +18,6 @@ mod recovery;
 mod servers;
 mod sieges;
 mod threads;
-mod upgrade;
 mod wires;
 
 use std::collections::BTreeMap;
@@ -29,7 +28,7 @@ pub(crate) use access::AccessChange;
 pub(crate) use faults::Fault;
 pub(crate) use forger::FORGER;
 pub(crate) use operator::Change;
-use seamline_core::{Format, ServerId};
+use seamline_core::ServerId;
 use seamline_device::Witness;
 use seamline_server::{Label, PeerMessage, Piece};
 use seamline_store::disk::Volume;
@@ -108,7 +107,6 @@ enum Happening {
     Backup(Box<backups::Attempt>),
     /// The operator's next look at a recovery.
     Recovery,
-    Finalize,
     /// Someone uses a device, or something goes wrong. Each schedules the next.
     Action,
     Fault,
@@ -136,9 +134,6 @@ pub(crate) struct World {
     is_restored_by_default: bool,
     /// The server from which a backup reads every scope, if that is not to be drawn.
     pub backup_host: Option<ServerId>,
-    /// The cluster's.
-    format: Format,
-    has_outdated_devices: bool,
     wires: Vec<Wire>,
     /// The server that has lost data and is not yet whole again. While there is one, no other loses any.
     casualty: Option<ServerId>,
@@ -167,8 +162,6 @@ impl World {
             has_gone_back: false,
             is_restored_by_default: false,
             backup_host: None,
-            format: Format::LATEST,
-            has_outdated_devices: false,
             wires: Vec::new(),
             casualty: None,
             is_ambush_set: false,
@@ -252,7 +245,6 @@ impl World {
             Happening::Rush(rush) => self.continue_rush(rush),
             Happening::Backup(attempt) => self.continue_backup(attempt),
             Happening::Recovery => self.look_at_recovery()?,
-            Happening::Finalize => self.finalize(),
             Happening::Action if self.has_traffic => {
                 self.agenda.schedule(self.now + self.dice.up_to(self.plan.action_gap * 2), Happening::Action);
                 self.use_some_device();

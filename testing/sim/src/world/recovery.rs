@@ -85,8 +85,7 @@ impl World {
         match missing.reason {
             Reason::Absent => Ok(handheld.is_gone || handheld.fate != Fate::InUse),
             Reason::PutBack if !handheld.memory.was_restored => Err(untrue()),
-            Reason::OldLibrary if !self.has_outdated_devices => Err(untrue()),
-            Reason::Unlisted => Err(untrue()),
+            Reason::OldLibrary | Reason::Unlisted => Err(untrue()),
             _ => Ok(true),
         }
     }

@@ -163,13 +163,12 @@ impl World {
         let _span = tracing::info_span!("server", %id).entered();
         tracing::info!("starting");
         let settings = Settings {
-            restater: None,
             id,
             topology: host.configured.clone(),
             found: !std::mem::replace(&mut host.was_founded, true)
                 && host.configured.version == FOUNDING_VERSION,
             seed: self.dice.number(),
-            format: self.format,
+            format: seamline_core::Format::LATEST,
             fingerprint_key: super::FINGERPRINT_KEY,
             sealing_key: None,
             tuning: self.plan.tuning.clone(),
@@ -214,9 +213,7 @@ impl World {
         self.coverage.add("change: overruled decisions turned up", status.counters.overruled_decisions);
         self.coverage.add("server: met a group too late to check it", status.counters.unchecked_groups);
         self.coverage.add(HOSTS_DIFFERED, status.counters.digests_differed);
-        let due = status.bereft.iter().filter(|identity| self.is_due_to_be_named(identity)).count() as u64;
-        self.coverage.add("upgrade: an old device was named after a restore", due);
-        self.coverage.add(DEVICE_NAMED, status.counters.forged_groups + status.counters.lost_cuts - due);
+        self.coverage.add(DEVICE_NAMED, status.counters.forged_groups + status.counters.lost_cuts);
         let removed = std::mem::take(&mut self.hosts[&id].volumes.lanes.borrow_mut().removed);
         self.coverage.add("server: lane log files deleted", removed);
     }
@@ -323,9 +320,6 @@ impl World {
                 return Err(
                     Rule::Soundness.broken(format!("server {id} rejected an honest device: {reason}"))
                 );
-            }
-            ToDevice::StartOver(topology) if topology.incarnation < self.plan.topology.incarnation => {
-                "upgrade: an old device put its groups back before it heard of a restore"
             }
             // No run loses both of a cut's disks.
             ToDevice::StartOver(_) => {

@@ -80,7 +80,7 @@ pub async fn take_backup(
     let mut course = Course::new(topology.clone());
     let Sources { mut by_scope, set_aside } = choose_sources(&mut course, overview, concession)?;
     let may_be_partial = concession == Concession::Partial;
-    let mut census = take_census(dialer, overview, may_be_partial && format >= Format::V34).await;
+    let mut census = take_census(dialer, overview, may_be_partial).await;
     let judge = |census: &Census| match census.shortfall() {
         Some(silent @ Shortfall::Silent(_)) if concession == Concession::None => {
             Err(BackupError::Incomplete(silent))
@@ -104,11 +104,10 @@ pub async fn take_backup(
 
     let is_partial = may_be_partial
         && (by_scope.len() < topology.scopes.len() || matches!(shortfall, Some(Shortfall::Silent(_))));
-    let is_recorded = !is_partial && set_aside.is_empty() && format >= Format::V34;
+    let is_recorded = !is_partial && set_aside.is_empty();
     let root_line = lines.get_mut(&topology.root).expect("the root has a source");
     match &longest_log {
         Some((_, reach)) if is_partial => course.make_partial(&census, reach),
-        None if is_partial && format < Format::V34 => return Err(BackupError::PartialTooEarly),
         None if is_partial => return Err(root_line.failed("it did not answer")),
         _ if is_recorded => drop(root_line.ask(course.request_to_keep_logs()).await?),
         _ => {}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{TryStreamExt, stream};
 use seamline_control::{Course, Packed, Piece, Writer};
-use seamline_core::{Format, Scope, codec};
+use seamline_core::{Scope, codec};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
@@ -68,7 +68,7 @@ impl Fetcher<'_> {
         if self.paid_until > Instant::now() {
             sleep_until(self.paid_until).await;
         }
-        let sequel = request.sequel().filter(|_| self.line.calls.format() >= Format::V34);
+        let sequel = request.sequel();
         let first = self.asked_at.is_empty().then_some(request);
         let room = self.window.saturating_sub(self.asked_at.len());
         for request in first.into_iter().chain(sequel.into_iter().cycle()).take(room) {
