@@ -10,6 +10,6 @@
 
 **Cost.** One hint for each that is retracted, and a memo of up to about 1 MiB.
 
-**What is left.** The hint counts while its author is away, if either device is of an earlier release, below format 35, or if it is over half of the largest size.
+**What was left.** The hint counted while its author was away, if either device was of an earlier release, below format 35, or if it was over half of the largest size. That went with [the flag itself](../decisions/no-going-back.md), and so did the writing of retractions.
 
-**Tests.** The cases `doors-16`. `doors-16-away` is expected to fail.
+**Tests.** The cases `doors-16`, in which an earlier release goes back and retracts.

@@ -13,3 +13,5 @@
 A server could learn that boundary from the till's first greeting, by holding the new topology back, and could then take the undone groups as empty ones. But the till would go on keeping them. The next plain restore would bring back sales that had been undone, whose units may have been sold since. That trades a loss which the recovery names, as `old_library`, for a sale twice, and was not built either.
 
 **Tests.** The case `go-back-34`. `go-back-34-mixed` is expected to fail.
+
+**End.** It went with [`--go-back`](../decisions/no-going-back.md), and so did its cases.

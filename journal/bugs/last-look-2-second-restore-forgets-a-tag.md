@@ -1,4 +1,4 @@
-# last-look-2: a second restore of one backup needs a needless flag (open)
+# last-look-2: a second restore of one backup needs a needless flag
 
 **Found by** the test pass over the last fixes.
 
@@ -9,3 +9,5 @@
 **Fix.** None tried. It was found when no time was left to test a change.
 
 **Test.** The case `last-look-2` is expected to fail.
+
+**End.** It went with [`--go-back`](../decisions/no-going-back.md), and so did its cases.

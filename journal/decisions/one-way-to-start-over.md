@@ -5,7 +5,7 @@ the device took a lost cut for an accident and a restore for a choice, and threw
 A removed server's key lost a sale in a third way, by a cut that only claimed to have it ([keys-3](../bugs/keys-3-one-stolen-key-poses-as-a-server.md)).
 
 **The choice.** Whatever the cause, a device puts all that it keeps back into its outbox, and servers skip what they have. It keeps a group until a backup has it. Before each greeting it names the last group before its outbox,
-and a server that lacks that group either has it start over or, if the device has dropped it, raises `LostHistory`. Going back in time takes `restore --go-back`.
+and a server that lacks that group either has it start over or, if the device has dropped it, raises `LostHistory`. Going back in time took `restore --go-back`, [since removed](no-going-back.md).
 
 That deleted the branch between a restore and a lost cut, and the rounds in which a device consulted three hosts before it dropped anything. Ten of ten now come back.
 

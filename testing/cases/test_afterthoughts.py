@@ -6,7 +6,7 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, NEW, OLD, V34, Cluster, Gateway, code_of, eventually, expect, result, seat, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, NEW, V34, V35, Cluster, Gateway, code_of, eventually, expect, result, seat, sync, until
 
 ROW = ["A1", "A2"]
 
@@ -142,8 +142,7 @@ def test_the_order_of_a_sale_that_was_declined_as_closed_says_so():
     cluster.must("erase", sale)
     order = office.sync().order(sale)
     expect(CONTROL or order["reason"] == "closed", f"the till heard `closed`, and the order is {order}")
-    for number, binary in enumerate([OLD, V34]):
-        assert cluster.device("supervisor", f"old-{number}", binary=binary).order(sale)["state"] == "declined"
+    assert cluster.device("supervisor", "old", binary=V35).order(sale)["state"] == "declined"
 
 
 @mark.bug("sales-3-unrefunded")

@@ -4,29 +4,11 @@ import shutil
 import signal
 import time
 
-from pytest import mark, param
+from pytest import mark
 
-from cases.rig import CONTROL, ENTRY, NEW, V34, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig import CONTROL, ENTRY, Cluster, expect, line, result, sync, until
 from cases.rig.disks import noise
-from cases.test_minutes import ARENA, copy_disks, put_disks_back
 from cases.test_second import import_price
-from cases.test_tape import ends_by_itself, missing
-
-
-@mark.fixed("coda-1")
-def test_a_doubt_ends_once_a_lost_till_of_an_earlier_release_is_back():
-    """It was the last to enrol in the lost history. In the control it is of this release."""
-    cluster = Cluster()
-    cluster.office(arena=ARENA)
-    other = cluster.device("till", "other")
-    copy_disks(cluster)
-    till = cluster.device("till", binary=NEW if CONTROL else V34)
-    till.sync().sell(1, seat("14C"))
-    sync(till, other)
-    put_disks_back(cluster)
-    assert other.syncs() and till.syncs()
-    sold = eventually(lambda: result(other.offer(2, seat("14A"))) == "confirmed", 30, 1)
-    expect(sold, f"every till has synced, and no stock is granted: {cluster.must('cluster', 'recovery')}")
 
 
 @mark.fixed("coda-2")
@@ -85,32 +67,6 @@ def test_stock_is_listed_during_a_recovery_although_an_item_was_once_deleted():
     cluster.restore(cluster.backup())
     listed = cluster.command("status", "stock", "north")
     expect(listed.worked and "cap" in listed.said, listed.said)
-
-
-@mark.parametrize("command", [param("killed", marks=mark.bug("coda-5-killed")), param("undone", marks=mark.fixed("coda-5"))])
-def test_a_recovery_needs_no_flag_for_an_earlier_releases_command_from_before_its_backup(command):
-    """An export never reached a server, or an import was undone by going back. The control runs them with this release."""
-    cluster = Cluster(binary=V34)
-    till = cluster.device("till", binary=NEW)
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
-    till.sync()
-    earlier = cluster.backup()
-    cluster.binary = NEW if CONTROL else V34
-    if command == "killed":
-        cluster.kill()
-        export = cluster.begin("export", "north", "--orders", "orders.jsonl")
-        time.sleep(2)
-        export.kill()
-        cluster.binary = NEW
-        cluster.restart()
-    else:
-        cluster.load("scope,item,stock\nnorth,cup,10\n").must()
-        cluster.binary = NEW
-        cluster.restore(earlier, "--go-back")
-    till.sync()
-    cluster.restore(cluster.backup())
-    expect(ends_by_itself(cluster), f"the backup lacks nothing, and the recovery waits for {missing(cluster)}")
 
 
 @mark.fixed("coda-6")

@@ -182,7 +182,7 @@ def test_the_groups_that_are_kept_for_a_backup_do_not_fill_the_disk():
 
 @mark.fixed("disks-6")
 def test_salvage_leaves_a_sound_folder_to_an_app_of_the_old_release():
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps()
     cluster.office(shirt=50)
     till = cluster.device("till", binary=OLD)
     till.hold("shirt", count=50)
@@ -231,9 +231,11 @@ def test_a_pending_sale_ends_after_a_salvage():
 @mark.needs("namespaces")
 def test_an_upgraded_till_sells_although_its_witnesss_disk_is_full():
     disk = small_disk(1)
-    till = Cluster(binary=OLD).device("member", options=["--witness", str(disk / "witness")])
+    cluster = Cluster.for_old_apps()
+    till = cluster.device("member", binary=OLD, options=["--witness", str(disk / "witness")])
     till.offline().sell(1, ENTRY)
     till.close().binary = NEW
+    cluster.update()
     with full(disk):
         try:
             till.open()
@@ -254,15 +256,3 @@ def test_a_blind_write_beats_one_that_every_host_had_before_it():
         sync(device, van, office)
     [row] = office.ask("fetch", keys=["job/1"])["rows"]
     expect(row["value"] == "done", f"the earlier write wins: {row}")
-
-
-@mark.bug("K98")
-def test_an_app_can_be_rolled_back_until_its_cluster_is_upgraded():
-    van = Cluster(binary=OLD).device("member").close()
-    van.binary = OLD if CONTROL else NEW
-    van.open().put("job/1")
-    van.sync().close().binary = OLD
-    try:
-        van.open().sync()
-    except Refused as refusal:
-        expect(False, str(refusal))

@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, OLD, V34, Cluster, code_of, eventually, expect, line, run, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, OLD, V34, V35, Cluster, code_of, eventually, expect, line, run, sync, until
 from cases.rig.disks import files_with, flip
 from cases.rig.processes import shifted_clock
 
@@ -27,7 +27,7 @@ def watch_afresh(gate):
 @mark.fixed("doors-1")
 @mark.parametrize("op", ["refund", "upgrade"])
 def test_the_ledger_is_whole_once_a_desk_of_0_1_0_has_ended_a_transferred_ticket(op):
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps()
     office, desk = cluster.office(), cluster.device("supervisor")
     old = cluster.device("supervisor", "old", binary=V34 if CONTROL else OLD)
     sale = desk.sell(1, ENTRY)["sale"]
@@ -35,6 +35,8 @@ def test_the_ledger_is_whole_once_a_desk_of_0_1_0_has_ended_a_transferred_ticket
     assert desk.sync() and old.syncs()
     assert "total" in old.ask(op, sale=sale, **({"to": ENTRY | {"price": 9000}} if op == "upgrade" else {}))
     assert old.syncs()
+    old.close()
+    cluster.update()
     ledger = office.sync().books()[sale]["ledger"]
     expect("broken" not in ledger, f"nothing was lost, and the ledger has {ledger}")
 
@@ -85,7 +87,7 @@ def test_an_exit_by_name_ends_the_stay_of_a_ticket_that_was_transferred_meanwhil
 @mark.fixed("doors-5")
 @mark.parametrize("way_in", ["name", "old gate"])
 def test_a_void_code_does_not_end_the_new_holders_stay(way_in):
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps() if way_in == "old gate" else Cluster()
     desk, gate = cluster.device("supervisor"), cluster.gate()
     entrance = cluster.gate("entrance", binary=V34 if way_in == "old gate" and not CONTROL else NEW)
     old = desk.sell(1, ENTRY, codes=True)
@@ -93,7 +95,9 @@ def test_a_void_code_does_not_end_the_new_holders_stay(way_in):
     sync(desk, entrance)
     shown = {"sale": old["sale"]} if way_in == "name" and not CONTROL else {"code": code_of(new)}
     assert entrance.ask("scan", day="fri", **shown)["verdict"] == "admitted"
-    sync(entrance, gate)
+    entrance.sync().close()
+    cluster.update()
+    gate.sync()
     verdicts = [gate.scan(old, exit=True), gate.scan(new)]
     expect(verdicts == ["void", "duplicate"], f"with Bo inside, the old code's exit and a copy of the new code are {verdicts}")
 
@@ -101,7 +105,7 @@ def test_a_void_code_does_not_end_the_new_holders_stay(way_in):
 @mark.fixed("doors-6")
 @mark.parametrize("known", ["refund", "entry", "own entry", "archive"])
 def test_a_gate_that_has_had_its_list_does_not_guess(known):
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps() if known == "own entry" else Cluster()
     desk, other = cluster.device("supervisor"), cluster.gate("other")
     gate = cluster.gate(binary=V34 if known == "own entry" else NEW)
     ticket = desk.sell(1, ENTRY, codes=True)
@@ -113,8 +117,9 @@ def test_a_gate_that_has_had_its_list_does_not_guess(known):
     sync(desk, other, gate)
     if known == "archive":
         cluster.must("archive", "fri.archive", *FRIDAY)
-    gate.binary = NEW
-    gate.close().open().sync().offline()
+    if known == "own entry":
+        cluster.update()
+    gate.update().sync().offline()
     if not CONTROL:
         watch_afresh(gate)
     answer = gate.attempt("scan", code=code_of(ticket), day="fri")
@@ -149,7 +154,7 @@ def test_a_gate_forgets_at_go_back_what_it_remembered_from_a_plain_restore():
     desk.close()
     if not CONTROL:
         restore_and_accept(cluster, backup, gate)
-    cluster.restore(backup, "--go-back")
+    cluster.go_back(backup)
     expect(gate.sync().scan(ticket) == "admitted", "the gate goes by a refund that was undone")
 
 
@@ -201,7 +206,7 @@ def test_a_second_erasure_binds_a_late_note_that_followed_a_fast_one():
 
 
 def write_after_an_erasure(fault):
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps() if fault == "old desk" else Cluster()
     eraser = cluster.device("supervisor", "eraser", under=shifted_clock("+1h") if fault == "fast eraser" and not CONTROL else ())
     clock = shifted_clock("-1h") if fault == "slow desk" and not CONTROL else ()
     desk = cluster.device("supervisor", binary=V34 if fault == "old desk" and not CONTROL else NEW, under=clock)
@@ -213,6 +218,8 @@ def write_after_an_erasure(fault):
     desk.ask("transfer", sale=sale, to={"name": "Babbage"})
     desk.ask("note", sale=sale, text="needs a ramp")
     desk.sync()
+    if fault == "old desk":
+        cluster.update()
     time.sleep(5)  # Hosts go round once a second.
     orders = str(cluster.export())
     expect("Babbage" in orders and "needs a ramp" in orders, f"received edits are gone: {orders}")
@@ -244,7 +251,7 @@ def test_a_restore_brings_back_no_erased_buyer_whose_sale_was_pending_in_the_bac
     if how == "plain":
         restore_and_accept(cluster, backup, office)
     else:
-        cluster.restore(backup, "--go-back")
+        cluster.go_back(backup)
     expect(eventually(lambda: ADA not in str(cluster.export()), 10, 1), f"she is back: {cluster.export()}")
 
 
@@ -281,7 +288,7 @@ def test_a_transfer_does_not_undo_an_earlier_exit(op):
 
 @mark.fixed("doors-13")
 def test_azerty_codes_that_the_last_release_read_still_admit():
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps() if CONTROL else Cluster()
     till, gate = cluster.device("till"), cluster.gate(binary=V34 if CONTROL else NEW)
     # With true digits, as from a keypad. And from a scanner that sends small letters.
     for id, keys in enumerate(["QBCDEFGHIJKL?NOPARSTUVZXYW1234567M", "qbcdefghijkl,noparstuvzxyw&é\"'(-èM"]):
@@ -291,7 +298,7 @@ def test_azerty_codes_that_the_last_release_read_still_admit():
 
 @mark.fixed("doors-14")
 def test_a_gate_that_is_updated_during_a_recovery_remembers():
-    cluster = Cluster()
+    cluster = Cluster(binary=V35)
     desk, gate = cluster.device("supervisor"), cluster.gate(binary=V34)
     ticket = desk.sell(1, ENTRY, codes=True)
     sync(desk, gate)
@@ -304,6 +311,7 @@ def test_a_gate_that_is_updated_during_a_recovery_remembers():
         gate.close().open()
     cluster.restore(backup)
     until(lambda: CONTROL or "old_library" in cluster.command("cluster", "recovery", "--json").said, 1)
+    cluster.update()
     assert gate.close().open().scan(ticket) == "void"
     cluster.must("cluster", "recovery", "--accept-losing-edits")
     expect(gate.sync().scan(ticket) == "void", "the gate admits a code that it has just called void")
@@ -340,14 +348,16 @@ def test_a_desk_that_turns_nearby_on_later_tells_of_no_undone_refund():
 def scan_after_an_undone_refund(nearby_since):
     cluster = Cluster()
     nearby = [] if CONTROL else cluster.nearby
-    desk, gate = cluster.device("supervisor", options=nearby if nearby_since == "always" else []), cluster.gate(options=nearby)
+    # Only an earlier release retracts a hint.
+    desk = cluster.device("supervisor", options=nearby, binary=V35) if nearby_since == "always" else cluster.device("supervisor")
+    gate = cluster.gate(options=nearby)
     ticket = desk.sell(1, ENTRY, codes=True)
     sync(desk, gate)
     backup = cluster.backup()
     desk.ask("refund", sale=ticket["sale"])
     sync(desk, gate)
     desk.close().options = nearby
-    cluster.restore(backup, "--go-back")
+    cluster.go_back(backup)
     sync(gate.sync(), desk.open())
     until(lambda: CONTROL or gate.status("neighbours"))
     time.sleep(3)  # Hints travel.
@@ -367,23 +377,6 @@ def test_whoever_came_in_on_the_loser_of_two_transfers_is_inside():
     assert gate.scan(early) == "admitted"
     sync(dark.online(), gate)
     expect(gate.scan(late) != "admitted", "one online gate lets two people in on one place")
-
-
-@mark.bug("doors-18")
-def test_gates_of_two_releases_flag_the_same_scans():
-    cluster = Cluster()
-    desk, dark, other = cluster.device("supervisor"), cluster.gate("dark"), cluster.gate("other", binary=NEW if CONTROL else V34)
-    old = desk.sell(1, ENTRY, codes=True)
-    sync(desk, dark)
-    dark.offline()
-    new = desk.ask("transfer", sale=old["sale"], to=BO, codes=True)
-    time.sleep(0.1)
-    assert dark.scan(old) == "admitted"
-    sync(desk, dark.online())
-    dark.scan(new)
-    sync(dark, other)
-    flags = [[scan["flagged"] for scan in gate.ask("ticket", sale=old["sale"])["ticket"]["scans"]] for gate in (dark, other)]
-    expect(flags[0] == flags[1], f"the flags are {flags}")
 
 
 @mark.fixed("doors-19")

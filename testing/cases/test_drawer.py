@@ -119,11 +119,12 @@ def test_a_pending_sale_with_a_closed_unlimited_line_is_declined():
 
 @mark.fixed("drawer-6")
 def test_a_pass_that_says_it_admits_and_is_left_pending_gets_its_days():
-    cluster = Cluster(south=[1, 2, 3])
+    cluster = Cluster.for_old_apps(south=[1, 2, 3])
     cluster.load(PASSES).must()
     till = cluster.device("till", binary=OLD)
     till.sync().close().binary = NEW
     cluster.kill()
+    cluster.install()
     sale = till.open().offline().pend(1, line("pass") if CONTROL else line("pass", admits=True))
     cluster.restart()
     [sold] = till.online().settlement(sale)["lines"]

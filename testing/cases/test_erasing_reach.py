@@ -1,13 +1,11 @@
 """How far an erasure reaches: to all that was written of its sale before it, wherever that is, and to nothing else."""
 
 import re
-import threading
 import time
-from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, OLD, Cluster, eventually, expect, seat, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, Cluster, eventually, expect, seat, sync, until
 from cases.rig.disks import files_with, noise
 
 ADA = "ada.lovelace@example.com"
@@ -171,45 +169,3 @@ def test_an_upgrade_that_arrives_after_the_archive_can_be_refunded():
         cluster.must("archive", "fri.archive", *FRIDAY)
     refund = desk.online().sync().attempt("refund", sale=sale)
     expect("error" not in refund, str(refund))
-
-
-def begin_roles_around_an_archive(on_second_check):
-    """Holds `set-roles` up once it has checked east and north, and archives north's Friday meanwhile."""
-    reading = "[role.usher]\nread = ['@home:gate/']\n"
-    cluster = Cluster(roles=reading, east=[4, 5, 6], south=[7, 8, 9])
-    till = cluster.device("till")
-    till.sell(1, ENTRY)
-    till.sync()
-    usher = cluster.device("usher", binary=OLD)
-    usher.ask("watch", prefix="gate/fri/")
-    assert usher.syncs()
-    Path("roles.toml").write_text(reading + "create = ['@home:gate/']\n")
-    has_checked_north, is_archived = threading.Event(), threading.Event()
-
-    def hold_up(_, server):
-        if server >= 7:
-            has_checked_north.set()
-            is_archived.wait()
-        elif server >= 4 and is_archived.is_set():
-            on_second_check(command)
-        return True
-
-    cluster.network.allow(hold_up)
-    command = cluster.begin("cluster", *cluster.network.proxy("roles"), "set-roles", "roles.toml")
-    until(has_checked_north.is_set)
-    cluster.must("archive", "fri.archive", *FRIDAY)
-    is_archived.set()
-    command.wait()
-    cluster.device("member").sync()  # Every host now has the roles.
-    assert usher.syncs()
-    expect("error" in usher.attempt("commit", edits=[{"set": "gate/fri/scan", "value": "x"}]), "the old reader may scan")
-
-
-@mark.fixed("K21")
-def test_roles_that_are_set_while_a_day_is_archived_let_no_old_reader_scan_for_it():
-    begin_roles_around_an_archive(lambda command: None)
-
-
-@mark.bug("K21-killed", race=True)
-def test_nor_do_they_if_the_command_is_killed_before_its_second_check():
-    begin_roles_around_an_archive(lambda command: CONTROL or command.kill())

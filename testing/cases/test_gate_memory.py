@@ -72,7 +72,7 @@ def test_gates_and_desks_forget_what_the_operator_goes_back_on():
     first.ask("refund", sale=ticket["sale"])
     sync(first, second, gate)
     assert second.order(ticket["sale"])["lines"][0]["ended"]
-    cluster.restore(backup, "--go-back")
+    cluster.go_back(backup)
     sync(first, second, gate)
     expect(gate.scan(ticket) == "admitted", "the gate goes by a refund that was undone")
     expect("total" in second.attempt("refund", sale=ticket["sale"]), "the desk goes by a refund that was undone")

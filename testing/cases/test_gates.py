@@ -132,7 +132,7 @@ def test_a_code_admits_whatever_the_layout_of_the_keyboard_that_a_scanner_types_
 
 @mark.fixed("upgrade-4")
 def test_a_gate_that_is_upgraded_after_a_transfer_crossed_a_refund_agrees_with_others():
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps()
     one, other = cluster.device("supervisor", "one"), cluster.device("supervisor", "other")
     upgraded, new = cluster.gate("upgraded", binary=OLD), cluster.gate("new")
     upgraded.binary = NEW
@@ -151,7 +151,8 @@ def test_a_gate_that_is_upgraded_after_a_transfer_crossed_a_refund_agrees_with_o
     other.ask("refund", sale=sale)
     sync(other, one.online())
     lists_at_rest()
-    upgraded.close().open()
+    cluster.update()
+    upgraded.update()
     expect(eventually(lambda: len(lists_at_rest()) == 1, 20), "two gates of this release differ at rest")
 
 

@@ -2,7 +2,7 @@
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, OLD, V34, Cluster, Device, code_of, eventually, expect, line, sync, until
+from cases.rig import BEER, CONTROL, FRIDAY, NEW, V34, Cluster, Device, eventually, expect, line, sync, until
 
 
 def ends_by_itself(cluster):
@@ -89,33 +89,11 @@ def test_erasing_after_a_restore_names_an_archive_of_an_earlier_release():
     cluster.upgrade()
     cluster.must("cluster", "finalize")
     cluster.backup()
-    cluster.restore(backup, "--go-back")
+    cluster.restore(backup)
+    cluster.recovery("--accept-losing-edits")
     erased = cluster.command("erase", "--matching", "email=ada@example.com")
     assert "ada@example.com" in str(cluster.export(archive="fri.archive"))
     expect("fri.archive" in erased.said, f"an archive still has the buyer, and the command says only: {erased.said}")
-
-
-@mark.fixed("handover-5")
-def test_an_archive_waits_for_an_old_gate_whose_enrolment_a_restore_has_lost():
-    """The gate is switched off until after the archive. The control enrols it before the backup."""
-    cluster = Cluster()
-    till, desk, backup = cluster.device("till"), cluster.device("supervisor"), cluster.backup()
-    gate = cluster.gate(binary=OLD)
-    backup = cluster.backup() if CONTROL else backup
-    ticket = till.sell(1, ENTRY, codes=True)
-    sync(till, desk)
-    desk.ask("refund", sale=ticket["sale"])
-    desk.sync()
-    assert gate.syncs()
-    until(lambda: gate.scan(ticket) == "void")
-    gate.close()
-    cluster.restore(backup)
-    cluster.accept_losses(gate.name)
-    sync(till, desk)
-    cluster.command("archive", "fri.archive", *FRIDAY)
-    gate.open().syncs(20)
-    verdict = gate.attempt("scan", code=code_of(ticket), day="fri").get("verdict")
-    expect(verdict != "admitted", "the gate admits a ticket that it had shown as refunded")
 
 
 def replace_a_till_by_a_namesake(cluster, options=()):

@@ -4,7 +4,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, NEW, V34, Cluster, eventually, expect, run, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, NEW, V35, Cluster, eventually, expect, run, sync, until
 from cases.rig.disks import files_with, noise
 
 
@@ -78,49 +78,21 @@ def test_a_backed_up_old_id_that_can_hear_of_no_erasure_is_deleted():
     expect(eventually(lambda: not files_with(name, till.folder), 90, 1), f"the buyer is in {files_with(name, till.folder)}")
 
 
-@mark.fixed("go-back-34")
-def test_going_back_leaves_an_old_app_its_sales_if_the_backup_has_them_all():
-    restore_an_older_backup_after_going_back(has_later_sale=False)
-
-
-@mark.bug("go-back-34-mixed")
-def test_going_back_leaves_an_old_app_its_earlier_sales():
-    restore_an_older_backup_after_going_back(has_later_sale=True)
-
-
-def restore_an_older_backup_after_going_back(has_later_sale):
-    cluster = Cluster()
-    till, thursday = cluster.device("till", binary=NEW if CONTROL else V34), cluster.backup()
-    sale = till.sell(1, BEER)["sale"]
-    till.sync()
-    friday = cluster.backup()
-    if has_later_sale:
-        till.sell(2, BEER)
-        till.sync()
-    cluster.restore(friday, "--go-back")
-    till.sync()
-    assert cluster.confirmed() == {sale}
-    cluster.restore(thursday)
-    until(lambda: all(it["reason"] != "absent" for it in cluster.recovery()["missing"]))
-    cluster.command("cluster", "recovery", "--accept-losing-edits")
-    till.sync()
-    expect(sale in cluster.confirmed(), "a sale that nobody meant to undo is lost")
-
-
 @mark.fixed("doors-16")
 def test_a_dark_gate_hears_of_a_refund_that_is_made_again_after_going_back():
+    """The desk is of the last build that retracted hints, until it has done so."""
     cluster = Cluster()
-    desk, gate = cluster.device("supervisor", options=cluster.nearby), cluster.gate(options=cluster.nearby)
+    desk, gate = cluster.device("supervisor", options=cluster.nearby, binary=V35), cluster.gate(options=cluster.nearby)
     kept, refunded = (desk.sell(id, ENTRY, codes=True) for id in (1, 2))
     sync(desk, gate)
     backup = cluster.backup()
     for ticket in (kept, refunded):
         desk.ask("refund", sale=ticket["sale"])
     sync(desk, gate)
-    cluster.restore(backup, "--go-back")
+    cluster.go_back(backup)
     sync(desk, gate)
     desk.ask("watch_orders", day="fri")
-    desk.sync().close()
+    desk.sync().close().binary = NEW
     gate.close()
     cluster.kill()
     gate.open()
@@ -129,22 +101,3 @@ def test_a_dark_gate_hears_of_a_refund_that_is_made_again_after_going_back():
     time.sleep(3)  # Hints travel.
     verdicts = [gate.scan(kept), gate.scan(refunded)]
     expect(verdicts == ["admitted", "void"], f"of a valid ticket and a refunded one, the gate says {verdicts}")
-
-
-@mark.bug("doors-16-away")
-def test_no_hint_of_a_desk_that_stays_away_brings_back_an_undone_refund():
-    cluster = Cluster()
-    desk, gate = cluster.device("supervisor", options=cluster.nearby), cluster.gate(options=cluster.nearby)
-    ticket = desk.sell(1, ENTRY, codes=True)
-    sync(desk, gate)
-    backup = cluster.backup()
-    desk.ask("refund", sale=ticket["sale"])
-    until(lambda: gate.status("neighbours"))
-    time.sleep(3)  # Hints travel.
-    sync(desk, gate)
-    if not CONTROL:
-        desk.close()
-    cluster.restore(backup, "--go-back")
-    sync(gate, *([desk] if CONTROL else []))
-    time.sleep(3)
-    expect(gate.scan(ticket) == "admitted", "a valid ticket is void by a hint")

@@ -7,7 +7,6 @@ from pytest import mark, skip
 from cases.rig import CONTROL, NEW, V34, Cluster, Device, eventually, expect, result, seat, sync
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
 from cases.test_second import import_price
-from cases.test_tape import ends_by_itself, missing
 
 
 @mark.bug("last-look-1")
@@ -33,27 +32,6 @@ def test_a_till_whose_enrolment_an_earlier_loss_took_hides_no_till_of_a_later_on
     assert spare.open().syncs()
     sold = eventually(lambda: result(other.offer(2, seat("14C"))) == "confirmed", 15, 1)
     expect(not sold, f"with no flag, 14C is sold twice after a device proved the loss: {cluster.recovery()}")
-
-
-@mark.bug("last-look-2")
-def test_a_backup_that_is_restored_again_needs_no_flag_for_an_import_that_was_undone_before_it():
-    """The import was an earlier release's. In the control the backup is restored only once."""
-    cluster = Cluster(binary=V34)
-    till = cluster.device("till", binary=NEW)
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
-    till.sync()
-    earlier = cluster.backup()
-    cluster.binary = V34
-    cluster.load("scope,item,stock\nnorth,cup,10\n").must()
-    cluster.binary = NEW
-    cluster.restore(earlier, "--go-back")
-    till.sync()
-    backup = cluster.backup()
-    for _ in range(1 if CONTROL else 2):
-        cluster.restore(backup)
-    assert till.delivers()
-    expect(ends_by_itself(cluster), f"the backup lacks nothing, and the recovery waits for {missing(cluster)}")
 
 
 @mark.bug("last-look-3")

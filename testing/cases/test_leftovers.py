@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, OLD, Cluster, eventually, expect, line, until
+from cases.rig import BEER, CONTROL, NEW, OLD, Cluster, eventually, expect, line, until
 from cases.rig.disks import noise
 from cases.rig.wifi import Wifi
 from cases.test_nearby import expect_one_entry, gates_and_ticket, open_on
@@ -82,7 +82,7 @@ def test_no_shipped_role_changes_the_order_of_another_sites_till(role):
 
 @mark.bug("leftover-6")
 def test_an_honest_till_of_the_first_release_delivers_after_a_restore():
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps()
     cluster.office(cup=100_000)
     till = cluster.device("till", binary=NEW if CONTROL else OLD)
     backup = cluster.backup()
@@ -90,6 +90,7 @@ def test_an_honest_till_of_the_first_release_delivers_after_a_restore():
         till.sell(id, line("cup", count=2000))
         assert till.syncs()
     cluster.restore(backup)
+    till.update()
     until(lambda: till.status("server"))
     eventually(lambda: "groups" in cluster.must("cluster", "quarantine") or cluster.recovery()["stage"] == "whole", 20, 1)
     said = cluster.must("cluster", "quarantine")
@@ -121,19 +122,6 @@ def test_an_honest_till_delivers_although_the_server_that_sealed_its_right_is_sh
     till.online()
     is_back = eventually(lambda: desk.order(sale).get("state") == "confirmed", 20, 1)
     expect(is_back, f"its sale waits for an operator: {cluster.must('cluster', 'quarantine')}")
-
-
-@mark.bug("leftover-8")
-def test_a_device_of_the_first_release_syncs_while_it_watches_an_archived_list():
-    cluster = Cluster()
-    till = cluster.device("till")
-    till.sell(1, ENTRY)
-    till.sync()
-    if not CONTROL:
-        cluster.must("archive", "fri.archive", *FRIDAY)
-    van = cluster.device("member", binary=OLD)
-    van.send("watch", prefix="gate/fri/")
-    expect(van.answer(van.send("sync"), 30) == {}, "its `sync` does not end")
 
 
 @mark.bug("K36", race=True)

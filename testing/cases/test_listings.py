@@ -2,7 +2,7 @@
 
 from pytest import mark
 
-from cases.rig import CONTROL, NEW, OLD, Cluster, eventually, expect, line, result, seat, until
+from cases.rig import CONTROL, NEW, OLD, Cluster, eventually, expect, line, result, until
 
 
 @mark.fixed("census-2", race=True)
@@ -18,7 +18,7 @@ def test_a_reinstated_importer_imports_again():
 
 @mark.fixed("census-3")
 def test_a_till_that_is_upgraded_offline_sells_what_it_holds():
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps()
     cluster.load("scope,item,stock\nnorth,cap,200\n").must()
     till = cluster.device("till", binary=OLD)
     till.hold("cap", count=20)
@@ -41,11 +41,3 @@ def test_an_unlimited_item_gets_a_new_price_while_its_seam_is_paused():
         until(lambda: cluster.serves(1, 2) and "north" not in cluster.leaders(1, 2))
     ran = cluster.load(catalog.format("5.00"))
     expect(ran.worked, ran.said)
-
-
-@mark.bug("K35")
-def test_a_till_of_the_old_release_sells_a_seat_in_either_spelling():
-    cluster = Cluster()
-    cluster.office(arena=["\u00c41"])
-    answer = cluster.device("till", binary=OLD).offer(1, seat("\u00c41" if CONTROL else "A\u03081"))
-    expect(result(answer) == "confirmed", str(answer))

@@ -34,11 +34,13 @@ def test_a_new_role_does_not_hold_back_what_a_member_had_saved():
 @mark.fixed("locks-2")
 @mark.parametrize("app", [NEW, V34], ids=["35", "34"])
 def test_a_member_edits_its_own_row_in_a_scope_where_no_role_creates_it(app):
-    cluster = Cluster(south=[1, 2, 3], roles=STEWARD)
+    cluster = (Cluster if app == NEW else Cluster.for_old_apps)(south=[1, 2, 3], roles=STEWARD)
     desk, key = cluster.device("member", binary=app), "report/total" if CONTROL else "report/summary"
     desk.ask("watch", prefix="report/")
     desk.put(key, "first")
-    desk.sync().close().open().sync()
+    desk.sync()
+    cluster.update()
+    desk.update().sync()
     answer = desk.attempt("commit", edits=[{"set": key, "value": "second"}])
     expect("error" not in answer, f"its edit is refused: {answer}")
     sale = desk.sell(1, BEER)["sale"]

@@ -105,25 +105,6 @@ def test_add_server_can_be_repeated_after_a_full_disk():
         expect(cluster.servers[4].process.poll() is None, Path("server-4.log").read_text())
 
 
-@mark.fixed("upgrade-2")
-def test_add_server_keeps_the_new_addresses_of_a_cluster_that_is_not_finalized():
-    cluster = Cluster(binary=OLD)
-    cluster.upgrade()
-    if not CONTROL:  # "When addresses change", in the runbook.
-        cluster.kill()
-        config = cluster.folder / "cluster.toml"
-        for number in cluster.servers:
-            config.write_text(config.read_text().replace(cluster.address(number), cluster.address(10 + number)))
-        cluster.restart()
-        cluster.command("cluster", "set-addresses")
-    cluster.device("member", "before")
-    if cluster.command("cluster", "add-server", 4, "--address", cluster.address(4), "--no-wait").worked:
-        cluster.add(4)
-        expect(eventually(lambda: cluster.serves(4), 30), "the new server never serves")
-    expect(*cluster.command("cluster", "show"))
-    cluster.device("member", "after")
-
-
 @mark.fixed("operator-8")
 def test_finalize_strands_no_removed_server_that_has_the_only_copy_of_a_sale():
     cluster = Cluster(is_proxied=True, binary=OLD, north=[2, 3, 4], spares=[5])

@@ -7,10 +7,9 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, V34, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig import BEER, CONTROL, V34, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.disks import files_with, noise
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
-from cases.test_restore import go_back_and_restore
 from cases.test_rollcall import ends_by_itself, missing
 
 
@@ -127,22 +126,6 @@ def test_a_released_seat_whose_sale_has_arrived_does_not_sell_before_finalize():
     expect(result(office.offer(2, seat("14C"))) != "confirmed", "the books have a sale of 14C, and it is sold again")
 
 
-@mark.bug("unseen-23")
-def test_an_office_of_format_34_lists_no_item_as_unlimited_that_has_just_got_stock():
-    cluster = Cluster(is_proxied=True, spares=[4])
-    office, old = cluster.office(), cluster.device("operator", "old", binary=NEW if CONTROL else V34)
-    till = cluster.device("till")
-    cluster.split({1, 2, "office", "till"}, {3, 4, "old"})
-    until(lambda: "error" not in office.attempt("create_items", items=[{"item": "pass", "count": 2}]))
-    until(lambda: old.status("server") in (3, 4))
-    old.attempt("set_item", item="pass", price=4500, unlimited=True, timeout_ms=5000 if CONTROL else 60_000)
-    cluster.heal()
-    sync(old, till)
-    till.offline()
-    sold = [result(till.offer(number, line("pass"))) for number in range(5)].count("confirmed")
-    expect(sold <= 2, f"{sold} of 2 passes are sold")
-
-
 @mark.fixed("unseen-26")
 @mark.parametrize(("stock", "search"), [("5", "Weekend"), ("unlimited", "pass")], ids=["title", "unlimited"])
 def test_the_console_finds_an_item(stock, search):
@@ -226,14 +209,6 @@ def test_an_import_that_only_repeated_prices_needs_no_flag():
         cluster.load(catalog).must()
     cluster.restore(backup)
     expect(ends_by_itself(cluster), f"nothing is lost, and the recovery waits for {missing(cluster)}")
-
-
-@mark.bug("census-6-again")
-def test_what_every_till_gave_up_at_going_back_is_not_missed_when_that_backup_is_restored_again():
-    cluster = Cluster()
-    go_back_and_restore(cluster, again=True)
-    until(lambda: all(reason != "absent" for _, reason in missing(cluster)))
-    expect(ends_by_itself(cluster), f"the operator has given those sales up already, and the recovery waits for {missing(cluster)}")
 
 
 @mark.bug("unseen-31")

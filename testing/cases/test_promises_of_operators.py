@@ -7,7 +7,22 @@ from pathlib import Path
 from pytest import mark, raises
 
 from cases.rig import (
-    BEER, CONTROL, ENTRY, FRIDAY, OLD, V34, Cluster, Device, Refused, eventually, expect, line, result, seat, sync, until,
+    BEER,
+    CONTROL,
+    ENTRY,
+    FRIDAY,
+    OLD,
+    V34,
+    Cluster,
+    Device,
+    Refused,
+    eventually,
+    expect,
+    line,
+    result,
+    seat,
+    sync,
+    until,
 )
 from cases.rig.processes import CLEANUP, shifted_clock
 
@@ -56,7 +71,8 @@ def test_a_backup_has_every_received_sale_or_fails():
     cluster.start(3)
     expect(not cluster.command("backup", "lacking.backup").worked, "a backup succeeds without the servers that have the sale")
     cluster.restart(1, 2)
-    cluster.restore(cluster.backup(), "--go-back")
+    cluster.restore(cluster.backup())
+    cluster.recovery("--accept-losing-edits")
     expect(cluster.confirmed() == {receipt["sale"]}, "the backup lacks a received sale")
 
 
@@ -77,7 +93,8 @@ def test_a_restore_keeps_a_revocation_and_releases_no_seat_of_a_sale_in_quaranti
     receipt = till.sync().offline().sell(1, seat("14C"))
     backup = cluster.backup()
     cluster.must("cluster", "revoke", till.id)
-    cluster.restore(backup, "--go-back")
+    cluster.restore(backup)
+    cluster.recovery("--accept-losing-edits")
     until(lambda: till.online().has_receipt(receipt["group"]))
     expect(eventually(lambda: till.status("barred") == "revoked", 60), "the revocation is lost")
     cluster.command("release-frozen", "--accept-selling-twice")
@@ -105,7 +122,7 @@ def test_a_lost_tills_seat_is_released_only_with_the_flag_and_its_second_sale_ra
 
 
 def test_a_restore_books_sealed_sales_and_unsealed_ones_only_up_to_their_roles_limit():
-    cluster = Cluster(roles='[role.kiosk]\nread = ["*:"]\nwrite = ["@home:"]\nsell = ["@home:"]\nunits_max = 4\n')
+    cluster = Cluster.for_old_apps(roles='[role.kiosk]\nread = ["*:"]\nwrite = ["@home:"]\nsell = ["@home:"]\nunits_max = 4\n')
     office = cluster.office(sealed=100, unsealed=100)
     tills = {"sealed": cluster.device("kiosk", "new"), "unsealed": cluster.device("kiosk", "old", binary=OLD)}
     backup = cluster.backup()
@@ -114,6 +131,7 @@ def test_a_restore_books_sealed_sales_and_unsealed_ones_only_up_to_their_roles_l
             until(lambda: result(till.offer(f"{item}-{number}", line(item, count=2))) == "confirmed")  # noqa: B023
             assert till.syncs()
     cluster.restore(backup)
+    tills["unsealed"].update()
     cluster.accept_losses()
 
     def sold():

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CLONE, CONTROL, ENTRY, FRIDAY, NEW, OLD, Cluster, expect, run, sync, until
+from cases.rig import BEER, CLONE, CONTROL, ENTRY, FRIDAY, Cluster, expect, run, sync, until
 from cases.rig.disks import noise, small_disk
 from cases.rig.rows import penny, text
 from cases.test_box_office import shown
@@ -128,28 +128,6 @@ def test_a_stale_copy_of_the_configuration_takes_the_address_that_was_agreed_sin
     config.write_text(stale)
     cluster.must("cluster", "show")
     expect(cluster.address(13) in config.read_text(), "the copy keeps a dead address")
-
-
-@mark.fixed("operator-8")
-def test_finalize_names_silent_removed_servers_and_both_of_its_remedies_work():
-    cluster = Cluster(binary=OLD, spares=[4, 5])
-    cluster.binary = NEW
-    own_config = shutil.copy(cluster.folder / "cluster.toml", "own.toml")
-    if not CONTROL:
-        cluster.kill(4, 5)
-    for number in (4, 5):
-        cluster.must("cluster", "replace", number)
-    cluster.upgrade(1, 2, 3)
-    if not CONTROL:
-        worked, said = cluster.command("cluster", "finalize")
-        expect(not worked and "remove-server 4" in said and "shut-out 5" in said, said)
-        cluster.must("cluster", "shut-out", 5)
-        # The operator's file no longer has its address.
-        command = cluster.servers[4].command
-        command[command.index("--config") + 1] = own_config
-        cluster.start(4)
-        until(lambda: "is shut out" in cluster.must("cluster", "remove-server", 4), 1)
-    expect(*cluster.command("cluster", "finalize"))
 
 
 @mark.fixed("design-14")

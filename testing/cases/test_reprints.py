@@ -4,7 +4,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, ENTRY, FRIDAY, NEW, OLD, V34, Cluster, expect, run, sync
+from cases.rig import CONTROL, ENTRY, FRIDAY, NEW, V35, Cluster, expect, run, sync
 
 
 @mark.fixed("shift-4")
@@ -23,10 +23,9 @@ def test_a_moved_desks_reprint_admits_on_each_day_and_troubles_no_other_reader(r
     time.sleep(2)  # Every server tells its devices.
     verdicts = [gate.sync().scan(reprint, day) for day in ("fri", "sat", "sat")]
     expect(verdicts == ["admitted", "admitted", "duplicate"], f"the gate says {verdicts}")
-    for number, binary in enumerate([OLD, V34]):
-        assert cluster.gate(f"old-{number}", binary=binary).offline().scan(single) == "admitted"
+    assert cluster.gate("old", binary=V35).offline().scan(single) == "admitted"
     assert [alarm["kind"] for alarm in cluster.alarms()] == ["second_scan"]
-    cluster.must("archive", "fri.archive", *FRIDAY, "--past", "sat", "--accept-old-gates")
+    cluster.must("archive", "fri.archive", *FRIDAY, "--past", "sat")
     assert not cluster.confirmed()
 
 

@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, V34, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig import BEER, CONTROL, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.disks import noise
 from cases.test_forces import force_without_the_far_side, restock, two_offices
 from cases.test_minutes import ARENA, copy_disks, let_every_host_hear, put_disks_back
@@ -55,7 +55,7 @@ def test_a_recoverys_flag_repeats_no_accept_that_was_undone_by_going_back():
     backup = cluster.backup()
     cluster.must("cluster", "accept", till.id)
     until(lambda: desk.sync().order(sale))
-    cluster.restore(backup, "--go-back")
+    cluster.go_back(backup)
     assert not desk.sync().order(sale)
     cluster.restore(cluster.backup() if CONTROL else backup)
     cluster.recovery("--accept-losing-edits")
@@ -128,25 +128,6 @@ def expect_a_found_cut_to_count(is_early):
     until(lambda: result(other.offer(1, line("cap"), wait_ms=300)) == "confirmed", 0.01)
     answer = other.offer(2, seat("14C"), wait_ms=5000)
     expect(result(answer) != "confirmed", "with no flag, 14C is sold twice, although the till's own host has its first sale")
-
-
-@mark.fixed("retake-5")
-def test_a_lost_device_of_an_earlier_release_hides_no_other_lost_till():
-    """Both enrolled in the lost history, and `other` has heard only of the first. In the control the second is of this release."""
-    cluster = Cluster()
-    cluster.office(arena=ARENA)
-    other = cluster.device("till", "other")
-    copy_disks(cluster)
-    till = cluster.device("till")
-    till.sync().sell(1, seat("14C"))
-    sync(till, other)
-    till.close()
-    other.close()
-    second = cluster.device("till", "second", binary=NEW if CONTROL else V34).sync()
-    put_disks_back(cluster)
-    assert other.open().syncs() and second.syncs() and cluster.alarm_names("lost_history")
-    sold = eventually(lambda: result(other.offer(2, seat("14C"))) == "confirmed", 15, 1)
-    expect(not sold, f"with no flag, 14C is sold twice after a device proved the loss: {cluster.recovery()}")
 
 
 @mark.fixed("retake-6")

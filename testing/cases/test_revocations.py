@@ -50,16 +50,16 @@ def test_a_gate_brings_a_revocation_again_that_a_restore_has_lost():
     revoke_on_site(cluster, stolen, gate)
     until(lambda: stolen.status("barred"))
     time.sleep(10)  # The gate's next check-ins tell it that the servers have it.
-    cluster.restore(backup, "--go-back")
+    cluster.restore(backup)
     expect(eventually(lambda: "revoked" in cluster.must("cluster", "devices"), 60, 1), "the restore has let the till back in")
 
 
 @mark.fixed("K55")
-def test_a_used_token_is_refused_after_going_back_and_its_device_is_not():
+def test_a_used_token_is_refused_after_a_restore_and_its_device_is_not():
     cluster = Cluster()
     backup, token = cluster.backup(), cluster.token("till", "till")
     first = Device("first").open("--token", token).sync().close()
-    cluster.restore(backup, "--go-back")
+    cluster.restore(backup)
     said = ""
     try:
         Device("second").open("--token", token)

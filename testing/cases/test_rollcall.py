@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, NEW, OLD, V34, Cluster, eventually, expect, line, result, run, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, NEW, OLD, V34, V35, Cluster, eventually, expect, line, result, run, sync, until
 
 
 def update(device):
@@ -32,7 +32,7 @@ def expect_no_refund_alone(cluster, desk, sale):
 @mark.parametrize("app", [V34, OLD], ids=["34", "33"])
 def test_a_gate_whose_app_is_updated_during_the_recovery_remembers(app):
     """`cluster recovery` says "Update the app". The control does so before the restore."""
-    cluster = Cluster()
+    cluster = Cluster(binary=V35)
     till, desk, east, west = cluster.device("till"), cluster.device("supervisor"), cluster.gate("east"), cluster.gate("west", binary=app)
     refunded, used = (till.sell(id, ENTRY, codes=True) for id in range(2))
     sync(till, desk, east)
@@ -49,7 +49,8 @@ def test_a_gate_whose_app_is_updated_during_the_recovery_remembers(app):
     cluster.restore(backup)
     if not CONTROL:
         until(lambda: ("west", "old_library") in missing(cluster))
-        update(west)
+    cluster.update()
+    update(west)
     # Once release 0.1.0 has started over, nothing tells whether it had been put back.
     named = {(desk.name, "absent"), (east.name, "absent")} | ({("west", "unrecorded")} if app == OLD and not CONTROL else set())
     until(lambda: missing(cluster) == named)
@@ -74,7 +75,7 @@ def test_a_till_that_went_back_is_not_whole_for_a_later_backup():
     desk.ask("refund", sale=sale)
     desk.sync().close()
     if not CONTROL:
-        cluster.restore(thursday, "--go-back")
+        cluster.go_back(thursday)
         till.sync()
     cluster.restore(friday)
     expect_no_refund_alone(cluster, desk.open(), sale)
@@ -154,10 +155,11 @@ def test_many_keyed_changes_to_stock_that_the_backup_has_need_no_flag():
 @mark.fixed("rollcall-6")
 @mark.parametrize("app", [V34, OLD], ids=["34", "33"])
 def test_a_till_that_was_only_updated_after_the_backup_needs_no_flag(app):
-    cluster = Cluster()
-    till, backup = cluster.device("till", binary=app), cluster.backup()
+    cluster = Cluster.for_old_apps()
+    till = cluster.device("till", binary=app)
+    cluster.update()
+    backup = cluster.backup()
     till.sell(1, BEER)
-    assert till.syncs()
     update(till).sync()
     cluster.restore(backup)
     expect(ends_by_itself(cluster), f"nothing is lost, and the recovery waits for {missing(cluster)}")
@@ -165,7 +167,7 @@ def test_a_till_that_was_only_updated_after_the_backup_needs_no_flag(app):
 
 @mark.fixed("rollcall-6")
 def test_updating_a_till_of_the_first_release_that_was_put_back_does_not_make_it_whole():
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps()
     till, desk = cluster.device("till", binary=V34 if CONTROL else OLD), cluster.device("supervisor")
     shutil.copytree(till.close().folder, "copy")
     backup = cluster.backup()
@@ -207,7 +209,7 @@ def test_a_doubt_about_stock_does_not_wait_for_a_till_that_was_revoked_before():
 @mark.fixed("rollcall-8")
 def test_updating_an_office_during_the_recovery_hides_no_lost_item():
     """`cluster recovery` says "Update the app", and the new library then vouches for what the old one never noted."""
-    cluster = Cluster()
+    cluster = Cluster(binary=V35)
     office, till = cluster.device("operator", "office", binary=V34), cluster.device("till")
     backup = cluster.backup()
     office.create("camping", 3)
@@ -215,6 +217,7 @@ def test_updating_an_office_during_the_recovery_hides_no_lost_item():
     till.sync()
     cluster.restore(backup)
     until(lambda: ("office", "old_library") in missing(cluster))
+    cluster.update()
     if not CONTROL:
         update(office)
     if ends_by_itself(cluster):
@@ -251,7 +254,7 @@ def test_going_back_into_a_recovery_accuses_no_till_that_never_made_an_edit():
     cluster.restore(cluster.backup())
     midway = cluster.backup()
     till.open().sync()
-    cluster.restore(midway, *([] if CONTROL else ["--go-back"]))
+    (cluster.restore if CONTROL else cluster.go_back)(midway)
     expect(ends_by_itself(cluster), f"the recovery waits for {missing(cluster)}")
 
 
@@ -285,15 +288,16 @@ def test_a_token_that_enrolled_nobody_needs_no_flag(use):
 
 @mark.fixed("rollcall-13")
 def test_a_till_that_went_back_under_an_earlier_library_is_not_whole_for_a_later_backup():
-    cluster = Cluster()
+    cluster = Cluster(binary=V35)
     till, desk = cluster.device("till", binary=NEW if CONTROL else V34), cluster.device("supervisor")
     thursday, friday = cluster.backup(), cluster.backup()
     sale = till.sell(1, BEER)["sale"]
     sync(till, desk)
     desk.ask("refund", sale=sale)
     desk.sync().close()
-    cluster.restore(thursday, "--go-back")
+    cluster.go_back(thursday)
     update(till.sync()).sync()
+    cluster.install()
     cluster.restore(friday)
     expect_no_refund_alone(cluster, desk.open(), sale)
 

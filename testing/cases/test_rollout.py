@@ -5,13 +5,8 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, OLD, V34, Cluster, Gateway, Refused, eventually, expect, line, result, run, sync, until
+from cases.rig import BEER, CONTROL, NEW, OLD, V34, V35, Cluster, Gateway, Refused, eventually, expect, line, result, run, sync, until
 from cases.rig.gateway import receive, send
-
-
-def finalize(cluster):
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
 
 
 def sell_and_move(cluster, till):
@@ -79,27 +74,6 @@ def test_lost_stock_that_is_added_again_after_finalize_is_not_oversold():
     expect(sold <= 10, f"{sold} of 10 shirts are sold. Alarms: {cluster.alarms()}")
 
 
-@mark.fixed("rollout-3")
-@mark.parametrize("change", [{"op": "set_item", "unlimited": False}, {"op": "delete_item"}], ids=["unset", "delete"])
-def test_an_office_of_format_34_gives_no_stock_to_an_unlimited_item(change):
-    cluster = Cluster(binary=V34)
-    office = cluster.office()
-    office.ask("set_item", item="pass", price=4500, unlimited=True, admits=True)
-    office.sync()
-    finalize(cluster)
-    if CONTROL:
-        office.close().binary = NEW
-        office.open()
-    till = cluster.device("till")
-    till.sell("first", line("pass"))
-    sync(office, till)
-    till.offline()
-    office.attempt(item="pass", **change)
-    has_stock = "error" not in office.sync().attempt("create_items", items=[{"item": "pass", "count": 2}])
-    sold = [result(till.offer(number, line("pass"))) for number in range(5)].count("confirmed")
-    expect(not has_stock or sold <= 2, f"a finalized cluster gave the item a stock of 2, and a till then confirmed {sold}")
-
-
 @mark.fixed("rollout-4")
 def test_damage_to_the_edits_from_before_a_move_is_no_silent_loss():
     cluster = Cluster(south=[1, 2, 3])
@@ -120,8 +94,10 @@ def test_damage_to_the_edits_from_before_a_move_is_no_silent_loss():
 @mark.fixed("rollout-5")
 @mark.parametrize("app", [V34, OLD], ids=["34", "33"])
 def test_a_move_that_fails_leaves_an_earlier_app_its_device(app):
-    cluster = Cluster(south=[1, 2, 3])
+    cluster = Cluster.for_old_apps(south=[1, 2, 3])
     till, token = cluster.device("till", binary=app), cluster.token("moved", "till", "south")
+    if not CONTROL:
+        cluster.update()
     run(NEW, "move", "--data", cluster.device("till", "other").close().folder, "--token", token).must()
     assert not run(app if CONTROL else NEW, "move", "--data", till.close().folder, "--token", token).worked
     try:
@@ -133,11 +109,11 @@ def test_a_move_that_fails_leaves_an_earlier_app_its_device(app):
 @mark.fixed("rollout-5")
 def test_a_moved_till_whose_app_is_of_format_34_brings_its_sales_back():
     """`move` may instead refuse the folder, or the loss may raise an alarm."""
-    cluster = Cluster(south=[1, 2, 3])
+    cluster = Cluster.for_old_apps(south=[1, 2, 3])
     till, backup = cluster.device("till", binary=NEW if CONTROL else V34), cluster.backup()
     sale = till.sell(1, BEER)["sale"]
     run(NEW, "move", "--data", till.sync().close().folder, "--token", cluster.token("moved", "till", "south"))
-    till.open().sync()
+    till.update().sync()
     cluster.restore(backup)
     cluster.accept_losses("till", "moved")
     till.sync()
@@ -145,8 +121,8 @@ def test_a_moved_till_whose_app_is_of_format_34_brings_its_sales_back():
 
 
 @mark.fixed("rollout-6")
-def test_a_server_of_format_34_tells_the_truth_during_the_upgrade():
-    cluster = Cluster(binary=V34, spares=[4])
+def test_a_server_of_format_35_tells_the_truth_during_the_upgrade():
+    cluster = Cluster(binary=V35, spares=[4])
     thief = cluster.device("member", "thief")
     cluster.must("cluster", "revoke", "north/thief")
     thief.put("key")
@@ -157,25 +133,22 @@ def test_a_server_of_format_34_tells_the_truth_during_the_upgrade():
 
     until(lambda: alarms() == ["quarantined_upload"])
     for number in 1, 2, 3:
-        cluster.servers[number].command[0] = V34 if CONTROL else NEW
+        cluster.servers[number].command[0] = V35 if CONTROL else NEW
         cluster.restart(number)
     time.sleep(10)  # The console keeps its answers for a while.
     expect(eventually(lambda: alarms() == ["quarantined_upload"], 20, 1), f"every server serves, and the auditor's alarms are {alarms()}")
 
 
 @mark.fixed("rollout-7")
-@mark.parametrize("is_finalized", [False, True], ids=["unfinalized", "finalized"])
-def test_one_server_that_is_down_holds_up_no_sale_at_a_gateway(is_finalized):
-    cluster = Cluster(binary=NEW if is_finalized else V34)
-    cluster.upgrade()
+def test_one_server_that_is_down_holds_up_no_sale_at_a_gateway():
+    cluster = Cluster()
     if not CONTROL:
         Gateway(cluster.address(201), cluster.token("other", "gateway", "north"), NEW).stop()
         Path("web").rename("other")
     gateway = cluster.gateway()
     cluster.kill(3)
-    if is_finalized:
-        cluster.kill(2)
-        cluster.start(2)
+    cluster.kill(2)
+    cluster.start(2)
     time.sleep(8)
     until(lambda: cluster.serves(1, 2) and gateway.is_ready())
     waits = []

@@ -8,7 +8,7 @@ from pathlib import Path
 import openpyxl
 from pytest import mark, param
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, OLD, Cluster, Device, code_of, expect, result, run, sync, until
+from cases.rig import BEER, CONTROL, Cluster, Device, expect, result, run, sync, until
 
 
 @mark.parametrize("scope", [param("north", marks=mark.bug("second-1-unheard")), param("south", marks=mark.fixed("second-1"))])
@@ -53,35 +53,6 @@ def put_servers_back(cluster):
         shutil.rmtree(server.data)
         shutil.move(f"{server.data}.old", server.data)
     cluster.restart()
-
-
-@mark.bug("second-2")
-@mark.parametrize("way", ["go-back", "lost-history"])
-def test_an_archive_waits_for_an_old_gate_whose_enrolment_was_lost_with_no_recovery(way):
-    """The refund is older than what is lost. The control enrols the gate before that too."""
-    cluster = Cluster()
-    till, desk = cluster.device("till"), cluster.device("supervisor")
-    ticket = till.sell(1, ENTRY, codes=True)
-    sync(till, desk)
-    desk.ask("refund", sale=ticket["sale"])
-    desk.sync()
-    gate = cluster.gate(binary=OLD) if CONTROL else None
-    backup = cluster.backup()
-    if way == "lost-history":
-        snapshot_servers(cluster)
-    gate = gate or cluster.gate(binary=OLD)
-    until(lambda: gate.scan(ticket) == "void")
-    assert gate.syncs()
-    gate.close()
-    if way == "lost-history":
-        put_servers_back(cluster)
-    else:
-        cluster.restore(backup, "--go-back")
-    sync(till, desk)
-    cluster.command("archive", "fri.archive", *FRIDAY)
-    gate.open().syncs(20)
-    verdict = gate.attempt("scan", code=code_of(ticket), day="fri").get("verdict")
-    expect(verdict != "admitted", "the gate admits a ticket that it had shown as refunded")
 
 
 @mark.fixed("second-3")

@@ -53,10 +53,8 @@ def test_a_recovery_waits_for_a_till_that_an_earlier_release_reinstated_and_revo
 @mark.fixed("third-3")
 def test_a_recovery_names_an_import_that_an_earlier_release_made_after_finalize():
     """The control imports with this release's command."""
-    cluster = Cluster(binary=V34)
+    cluster = Cluster.for_old_apps()
     till = cluster.device("till", binary=NEW)
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
     till.sync()
     backup = cluster.backup()
     cluster.binary = NEW if CONTROL else V34

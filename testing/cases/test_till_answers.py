@@ -38,9 +38,10 @@ def expect_sale_to_outlive_the_database(cluster, till, sale):
 
 @mark.bug("unseen-5")
 def test_damage_loses_no_unsent_sale_that_an_earlier_release_saved():
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps()
     till = cluster.device("till", binary=NEW if CONTROL else V34).sync()
     cluster.kill()
+    cluster.install()
     sale = till.sell(1, ENTRY, wait_ms=0)["sale"]
     till.close().binary = NEW
     till.open().sell(2, ENTRY, wait_ms=0)
@@ -72,7 +73,7 @@ def test_a_pending_sale_is_declined_if_another_site_has_closed_its_unlimited_ite
 
 @mark.bug("unseen-15")
 def test_a_till_that_is_upgraded_offline_sells_no_pass_without_a_code():
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps()
     cluster.load("scope,item,stock,price,days\nnorth,pass,100,45.00,fri sat\n").must()
     till = cluster.device("till", binary=NEW if CONTROL else OLD)
     till.hold("pass")
@@ -97,7 +98,7 @@ def test_a_counter_does_not_wrap_although_its_additions_did_not_see_each_other()
 
 @mark.bug("unseen-33")
 def test_a_till_that_was_restored_before_its_upgrade_voids_a_later_unlimited_sale_offline():
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps()
     till = cluster.device("cashier", binary=NEW if CONTROL else V34)
     shutil.copytree(shutil.move(till.sync().close().folder, "copy"), till.folder)
     sale = till.open().sync().sell(1, BEER)["sale"]

@@ -6,9 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from pytest import mark, skip
 
-from cases.rig import BEER, NEW, OLD, Cluster, eventually, expect, line, result, until
+from cases.rig import BEER, NEW, OLD, V34, Cluster, eventually, expect, line, result, until
 from cases.rig.disks import noise
-from cases.rig.processes import V34
 
 PASSES = "scope,item,stock,price,days\nnorth,pass,100,45.00,fri sat\nsouth,pass,100,45.00,fri sat\n"
 
@@ -72,11 +71,12 @@ def test_an_offline_till_sells_another_sites_pass_that_it_holds(way):
 
 @mark.fixed("listings-2")
 def test_a_pass_that_was_left_pending_before_the_catalog_arrived_admits():
-    cluster = Cluster(south=[1, 2, 3])
+    cluster = Cluster.for_old_apps(south=[1, 2, 3])
     cluster.load(PASSES).must()
     till = cluster.device("till", binary=OLD)
     till.sync().close().binary = NEW
     cluster.kill()
+    cluster.install()
     sale = till.open().offline().pend(1, line("pass"))
     cluster.restart()
     [sold] = till.online().settlement(sale)["lines"]
@@ -114,7 +114,7 @@ def test_a_slow_fetch_lacks_nothing_that_a_later_one_has_shown():
 
 @mark.fixed("sales-10")
 def test_a_till_that_was_restored_before_its_upgrade_voids_a_later_sale_offline():
-    cluster = Cluster()
+    cluster = Cluster.for_old_apps()
     cluster.office(cap=100)
     till = cluster.device("cashier", binary=V34)
     shutil.copytree(shutil.move(till.sync().close().folder, "copy"), till.folder)

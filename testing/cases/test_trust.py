@@ -103,7 +103,7 @@ def test_accept_merges_all_that_has_arrived_after_going_back():
     till.sell_beers(range(0 if CONTROL else 10))
     last = till.sync().offline().sell("last", BEER)["sale"]
     cluster.must("cluster", "revoke", till.id)
-    cluster.restore(backup, "--go-back")
+    cluster.go_back(backup)
     till.online()
     until(lambda: last in cluster.must("cluster", "quarantine", till.id), 1)
     said = cluster.must("cluster", "accept", till.id)

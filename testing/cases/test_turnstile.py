@@ -52,7 +52,7 @@ def test_a_sale_that_was_declined_as_closed_does_not_stay_pending_after_going_ba
         office.sync()
     assert till.open().settlement(sale)["reason"] == ("none_now" if CONTROL else "closed")
     sync(till, office)
-    cluster.restore(backup, "--go-back")
+    cluster.go_back(backup)
     sync(till, office)
     assert not till.close().open().sync().status("pending")
     expect(eventually(lambda: office.order(sale).get("state") == "declined", 15), f"nothing will settle {office.order(sale)}")

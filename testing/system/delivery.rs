@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::*;
 use crate::placement::{FORCE, change, until_leaderless};
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore};
 use crate::tampering::{hand_back, right_to_all, scattered_sale};
 
 pub async fn set_clerk(cluster: &Cluster, terms: &str) {
@@ -272,7 +272,6 @@ async fn a_right_that_a_restore_lost_may_have_been_in_any_number_of_runs() {
     back_up(&cluster).await;
     let right = right_to_all(&cluster, &office, &raw, north(), 1 << 20).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     for (sequence, sale) in scattered_sales(&right) {
         raw.upload_at(&cluster, 1, sequence, raw.with_seals(&cluster, sale)).await.unwrap();
     }
@@ -297,7 +296,6 @@ async fn a_restore_loses_no_edition_that_a_device_has_saved_under_and_lets_in_no
     set_clerk(&cluster, &may_write("d")).await;
 
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     deliver(&cluster, &clerk).await;
     let reason = raw.upload(&cluster, 1, vec![add(north(), "b")]).await.unwrap_err();
     assert!(reason.contains("may not write"), "{reason}");
@@ -317,7 +315,6 @@ async fn a_device_that_enrolled_under_a_lost_edition_goes_by_all_that_were_made_
     let clerk = cluster.device_as("clerk", north(), "clerk").await;
     fs::write(cluster.path("cluster.toml"), config).unwrap();
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
 
     set_clerk(&cluster, &may_write("e")).await;
     write(&clerk, &["e"]).await;
@@ -360,7 +357,6 @@ async fn an_outbox_is_delivered_although_the_backup_and_the_configuration_both_l
     write(&clerk, &["b"]).await;
     fs::write(cluster.path("cluster.toml"), config).unwrap();
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
 
     cluster.let_reach(&clerk, &[1, 2, 3]);
     let mut was_refused = false;

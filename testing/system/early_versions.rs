@@ -9,7 +9,7 @@ use seamline_core::{Dot, Edit, HolderId, Incarnation, LifeId, Op, Salt, Scope, W
 use serde_json::json;
 
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore};
 use crate::revocation::until_quarantined;
 
 fn removal_of_first_write(device: &RawDevice) -> Edit {
@@ -69,7 +69,6 @@ async fn no_device_cancels_anothers_future_write_after_a_restore() {
         (RawDevice::join(&cluster, north()).await, RawDevice::join(&cluster, north()).await);
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     thief.upload(&cluster, 1, vec![removal_of_first_write(&honest)]).await.unwrap();
     honest.upload(&cluster, 1, vec![blind_write(north(), "hat", b"2".into())]).await.unwrap();
     assert!(has_row(&cluster, &honest, 1, (north(), "hat")).await, "a received write is gone");
@@ -82,7 +81,6 @@ async fn a_revoked_devices_notes_cancel_no_late_write() {
         (RawDevice::join(&cluster, north()).await, RawDevice::join(&cluster, north()).await);
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     thief.upload(&cluster, 1, vec![removal_of_first_write(&honest)]).await.unwrap();
     cluster.order(&format!("revoke {}", thief.id)).await;
     eventually("the revocation", async || thief.greeted(&cluster, 1).await.1.is_some()).await;
@@ -248,7 +246,6 @@ async fn no_till_puts_frozen_seats_on_sale_through_a_made_up_lost_grant() {
     let raw = RawDevice::join_as(&cluster, north(), "till").await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     office.until_stock("north", "arena", json!({ "frozen": 8 })).await;
 
     let (holder, claim) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1));
@@ -323,7 +320,6 @@ async fn a_release_says_so_if_a_waiting_sale_has_kept_units_frozen() {
     let raw = RawDevice::join_as(&cluster, north(), "till").await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
 
     // Six of these scatter the frozen units as far as they may be, so the seventh waits. The last sale adds no run.
     let scattered = (0..7).map(|part| (part * 20_000..(part + 1) * 20_000).step_by(2).collect());

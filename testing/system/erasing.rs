@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::recovery::accept_losing;
-use crate::restoring::{back_up, found, restore_with};
+use crate::restoring::{back_up, found, restore_with, wait_for_nobody};
 
 /// Neither has four bytes twice, so LZ4 stores them as they are.
 const ADA: &str = "Qzwxvjk-Lovelace.Hgfdypm";
@@ -67,8 +67,8 @@ pub async fn assert_no_alarm(cluster: &Cluster) {
 }
 
 /// Restores the cluster, and destroys the old disks and the backup.
-async fn restore_and_clear_up(cluster: &mut Cluster, flags: &str) {
-    restore_with(cluster, 3, "old", flags).await;
+async fn restore_and_clear_up(cluster: &mut Cluster) {
+    restore_with(cluster, 3, "old", "").await;
     fs::remove_dir_all(cluster.path("old")).unwrap();
     fs::remove_file(cluster.path("backup.bin")).unwrap();
     found(cluster, &[1, 2, 3]).await;
@@ -144,7 +144,7 @@ async fn a_till_that_offers_blanked_groups_again_is_no_forger_and_brings_their_e
     eventually("the desk to purge", async || files_with(&cluster.path("desk"), ADA).is_empty()).await;
     desk.stop().await;
 
-    restore_and_clear_up(&mut cluster, "").await;
+    restore_and_clear_up(&mut cluster).await;
     accept_losing(&cluster, &["desk: absent"]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     for id in ["later", "backed-up"] {
@@ -172,7 +172,7 @@ async fn a_restore_repeats_the_operators_erasures_also_for_a_sale_that_a_till_br
     })
     .await;
 
-    restore_and_clear_up(&mut cluster, "").await;
+    restore_and_clear_up(&mut cluster).await;
     accept_losing(&cluster, &["till: absent"]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     assert_eq!(office.ask(order("backed-up")).await["order"]["customer"], json!({}));
@@ -185,7 +185,7 @@ async fn a_restore_repeats_the_operators_erasures_also_for_a_sale_that_a_till_br
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn going_back_in_time_gives_up_no_erasure() {
+async fn ending_a_recovery_without_the_sales_till_gives_up_no_erasure() {
     let mut cluster = Cluster::start(3).await;
     let mut till = Staff::join(&cluster, "till", north()).await;
     let mut desk = Staff::join(&cluster, "desk", north()).await;
@@ -196,7 +196,8 @@ async fn going_back_in_time_gives_up_no_erasure() {
     desk.until(json!({ "op": "erase", "sale": sale("ada") }), json!({ "people": 1 })).await;
     desk.sync().await;
 
-    restore_and_clear_up(&mut cluster, "--go-back").await;
+    restore_and_clear_up(&mut cluster).await;
+    wait_for_nobody(&cluster).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     eventually("the erasure", async || office.ask(order("ada")).await["order"]["customer"] == json!({}))
         .await;
@@ -264,7 +265,7 @@ async fn any_command_keeps_a_devices_erasure_for_a_restore() {
     })
     .await;
 
-    restore_and_clear_up(&mut cluster, "").await;
+    restore_and_clear_up(&mut cluster).await;
     accept_losing(&cluster, &["till: absent"]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     assert_eq!(office.ask(order("ada")).await["order"]["customer"], json!({}));

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::console::until_shown;
 use crate::forged_books::{forge, sell};
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore};
 use crate::stolen_tills::{spend_on_nothing, until_alarms};
 
 /// A cluster with an honest past.
@@ -49,12 +49,19 @@ impl Festival {
 
     /// A follower of a console whose whole pass has found nothing.
     async fn follower(&self) -> Option<Follower> {
+        self.follower_beside(0).await
+    }
+
+    /// The same, where that pass has found so many alarms.
+    async fn follower_beside(&self, alarms: usize) -> Option<Follower> {
         let authority = Authority::from_pem(&self.cluster.secret("authority.pem")).unwrap();
         let dialer = Dialer::new(&authority.operator_credentials(), None).unwrap();
         let console = Console::new(dialer, self.meddler.topology().unwrap());
         eventually("a whole pass", async || {
             console.attention().await.is_ok_and(|it| {
-                it.alarm_count == 0 && it.coverage.searching.is_empty() && it.coverage.unserved.is_empty()
+                it.alarm_count == alarms
+                    && it.coverage.searching.is_empty()
+                    && it.coverage.unserved.is_empty()
             })
         })
         .await;
@@ -230,9 +237,9 @@ async fn a_sale_that_comes_late_after_a_restore_calls_for_a_whole_pass_and_raise
     office.go_offline(cluster).await;
     office.sell("late", &[caps(2)]).await;
     restore(cluster, 3, "old").await;
-    found(cluster, &[1, 2, 3]).await;
     in_time("the new topology", meddler.sync()).await.unwrap();
-    let mut follower = festival.follower().await;
+    until_alarms(cluster, 1, "Lost History: office").await;
+    let mut follower = festival.follower_beside(1).await;
     festival.office.go_online(&festival.cluster, &[1]).await;
     eventually("the doubt", async || round(&mut follower).await.contains(&Doubt::Restored)).await;
     until_alarms(&festival.cluster, 0, "").await;

@@ -12,7 +12,7 @@ use tokio::process::Command;
 use crate::harness::handheld::Handheld;
 use crate::harness::*;
 use crate::recovery::accept_losing;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, found, restore, restore_with};
 
 const OTHER_RELEASE: &str = "the other end is another release";
 
@@ -36,7 +36,7 @@ async fn a_server_changes_no_byte_of_a_directory_that_it_refuses() {
     let (mut cluster, other) = tokio::join!(Cluster::start(3), Cluster::configure(3));
     receipt(&bump(&cluster.device("till", north()).await, north(), "sold").await).await;
     back_up(&cluster).await;
-    restore(&mut cluster, 3, "old").await;
+    restore_with(&mut cluster, 3, "old", "").await;
     let refuses = async |config: PathBuf, identity: PathBuf, data: &str, expected: &str| {
         let before = contents(&cluster.path(data));
         let mut server = cluster.command("server", &format!("--data {data}"));
@@ -218,7 +218,6 @@ async fn a_backup_that_is_rescued_under_another_authority_serves_and_can_be_rest
     fs::remove_file(other.path("backup.bin")).unwrap();
     back_up(&other).await;
     restore(&mut other, 3, "old").await;
-    found(&mut other, &[1, 2, 3]).await;
     let till = other.bare_device("till", other.token("till", north()).await).await;
     bump(&till, north(), "sold").await;
     until_count(&other.device("another", north()).await, north(), "sold", 3).await;

@@ -7,7 +7,7 @@ use seamline_tickets::{Answer, Error, Money, Offer, Sale, Till};
 use serde_json::json;
 
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore, unaccepted_alarms};
 
 /// An honest operator who has sold seat 1A as `real`.
 struct Festival {
@@ -31,7 +31,7 @@ impl Festival {
     /// Waits until just these devices are named, each for its fault.
     async fn assert_named(&self, expected: &[(&str, &str)]) {
         eventually(&format!("alarms for {expected:?}"), async || {
-            let shown = self.cluster.alarms().await;
+            let shown = unaccepted_alarms(&self.cluster).await;
             println!("{shown}");
             let is_named = |(device, fault): &(&str, &str)| {
                 let start = format!("Ticket Without Stock: {device}.");
@@ -271,11 +271,10 @@ async fn tickets_from_before_a_restore_are_an_alarm_once_they_exceed_the_stock()
     away.go_offline(cluster).await;
     away.sell("late", &[shirts(8)]).await;
     restore(cluster, 3, "old").await;
-    found(cluster, &[1, 2, 3]).await;
     office.until(add(2), json!({})).await;
     away.go_online(cluster, &[1]).await;
     office.until_stock("tour", "shirt", json!({ "stock": 12, "sold": 12 })).await;
-    assert!(cluster.alarms().await.starts_with("Alarms: 0\n"));
+    assert!(unaccepted_alarms(cluster).await.starts_with("Alarms: 0\n"));
 
     make_up_an_earlier_sale(&festival).await;
     festival.assert_named(&[("thief", "more tickets than stock")]).await;
@@ -307,7 +306,6 @@ async fn a_made_up_ticket_from_before_a_restore_is_an_alarm_also_while_its_item_
     let mut festival = Festival::start().await;
     back_up(&festival.cluster).await;
     restore(&mut festival.cluster, 3, "old").await;
-    found(&mut festival.cluster, &[1, 2, 3]).await;
     festival.office.sync().await;
     make_up_an_earlier_sale(&festival).await;
     festival.office.until(json!({ "op": "sync", "every_host": true }), json!({})).await;

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore};
 
 /// Enough to overwrite the witness, and for nothing else.
 const SECTOR_BYTES: u64 = 512;
@@ -210,7 +210,6 @@ async fn a_till_on_a_full_disk_uploads_to_a_restored_cluster() {
     sell_offline(&cluster).await.stop().await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     cluster.let_name_reach("till", &[1, 2, 3]);
     let uploaded = async || {
         let mut till = Staff::reopen_on_full_disk(&cluster, "till", 0).await;
@@ -239,7 +238,6 @@ async fn assert_rights_stay_given_up(limit_bytes: u64, is_frozen: bool) {
     sell_offline(&cluster).await.stop().await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     cluster.let_name_reach("till", &[1, 2, 3]);
     let witness = cluster.path("till.witness");
     let before = fs::read(&witness).unwrap();

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore};
 use crate::selling::copy_directory;
 
 #[tokio::test]
@@ -146,7 +146,6 @@ async fn sell_behind_a_partition(cluster: &mut Cluster, taken: Taken) -> (Gatewa
     let (gateway, snapshot) = Snapshot::take(gateway, cluster, taken).await;
     if is_restored {
         restore(cluster, 5, "old").await;
-        found(cluster, &[1, 2, 3, 4, 5]).await;
     }
     if matches!(taken, Taken::RunningAsFiles) {
         Staff::open_shop(cluster, "office", north()).await.stop().await;

@@ -10,7 +10,7 @@ use seamline_server::shell::OperatorCall;
 use seamline_server::{AccessOrder, Order};
 
 use crate::harness::*;
-use crate::restoring::{back_up, restore};
+use crate::restoring::{back_up, restore_with};
 
 /// The parts of [`Credentials`], as an attacker would take them apart: root, chain and key.
 type Parts = (Vec<u8>, Vec<Vec<u8>>, Vec<u8>);
@@ -164,7 +164,7 @@ async fn fingerprints_are_made_with_a_secret_of_the_clusters_own_which_a_restore
         has_print(key)
     })
     .await;
-    restore(&mut cluster, 3, "old").await;
+    restore_with(&mut cluster, 3, "old", "").await;
     assert_eq!(key_of(&cluster, 3), key);
 }
 
@@ -173,7 +173,7 @@ async fn a_directory_lists_the_tags_that_it_has_given_out_and_so_does_a_restored
     let mut cluster = Cluster::start(3).await;
     let tokens = [cluster.token("one", north()).await, cluster.token("other", north()).await];
     back_up(&cluster).await;
-    restore(&mut cluster, 3, "old").await;
+    restore_with(&mut cluster, 3, "old", "").await;
     for list in ["tags", "old-restored/tags"] {
         let list = fs::read_to_string(cluster.path(list)).unwrap();
         assert!(

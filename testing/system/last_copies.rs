@@ -114,7 +114,6 @@ async fn the_old_rows_of_a_scopes_last_host_can_be_backed_up_and_restored() {
     let mut again = cluster.command("backup", "backup.bin --cluster . --accept-missing-edits");
     assert_fails(&mut again, "replaces no other").await;
     restore(&mut cluster, 6, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
     until_count(&cluster.device("reader", south()).await, south(), "sold", 1).await;
 }
 
@@ -188,7 +187,6 @@ async fn a_seam_that_is_restored_from_old_rows_is_still_heard_by_the_other_scope
     lose_the_other_hosts_of_south(&mut cluster).await;
     back_up_regardless(&cluster).await;
     restore(&mut cluster, 6, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
 
     let mut office = Staff::join_as(&cluster, "office", north(), "operator").await;
     let report = office.until(json!({ "op": "stock", "scope": "tour", "item": "cap" }), json!({})).await;
@@ -208,7 +206,6 @@ async fn the_last_host_of_a_scope_with_no_rows_lets_the_others_be_backed_up() {
     lose_the_other_hosts_of_south(&mut cluster).await;
     back_up_regardless(&cluster).await;
     restore(&mut cluster, 6, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
     until_count(&cluster.device("reader", north()).await, north(), "sold", 1).await;
 }
 
@@ -240,7 +237,6 @@ async fn a_sale_counts_as_sold_although_its_lender_is_restored_from_old_rows() {
     lose_the_other_hosts_of_south(&mut cluster).await;
     back_up_regardless(&cluster).await;
     restore(&mut cluster, 6, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
 
     let mut office = Staff::join(&cluster, "office", north()).await;
     let mut counts = Vec::new();
@@ -276,7 +272,6 @@ async fn a_sold_seat_that_its_lenders_old_rows_lack_is_not_on_sale_when_it_is_ad
     lose_the_other_hosts_of_south(&mut cluster).await;
     back_up_regardless(&cluster).await;
     restore(&mut cluster, 6, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
 
     let mut office = Staff::join(&cluster, "office", north()).await;
     office.until(add("again"), json!({})).await;
@@ -306,7 +301,6 @@ async fn a_mistyped_exception_releases_nothing() {
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     let arguments = "--cluster . --except north:arena --accept-selling-twice";
     assert_fails(&mut cluster.command("release-frozen", arguments), "nothing was released").await;
     office.until_stock("north", "arena", json!({ "frozen": 8 })).await;

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore};
 
 fn party(item: &str, price: i64) -> Value {
     json!({ "item": item, "count": 2, "price": price, "admits": true, "unlimited": true })
@@ -11,6 +11,16 @@ fn party(item: &str, price: i64) -> Value {
 
 fn scan(sold: &Value, place: usize) -> Value {
     json!({ "op": "scan", "code": sold["codes"][place - 1]["code"], "day": "fri" })
+}
+
+/// Returns the sale's id once `desk` shows it.
+async fn sell_at_a_till_that_never_returns(cluster: &Cluster, desk: &mut Staff, id: &str) -> Value {
+    let mut till = Staff::join(cluster, "till", north()).await;
+    let sold = till.sell(id, &[party("pass", 100)]).await["sale"].take();
+    till.sync().await;
+    till.stop().await;
+    desk.until(json!({ "op": "order", "sale": sold }), json!({})).await;
+    sold
 }
 
 /// Four parties of two, all lost. One has come in in part, one is half refunded, and two are upgraded, of which the last
@@ -50,7 +60,6 @@ impl Aftermath {
         desk.ask(json!({ "op": "refund", "sale": sale("d-refunded") })).await;
 
         restore(&mut cluster, 3, "old").await;
-        found(&mut cluster, &[1, 2, 3]).await;
         desk.ask(json!({ "op": "set_offline", "offline": false })).await;
         desk.sync().await;
         gate.until(json!({ "op": "takings", "day": "fri", "site": "north" }), json!({ "total": 100 })).await;
@@ -141,15 +150,13 @@ async fn events_and_the_list_of_another_day_say_which_upgrade_has_lost_its_sale(
     desk.sell("kept", &[party("pass", 100)]).await;
     desk.sync().await;
     back_up(&cluster).await;
-    let lost = desk.sell("lost", &[party("pass", 100)]).await["sale"].take();
-    desk.sync().await;
+    let lost = sell_at_a_till_that_never_returns(&cluster, &mut desk, "lost").await;
     desk.ask(json!({ "op": "set_offline", "offline": true })).await;
     let to = json!({ "item": "vip", "count": 2, "price": 300, "days": ["sat"], "unlimited": true });
     for id in ["kept", "lost"] {
         desk.ask(json!({ "op": "upgrade", "sale": sale(id), "to": to })).await;
     }
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     office.sync().await;
     office.ask(json!({ "op": "watch_orders", "day": "fri", "stall": "main" })).await;
     desk.ask(json!({ "op": "set_offline", "offline": false })).await;
@@ -182,13 +189,11 @@ async fn an_offline_gate_of_another_day_marks_an_upgrade_whose_sale_is_lost() {
     let mut desk = Staff::join(&cluster, "desk", north()).await;
     let mut gate = Staff::join_as(&cluster, "gate", north(), "member").await;
     back_up(&cluster).await;
-    desk.sell("s", &[party("pass", 100)]).await;
-    desk.sync().await;
+    sell_at_a_till_that_never_returns(&cluster, &mut desk, "s").await;
     desk.ask(json!({ "op": "set_offline", "offline": true })).await;
     let to = json!({ "item": "vip", "count": 2, "price": 300, "days": ["sat"], "unlimited": true });
     desk.ask(json!({ "op": "upgrade", "sale": sale("s"), "to": to })).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     desk.ask(json!({ "op": "set_offline", "offline": false })).await;
     gate.ask(json!({ "op": "watch_gate", "day": "sat", "events": false })).await;
     gate.until(json!({ "op": "read", "prefixes": [{ "prefix": "gate/sat/" }] }), json!({ "rows": [{}, {}] }))

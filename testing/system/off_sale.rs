@@ -5,7 +5,7 @@ use seamline_core::{Edit, HolderId, Incarnation, LifeId, Op, Scope, Units};
 use serde_json::{Value, json};
 
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore};
 use crate::stolen_tills::{spend_on_nothing, until_alarms};
 
 fn shirts(count: u64) -> Value {
@@ -70,7 +70,6 @@ async fn units_from_before_a_restore_that_are_spent_with_no_order_raise_an_alarm
     thief.ask(json!({ "op": "spend", "needs": [shirts(4)], "edits": [] })).await;
 
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     honest.go_online(&cluster, &[1]).await;
     thief.go_online(&cluster, &[1]).await;
     honest.sync().await;
@@ -147,7 +146,6 @@ async fn nor_do_refunds_of_sales_from_before_a_restore() {
     till.sell("late", &[shirts_at(2, 5)]).await;
 
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     till.go_online(&cluster, &[1]).await;
     till.sync().await;
     for id in ["kept", "late"] {
@@ -186,7 +184,6 @@ async fn a_till_that_freezes_units_by_a_made_up_sale_and_its_refund_is_named_and
     office.sync().await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     let release_frozen = async || {
         output_of(&mut cluster.command("release-frozen", "--cluster . --accept-selling-twice")).await
     };
@@ -263,7 +260,6 @@ async fn a_till_whose_enrolment_a_restore_has_lost_raises_an_alarm_by_spending_o
     back_up(&cluster).await;
     let mut thief = Staff::join_as(&cluster, "thief", north(), "till").await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     Staff::open_shop(&cluster, "office", north()).await;
     thief.sync().await;
     spend_on_nothing(&mut thief, shirts(10)).await;
@@ -279,7 +275,6 @@ async fn a_line_from_before_a_restore_that_is_ended_without_a_refund_raises_an_a
     office.sync().await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     end_with_no_refund(&cluster).await;
     assert!(all_alarms(&cluster).await.contains("Stock Without Order"), "stock is off sale with no alarm");
 }

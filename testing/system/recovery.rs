@@ -108,23 +108,20 @@ async fn the_flag_ends_it_and_an_alarm_names_the_absent_till_until_that_returns(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_that_was_taken_during_a_recovery_still_waits_for_a_revoked_till() {
-    for flags in ["", "--go-back"] {
-        let mut cluster = Cluster::start(3).await;
-        back_up(&cluster).await;
-        let _desk = sell_and_refund(&cluster).await;
-        cluster.order("revoke till").await;
-        restore(&mut cluster, "older").await;
-        until_recovery(&cluster, "open", &["till: absent"]).await;
-        back_up(&cluster).await;
-        restore_with(&mut cluster, 3, "old", flags).await;
-        found(&mut cluster, &[1, 2, 3]).await;
-        until_recovery(&cluster, "open", &["till: absent"]).await;
+    let mut cluster = Cluster::start(3).await;
+    back_up(&cluster).await;
+    let _desk = sell_and_refund(&cluster).await;
+    cluster.order("revoke till").await;
+    restore(&mut cluster, "older").await;
+    until_recovery(&cluster, "open", &["till: absent"]).await;
+    back_up(&cluster).await;
+    restore(&mut cluster, "old").await;
+    until_recovery(&cluster, "open", &["till: absent"]).await;
 
-        let _till = Staff::reopen(&cluster, "till").await;
-        until_recovery(&cluster, "open", &["till: barred"]).await;
-        cluster.order("reinstate till").await;
-        until_recovery(&cluster, "whole", &[]).await;
-    }
+    let _till = Staff::reopen(&cluster, "till").await;
+    until_recovery(&cluster, "open", &["till: barred"]).await;
+    cluster.order("reinstate till").await;
+    until_recovery(&cluster, "whole", &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -8,13 +8,8 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::placement::{FORCE, change, until_leaderless};
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore, unaccepted_alarms};
 use crate::selling::copy_directory;
-
-async fn restore_all(cluster: &mut Cluster, server_count: u16, old: &str) {
-    restore(cluster, server_count, old).await;
-    found(cluster, &Vec::from_iter(1..=server_count)).await;
-}
 
 async fn sell_at(till: &mut Staff, site: &str, line: Value) -> Value {
     let request = json!({ "op": "sell", "sale": format!("{site}/fri/main/late"), "lines": [line] });
@@ -53,7 +48,7 @@ async fn the_sales_of_a_till_that_was_restored_too_are_counted() {
     let till = sell_offline_around_a_backup(&cluster).await;
     let mut till = till.restart(&cluster, || copy_directory(&cluster, "till", "copy")).await;
     till.ask(json!({ "op": "commit", "edits": [{ "add": "later", "amount": 1 }] })).await;
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
     let mut till = till.restart(&cluster, || copy_directory(&cluster, "copy", "till")).await;
     till.go_online(&cluster, &[1]).await;
     assert_both_are_sold(&cluster).await;
@@ -69,7 +64,7 @@ async fn sales_that_are_accepted_from_quarantine_after_a_restore_are_counted() {
     eventually("the sales to be in quarantine", is_listed).await;
     till.stop().await;
     back_up(&cluster).await;
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
     cluster.order("accept till").await;
     assert_both_are_sold(&cluster).await;
 }
@@ -79,7 +74,7 @@ async fn sales_that_are_accepted_from_quarantine_after_a_restore_are_counted() {
 async fn a_grant_of_a_seam_that_was_forced_after_the_backup_is_from_before_the_restore() {
     let mut cluster = Cluster::start(5).await;
     back_up(&cluster).await;
-    restore_all(&mut cluster, 5, "first").await;
+    restore(&mut cluster, 5, "first").await;
     let mut till = Staff::open_shop(&cluster, "till", south()).await;
     till.sync().await;
     back_up(&cluster).await;
@@ -93,7 +88,7 @@ async fn a_grant_of_a_seam_that_was_forced_after_the_backup_is_from_before_the_r
 
     cluster.restart(4);
     cluster.restart(5);
-    restore_all(&mut cluster, 5, "second").await;
+    restore(&mut cluster, 5, "second").await;
     till.go_online(&cluster, &[3]).await;
     till.until_stock("south", "arena", json!({ "sold": 1, "frozen": 7, "alarms": [] })).await;
     till.ask(json!({ "op": "refund", "sale": late })).await;
@@ -125,7 +120,7 @@ async fn a_site_that_is_added_again_after_a_restore_passes_on_its_late_sales_and
     sell_at(&mut till, "east", json!({ "scope": "tour", "item": "cap", "count": 1, "price": 5 })).await;
 
     fs::write(cluster.path("cluster.toml"), configuration).unwrap();
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
     change(&cluster, "add-scope east --hosts 1,2,3").await;
     till.go_online(&cluster, &[1]).await;
     office.until_stock("tour", "cap", json!({ "sold": 1, "frozen": 199 })).await;
@@ -143,7 +138,7 @@ async fn a_site_that_is_added_again_after_a_restore_passes_on_its_late_sales_and
 async fn a_restored_seam_takes_over_what_a_forced_one_wrote() {
     let mut cluster = Cluster::start(5).await;
     back_up(&cluster).await;
-    restore_all(&mut cluster, 5, "first").await;
+    restore(&mut cluster, 5, "first").await;
     let mut till = Staff::open_shop(&cluster, "till", south()).await;
     till.sync().await;
     cluster.kill(4).await;
@@ -160,7 +155,7 @@ async fn a_restored_seam_takes_over_what_a_forced_one_wrote() {
     cluster.until_all_serve().await;
     back_up(&cluster).await;
 
-    restore_all(&mut cluster, 5, "second").await;
+    restore(&mut cluster, 5, "second").await;
     till.until(json!({ "op": "holdings" }), json!({ "rights": [] })).await;
     till.until(add("4A"), json!({})).await;
     sell_at(&mut till, "south", line("4A", 10)).await;
@@ -181,7 +176,7 @@ async fn a_late_sale_that_names_the_root_as_lender_of_a_kept_item_is_in_the_keep
     office.until_stock("tour", "final", json!({ "sold": 1 })).await;
     let raw = RawDevice::join_as(&cluster, north(), "member").await;
     back_up(&cluster).await;
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
 
     let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
     let grant =
@@ -218,7 +213,7 @@ async fn seats_that_were_added_after_the_backup_and_sold_offline_are_not_sold_wh
     till.go_offline(&cluster).await;
     let of_final = json!({ "scope": "tour", "item": "final", "seats": ["3A"], "price": 5 });
     till.sell("late", &[line("3A", 10), of_final]).await;
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
     till.go_online(&cluster, &[1]).await;
     till.sync().await;
     // The root gets its word by way of the stock scope.
@@ -260,7 +255,7 @@ async fn lose_sold_seats() -> (Cluster, Staff) {
     till.until(hold, json!({ "outcome": "held" })).await;
     till.go_offline(&cluster).await;
     till.sell("late", &both_seats_3a()).await;
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
     (cluster, till)
 }
 
@@ -276,7 +271,7 @@ async fn deliver_late_sales(cluster: &Cluster, till: &mut Staff) {
 /// Waits until the only alarms are for seat 3A of each of these items, which has two buyers.
 async fn until_sold_twice(cluster: &Cluster, items: &[&str]) {
     eventually("the alarms", async || {
-        let shown = cluster.alarms().await;
+        let shown = unaccepted_alarms(cluster).await;
         println!("{shown}");
         let is_named = |item| {
             let start = format!("Double Spend: {item}. 1 unit may have two buyers");
@@ -306,7 +301,8 @@ async fn a_lost_seat_that_is_added_in_another_place_and_sold_before_its_first_sa
     }
 
     till.until(json!({ "op": "refund", "sale": sale("late") }), json!({})).await;
-    eventually("the alarms to end", async || cluster.alarms().await.starts_with("Alarms: 0\n")).await;
+    eventually("the alarms to end", async || unaccepted_alarms(&cluster).await.starts_with("Alarms: 0\n"))
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -345,7 +341,7 @@ async fn a_lost_seat_that_is_spent_twice_without_tickets_has_an_alarm() {
     till.until(hold, json!({ "outcome": "held" })).await;
     till.go_offline(&cluster).await;
     assert_has(&till.ask(spend.clone()).await, confirmed.clone());
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
 
     let mut office = Staff::join(&cluster, "office", north()).await;
     add_row(&mut office, ["3B", "3A"]).await;
@@ -371,7 +367,7 @@ async fn a_lost_seats_sale_is_not_taken_to_have_no_ticket_while_its_order_is_out
     let seat = json!({ "scope": "north", "item": "arena", "seats": ["3A"], "price": 10 });
     let sell = json!({ "op": "sell", "sale": "south/fri/main/late", "lines": [seat] });
     assert_has(&till.ask(sell).await, json!({ "outcome": "confirmed" }));
-    restore_all(&mut cluster, 6, "old").await;
+    restore(&mut cluster, 6, "old").await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     office.until(add, json!({})).await;
     office.sell("other", &[line("3B", 10)]).await;
@@ -395,9 +391,9 @@ async fn a_lost_seats_till_is_not_accused_after_a_second_restore() {
     office.until_stock("north", "arena", json!({ "sold": 1 })).await;
     office.until_stock("tour", "final", json!({ "sold": 1 })).await;
     back_up(&cluster).await;
-    restore_all(&mut cluster, 3, "older").await;
+    restore(&mut cluster, 3, "older").await;
     eventually("the audit", async || {
-        let shown = cluster.alarms().await;
+        let shown = unaccepted_alarms(&cluster).await;
         assert!(!shown.contains("Ticket Without Stock"), "its honest till is accused: {shown}");
         shown.starts_with("Alarms: 0\n") && !shown.contains("Not searched")
     })
@@ -409,7 +405,7 @@ async fn the_sale_of_a_lost_seat_still_waits_for_it_after_a_second_restore() {
     let (mut cluster, mut till) = lose_sold_seats().await;
     deliver_late_sales(&cluster, &mut till).await;
     back_up(&cluster).await;
-    restore_all(&mut cluster, 3, "older").await;
+    restore(&mut cluster, 3, "older").await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     add_row(&mut office, ["3B", "3A"]).await;
     office.until_stock("north", "arena", json!({ "free": 1, "sold": 1 })).await;
@@ -426,7 +422,7 @@ async fn nor_is_a_till_accused_whose_lost_seat_was_added_again_and_withdrawn() {
     office.until(json!({ "op": "withdraw", "item": "arena", "seats": ["3A"] }), json!({})).await;
     deliver_late_sales(&cluster, &mut till).await;
     back_up(&cluster).await;
-    restore_all(&mut cluster, 3, "older").await;
+    restore(&mut cluster, 3, "older").await;
     eventually("the alarm", async || {
         let shown = cluster.alarms().await;
         assert!(!shown.contains("tampered"), "its honest till is accused: {shown}");
@@ -463,7 +459,7 @@ async fn sell_and_create_again(lost: serde_json::Value, again: serde_json::Value
     till.until(json!({ "op": "hold", "item": "lawn", "count": 1 }), json!({ "outcome": "held" })).await;
     till.go_offline(&cluster).await;
     till.sell("late", &[json!({ "item": "lawn", "count": 1, "price": 5 })]).await;
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     office.until(create(again), json!({})).await;
     till.go_online(&cluster, &[1]).await;
@@ -483,7 +479,7 @@ async fn a_made_up_sale_of_a_seat_that_there_never_was_takes_no_new_seat_off_sal
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     let raw = RawDevice::join_as(&cluster, north(), "till").await;
     back_up(&cluster).await;
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
     let items = json!([{ "item": "arena", "seats": [["3A", "3B"]] }]);
     office.until(json!({ "op": "add_stock", "key": "row 3", "items": items }), json!({})).await;
     office.until_stock("north", "arena", json!({ "free": 2 })).await;
@@ -522,7 +518,7 @@ async fn a_late_sale_is_booked_although_its_device_has_too_many_others_waiting()
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     let raw = RawDevice::join_as(&cluster, north(), "till").await;
     back_up(&cluster).await;
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
 
     let (holder, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), Incarnation::FIRST);
     let others = Vec::from_iter((0..10_000).map(|it| SeatPrint::of(&format!("s{it}"))));
@@ -562,7 +558,7 @@ async fn the_audit_is_not_held_up_by_a_whole_map_of_tickets_from_before_a_restor
     for label in &labels {
         till.sell(label, &[json!({ "item": "big", "seats": [label], "price": 1 })]).await;
     }
-    restore_all(&mut cluster, 3, "old").await;
+    restore(&mut cluster, 3, "old").await;
     till.go_online(&cluster, &[1]).await;
     till.sync().await;
     till.until(json!({ "op": "fetch", "prefixes": ["$return/"] }), json!({ "rows": [] })).await;
@@ -574,5 +570,6 @@ async fn the_audit_is_not_held_up_by_a_whole_map_of_tickets_from_before_a_restor
     let mut status = tokio::process::Command::new("sh");
     status.args(["-c", r#"ulimit -t 20 && exec "$0" status alarms --cluster "$1""#, SEAMLINE]);
     let shown = output_of(status.arg(cluster.path(".")).kill_on_drop(true)).await;
-    assert!(shown.starts_with("Alarms: 0\n") && !shown.contains("Not searched"), "{shown}");
+    let has_only_lost_stock = shown.starts_with("Alarms: 1\n") && shown.contains("the stock of north:big");
+    assert!(has_only_lost_stock && !shown.contains("Not searched"), "{shown}");
 }

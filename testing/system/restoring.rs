@@ -23,9 +23,24 @@ pub async fn back_up(cluster: &Cluster) {
     output_of(&mut cluster.command("backup", "backup.bin --cluster .")).await;
 }
 
-/// Goes back in time, so that all which devices had delivered since the backup is lost.
+/// Restores and founds the cluster, and ends its recovery at once. So what absent devices had delivered since the backup is lost.
 pub async fn restore(cluster: &mut Cluster, server_count: u16, old: &str) {
-    restore_with(cluster, server_count, old, "--go-back").await;
+    restore_with(cluster, server_count, old, "").await;
+    found(cluster, &Vec::from_iter(1..=server_count)).await;
+    wait_for_nobody(cluster).await;
+}
+
+pub async fn wait_for_nobody(cluster: &Cluster) {
+    cluster.order("recovery --accept-losing-edits").await;
+}
+
+/// The alarms, but for those that name what that flag gave up.
+pub async fn unaccepted_alarms(cluster: &Cluster) -> String {
+    let shown = cluster.alarms().await;
+    let (count, rest) = shown.strip_prefix("Alarms: ").and_then(|it| it.split_once('\n')).expect(&shown);
+    let (accepted, others): (Vec<_>, Vec<_>) =
+        rest.lines().partition(|it| it.contains("A recovery from a restore has ended without"));
+    format!("Alarms: {}\n{}\n", count.parse::<usize>().unwrap() - accepted.len(), others.join("\n"))
 }
 
 /// Kills every server, and moves its files to `old`. The restored ones take their places, not yet started.
@@ -72,17 +87,20 @@ async fn nothing_that_was_sold_after_the_backup_is_sold_again_and_offline_sales_
     let mut cluster = Cluster::start(3).await;
     let mut till = Staff::open_shop(&cluster, "till", north()).await;
     let mut away = Staff::join(&cluster, "away", north()).await;
+    let mut gone = Staff::join(&cluster, "gone", north()).await;
     till.sell("before", &[line("1A", 10)]).await;
-    till.hold("1B").await;
+    gone.hold("1B").await;
     till.hold("2C").await;
     away.hold("2A").await;
     till.sync().await;
     back_up(&cluster).await;
 
-    // All this is lost: a sale of a right that is unspent in the backup, and one of a seat that is free in it.
-    till.sell("held", &[line("1B", 10)]).await;
-    till.sell("free", &[line("1C", 10)]).await;
-    till.sync().await;
+    // All this is lost with its till: a sale of a right that is unspent in the backup, and one of a seat that is free in it.
+    gone.sell("held", &[line("1B", 10)]).await;
+    gone.sell("free", &[line("1C", 10)]).await;
+    gone.sync().await;
+    gone.stop().await;
+    till.until(json!({ "op": "order", "sale": sale("free") }), json!({})).await;
     // This device, its right and its first group are all unknown to the backup.
     let mut late = Staff::join(&cluster, "late", north()).await;
     late.hold("1D").await;
@@ -95,7 +113,6 @@ async fn nothing_that_was_sold_after_the_backup_is_sold_again_and_offline_sales_
     let old_holder = till.ask(json!({ "op": "holdings" })).await["holder"].take();
 
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     office.until_stock("north", "arena", json!({ "free": 0, "held": 0, "sold": 1, "frozen": 7 })).await;
     assert_refused(&mut office, "1A", "seat_taken").await;
@@ -135,7 +152,7 @@ async fn nothing_that_was_sold_after_the_backup_is_sold_again_and_offline_sales_
     away.sell("new", &[json!({ "scope": "tour", "item": "shirt", "price": 5 })]).await;
     office.until_stock("tour", "shirt", json!({ "stock": 11, "sold": 1, "frozen": 10 })).await;
     let listed = cluster.alarms().await;
-    assert!(listed.starts_with("Alarms: 0\n"), "{listed}");
+    assert!(listed.starts_with("Alarms: 1\n") && listed.contains("Lost History: gone"), "{listed}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -148,12 +165,12 @@ async fn a_resale_whose_refund_is_lost_raises_the_alarm_and_keeps_its_seat_off_s
     back_up(&cluster).await;
     till.ask(json!({ "op": "refund", "sale": sale("first") })).await;
     till.sync().await;
+    till.stop().await;
     away.hold("1A").await;
     away.go_offline(&cluster).await;
     away.sell("second", &[line("1A", 10)]).await;
 
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     away.go_online(&cluster, &[1]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     let seat = json!({ "units": [[0, 1]] });
@@ -190,7 +207,6 @@ async fn a_late_sale_of_stock_that_was_released_and_dealt_again_is_not_freed_whe
     away.sell("late", &[caps(3)]).await;
 
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     office.until(json!({ "op": "release", "scope": "tour", "item": "cap", "count": 1000 }), json!({})).await;
     office.sell("early", &[caps(1)]).await;
@@ -224,7 +240,6 @@ async fn stock_that_was_dealt_to_sites_is_frozen_too() {
     away.sell("late", &[caps(3)]).await;
 
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     office.until_stock("tour", "cap", json!({ "free": 0, "held": 0, "sold": 10, "frozen": 990 })).await;
     let again = json!({ "op": "sell", "sale": sale("again"), "lines": [caps(1)] });
@@ -271,9 +286,10 @@ async fn a_backup_under_load_is_one_cut_though_no_server_has_every_scope() {
     tokio::join!(northern.close(), southern.close());
 
     // A server that gets no data copies it.
-    restore(&mut cluster, 6, "old").await;
+    restore_with(&mut cluster, 6, "old", "").await;
     fs::remove_dir_all(cluster.path("data-4")).unwrap();
     found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
+    wait_for_nobody(&cluster).await;
     let (one, two) = tokio::join!(cluster.device("three", north()), cluster.device_at("four", south(), 4));
     in_time("a sync", two.sync()).await.unwrap();
     let sales = |device: &seamline_device::Device, scope: Scope| {
@@ -290,12 +306,11 @@ async fn each_restore_of_a_backup_is_a_cluster_apart() {
     let mut till = Staff::open_shop(&cluster, "till", north()).await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "first").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     till.until(release("1A"), json!({})).await;
     till.hold("1A").await;
 
     // Old files cannot be mixed with new ones, and an old server is not listened to.
-    restore(&mut cluster, 3, "second").await;
+    restore_with(&mut cluster, 3, "second", "").await;
     let mixed = |files: &str| cluster.command("server", files);
     let old_data = "--config cluster.toml --identity server-3.pem --data second/data-3";
     assert_fails(&mut mixed(old_data), "it belongs to").await;
@@ -314,6 +329,7 @@ async fn each_restore_of_a_backup_is_a_cluster_apart() {
 
     cluster.kill(3).await;
     found(&mut cluster, &[3]).await;
+    wait_for_nobody(&cluster).await;
     assert_refused(&mut till, "1A", FROZEN).await;
 
     // The cluster can be changed like any other.
@@ -350,7 +366,6 @@ async fn a_restore_lets_no_revoked_device_back_in() {
     cluster.order("revoke stolen").await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
 
     receipt(&bump(&stolen, north(), "sold").await).await;
     bump(&honest, north(), "sold").await;
@@ -369,7 +384,6 @@ async fn a_late_sale_is_only_of_what_its_device_may_sell_and_takes_no_other_item
     let raw = RawDevice::join_as(&cluster, north(), "clerk").await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     office.until(create("new"), json!({})).await;
 
     let (units, incarnation) = (Units::from(0..1 << 62), Incarnation::FIRST);
@@ -408,7 +422,6 @@ async fn what_a_late_group_has_created_cannot_be_rewritten_under_a_lower_number(
     let raw = RawDevice::join_as(&cluster, north(), "clerk").await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
 
     let late = Hello { late_runs: vec![Range { start: 9, end: 10 }], ..hello(vec![RUN]) };
     let (mut session, _) = raw.greeted_with(&cluster, 1, &late).await;
@@ -427,7 +440,6 @@ async fn frozen_stock_is_released_in_bulk_after_a_warning() {
     office.sync().await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
 
     let release = |flags: &str| cluster.command("release-frozen", &format!("--cluster . {flags}"));
     assert_fails(&mut release("--except nothing"), "SOLD TWICE").await;
@@ -445,7 +457,7 @@ async fn frozen_stock_is_released_in_bulk_after_a_warning() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_old_copy_of_a_device_drops_no_group_that_the_restored_cluster_lacks() {
+async fn a_device_and_its_old_copy_bring_each_group_back_once() {
     let mut cluster = Cluster::start(3).await;
     let mut device = cluster.device("till", north()).await;
     back_up(&cluster).await;
@@ -472,13 +484,21 @@ async fn an_old_copy_of_a_device_drops_no_group_that_the_restored_cluster_lacks(
     bump(&device, north(), "sold").await;
 
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     cluster.let_reach(&device, &[1]);
     in_time("a sync", device.sync()).await.unwrap();
-    assert_eq!(count(&device, north(), "sold"), 1);
+    assert_eq!(count(&device, north(), "sold"), 3001);
     device.close().await;
 
     let copy = Device::open(Options::new(cluster.path("copy"))).await.unwrap();
     in_time("a sync", copy.sync()).await.unwrap();
     assert_eq!(count(&copy, north(), "sold"), 3001);
+}
+
+#[tokio::test]
+async fn going_back_is_refused_with_what_to_do_instead_and_makes_nothing() {
+    let cluster = Cluster::start(3).await;
+    back_up(&cluster).await;
+    let mut restore = cluster.command("restore", "backup.bin --cluster . --into new --go-back");
+    assert_fails(&mut restore, "`revoke` and `discard` it").await;
+    assert!(!cluster.path("new").exists());
 }

@@ -10,7 +10,7 @@ use seamline_link::DeviceKey;
 use serde_json::json;
 
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore};
 use crate::revocation::until_quarantined;
 
 const CUPS: u64 = 1_000_000;
@@ -203,7 +203,6 @@ async fn after_a_restore_no_sale_without_a_seal_is_taken_from_a_till_that_had_se
     office.until_stock("north", "cup", json!({ "sold": 1 })).await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     output_of(&mut cluster.command("release-frozen", "--cluster . --accept-selling-twice")).await;
     let newcomer = RawDevice::join_as(&cluster, north(), "supervisor").await;
 
@@ -238,7 +237,6 @@ async fn a_true_seal_proves_no_other_seat_no_more_units_and_no_other_devices_sal
     back_up(&cluster).await;
     let right = claim(&cluster, &raw, "arena", Want::Seats(vec!["1B".into()])).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     let sealed = |right: &SealedRight, units: Units, seats| {
         vec![vec![sale_of(&grant_of(right), units, seats), right.edit(north())]]
     };
@@ -268,7 +266,6 @@ async fn a_library_proves_a_large_sale_on_a_right_that_a_restore_has_lost() {
     let spend = json!({ "op": "spend", "needs": [{ "item": "cup", "count": 50_000 }], "edits": [] });
     till.until(spend, json!({ "outcome": "confirmed" })).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     let mut till = till.restart(&cluster, || ()).await;
     till.go_online(&cluster, &[1, 2, 3]).await;
     office.until_stock("north", "cup", json!({ "sold": 50_000 })).await;
@@ -282,7 +279,6 @@ async fn a_seal_of_a_right_that_was_retired_before_the_backup_proves_nothing_aft
     let right = claim_and_hand_back(&cluster, &raw, 5000).await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     let sale = vec![sale_of(&grant_of(&right), right.units.clone(), &[]), right.edit(north())];
     upload_late(&cluster, &raw, 2, vec![sale; 2]).await.unwrap();
     until_quarantined(&cluster, "raw", 1).await;
@@ -344,7 +340,6 @@ async fn a_sale_with_no_seal_takes_no_seat_that_is_held_firmly_after_a_restore()
     let raw = RawDevice::join_as(&cluster, north(), "till").await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
     output_of(&mut cluster.command("release-frozen", "--cluster . --accept-selling-twice")).await;
     office.hold("1A").await;
     let sale = sale_of(&made_up(&raw, "arena", 1 << 60), 0..2, &["1A", "1B"]);

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::placement::{FORCE, change, until_leaderless};
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore};
 
 const STOCK: u64 = 1000;
 /// On `south`'s hosts. Servers 1 to 3 have the root's seam and `north`'s.
@@ -159,7 +159,6 @@ async fn a_restore_freezes_kept_items_and_they_can_be_released() {
     ada.sync().await;
     back_up(&cluster).await;
     restore(&mut cluster, 6, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
 
     let mut office = Staff::join(&cluster, "office", north()).await;
     office.until_stock("tour", "cap", json!({ "free": 0, "sold": 3, "frozen": STOCK - 3 })).await;

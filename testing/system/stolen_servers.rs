@@ -343,7 +343,6 @@ async fn a_till_whose_enrolment_is_lost_and_whose_issuer_is_shut_out_delivers_in
     till.go_offline(&cluster).await;
     let code = sell_with_code(&mut till, "dark", "1A").await;
     restore(&mut cluster, 4, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4]).await;
     shut_out(&mut cluster).await;
 
     cluster.let_name_reach("till", &[1, 2, 4]);
@@ -614,7 +613,6 @@ async fn the_codes_of_a_till_whose_enrolment_is_lost_admit_although_its_issuer_i
     till.go_offline(&cluster).await;
     let code = sell_with_code(&mut till, "dark", "1A").await;
     restore(&mut cluster, 4, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4]).await;
     shut_out(&mut cluster).await;
     let scan = scan(&mut open_gate(&cluster).await, &code).await;
     assert!(scan["verdict"] == "admitted", "an honest ticket is refused: {scan}");
@@ -639,7 +637,6 @@ async fn a_shut_out_that_would_refuse_true_codes_needs_a_flag() {
     let code = sell_with_code(&mut till, "dark", "1A").await;
     fill_bindings(&cluster);
     restore(&mut cluster, 4, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4]).await;
     cluster.kill(3).await;
     assert!(cluster.order("replace 3").await.contains("STILL TAKEN FOR A PEER"));
     assert_fails(&mut cluster.command("cluster", "shut-out 3 --cluster ."), "--accept-refusing-tickets")
@@ -660,7 +657,6 @@ async fn a_till_whose_enrolment_is_lost_before_the_shut_out_is_named_and_deliver
     till.go_offline(&cluster).await;
     till.sell("dark", &[line("1A", 10)]).await;
     restore(&mut cluster, 4, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4]).await;
     shut_out(&mut cluster).await;
     cluster.let_name_reach("till", &[1, 2, 4]);
     till.until(json!({ "op": "status" }), json!({ "barred": "unproven" })).await;
@@ -722,7 +718,6 @@ async fn after_a_restore_a_used_token_vouches_only_for_the_key_that_used_it() {
     let honest = enrol_key_at_3(&cluster, &token, &key).await;
     let stolen = identity_of(&cluster, 3);
     restore(&mut cluster, 4, "old").await;
-    found(&mut cluster, &[1, 2, 3, 4]).await;
     shut_out(&mut cluster).await;
     let later = cluster.token_as("later", north(), "till").await;
 

@@ -8,7 +8,7 @@ use serde_json::json;
 use tokio::process::Command;
 
 use crate::harness::*;
-use crate::restoring::{back_up, found, restore};
+use crate::restoring::{back_up, restore};
 use crate::revocation::until_quarantined;
 use crate::stolen_tills::until_alarms;
 
@@ -403,7 +403,6 @@ async fn frozen_units_are_not_released_while_a_sale_of_their_item_waits_in_quara
     till.stop().await;
     back_up(&cluster).await;
     restore(&mut cluster, 3, "old").await;
-    found(&mut cluster, &[1, 2, 3]).await;
 
     let release =
         |flags| cluster.command("release-frozen", &format!("--cluster . --accept-selling-twice{flags}"));

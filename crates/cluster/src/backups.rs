@@ -15,8 +15,8 @@ use crate::Current;
 const BACKED_UP_KEY: &str = "$backed-up";
 /// The same of the latest that was begun, which may never end.
 const BEGUN_KEY: &str = "$backing-up";
-/// The latest [`Incarnation`] that began by going back in time. A backup carries the row into later incarnations, so a
-/// device that was away for several restores still hears of it.
+/// The latest [`Incarnation`] that began with an earlier release's `restore --go-back`. Nothing writes it now. A backup
+/// carries the row into later incarnations, so a device that was away for several restores still hears of it.
 const WENT_BACK_KEY: &str = "$went-back";
 /// For each such restore, the incarnations from its backup's up to its own.
 const GIVEN_UP_KEY: &str = "$given-up";
@@ -37,19 +37,7 @@ pub fn cuts_of_backups(state: &State, root: Scope) -> Result<Vec<Frontier>> {
     [BEGUN_KEY, BACKED_UP_KEY].into_iter().filter_map(|key| value(state, root, key).transpose()).collect()
 }
 
-/// The root's rows for a restore that goes back to a backup of the first of these incarnations, and begins the one after them.
-pub fn rows_of_going_back(
-    state: &State,
-    root: Scope,
-    incarnations: Range<Incarnation>,
-) -> Result<Vec<(String, Option<Bytes>)>> {
-    let (latest, mut all) = (incarnations.end, given_up(state, root)?);
-    all.push(incarnations);
-    let rows = [(WENT_BACK_KEY, codec::encode(&latest)), (GIVEN_UP_KEY, codec::encode(&all))];
-    Ok(rows.map(|(key, value)| (key.to_owned(), Some(value.into()))).into())
-}
-
-/// An earlier release recorded only that it went back, and so gave up every incarnation before.
+/// Format 34 recorded only that it went back, and so gave up every incarnation before.
 fn given_up(state: &State, root: Scope) -> Result<Vec<Range<Incarnation>>> {
     let mut all: Vec<Range<Incarnation>> = value(state, root, GIVEN_UP_KEY)?.unwrap_or_default();
     let unlisted = value(state, root, WENT_BACK_KEY)?.filter(|&end| all.iter().all(|it| it.end != end));

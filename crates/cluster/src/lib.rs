@@ -29,7 +29,7 @@ mod revocations;
 mod rulings;
 mod settings;
 
-pub use backups::{BEREFT_PREFIX, BackupStage, cuts_of_backups, rows_of_going_back};
+pub use backups::{BEREFT_PREFIX, BackupStage, cuts_of_backups};
 pub use charter::{CHARTER_KEY, Charter, Epoch};
 pub use cluster_map::{ClusterMap, Edition};
 pub use counters::Counters;

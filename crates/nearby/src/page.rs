@@ -95,18 +95,8 @@ impl Hint {
         self.rows.iter().map(|(rest, value)| (format!("{}{rest}", self.topic), value))
     }
 
-    /// Names a row without keeping what it says.
-    pub fn hash_of_row(key: &str, value: &[u8]) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&codec::encode(&(key, value)))
-    }
-
-    /// The hint by which its author takes this one back. It has each row twice, which no group does. So a device that knows
-    /// of no retractions passes it on, and learns nothing new from it.
-    pub(crate) fn retraction(&self) -> Self {
-        Self { topic: self.topic.clone(), rows: [&self.rows[..], &self.rows].concat() }
-    }
-
-    /// The rows of the hint that this one takes back, if it is a retraction.
+    /// The rows of the hint that this one takes back, if it is a retraction, which has each row twice. Only an earlier release
+    /// wrote those, after a restore that went back.
     pub(crate) fn retracted_rows(&self) -> Option<&[(String, Bytes)]> {
         let (first, second) = self.rows.split_at(self.rows.len() / 2);
         (first == second).then_some(first)

@@ -175,11 +175,6 @@ impl Pages {
         heard
     }
 
-    /// All of one author's hints, the oldest first.
-    pub fn hints_by(&self, author: DeviceId) -> impl Iterator<Item = Hint> {
-        self.pages.range(of(author)).flat_map(|(_, held)| hints_of(&held.page))
-    }
-
     /// Drops a page for good, with its author's earlier ones.
     pub fn raise_floor(&mut self, last: PageName) {
         let floor = &mut self.authors.entry(last.author).or_default().floor;

@@ -64,7 +64,12 @@ class Run:
         return request["sale"]
 
     def refund_spare_seat(self):
-        assert self.handhelds[0].call("refund", sale=self.spare_sale, lines=["1"])
+        """Its desk never calls again, so the restore loses the refund."""
+        desk = Till(self.cluster, "east-desk", "east", "json", False, is_gate=False)
+        desk.start()
+        desk.wait_until_open()
+        assert desk.call("refund", sale=self.spare_sale, lines=["1"]) and desk.call("sync", timeout_ms=60_000) is not None
+        desk.stop()
 
     def trade(self):
         def add_bulk():
@@ -146,7 +151,8 @@ class Run:
         self.sell_spare_seat()
         together([(sell, client) for client in self.handhelds])
         with self.cluster.network.cut(lambda caller, _: not caller.startswith("server")):
-            self.cluster.restore(self.backup, "--go-back")
+            self.cluster.restore(self.backup)
+            self.cluster.command("cluster", "recovery", "--accept-losing-edits")
             for site in SITES:
                 assert self.export(site, "backup export")
         self.settle()

@@ -7,7 +7,7 @@ import subprocess
 import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import pytest
 
@@ -16,7 +16,7 @@ from audit.rig.processes import Server, make_token
 from .device import Device
 from .gateway import Gateway, receive, send
 from .network import PROXY_PORT, Network, Node
-from .processes import CLONE, NEW, Json, Ran, adopt, run, spawn
+from .processes import CLONE, NEW, V35, Json, Ran, adopt, run, spawn
 from .verdict import eventually, until
 
 # The words that make `archive` take the day on which the cases sell.
@@ -57,6 +57,13 @@ class Cluster:
             self.add(number, "--found")
         self.wait_until_well()
 
+    @classmethod
+    def for_old_apps(cls, **layout: Any) -> Self:
+        """Its servers take apps of formats 33 and 34, until `update` or a restore. Commands and other devices are this build's."""
+        cluster = cls(binary=V35, **layout)
+        cluster.binary = NEW
+        return cluster
+
     def address(self, number: int) -> str:
         return f"{self.network.host}:{PROXY_PORT + number}"
 
@@ -96,6 +103,17 @@ class Cluster:
             self.servers[number].command[0] = NEW
             self.start(number)
             self.wait_until_well(*numbers)
+
+    def install(self, binary: str = NEW) -> None:
+        """Commands, new devices and each server's next start run this build."""
+        self.binary = binary
+        for server in self.servers.values():
+            server.command[0] = binary
+
+    def update(self) -> None:
+        """Restarts all the servers at once, on this build."""
+        self.install()
+        self.restart()
 
     def status(self, number: int) -> Json:
         return dict(self.servers[number].status())
@@ -169,11 +187,12 @@ class Cluster:
         self.must("backup", name)
         return name
 
-    def restore(self, backup: str, *options: str, without: int | None = None) -> str:
+    def restore(self, backup: str, *options: str, without: int | None = None, binary: str = "") -> str:
         """Follows "Restoring" in docs/incidents.md, and returns what the command said. The server `without` is not started."""
         self.kill()
         restored = Path(f"restored-{next(self.serial)}").resolve()
-        said = self.must("restore", backup, "--into", restored, *options)
+        said = run(binary or self.binary, "restore", backup, "--into", restored, *options, "--cluster", self.folder).must()
+        print(f"$ seamline restore {backup}", *options, f"\n{said[:1000]}")
         self.folder = restored
         for number in self.servers:
             if number != without:
@@ -181,6 +200,10 @@ class Cluster:
         if not without:
             self.wait_until_well()
         return said
+
+    def go_back(self, backup: str) -> None:
+        """Starts the servers on what the last build with `restore --go-back` stored for that."""
+        self.restore(backup, "--go-back", binary=V35)
 
     def recovery(self, *flags: str) -> Json:
         said = self.must("cluster", "recovery", "--json", *flags)

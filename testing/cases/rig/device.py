@@ -69,6 +69,11 @@ class Device:
         self.process.wait(120)
         return self
 
+    def update(self) -> Self:
+        """Closes it, and opens it with this build."""
+        self.close().binary = NEW
+        return self.open()
+
     def kill(self) -> None:
         self.lines.kill()
 
@@ -118,10 +123,7 @@ class Device:
         return self
 
     def sync(self) -> Self:
-        """Waits for every host, so that whoever asks any server next sees what this device did.
-
-        It asks again and again, as `syncs` does, since one request can hang after a restore (restore-11).
-        """
+        """Waits for every host, so that whoever asks any server next sees what this device did."""
         until(lambda: self.attempt("sync", every_host=True, timeout_ms=20_000) == {})
         return self
 

@@ -11,6 +11,7 @@ CLONE = Path(__file__).resolve().parents[3]
 NEW = os.environ["SEAMLINE"]
 OLD = os.environ["SEAMLINE_OLD"]  # Release 0.1.0.
 V34 = os.environ["SEAMLINE_34"]  # Release 0.2.0.
+V35 = os.environ["SEAMLINE_35"]  # The last build that served those two, and that had `restore --go-back`.
 # What the running case must undo at its end.
 CLEANUP = contextlib.ExitStack()
 

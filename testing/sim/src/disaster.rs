@@ -8,7 +8,7 @@
 //! - No unit is sold again. The oracle remembers the lost sales, and goes on checking each new one against them.
 //! - Selling a right that the restore lost raises no alarm.
 //! - No unit of a sale that the cluster has is left frozen, where an operator would release it.
-//! - Whatever a device saved arrives. If the operator goes back in time, only what no old server can have seen must.
+//! - Whatever a device saved arrives, unless it has dropped that for lack of room.
 //! - All hosts and all devices end up with the same rows.
 
 use std::time::Duration;
@@ -61,9 +61,10 @@ pub(crate) fn disaster(world: &mut World) -> Verdict {
     if is_upheaval {
         place_afresh(world);
     }
-    // Twins need the later copy to skip what the earlier one brings.
-    let goes_back = has_twins || world.dice.percent(40);
-    restore(world, is_lossless, goes_back)?;
+    if has_twins {
+        twins::run_out_of_room(world)?;
+    }
+    restore(world, is_lossless)?;
 
     tracing::warn!("the devices come back");
     if has_twins {
@@ -81,13 +82,13 @@ pub(crate) fn disaster(world: &mut World) -> Verdict {
         finish_changes(world)?;
     }
     heal(world)?;
-    audit(world, if world.has_gone_back { &seen } else { &[] })
+    audit(world, if has_twins { &seen } else { &[] })
 }
 
 /// Founds the cluster again from its backup, and judges that before any device has reached it.
-pub(crate) fn restore(world: &mut World, is_lossless: bool, goes_back: bool) -> Verdict {
+pub(crate) fn restore(world: &mut World, is_lossless: bool) -> Verdict {
     let backup = world.backup.take().expect("it was waited for");
-    world.restore_cluster_to(backup, goes_back)?;
+    world.restore_cluster(backup)?;
     wait(world, RECOVERY_TIME_MAX, unfit_server)?;
     let restored = copies(world)?;
     let quarantine = if world.plan.theme == Theme::Purge { world.whole_quarantine() } else { Vec::new() };

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 
 use serde_json::json;
 
-use super::{back_up, found, restore};
+use super::{back_up, found, restore_with, wait_for_nobody};
 use crate::harness::*;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -25,7 +25,7 @@ async fn every_one_of_many_items_is_frozen_and_each_server_gets_files_of_its_own
     till.sync().await;
     till.stop().await;
     back_up(&cluster).await;
-    restore(&mut cluster, 4, "old").await;
+    restore_with(&mut cluster, 4, "old", "").await;
     for server in 1..=4 {
         for file in fs::read_dir(cluster.path(&format!("data-{server}/state"))).unwrap().map(Result::unwrap) {
             assert_eq!(file.metadata().unwrap().nlink(), 1, "{file:?} is shared");
@@ -33,6 +33,7 @@ async fn every_one_of_many_items_is_frozen_and_each_server_gets_files_of_its_own
     }
 
     found(&mut cluster, &[1, 2, 3, 4]).await;
+    wait_for_nobody(&cluster).await;
     let scopes = cluster.report(4).await.unwrap().status.scopes;
     assert_eq!(Vec::from_iter(scopes.iter().map(|it| it.scope)), [south(), tour()]);
     let mut office = Staff::join(&cluster, "office", north()).await;

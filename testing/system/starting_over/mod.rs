@@ -5,14 +5,14 @@ mod last_copies;
 
 use std::time::Duration;
 
-use seamline_core::protocol::{Hello, ToDevice, ToServer};
+use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_device::Device;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::harness::*;
 use crate::recovery::{accept_losing, until_recovery};
-use crate::restoring::{back_up, found, restore, restore_with};
+use crate::restoring::{back_up, found, restore_with};
 
 /// Restores the three servers as an operator does who gives no flag.
 async fn recover(cluster: &mut Cluster, old: &str) {
@@ -145,29 +145,6 @@ async fn until_an_operator_gives_that_up_and_the_books_heal_when_it_comes() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_device_that_slept_through_going_back_and_a_later_restore_delivers_only_its_outbox() {
-    let mut cluster = Cluster::start(3).await;
-    let till = cluster.device("till", north()).await;
-    back_up(&cluster).await;
-    deliver_one(&till).await;
-    deliver_one(&till).await;
-    till.set_offline(true).unwrap();
-    bump(&till, north(), "sold").await;
-
-    restore(&mut cluster, 3, "first").await;
-    found(&mut cluster, &[1, 2, 3]).await;
-    let awake = cluster.device("awake", north()).await;
-    back_up(&cluster).await;
-    deliver_one(&awake).await;
-    recover(&mut cluster, "second").await;
-    till.set_offline(false).unwrap();
-    deliver_one(&awake).await;
-    deliver_one(&till).await;
-    assert_eq!(fresh_count(&cluster, "reader").await, 4);
-    assert_no_alarm(&cluster).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_busy_device_keeps_all_that_no_backup_has() {
     let mut cluster = Cluster::start(3).await;
     let till = cluster.device("till", north()).await;
@@ -236,33 +213,6 @@ async fn sealed_sales_of_two_lost_incarnations_come_back_with_the_refund_of_one(
     eventually("the sale and its refund", async || order_keys(&mut office).await.len() == 2).await;
     office.until_stock("north", "arena", json!({ "sold": 0, "frozen": 8, "alarms": [] })).await;
     assert!(!cluster.alarms().await.contains("Quarantined"));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_device_of_format_33_must_first_put_its_groups_back_and_is_named_unless_the_cluster_went_back() {
-    let mut cluster = Cluster::start(3).await;
-    let old = RawDevice::join(&cluster, north()).await.of_format_33();
-    back_up(&cluster).await;
-    let mut session = old.welcomed(&cluster, 1).await;
-    let Ok(ToDevice::Cut(cut)) = session.answer(|it| matches!(it, ToDevice::Cut(_))).await else {
-        panic!("no cut")
-    };
-    let greeting = ToServer::Hello(Hello { shown: Some(cut.bookmark), ..hello(vec![RUN]) });
-    let hear_of_restore = async |cluster: &Cluster| {
-        old.welcomed(cluster, 1).await;
-        let is_news = |it: &ToDevice| matches!(it, ToDevice::Topology(_) | ToDevice::StartOver(_));
-        old.open_with(cluster, std::slice::from_ref(&greeting), is_news).await.1.unwrap()
-    };
-
-    restore(&mut cluster, 3, "first").await;
-    found(&mut cluster, &[1, 2, 3]).await;
-    assert!(matches!(hear_of_restore(&cluster).await, ToDevice::Topology(_)));
-    assert_no_alarm(&cluster).await;
-
-    recover(&mut cluster, "second").await;
-    let answer = hear_of_restore(&cluster).await;
-    assert!(matches!(answer, ToDevice::StartOver(own) if !own.incarnation.is_restored()));
-    eventually("the alarm", async || cluster.alarms().await.contains("Lost History: raw")).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

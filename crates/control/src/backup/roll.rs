@@ -95,7 +95,7 @@ pub enum OperatorChange {
     Admitted(DeviceId),
     /// The groups that a run had in this home's quarantine were merged, up to this one.
     Accepted(Scope, Dot),
-    /// The incarnation began with a restore that went back, and so may have undone earlier changes on purpose.
+    /// The incarnation began with an earlier release's `restore --go-back`, and so may have undone earlier changes on purpose.
     WentBack,
     /// The incarnation began with a restore, when this was the last tag that the directory had drawn.
     BeganAfterTag(String),
@@ -126,11 +126,8 @@ impl OperatorChange {
 type Writes = BTreeMap<String, Option<Vec<u8>>>;
 
 impl Backup {
-    /// Opens a recovery, unless the operator goes back to a backup that needs none. `topology` must have every edition of the roles.
+    /// `topology` must have every edition of the roles.
     pub(super) fn open_recovery(&mut self, topology: &Topology) -> Result<()> {
-        if !self.needs_recovery()? {
-            return Ok(());
-        }
         let (scope, mut edits) = (topology.root, Vec::new());
         for (key, value) in self.rows_of_recovery(topology)? {
             let replaces = self.state.row(scope, &key)?.dots();
@@ -143,11 +140,6 @@ impl Backup {
         edits.chunks(EDITS_PER_GROUP).try_for_each(|edits| {
             self.state.replay(scope, vec![Recovery::group(topology, edits.to_vec())], Frontier::default())
         })
-    }
-
-    /// Whether the restored cluster will wait for its devices.
-    pub fn needs_recovery(&self) -> Result<bool> {
-        Ok(!self.goes_back || self.unfinished_recovery()?.is_some())
     }
 
     fn unfinished_recovery(&self) -> Result<Option<Recovery>> {
@@ -195,15 +187,15 @@ impl Backup {
         let due =
             roll.values().filter(|entry| entry.is_due).skip(usize::from(fail_point!("roll-lacks-a-device")));
         missing.extend(due.map(|entry| (Some(entry.device), entry.name.clone(), Reason::Absent)));
-        for change in lost.into_iter().filter(|_| !self.goes_back) {
+        for change in lost {
             if let OperatorChange::Made(command) = change {
                 missing.push((None, command.clone(), Reason::LostChange));
             }
         }
-        if !self.goes_back && self.records.has_unnoted_command(&enrolled, settled_before) {
+        if self.records.has_unnoted_command(&enrolled, settled_before) {
             missing.push((None, UNNOTED_COMMAND.into(), Reason::LostChange));
         }
-        let unlisted = self.records.unlisted(&enrolled).into_iter().filter(|_| !self.goes_back);
+        let unlisted = self.records.unlisted(&enrolled).into_iter();
         missing.extend(unlisted.map(|name| (None, name, Reason::Unlisted)));
         missing.extend(self.label().extent.has_old_rows.then(|| (None, "the backup".into(), Reason::Torn)));
 

@@ -1,7 +1,8 @@
 //! What a device tells each server of the groups before its outbox, and going back in time with its cluster.
 //!
-//! A device [starts over](super::restore) in the same way whatever the cause. So it learns only at its next greeting that the
-//! operator of a restore chose to go back. It then takes out again the groups that it had put back, before any is uploaded.
+//! Only an earlier release's restore could go back, but a device may have slept through one. It [starts over](super::restore) in
+//! the same way whatever the cause, so it learns of that only at its next greeting. It then takes out again the groups that it
+//! had put back, before any is uploaded.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -62,7 +63,6 @@ impl<S: Storage> Replica<S> {
             self.io.note_error(error);
         }
         let mut batch = WriteBatch::default();
-        self.note_hints_to_retract(given_up.clone(), &mut batch)?;
         self.note_undone(from, given_up, &mut batch)?;
         let rest = self.outbox.give_up(self.io.storage(), backed_up, GroupNumber(last), &mut batch)?;
         self.io.hold_writes(true);

@@ -6,7 +6,6 @@
 //! A device that has once had neighbours opens its mesh in every later run, if need be with no network, so that it goes on
 //! refusing what it has refused. The replica keeps a copy of the revocations, since the mesh's file is dropped if it is damaged.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -122,8 +121,6 @@ impl Liaison {
         match message {
             ToDevice::Welcome => {
                 self.session = Some(connection);
-                // The last session may have ended by going back.
-                self.nearby.poke_publisher.notify_one();
                 self.checked_in = None;
             }
             ToDevice::Directory(directory) => {
@@ -201,9 +198,6 @@ async fn publish(shared: Arc<Shared>, nearby: Arc<Nearby>) {
     let mut published = publish_memos(&shared, &nearby, MEMO_PREFIX);
     let mut sync_at = Instant::now() + SYNC_INTERVAL;
     loop {
-        if let Err(error) = retract_undone(&shared, &nearby, &mut published).await {
-            tracing::warn!(%error, "could not take back the hints of edits that were undone");
-        }
         tokio::select! {
             () = nearby.poke_publisher.notified() => {}
             () = sleep_until(sync_at), if !published.is_empty() => {
@@ -227,23 +221,6 @@ async fn publish(shared: Arc<Shared>, nearby: Arc<Nearby>) {
             published.extend(publish_memos(&shared, &nearby, &nearby.memo_name(draft)));
         }
     }
-}
-
-/// Takes back the hints of the groups that the device gave up when its cluster went back in time.
-async fn retract_undone(shared: &Shared, nearby: &Nearby, published: &mut Vec<String>) -> Result<(), Error> {
-    let rows = BTreeSet::from_iter(shared.look(|replica| replica.undone_rows())?);
-    if rows.is_empty() {
-        return Ok(());
-    }
-    let is_undone =
-        |hint: &Hint| hint.entries().all(|(key, value)| rows.contains(&Hint::hash_of_row(&key, value)));
-    nearby.neighbourhood.call(|mesh, now| mesh.retract(now, is_undone));
-    nearby.neighbourhood.sync().await.map_err(StorageError::from)?;
-    // Or the next run would publish them again.
-    for name in published.drain(..) {
-        shared.call(|replica, _| replica.forget_memos(&name))?;
-    }
-    shared.call(|replica, _| replica.note_hints_retracted())
 }
 
 /// Publishes the saved memos that have a prefix, unless the mesh has their hints already. Returns their names.

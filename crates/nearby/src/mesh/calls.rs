@@ -39,15 +39,6 @@ impl Mesh {
         }
     }
 
-    /// Takes back those of the device's own hints whose groups have been undone. A later hint of the same rows counts again.
-    pub fn retract(&mut self, now: Moment, is_undone: impl Fn(&Hint) -> bool) {
-        let own = self.pages.hints_by(self.identity.device);
-        let undone = own.filter(|hint| hint.retracted_rows().is_none() && is_undone(hint));
-        for (topic, rows) in BTreeSet::from_iter(undone.map(|hint| (hint.topic, hint.rows))) {
-            self.publish(now, &Hint { topic, rows }.retraction());
-        }
-    }
-
     fn publish_in(&mut self, now: Moment, channel: String, hint: &Hint) {
         let is_listener = self.links.channels.get(&channel).is_some_and(|routes| routes.is_listener);
         let running_time = self.running_time(now);

@@ -44,7 +44,7 @@ pub(crate) fn trade(world: &mut World) -> Verdict {
         (0..world.handhelds.len()).for_each(|device| world.take_offline(device, FOR_GOOD));
         office.work(world, time / 4)?;
         disaster::lose_nothing(world)?;
-        disaster::restore(world, true, false)?;
+        disaster::restore(world, true)?;
         for handheld in &mut world.handhelds {
             handheld.offline_until = world.now + world.dice.up_to(time / 4);
         }

@@ -41,7 +41,6 @@ impl Map {
     }
 
     /// Changes the values of the keys with a prefix, for good.
-    #[cfg(test)]
     pub fn rewrite(&mut self, prefix: &[u8], change: impl Fn(&[u8]) -> Vec<u8>) {
         self.sync();
         for (_, value) in self.records.iter_mut().filter(|(key, _)| key.starts_with(prefix)) {

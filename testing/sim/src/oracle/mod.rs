@@ -52,8 +52,6 @@ pub(crate) struct Oracle {
     was_restored: bool,
     /// After a restore that has lost something, groups may show without those causes, once an operator has accepted that.
     loss: Option<Loss>,
-    /// Whether an operator has given up all that came after a backup.
-    has_gone_back: bool,
     /// The writers of the devices that a recovery named when an operator ended it.
     given_up: BTreeSet<WriterId>,
 }
@@ -80,10 +78,6 @@ impl Oracle {
 
     pub fn had_receipt_before_a_restore(&self, dot: Dot) -> bool {
         self.received_before_restores.contains(&dot)
-    }
-
-    pub fn excuse_losses(&mut self) {
-        self.has_gone_back = true;
     }
 
     pub fn excuse_losses_of(&mut self, writers: &BTreeSet<WriterId>) {
@@ -124,8 +118,8 @@ impl Oracle {
 
     /// Requires readings to be the merge of exactly these groups.
     pub fn check_readings(&self, readings: &[Reading], past: &Past, reader: &dyn fmt::Display) -> Verdict {
-        if let Some(loss) = self.loss.as_ref().filter(|_| self.has_gone_back || !self.given_up.is_empty()) {
-            let is_excused = |writer| self.has_gone_back || self.given_up.contains(&writer);
+        if let Some(loss) = self.loss.as_ref().filter(|_| !self.given_up.is_empty()) {
+            let is_excused = |writer| self.given_up.contains(&writer);
             return self.history.check_tracers(readings, past, (loss, &is_excused), reader);
         }
         readings.iter().try_for_each(|reading| self.history.check(reading, past, reader))

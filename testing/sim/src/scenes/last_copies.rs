@@ -205,6 +205,7 @@ pub(crate) fn the_last_host_keeps_its_old_rows_and_a_backup_brings_them_back() -
     pieces.extend(course.finish());
     world.servers().into_iter().for_each(|server| world.cut_server_power(server, FOR_GOOD));
     world.run_for(ms(7000))?;
+    world.is_torn = true;
     world.restore_cluster((label, pieces))?;
     wait(&mut world, RECOVERY_TIME_MAX, unfit_server)?;
     require_site_rows(&mut world)

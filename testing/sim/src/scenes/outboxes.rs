@@ -386,13 +386,14 @@ mod tests {
         require_sold(&mut world, 6)
     }
 
-    /// They were merged after the backup, so the device no longer has them, and its later groups skip them.
+    /// They were merged after the backup, and the device has dropped them, so its later groups skip them.
     #[test]
     fn a_later_group_does_not_hide_what_a_backup_has_in_quarantine() -> Verdict {
         let mut world = backed_up_with_five_sales_in_quarantine()?;
         rule(&mut world, Ruling::Reinstated(0))?;
         heal(&mut world)?;
         world.take_offline(TILL, FOR_GOOD);
+        crate::twins::run_out_of_room(&mut world)?;
         sell(&mut world, 5..6, 20)?;
         restore(&mut world)?;
         rule(&mut world, Ruling::Reinstated(0))?;

@@ -29,7 +29,7 @@ fn with_a_till_away(till: usize) -> Verdict<World> {
     (0..2).for_each(|device| world.take_offline(device, FOR_GOOD));
     world.servers().into_iter().for_each(|server| world.cut_server_power(server, FOR_GOOD));
     world.run_for(ms(7000))?;
-    restore(&mut world, false, false)?;
+    restore(&mut world, false)?;
     world.handhelds[desk].offline_until = world.now;
     world.run_for(ms(60_000)).map(|()| world)
 }

@@ -105,18 +105,13 @@ impl World {
         census
     }
 
-    /// Gives every server, all of which must be down, a new disk that is made from a backup, and starts them. It goes back in time.
+    /// Gives every server, all of which must be down, a new disk that is made from a backup, and starts them.
     pub fn restore_cluster(&mut self, backup: (Label, Vec<Piece>)) -> Verdict {
-        self.restore_cluster_to(backup, true)
-    }
-
-    /// The same, where the operator may choose not to go back in time.
-    pub fn restore_cluster_to(&mut self, backup: (Label, Vec<Piece>), goes_back: bool) -> Verdict {
-        self.restore_cluster_from(vec![backup], goes_back)
+        self.restore_cluster_from(vec![backup])
     }
 
     /// The same, from backups that complete each other.
-    pub fn restore_cluster_from(&mut self, backups: Vec<(Label, Vec<Piece>)>, goes_back: bool) -> Verdict {
+    pub fn restore_cluster_from(&mut self, backups: Vec<(Label, Vec<Piece>)>) -> Verdict {
         let (labels, pieces): (Vec<_>, Vec<_>) = backups.into_iter().unzip();
         let incarnation = labels[0].topology.incarnation.next(RESTORED_AT);
         let topology = Topology { incarnation, version: FOUNDING_VERSION, ..self.plan.topology.clone() };
@@ -125,7 +120,6 @@ impl World {
         let mut restore = || {
             let pieces = |place: usize| Ok(pieces[place].iter().cloned().map(Ok));
             let mut backup = Backup::assemble(&labels, pieces, super::FINGERPRINT_KEY, open(&scratch))?;
-            backup.goes_back = goes_back;
             backup.records = self.records();
             backup.refound(&topology, &|_, _, _| {})?;
             for &server in topology.servers.keys() {
@@ -138,13 +132,8 @@ impl World {
         };
         restore().map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
         self.coverage.note("backup: restored");
-        if goes_back {
-            self.oracle.excuse_losses();
-        } else {
-            self.agenda.schedule(self.now, Happening::Recovery);
-        }
-        self.has_gone_back |= goes_back;
-        self.is_restored_by_default = !goes_back;
+        self.agenda.schedule(self.now, Happening::Recovery);
+        self.is_restored = true;
         (self.plan.topology, self.casualty) = (topology, None);
         self.mend_servers();
         Ok(())

@@ -50,7 +50,7 @@ impl World {
     fn read_page(&mut self, id: ServerId, read: Read) -> Verdict<Page> {
         let now = self.hosts[&id].machine.clock.read(self.now);
         // No device is answered during a recovery.
-        if self.is_restored_by_default
+        if self.is_restored
             && self.recovery_at(id).is_some_and(|(stage, _)| stage == Some(RecoveryStage::Open))
             && let Some(server) = &mut self.host(id).server
             && let Ok(Finding::Page(page)) = server.inquire(&Inquiry::Read(read.clone()), now)

@@ -128,10 +128,10 @@ pub(crate) struct World {
     pub links: Links,
     /// A whole backup of the cluster, once there is one.
     pub backup: Option<(Label, Vec<Piece>)>,
-    /// Whether any restore has gone back in time.
-    pub has_gone_back: bool,
-    /// Whether there has been a restore, and the last did not.
-    is_restored_by_default: bool,
+    /// Whether there has been a restore.
+    is_restored: bool,
+    /// Whether the backup has rows that had been set aside.
+    pub is_torn: bool,
     /// The server from which a backup reads every scope, if that is not to be drawn.
     pub backup_host: Option<ServerId>,
     wires: Vec<Wire>,
@@ -159,8 +159,8 @@ impl World {
             terms_at_rest: None,
             links: Links::default(),
             backup: None,
-            has_gone_back: false,
-            is_restored_by_default: false,
+            is_restored: false,
+            is_torn: false,
             backup_host: None,
             wires: Vec::new(),
             casualty: None,

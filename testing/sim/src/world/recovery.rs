@@ -75,6 +75,9 @@ impl World {
 
     /// It fails if a device is said to be short for a reason that is false.
     fn is_hopeless(&self, missing: &Missing) -> Verdict<bool> {
+        if missing.reason == Reason::Torn && self.is_torn {
+            return Ok(true);
+        }
         let untrue = || Rule::Alarm.broken(format!("the recovery waits for {missing:?}, which is untrue"));
         let device = self
             .handhelds

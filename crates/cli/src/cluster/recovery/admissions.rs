@@ -2,7 +2,7 @@
 //!
 //! Others may have been shown those, and have built on them. Their device is on the roll, but it may never call. So before a
 //! recovery is given up, each lost `accept` is made again. A lost `reinstate` named no group, and the device may have been stolen
-//! since, so the operator is only told to choose. So too if a `--go-back` may have undone the `accept`.
+//! since, so the operator is only told to choose. So too if an earlier release's `--go-back` may have undone the `accept`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -78,7 +78,7 @@ fn split_and_restore(seed: u64, has_both_sides: bool) -> Verdict {
     all.iter().for_each(|&server| world.cut_server_power(server, FOR_GOOD));
     world.links.rejoin();
     world.run_for(ms(7000))?;
-    world.restore_cluster_from(backups, false)?;
+    world.restore_cluster_from(backups)?;
     wait(&mut world, RECOVERY_TIME_MAX, unfit_server)?;
     let restored = copies(&mut world)?;
     world.oracle.on_restored(restored, &[], false)
