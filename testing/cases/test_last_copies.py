@@ -27,7 +27,7 @@ def test_an_older_backup_gets_back_what_a_till_sold_before_its_move(is_revoked):
     sale, old_id = till.sell(1, BEER)["sale"], till.id
     move(cluster, till)
     if is_revoked:
-        cluster.must("cluster", "revoke", old_id)
+        cluster.must("cluster", "revoke", old_id, "--accept-refusing-tickets")
     if not CONTROL:
         back_up_and_let_devices_hear(cluster)
     cluster.restore(older)
@@ -54,7 +54,7 @@ def erase_after_a_move(is_restored):
     backup = cluster.backup()
     move(cluster, till)
     if not CONTROL:
-        cluster.must("cluster", "revoke", old_id)
+        cluster.must("cluster", "revoke", old_id, "--accept-refusing-tickets")
     if is_restored:
         cluster.restore(backup)
         if not CONTROL:
@@ -71,7 +71,7 @@ def test_a_backed_up_old_id_that_can_hear_of_no_erasure_is_deleted():
     sale, old_id = till.sell(1, BEER, customer={"name": name})["sale"], till.id
     move(cluster, till)
     back_up_and_let_devices_hear(cluster)
-    cluster.must("cluster", "revoke", old_id)
+    cluster.must("cluster", "revoke", old_id, "--accept-refusing-tickets")
     cluster.restore(cluster.backup())
     till.sync()
     cluster.must("erase", sale)

@@ -19,7 +19,7 @@ def test_a_moved_desks_reprint_admits_on_each_day_and_troubles_no_other_reader(r
     reprint, _ = [desk.ask("codes", sale=receipt["sale"]) for receipt in (weekend, single)]
     run(NEW, "move", "--data", desk.close().folder, "--token", cluster.token("moved", role)).must()
     if not CONTROL:
-        cluster.must("cluster", "revoke", desk.id)
+        cluster.command("cluster", "revoke", desk.id)
     time.sleep(2)  # Every server tells its devices.
     verdicts = [gate.sync().scan(reprint, day) for day in ("fri", "sat", "sat")]
     expect(verdicts == ["admitted", "admitted", "duplicate"], f"the gate says {verdicts}")
@@ -38,21 +38,21 @@ def test_a_plain_tills_reprint_admits_after_that_till_has_moved():
     reprint = till.ask("codes", sale=sale)
     run(NEW, "move", "--data", till.close().folder, "--token", cluster.token("moved", "till", "south")).must()
     if not CONTROL:
-        cluster.must("cluster", "revoke", till.id)
+        cluster.command("cluster", "revoke", till.id)
     time.sleep(2)
     expect(gate.sync().scan(reprint) == "admitted", "the ticket is valid and on the gate's list, and is refused")
 
 
 def reprint_and_move(cluster, till):
-    """Each call of the result moves the till, and revokes its old id."""
+    """Each call of the result moves the till, and tries to revoke its old id."""
     seller = cluster.device("till", "seller")
     sale = seller.sell(1, ENTRY)["sale"]
     sync(seller, till)
 
-    def move(name):
+    def move(name, *flags):
         old_id = till.id
         run(NEW, "move", "--data", till.close().folder, "--token", cluster.token(name, "till")).must()
-        cluster.must("cluster", "revoke", old_id)
+        assert cluster.command("cluster", "revoke", old_id, *flags).worked or not flags
         till.open().sync()
 
     return till.ask("codes", sale=sale), move
@@ -63,13 +63,13 @@ def test_a_thief_who_moves_a_plain_till_loses_its_reprints_once_the_new_id_is_re
     cluster = Cluster()
     till, gate = cluster.device("till"), cluster.gate()
     reprint, move = reprint_and_move(cluster, till)
-    move("stolen")
+    move("stolen", "--accept-refusing-tickets")
     cluster.must("cluster", "revoke", till.id)
     time.sleep(2)
     expect(gate.sync().scan(reprint) != "admitted", "nobody who is trusted stands for the reprint, and it admits")
 
 
-@mark.bug("shift-4-twice")
+@mark.fixed("shift-4-twice")
 def test_a_plain_tills_reprint_admits_after_that_till_has_moved_twice():
     cluster = Cluster()
     till, gate = cluster.device("till"), cluster.gate()

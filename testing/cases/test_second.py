@@ -112,7 +112,7 @@ def test_a_price_that_a_rare_format_shows_as_another_number_is_refused(cell):
     expect(not imported.worked, imported.said)
 
 
-@mark.bug("second-6", race=True)
+@mark.fixed("second-6")
 def test_a_till_does_not_take_a_namesake_that_enrolled_just_after_it_for_replaced():
     """Both enrol within one second. The control leaves two between them."""
     cluster = Cluster()

@@ -105,7 +105,7 @@ def test_a_device_with_little_room_that_watched_too_much_can_unwatch_that(free_k
     expect(van.syncs(), "the device does not sync")
 
 
-@mark.bug("kiosk-6-later")
+@mark.fixed("kiosk-6-later")
 def test_a_till_does_not_take_an_earlier_namesake_that_is_offline_for_replaced():
     cluster = Cluster()
     first = cluster.device("supervisor")

@@ -94,7 +94,6 @@ def test_a_recovery_names_a_lost_withdrawal_whose_key_another_scope_had_used():
 
 @mark.fixed("shift-4")
 def test_a_reprinted_code_admits_after_its_desk_has_moved():
-    """docs/runbook.md, of a move: "Then revoke its old id"."""
     cluster = Cluster(south=[1, 2, 3])
     cluster.office(arena=ROW)
     till, desk, gate = cluster.device("till"), cluster.device("supervisor"), cluster.gate()
@@ -105,7 +104,8 @@ def test_a_reprinted_code_admits_after_its_desk_has_moved():
     old_id = desk.id
     desk.open().sync()
     if not CONTROL:
-        cluster.must("cluster", "revoke", old_id)
+        refusal = cluster.command("cluster", "revoke", old_id)
+        expect(not refusal.worked and "--accept-refusing-tickets" in refusal.said, f"the old id was revoked: {refusal.said}")
     time.sleep(2)  # Every server tells its devices.
     scan = gate.sync().ask("scan", code=code_of(reprint), day="fri")
     expect(scan["verdict"] == "admitted", f"the ticket is valid and on the gate's list, and the gate says {scan}")

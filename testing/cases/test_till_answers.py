@@ -124,7 +124,7 @@ def expect_no_reversal(cluster, seller, asked):
     expect(not says_to_reverse_the_charge(answer), f"of a sale that stands, it says {answer}")
 
 
-@mark.bug("unseen-36")
+@mark.fixed("unseen-36")
 def test_a_till_does_not_take_a_living_earlier_namesake_for_replaced():
     cluster = Cluster()
     first = cluster.device("supervisor", "first")
@@ -132,7 +132,7 @@ def test_a_till_does_not_take_a_living_earlier_namesake_for_replaced():
     expect_no_reversal(cluster, first, namesake(cluster))
 
 
-@mark.bug("unseen-37")
+@mark.fixed("unseen-37")
 def test_a_till_does_not_take_a_later_namesake_of_the_same_second_for_replaced():
     """The servers date enrolments. Their clocks stand still, so that a busy machine fits both into one second too."""
     cluster = Cluster()

@@ -1,6 +1,7 @@
 //! A device moves to another site with the tour, and leaves nothing behind.
 
 mod new_keys;
+mod stored_reprints;
 
 use serde_json::json;
 use tokio::process::Command;

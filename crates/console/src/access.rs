@@ -140,7 +140,8 @@ fn shared_tag(devices: &[DeviceId], fleet: &Fleet) -> Option<Alarm> {
         subject: names.join(" and "),
         device: None,
         detail: "Their tokens came from two copies of the cluster's directory, and have one tag, so each could create keys \
-                 in the other's name. Give one a new token with `seamline move`, and revoke its old id."
+                 in the other's name. Give one a new token with `seamline move`, and revoke its old id with \
+                 --accept-refusing-tickets."
             .into(),
     })
 }

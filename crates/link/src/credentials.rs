@@ -56,12 +56,6 @@ impl Credentials {
         }
     }
 
-    /// The date in a device's certificate, in seconds since 1970.
-    pub fn certified_unix_s(&self) -> Option<u64> {
-        let Caller::Device(certificate) = self.holder()? else { return None };
-        Some(certificate.issuance.issued_unix_s)
-    }
-
     /// The device's key, with which to enrol again.
     pub fn key(&self) -> Result<DeviceKey, InvalidCredentials> {
         let key = KeyPair::try_from(self.key.as_slice()).map_err(InvalidCredentials::because)?;

@@ -31,7 +31,6 @@ pub(crate) fn forget_day(device: &Device, day: &Name) -> Result<(), Error> {
         for Shape { scope, prefix } in (Books { site, day: Some(day.clone()) }).all() {
             device.forget_remembered(scope, &prefix)?;
         }
-        device.forget_parting_rows(site, &Books { site, day: Some(day.clone()) }.gates().prefix)?;
     }
     Ok(())
 }

@@ -1,41 +1,23 @@
-//! Reprints that outlast their signer's id.
+//! Reprints, and the rows by which an earlier release's move made them outlast their signer's id.
 //!
-//! A gate refuses a revoked device's code for another till's sale, since a thief can print any order that it can read. But an
-//! id is also revoked after a move. So a device remembers the lines that it has reprinted, and its move puts those on the gates'
-//! lists. That takes a role which may add a line to any sale there. So it gives a tampered device nothing that a transfer does not.
+//! A gate refuses a revoked device's code for another till's sale, since a thief can print any order that it can read. So a move
+//! revokes nothing. But gates' lists may have rows from a release whose moves did, and those still count.
 //!
-//! Any other role's rows count only while the device that it became has the same role, and is not revoked. That one could print
-//! the line itself.
+//! One kind took a role which may add a line to any sale there. Any other role's rows are signed by the device that it became,
+//! and count only while that one has the same role, and is not revoked. It could print the line itself.
 
-use seamline_core::{DeviceId, Shape, Topology};
-use seamline_device::{Device, Error, Signatory, View};
+use seamline_core::{DeviceId, Shape, Topology, codec};
+use seamline_device::{Device, Entry, Error, Signatory, View};
 
-use crate::{GateList, Line, Name, Pass, Purchase, SaleName};
+use crate::{GateList, Name, Pass, SaleName};
+
+/// What a moved device's successor signed a row's key for.
+const PURPOSE: &str = "parting";
 
 /// Whether a device did not itself sell a line.
 pub(crate) fn is_reprint(sale: &SaleName, line: &Name, signer: DeviceId) -> bool {
     let seller = if line.is_of_basket() { &sale.id } else { line };
     !seller.as_str().ends_with(&signer.tag())
-}
-
-/// Remembers those of some signed lines that another device sold.
-pub(crate) async fn note_reprints(
-    device: &Device,
-    sale: &SaleName,
-    gate: &GateList,
-    lines: &[Line<Purchase>],
-) -> Result<(), Error> {
-    let signer = device.identity().device;
-    let mut has_noted = false;
-    for line in lines.iter().filter(|line| line.detail.admits && is_reprint(sale, &line.id, signer)) {
-        for day in line.detail.days_at(gate) {
-            let list = GateList { site: gate.site, day: day.clone() };
-            let Shape { scope, prefix } = list.reprints(sale, &line.id);
-            device.plan_parting_row(scope, &prefix, &list.signed_reprints(sale, &line.id).prefix)?;
-            has_noted = true;
-        }
-    }
-    if has_noted { device.all_saved().await } else { Ok(()) }
 }
 
 /// Whether a list says that a device reprinted a pass's line before it moved.
@@ -58,5 +40,10 @@ pub(crate) fn is_from_before_a_move(
     let tag = signer.device.tag();
     Ok(rows(list.reprints(&pass.sale, &pass.line), tag.clone())?.next().is_some()
         || rows(list.signed_reprints(&pass.sale, &pass.line), tag + "/")?
-            .any(|entry| device.successor_in(&entry).is_some_and(is_trusted)))
+            .any(|entry| successor_in(device, &entry).is_some_and(is_trusted)))
+}
+
+fn successor_in(device: &Device, entry: &Entry) -> Option<Signatory> {
+    let (successor, statement) = device.verify(PURPOSE, entry.value()?).ok()?;
+    (statement == codec::encode(&(entry.scope, &entry.key))).then_some(successor)
 }

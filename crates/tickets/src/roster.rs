@@ -20,8 +20,6 @@ pub struct Roster {
     by_tag: BTreeMap<String, Vec<String>>,
     /// How many devices have each name.
     names: BTreeMap<String, usize>,
-    /// When the device with each tag was last certified, in seconds since 1970.
-    certified_unix_s: BTreeMap<String, u64>,
 }
 
 impl Roster {
@@ -33,8 +31,7 @@ impl Roster {
             return Ok(roster);
         }
         for entry in device.fetch(site, &[], &[Enrolment::PREFIX]).await?.entries {
-            if let Some(Ok(Enrolment { identity, certified_unix_s, .. })) = entry.value().map(codec::decode) {
-                roster.certified_unix_s.insert(identity.device.tag(), certified_unix_s);
+            if let Some(Ok(Enrolment { identity, .. })) = entry.value().map(codec::decode) {
                 roster.add(identity.device.tag(), identity.name);
             }
         }
@@ -76,13 +73,6 @@ impl Roster {
         self.by_tag.get(tag).is_some_and(|names| names.iter().any(|known| known == name))
     }
 
-    /// A device that is enrolled under a used name takes the place of the earlier ones. One that has been certified since
-    /// then is a later one, or is still in use.
-    pub(crate) fn was_replaced(&self, tag: &str, by: &Device) -> bool {
-        self.has_named(tag, &by.identity().name)
-            && self.certified_unix_s.get(tag).is_some_and(|&unix_s| unix_s <= by.enrolled_unix_s())
-    }
-
     /// Whether a device of the site has this tag.
     pub fn has(&self, tag: &str) -> bool {
         self.by_tag.contains_key(tag)
@@ -113,7 +103,7 @@ mod tests {
     fn no_device_passes_for_another_on_the_roster() {
         let names = ["bar", "tent"].map(String::from);
         let by_tag = [("shared".into(), names.to_vec())].into();
-        let roster = Roster { by_tag, names: names.map(|name| (name, 1)).into(), ..Roster::default() };
+        let roster = Roster { by_tag, names: names.map(|name| (name, 1)).into() };
         let name = |tag, claimed: &str| roster.name(tag, claimed.into());
         assert_eq!([name("shared", "tent"), name("shared", "gate")], ["tent", "bar"]);
         assert_eq!([name("absent", "gate"), name("absent", "bar")], ["gate", "bar~absent"]);

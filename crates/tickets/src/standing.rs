@@ -251,19 +251,12 @@ impl Till {
         if self.has_stamped(name) || (!name.id.is_stamped() && self.last_reserved(name)?.is_some()) {
             return Ok(unsold);
         }
-        let (roster, identity) =
-            (Roster::fetch(&self.device, self.device.home()).await?, self.device.identity());
-        let revoked = Vec::from_iter(self.device.topology()?.revoked.iter().map(|it| it.tag()));
-        // A revoked device's sale may be in quarantine.
-        let is_gone =
-            |tag: &str| roster.was_replaced(tag, &self.device) && !revoked.iter().any(|it| it == tag);
-        let mut namesakes =
-            roster.devices().filter(|(tag, name)| *name == identity.name && *tag != identity.device.tag());
-        Ok(match name.id.is_stamped() {
-            true if is_gone(name.id.device_tag()) => Standing::Lost,
-            false if namesakes.all(|(tag, _)| is_gone(tag)) => unsold,
-            _ => in_doubt(Doubt::ReservedElsewhere),
-        })
+        // Nothing tells a namesake that was replaced from one that is offline, and has confirmed the sale.
+        let identity = self.device.identity();
+        let is_namesake = |(tag, name)| name == identity.name && tag != identity.device.tag();
+        let may_be_anothers = name.id.is_stamped()
+            || Roster::fetch(&self.device, self.device.home()).await?.devices().any(is_namesake);
+        Ok(if may_be_anothers { in_doubt(Doubt::ReservedElsewhere) } else { unsold })
     }
 
     pub(crate) fn has_stamped(&self, sale: &SaleName) -> bool {

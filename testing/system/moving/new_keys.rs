@@ -58,7 +58,7 @@ async fn a_device_that_moves_within_its_site_has_a_new_key_and_its_tickets_still
     let new = cluster.token_as("till", north(), "till").await;
     eventually("the move", async || super::moving(&cluster, &new).output().await.unwrap().status.success())
         .await;
-    cluster.order(&format!("revoke {}", old.identity().device)).await;
+    cluster.order(&format!("revoke {} --accept-refusing-tickets", old.identity().device)).await;
     let mut till = Staff::reopen(&cluster, "till").await;
     till.sell("2", &[line("1B", 50)]).await;
     office.until_stock("north", "arena", json!({ "sold": 2 })).await;

@@ -32,6 +32,9 @@ pub enum Command {
         /// Reach no server, and print a code to give to any of its site's devices that run with --nearby
         #[arg(long)]
         on_site: bool,
+        /// Revoke the id that a device had before a move, although gates then refuse the tickets that it had reprinted
+        #[arg(long)]
+        accept_refusing_tickets: bool,
     },
     /// Let a revoked, expired or unlisted device in again. Its outbox is then merged, quarantined or not
     Reinstate {
@@ -100,7 +103,7 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
                 .map(|()| None);
         }
         Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
-        Command::Revoke { device, .. } => {
+        Command::Revoke { device, accept_refusing_tickets, .. } => {
             let device = match find(operator, &device).await {
                 Ok((device, _)) => device,
                 Err(error) => {
@@ -109,6 +112,9 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
                     found
                 }
             };
+            if !accept_refusing_tickets {
+                revocation::ensure_unmoved(operator, device).await?;
+            }
             let Some(order) = revocation::run(operator, device).await? else { return Ok(None) };
             order
         }

@@ -7,13 +7,30 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use seamline_core::{DeviceId, Revocation, ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Progress, Ruling};
+use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, MOVED_PREFIX, Order, Progress, Ruling};
 use tokio::time::{sleep, timeout};
 
 use super::operator::{Operator, PATIENCE, POLL_INTERVAL, UNCONFIRMED};
 
 /// How long the root's seam has to agree, and then the servers in reach to merge the revocation.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Fails if a device has told the servers of its move. A server that cannot say must not keep a thief in.
+pub async fn ensure_unmoved(operator: &mut Operator<'_>, device: DeviceId) -> Result<()> {
+    let placement = &operator.overview().placement;
+    if placement.topology.revoked.contains(&device) {
+        return Ok(());
+    }
+    match operator.read_row(placement.topology.root, &format!("{MOVED_PREFIX}{device}")).await {
+        Ok(row) => ensure!(
+            !row.is_written(),
+            "device {device} has moved, and its old id needs no revoking: gates would then refuse the tickets that it had \
+             reprinted. If its old key has leaked, or it must lose its old role, add --accept-refusing-tickets"
+        ),
+        Err(error) => eprintln!("Gates will refuse the tickets that it has reprinted, also if it has moved: {error:#}"),
+    }
+    Ok(())
+}
 
 /// Revokes a device. Returns the order that is left to wait for, unless the cluster will agree it whenever it can.
 pub async fn run(operator: &mut Operator<'_>, device: DeviceId) -> Result<Option<AccessOrder>> {

@@ -21,7 +21,6 @@ mod memory;
 mod memos;
 mod moving;
 mod open;
-mod parting;
 mod past_hints;
 mod patience;
 mod receipts;
