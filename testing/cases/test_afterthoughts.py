@@ -42,20 +42,19 @@ def test_a_refund_that_overtakes_a_released_sale_frees_its_seat_after_a_restore(
 def test_a_retry_sells_nothing_at_a_gateway_that_has_not_heard_of_a_new_sibling():
     cluster = Cluster(is_proxied=True)
 
-    def start(name, number):
+    def start(name, number, *options):
         gateway = Gateway.__new__(Gateway)
         gateway.binary, gateway.address, gateway.folder = NEW, cluster.address(number), Path(name).resolve()
-        gateway.start("--token", cluster.token(name, "gateway"), *cluster.network.proxy(name))
+        gateway.start("--token", cluster.token(name, "gateway"), *cluster.network.proxy(name), *options)
         return gateway
 
     old = start("old", 200)
     cluster.network.allow(lambda caller, server: CONTROL or caller != "old")
     request = {"sale": "north/fri/web/1", "lines": [BEER]}
-    first = start("new", 201).call("/v1/sales", request, "key")
-    assert first[0] == 200
+    first = start("new", 201, "--keys", "k").call("/v1/sales", request, "key")
     cluster.network.split()
     again = old.call("/v1/sales", request, "key")
-    expect(again == first, f"it sold again: {again} after {first}")
+    expect(sorted(status < 300 for status, _ in (first, again)) == [False, True], f"one must sell: {again} after {first}")
 
 
 @mark.fixed("reading-3")

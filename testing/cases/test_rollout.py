@@ -144,6 +144,7 @@ def test_one_server_that_is_down_holds_up_no_sale_at_a_gateway():
     cluster = Cluster()
     if not CONTROL:
         Gateway(cluster.address(201), cluster.token("other", "gateway", "north"), NEW).stop()
+        cluster.must("cluster", "revoke", "other")
         Path("web").rename("other")
     gateway = cluster.gateway()
     cluster.kill(3)

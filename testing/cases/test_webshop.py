@@ -17,9 +17,10 @@ from cases.rig.processes import adopt
 class NamedGateway(Gateway):
     """One of several gateways. The network knows it as `web-NUMBER`."""
 
-    def __init__(self, cluster, number, name, role="gateway", home="north"):
+    def __init__(self, cluster, number, name, role="gateway", home="north", keys=""):
         self.binary, self.address, self.folder = NEW, cluster.address(200 + number), Path(f"web-{number}").resolve()
-        self.start("--token", cluster.token(name, role, home), *(cluster.network.proxy(f"web-{number}") if cluster.is_proxied else []))
+        proxy = cluster.network.proxy(f"web-{number}") if cluster.is_proxied else []
+        self.start("--token", cluster.token(name, role, home), f"--keys={keys}", *proxy)
 
 
 def type_at(device, *commands, day="fri"):
@@ -50,13 +51,13 @@ def two_gateways():
     office = cluster.office()
     office.ask("set_item", item="pass", price=4500, unlimited=True, admits=True)
     office.sync()
-    gateways = [NamedGateway(cluster, number, f"web-{number}") for number in range(2)]
+    gateways = [NamedGateway(cluster, number, f"web-{number}", keys=keys) for number, keys in enumerate(["", "first-1"])]
     for number, gateway in enumerate(gateways):
-        assert result(gateway.call("/v1/sales", pass_sale(f"first-{number}"))[1]) == "confirmed"
+        assert result(gateway.call("/v1/sales", pass_sale(f"first-{number}"), f"first-{number}")[1]) == "confirmed"
     return cluster, *gateways
 
 
-@mark.fixed("webshop-1", race=True)
+@mark.fixed("webshop-1")
 def test_a_retry_of_a_200_at_another_gateway_outwaits_a_blip():
     cluster, first, second = two_gateways()
     usual = cluster.network.allows
@@ -69,10 +70,9 @@ def test_a_retry_of_a_200_at_another_gateway_outwaits_a_blip():
     time.sleep(0.1)
     cluster.network.allow(usual)
     until(lambda: second.call("/v1/takings?day=fri")[0] == 200)
-    if (away_s := time.monotonic() - began) > 4:
-        skip("the gateway could not have heard the servers within 5 s")
+    away_s = time.monotonic() - began
     status, again = receive(retry)
-    expect(status == 503 or again == answer, f"servers answered after {away_s:.1f} s: one key sold {answer['sale']}, {again.get('sale')}")
+    expect(status == 421 and again["error"]["gateway"] == "web-0", f"servers answered after {away_s:.1f} s: one key sold {answer['sale']}, {again.get('sale')}")
 
 
 @mark.fixed("webshop-2")

@@ -391,10 +391,12 @@ async fn a_key_with_two_answers_raises_an_alarm() {
     let mut other = beer();
     other["sale"] = json!(sale("other"));
     assert_eq!(shop.post("/v1/sales", "other", &other).await.status, 200);
+    let old_id = gateway.id(&cluster).await;
     cluster.let_name_reach("web", &[]);
     assert_eq!(shop.post_once("/v1/sales", "key", &beer()).await.status, 202);
     let mislay = async {
         fs::rename(cluster.path("web"), cluster.path("mislaid")).unwrap();
+        cluster.order(&format!("revoke {old_id}")).await;
         cluster.let_name_reach("web", &[1, 2, 3]);
     };
     let gateway = gateway.restart(&cluster, Signal::SIGKILL, mislay).await;
@@ -402,6 +404,7 @@ async fn a_key_with_two_answers_raises_an_alarm() {
     let find = async {
         fs::remove_dir_all(cluster.path("web")).unwrap();
         fs::rename(cluster.path("mislaid"), cluster.path("web")).unwrap();
+        cluster.order(&format!("reinstate {old_id}")).await;
     };
     let _gateway = gateway.restart(&cluster, Signal::SIGKILL, find).await;
     let alarm = "two answers under 1 idempotency key, such as gateway/web/key,";

@@ -237,12 +237,16 @@ async fn on_a_gateway_that_is_enrolled_again() {
     let reserved = Http(&shop).make("1", "reserve").await;
     let sold = Http(&shop).make("2", "reserve").await;
     assert_eq!(shop.post(REQUESTS[0].1, "first", &body("confirm", &sold)).await.status, 200);
-    let lose_disk = async { fs::remove_dir_all(cluster.path("web")).unwrap() };
+    let revoke = format!("revoke {}", gateway.id(&cluster).await);
+    let lose_disk = async {
+        fs::remove_dir_all(cluster.path("web")).unwrap();
+        cluster.order(&revoke).await;
+    };
     let _gateway = gateway.restart(&cluster, Signal::SIGKILL, lose_disk).await;
     for name in [&sold, unstamped(&sold)] {
         Http(&shop).check("sold", name, "confirmed confirmed conflict - another_till another_till").await;
     }
-    Http(&shop).check("only reserved", &reserved, "lost ok conflict not_found ok confirmed").await;
+    Http(&shop).check("only reserved", &reserved, "in_doubt in_doubt conflict not_found ok confirmed").await;
 }
 
 /// Puts back the copy of the till's files, and leaves the till with no network.

@@ -193,7 +193,17 @@ class Gateway(Client):
         self.while_servers_are_in_touch(super().old_disk)
 
     def empty_disk(self):
-        self.while_servers_are_in_touch(super().empty_disk)
+        """Its replacement takes no new key until the lost device is revoked."""
+        lose_disk = super().empty_disk
+
+        def replace() -> None:
+            listed = map(json.loads, self.cluster.command("cluster", "devices", "--json").stdout.splitlines())
+            lost = [it["device"] for it in listed if it.get("name") == self.name and it["standing"] != "revoked"]
+            lose_disk()
+            for device in lost:
+                self.cluster.command("cluster", "revoke", device)
+
+        self.while_servers_are_in_touch(replace)
 
     def request(self, method, path, body=None, **headers):
         connection = http.client.HTTPConnection(self.cluster.host, self.port, timeout=60)

@@ -9,6 +9,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use reqwest::{Client, Method, RequestBuilder, Response};
+use seamline_core::DeviceId;
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
@@ -22,6 +23,8 @@ const BEARER_TOKEN: &str = "a-token-that-is-long-enough-for-the-gateway";
 /// The device `web`, under the shipped role. Besides the books, it follows the prefix `account/`.
 pub struct Gateway {
     name: &'static str,
+    /// Its `--keys`.
+    pub keys: &'static str,
     address: SocketAddr,
     process: Child,
 }
@@ -51,14 +54,23 @@ impl Gateway {
     }
 
     pub async fn start_as(cluster: &Cluster, name: &'static str) -> (Self, Shop) {
+        Self::prepare(cluster).await;
+        Self::start_with_keys(cluster, name, "").await
+    }
+
+    pub async fn prepare(cluster: &Cluster) {
         let roles =
             SHIPPED_ROLES.replacen(r#""@home:gateway/","#, r#""@home:gateway/", "@home:account/","#, 1);
         fs::write(cluster.path("roles.toml"), roles).unwrap();
         cluster.order("set-roles roles.toml").await;
         fs::write(cluster.path("bearers"), BEARER_TOKEN).unwrap();
+    }
+
+    /// The cluster must be [prepared](Self::prepare).
+    pub async fn start_with_keys(cluster: &Cluster, name: &'static str, keys: &'static str) -> (Self, Shop) {
         let [address, _] = free_addresses();
         let shop = Shop { address, client: Client::builder().no_proxy().build().unwrap() };
-        (Self::start_at(cluster, name, address).await, shop)
+        (Self::start_at(cluster, name, keys, address).await, shop)
     }
 
     /// Stops it with a signal, does something while it is down, and starts it again at the same address.
@@ -72,7 +84,16 @@ impl Gateway {
         let status = in_time("the gateway to stop", self.process.wait()).await.unwrap();
         assert_eq!(status.success(), signal != Signal::SIGKILL);
         meanwhile.await;
-        Self::start_at(cluster, self.name, self.address).await
+        Self::start_at(cluster, self.name, self.keys, self.address).await
+    }
+
+    /// That of its one device so far.
+    pub async fn id(&self, cluster: &Cluster) -> String {
+        let devices = cluster.order("devices").await;
+        let is_its =
+            |line: &&str| line.split_whitespace().any(|word| word.rsplit('/').next() == Some(self.name));
+        let mut words = devices.lines().find(is_its).expect("it has enrolled").split_whitespace();
+        words.find(|word| word.len() > 8 && word.parse::<DeviceId>().is_ok()).unwrap().to_owned()
     }
 
     /// Does something while none of its threads runs.
@@ -85,16 +106,21 @@ impl Gateway {
         outcome
     }
 
-    async fn start_at(cluster: &Cluster, name: &'static str, address: SocketAddr) -> Self {
+    async fn start_at(
+        cluster: &Cluster,
+        name: &'static str,
+        keys: &'static str,
+        address: SocketAddr,
+    ) -> Self {
         let (token, proxy) = (cluster.token_as(name, north(), "gateway").await, cluster.proxy_for(name));
         let device = format!("--data {name} --witness {name}.witness --token {token} --proxy {proxy}");
         let arguments = format!(
-            "{device} --listen {address} --bearer-tokens bearers --follow account/ --write account/web/"
+            "{device} --listen {address} --bearer-tokens bearers --follow account/ --write account/web/ --keys={keys}"
         );
         let mut process = cluster.command("gateway", &arguments).stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(process.stdout.as_mut().unwrap()).lines();
         in_time("the gateway to serve", lines.next_line()).await.unwrap().expect("the gateway stopped");
-        Self { name, address, process }
+        Self { name, keys, address, process }
     }
 }
 

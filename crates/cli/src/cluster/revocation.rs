@@ -27,7 +27,9 @@ pub async fn ensure_unmoved(operator: &mut Operator<'_>, device: DeviceId) -> Re
             "device {device} has moved, and its old id needs no revoking: gates would then refuse the tickets that it had \
              reprinted. If its old key has leaked, or it must lose its old role, add --accept-refusing-tickets"
         ),
-        Err(error) => eprintln!("Gates will refuse the tickets that it has reprinted, also if it has moved: {error:#}"),
+        Err(error) => {
+            eprintln!("Gates will refuse the tickets that it has reprinted, also if it has moved: {error:#}")
+        }
     }
     Ok(())
 }

@@ -20,6 +20,11 @@ pub enum Problem {
     WrongToken,
     #[error("this idempotency key was used for a different request: give each request its own")]
     KeyReused,
+    #[error("{}", match .0 {
+        Some(name) => format!("this idempotency key belongs to the gateway {name:?}: send the request there"),
+        None => "this idempotency key belongs to no gateway: begin it with this one's --keys".to_owned(),
+    })]
+    WrongGateway(Option<String>),
     #[error("a body has at most {BODY_BYTES_MAX} bytes")]
     TooLarge,
     #[error("send the body as JSON, with the header `Content-Type: application/json`")]
@@ -40,6 +45,7 @@ impl Problem {
             Self::Command(Failure { code, .. }) => return (status(*code), json!(code)),
             Self::NoToken | Self::WrongToken => (StatusCode::UNAUTHORIZED, "unauthorized"),
             Self::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key_reused"),
+            Self::WrongGateway(_) => (StatusCode::MISDIRECTED_REQUEST, "wrong_gateway"),
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "bad_request"),
             Self::NotJson => (StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_request"),
             Self::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, "bad_request"),
@@ -53,8 +59,10 @@ impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let (status, code) = self.status_and_code();
         let mut body = Json(json!({ "error": { "code": code, "message": self.to_string() } }));
-        if let Self::Command(Failure { state: Some(state), .. }) = self {
-            body["error"]["state"] = state.into();
+        match self {
+            Self::Command(Failure { state: Some(state), .. }) => body["error"]["state"] = state.into(),
+            Self::WrongGateway(name) => body["error"]["gateway"] = name.into(),
+            _ => {}
         }
         let advice = match status {
             StatusCode::UNAUTHORIZED => Some([(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))]),
