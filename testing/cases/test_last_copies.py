@@ -42,7 +42,7 @@ def test_an_erasure_reaches_what_a_till_keeps_for_its_revoked_old_id():
     erase_after_a_move(is_restored=False)
 
 
-@mark.bug("former-3")
+@mark.fixed("former-3")
 def test_an_erasure_reaches_what_a_revoked_old_id_has_offered_after_a_restore():
     erase_after_a_move(is_restored=True)
 

@@ -9,8 +9,8 @@
 //!
 //! A round that fails, or that a restart ends, is made again from the start.
 //!
-//! A revoked device makes rounds too. It gets no cuts, so its rows and its outbox stay as they are. It therefore stores no
-//! tally, and makes the round again once it is reinstated.
+//! A revoked device makes rounds too. It gets no cuts, so its rows and its outbox stay as they are, but for the groups that it
+//! offers again after a restore. It therefore stores no tally, and makes the round again once it is reinstated.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -224,12 +224,14 @@ impl<S: Storage> Replica<S> {
             && let Reply::Voucher(Some(voucher)) = reply
             && let Some(mut group) = self.group_to_blank(&erasure, number)?
         {
+            let earlier_bytes = group.bytes();
             Voucher::take(&mut group.edits);
             erasure.blank(&mut group.edits);
             group.edits.push(voucher.edit(self.identity.home));
             let mut batch = WriteBatch::default();
             batch.put(Queued::key(GroupNumber(number)), &group);
             self.io.take(batch)?;
+            self.outbox.note_rewritten(GroupNumber(number), earlier_bytes, group.bytes());
         }
         Ok(())
     }
@@ -262,8 +264,10 @@ impl<S: Storage> Replica<S> {
         let group: Option<Queued> = storage::load(self.io.storage(), &Queued::key(GroupNumber(number)))?;
         let group =
             group.filter(|it| it.version() == erasure.version && erasure.blank(&mut it.edits.clone()));
-        // The view and the uploads go by the outbox's groups, so those do not change.
-        if group.is_some() && number > self.outbox.covered().0 { Err(Error::Busy) } else { Ok(group) }
+        // The view goes by the outbox's groups, except those that are offered again. Unless the device is barred, a cut soon takes those.
+        let is_fixed = number > self.outbox.covered().0
+            && (self.erasing.barred_on.is_none() || Some(GroupNumber(number)) > self.view.repeated());
+        if group.is_some() && is_fixed { Err(Error::Busy) } else { Ok(group) }
     }
 
     fn ask(&mut self, now: Moment, message: impl FnOnce(RequestId) -> ToServer) -> Result<RequestId, Error> {
