@@ -28,7 +28,7 @@ use crate::notary::Endorsement;
 use crate::signature::SecretKey;
 use crate::tls::{DIAL_SILENCE_MAX, HANDSHAKE_TIME_MAX, STRANGER_SILENCE_MAX};
 use crate::token::Warrant;
-use crate::{Activity, COUNTERSIGNING_SERVERS_MIN, ShownToken, Standing, Token, certificate, unix_seconds};
+use crate::{Activity, COUNTERSIGNING_SERVERS_MIN, ShownToken, Standing, Token, certificate};
 use crate::{
     Credentials, DeviceKey, Dialer, InvalidCredentials, Link, LinkError, Proxy, Sender, ServerIdentity,
 };
@@ -254,6 +254,6 @@ fn examine(
     let key = SubjectPublicKeyInfo::from_der(public_key).map_err(|_| EnrolRefusal::Malformed)?;
     let (identity, key_hash) = (token.identity().clone(), Sha256::digest(public_key).into());
     // Only the server's store knows the terms.
-    let (issuers, terms, certified_unix_s) = ([server.issuer()].into(), [].into(), unix_seconds(now));
+    let (issuers, terms, certified_unix_s) = ([server.issuer()].into(), [].into(), token.certified_unix_s(now));
     Ok((Enrolment { identity, key_hash, issuers, terms, certified_unix_s }, key, token.warrant()))
 }

@@ -161,6 +161,16 @@ async fn a_clock_that_is_behind_makes_no_certificate_older() {
 }
 
 #[tokio::test]
+async fn a_first_certificate_is_at_most_a_month_older_than_its_token() {
+    let (cluster, now) = (Cluster::new().await, SystemTime::now());
+    for (clock, earliest) in [(now - 9000 * DAY, now - 30 * DAY), (now, now)] {
+        let credentials = cluster.enrol(&cluster.token(), clock).await.unwrap().credentials;
+        let Some(Caller::Device(certificate)) = credentials.holder() else { panic!("it is a device's") };
+        assert!((unix_seconds(earliest)..=unix_seconds(now)).contains(&certificate.issuance.issued_unix_s));
+    }
+}
+
+#[tokio::test]
 async fn an_expired_token_is_refused() {
     let cluster = Cluster::new().await;
     let late = cluster.enrol(&cluster.token(), SystemTime::now() + 2 * DAY).await;

@@ -30,6 +30,8 @@ use crate::signature::{Pair, PublicKey, Scalar, SecretKey};
 /// signature can never be taken for a certificate's.
 const PREFIX: &str = "seamline2-";
 const WARRANT_PREFIX: &str = "seamline warrant 1";
+/// Longer than a token usually lasts, and much shorter than a certificate does.
+const LEAD_MAX_S: u64 = 30 * 24 * 3600;
 const NAME_BYTES_MAX: usize = 64;
 
 /// Permission for one device to join. It is a secret, and is best destroyed once it has been used.
@@ -183,6 +185,12 @@ impl ShownToken {
         EndEntityCert::try_from(&CertificateDer::from(root))
             .and_then(|root| root.verify_signature(algorithm, &self.contents.signed_bytes(), &self.signature))
             .is_ok()
+    }
+
+    /// The date of its device's first certificate. The server's clock may be years behind, and the operator would have let the
+    /// device enrol at any time until the token expires.
+    pub(crate) fn certified_unix_s(&self, now: SystemTime) -> u64 {
+        unix_seconds(now).max(self.contents.expires_unix_seconds.saturating_sub(LEAD_MAX_S))
     }
 
     pub(crate) fn has_expired(&self, now: SystemTime, incarnation: Incarnation) -> bool {

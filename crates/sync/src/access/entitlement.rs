@@ -2,7 +2,7 @@
 //!
 //! A certificate's age is the only thing here that rests on a wall clock, and that is a server's. One that runs
 //! ahead bars a device at that server alone, which still takes its uploads. One that runs behind makes no
-//! certificate older than it was.
+//! certificate older than it was, nor a first one much older than its token.
 
 use std::time::Duration;
 
