@@ -4,7 +4,7 @@ use std::panic::AssertUnwindSafe;
 
 use futures::FutureExt;
 use seamline_device::{Error as DeviceError, ReadError, StockError};
-use seamline_tickets::Error as TicketError;
+use seamline_tickets::{Doubt, Error as TicketError};
 use serde::Serialize;
 
 #[derive(Debug, Serialize)]
@@ -80,6 +80,8 @@ impl From<TicketError> for Failure {
             TicketError::NamePending(_) => Some("pending"),
             TicketError::NameDeclined(_) => Some("declined"),
             TicketError::NameTaken(_) => Some("another_till"),
+            // Asking again is enough, as after any `unavailable`.
+            TicketError::InDoubt(_, Doubt::Unheard) => None,
             TicketError::InDoubt(..) => Some("in_doubt"),
             _ => None,
         };

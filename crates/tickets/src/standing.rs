@@ -37,7 +37,7 @@ pub(crate) enum Standing {
     InDoubt(Error),
 }
 
-/// Why a device cannot say whether a sale was made, if not for lack of a server.
+/// Why a device cannot say whether a sale was made.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 #[allow(missing_docs, reason = "each message is its variant's documentation")]
@@ -60,6 +60,8 @@ pub enum Doubt {
     OtherCustomer,
     #[error("it was restored, and has yet to hear what it had sold, so repeat the request in a moment")]
     Recalling,
+    #[error("the servers have not all answered, so ask again online")]
+    Unheard,
 }
 
 /// What a request would do with the answer.
@@ -199,7 +201,7 @@ impl Till {
                     Standing::Unsold
                 }
                 // Any other error would tell the app to reverse the charge.
-                Err(_) => Standing::InDoubt(DeviceError::Offline.into()),
+                Err(_) => Standing::InDoubt(Error::InDoubt(name.clone(), Doubt::Unheard)),
             });
         }
         let is_of_this_run = last.as_ref().unwrap_or(asked).id.was_stamped_by(self.device.writer());

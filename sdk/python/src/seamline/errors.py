@@ -16,7 +16,9 @@ InvalidArgument = _kind("InvalidArgument")
 Offline = _kind("Offline")
 """The call needs a server: try again when the device is online."""
 Unavailable = _kind("Unavailable")
-"""No answer came in time, or too much is under way: try again."""
+"""No answer came in time, or too much is under way: try again. A change to stock may still be made, so repeat it only under its key."""
+InDoubt = _kind("InDoubt")
+"""Nobody can tell yet whether the sale was made, so keep any charge for now. The message says how to find out."""
 Rejected = _kind("Rejected")
 """A server or the device's role does not allow it."""
 Storage = _kind("Storage")
@@ -26,7 +28,7 @@ Stopped = _kind("Stopped")
 Enrolment = _kind("Enrolment")
 """The device has not joined a cluster, or could not."""
 NoSuchSale = _kind("NoSuchSale")
-"""There is no sale of that name."""
+"""The books have no sale of that name. The message says so if its day has been archived."""
 NameInUse = _kind("NameInUse")
 """A sale or a line of that name is confirmed and saved, so a retry has nothing to do."""
 OrderState = _kind("OrderState")
