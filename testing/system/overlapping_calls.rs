@@ -1,4 +1,4 @@
-//! Calls of the Rust library that are overtaken or cancelled. Each test is expected to fail.
+//! Calls of the Rust library that are overtaken or cancelled.
 
 use std::pin::pin;
 
@@ -7,9 +7,8 @@ use seamline_device::{Basket, Error, Need, Outcome, Supply};
 
 use crate::harness::*;
 
-/// What is left of fetch-1. The slow one has hundreds of pages to read, and the other has one.
+/// The slow one has hundreds of pages to read, and the other has one.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the later answer lacks a row of the earlier")]
 async fn a_slow_fetch_lacks_nothing_that_a_later_one_has_shown() {
     let cluster = Cluster::start_tuned(3, "page_bytes = 2000").await;
     let (office, van) = (cluster.device("office", north()).await, cluster.device("van", north()).await);
@@ -33,10 +32,9 @@ async fn a_slow_fetch_lacks_nothing_that_a_later_one_has_shown() {
     }
 }
 
-/// What is left of clients-4. A disk can be quicker than the cancellation, so it tries twenty times.
+/// A disk can be quicker than the cancellation, so it tries twenty times.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it has settled, and told nobody")]
-async fn a_cancelled_settle_gives_its_result_or_settles_nothing() {
+async fn a_cancelled_settle_leaves_its_result_for_the_next_call() {
     let cluster = Cluster::start(3).await;
     let till = cluster.operator("till", north()).await;
     for number in 0..20 {
@@ -50,11 +48,15 @@ async fn a_cancelled_settle_gives_its_result_or_settles_nothing() {
         till.set_offline(false).unwrap();
         in_time("an answer", till.until_answered()).await.unwrap();
 
-        let settle = || till.settle(|_, _, answer| Ok::<_, Error>(answer.is_ok()));
-        if settle().now_or_never().is_none() {
-            in_time("the disk", till.all_saved()).await.unwrap();
-            assert!(!till.pendings().unwrap().is_empty(), "it has settled, and told nobody");
-            in_time("the settlement", settle()).await.unwrap();
-        }
+        let settle = || till.settle(|_, pending, _| Ok::<_, Error>(pending.key.clone()));
+        let told = match settle().now_or_never() {
+            Some(told) => told,
+            None => {
+                in_time("the disk", till.all_saved()).await.unwrap();
+                in_time("the result that nobody was told", settle()).await
+            }
+        };
+        assert_eq!(told.unwrap().value, key);
+        assert!(till.pendings().unwrap().is_empty() && settle().now_or_never().is_none());
     }
 }

@@ -254,6 +254,7 @@ fn examine(
     let key = SubjectPublicKeyInfo::from_der(public_key).map_err(|_| EnrolRefusal::Malformed)?;
     let (identity, key_hash) = (token.identity().clone(), Sha256::digest(public_key).into());
     // Only the server's store knows the terms.
-    let (issuers, terms, certified_unix_s) = ([server.issuer()].into(), [].into(), token.certified_unix_s(now));
+    let (issuers, terms, certified_unix_s) =
+        ([server.issuer()].into(), [].into(), token.certified_unix_s(now));
     Ok((Enrolment { identity, key_hash, issuers, terms, certified_unix_s }, key, token.warrant()))
 }

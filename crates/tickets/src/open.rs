@@ -140,7 +140,7 @@ pub(crate) fn hinted_endings(device: &Device, sale: &SaleName, lists: &[GateList
 async fn is_day_archived(device: &Device, sale: &SaleName, may_ask: bool) -> Result<bool, Error> {
     let Shape { scope, prefix: key } = marker_of_day(sale);
     if may_ask {
-        return Ok(match device.fetch(scope, &[&key], &[]).await {
+        return Ok(match device.fetch_unordered(scope, &[&key], &[]).await {
             Err(seamline_device::Error::Forbidden(_)) => false,
             fetched => !fetched?.entries.is_empty(),
         });

@@ -235,7 +235,7 @@ async fn recall_all(device: &Device) -> Result<(), DeviceError> {
 async fn recall(device: &Device, prefixes: &[String]) -> Result<(), DeviceError> {
     for part in prefixes.chunks(READ_TARGETS_MAX) {
         let part = Vec::from_iter(part.iter().map(String::as_str));
-        recall_among(device, &device.fetch(device.home(), &[], &part).await?.entries)?;
+        recall_among(device, &device.fetch_unordered(device.home(), &[], &part).await?.entries)?;
     }
     Ok(())
 }

@@ -30,7 +30,7 @@ impl Roster {
         if device.topology()?.permit(device.identity()).check_watch(site, Enrolment::PREFIX).is_err() {
             return Ok(roster);
         }
-        for entry in device.fetch(site, &[], &[Enrolment::PREFIX]).await?.entries {
+        for entry in device.fetch_unordered(site, &[], &[Enrolment::PREFIX]).await?.entries {
             if let Some(Ok(Enrolment { identity, .. })) = entry.value().map(codec::decode) {
                 roster.add(identity.device.tag(), identity.name);
             }

@@ -220,7 +220,7 @@ impl Till {
         is_day_forgotten: bool,
     ) -> Result<Option<Standing>, Error> {
         let Shape { scope, prefix } = Book::Orders.shape(name);
-        let entries = self.device.fetch(scope, &[], &[&prefix]).await?.entries;
+        let entries = self.device.fetch_unordered(scope, &[], &[&prefix]).await?.entries;
         let confirmed = Order::read_all(&entries).flatten().filter(|order| order.state == State::Confirmed);
         let sales = Vec::from_iter(confirmed.map(|order| order.sale));
         if let Some(sale) = sales.iter().find(|sale| *sale == name || Some(*sale) == last) {
@@ -246,7 +246,7 @@ impl Till {
     async fn standing_outside_books(&self, name: &SaleName, is_lost: bool) -> Result<Standing, Error> {
         let in_doubt = |doubt| Standing::InDoubt(Error::InDoubt(name.clone(), doubt));
         let Shape { scope, prefix: marker } = marker_of_day(name);
-        if !self.device.fetch(scope, &[&marker], &[]).await?.entries.is_empty() {
+        if !self.device.fetch_unordered(scope, &[&marker], &[]).await?.entries.is_empty() {
             return Ok(in_doubt(Doubt::Archived));
         }
         let unsold = if is_lost { Standing::Lost } else { Standing::Unsold };

@@ -30,7 +30,11 @@ async fn a_reprint_that_a_move_has_listed_admits_although_its_signer_is_revoked(
             }
             let key = format!("gate/fri/~{sale}:1:{ending}/");
             let purpose = if is_listed { "parting" } else { "something else" };
-            transaction.put_unrecorded(north(), &key, successor.sign(purpose, &codec::encode(&(north(), &key))))
+            transaction.put_unrecorded(
+                north(),
+                &key,
+                successor.sign(purpose, &codec::encode(&(north(), &key))),
+            )
         });
         listing.await.unwrap();
         old.sync_with_every_host().await.unwrap();

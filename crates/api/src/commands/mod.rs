@@ -3,7 +3,6 @@
 mod after_sale;
 mod catalog;
 mod limited;
-mod reads_under_way;
 mod reservations;
 mod stock;
 mod store;
@@ -11,11 +10,10 @@ mod tickets;
 
 use std::time::Duration;
 
-use seamline_device::{Device, Error, Scope};
+use seamline_device::{Device, Error, ReadsUnderWay, Scope};
 use seamline_tickets::Till;
 use serde_json::{Value, json};
 
-use self::reads_under_way::ReadsUnderWay;
 use super::failure::Failure;
 
 /// What goes under `ok` or under `error`.
@@ -26,15 +24,11 @@ pub struct Commands {
     pub(crate) till: Till,
     /// The reads of the view that are waiting for the disk.
     reads: ReadsUnderWay,
-    fetches: ReadsUnderWay,
-    /// The fetches that have had to begin again.
-    overtaken_fetches: ReadsUnderWay,
 }
 
 impl Commands {
     pub fn new(device: Device) -> Self {
-        let (reads, fetches, overtaken_fetches) = Default::default();
-        Self { till: Till::new(device.clone()), device, reads, fetches, overtaken_fetches }
+        Self { till: Till::new(device.clone()), device, reads: ReadsUnderWay::default() }
     }
 
     pub fn scope(&self, scope: Option<Scope>) -> Scope {

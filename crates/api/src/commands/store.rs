@@ -92,27 +92,19 @@ impl Commands {
         Ok(show::merged(show::rows(&entries, digest), json!({ "pages": pages })))
     }
 
-    /// A fetch that shows no older rows than one which has answered before it. If a later one overtakes it, it begins again,
-    /// and from then on later ones of the same rows wait for it.
+    /// A fetch that the till learns from.
     pub async fn fetch_in_order(
         &self,
         scope: Scope,
         keys: &[String],
         prefixes: &[String],
     ) -> Result<Fetched, Failure> {
-        let rows = Vec::from_iter(keys.iter().chain(prefixes).map(|prefix| Shape::new(scope, prefix)));
         let [keys, prefixes] = [keys, prefixes].map(|names| Vec::from_iter(names.iter().map(String::as_str)));
-        let mut place_as_overtaken = None;
-        loop {
-            let place = self.fetches.begin(rows.clone());
-            let fetched = self.device.fetch(scope, &keys, &prefixes).await?;
+        let note = |fetched: Fetched| async {
             self.till.note_fetched(&fetched.entries).await?;
-            self.overtaken_fetches.follow(&rows, place_as_overtaken.as_ref()).await;
-            if place.try_to_answer() {
-                return Ok(fetched);
-            }
-            place_as_overtaken.get_or_insert_with(|| self.overtaken_fetches.begin(rows.clone()));
-        }
+            Ok(fetched)
+        };
+        self.device.fetch_and(scope, &keys, &prefixes, note).await
     }
 
     pub async fn sync(&self, with_every_host: bool, timeout: Duration) -> Reply {

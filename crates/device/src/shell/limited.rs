@@ -120,40 +120,54 @@ impl Device {
     ///
     /// Each is settled once. If the closure or the disk fails, it stays pending and comes round again. If the closure
     /// or its edits fail three times, its units are freed, and it comes round as [`crate::Refusal::Unwritable`].
-    pub async fn settle<T, E: From<Error>>(
+    ///
+    /// If a call is dropped after its closure has run, the next call with the same `T` returns that result, and runs no closure.
+    pub async fn settle<T: Send + 'static, E: From<Error>>(
         &self,
         transaction: impl FnOnce(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
     ) -> Result<Commit<T>, E> {
-        self.saved(self.settle_unsaved(transaction).await?).await
+        let mut transaction = Some(transaction);
+        let once = |tx: &mut Transaction<'_>, pending: &Pending, answer| {
+            transaction.take().expect("only one is settled")(tx, pending, answer)
+        };
+        self.settle_up_to(1, once).await.pop().expect("one is always settled")
     }
 
-    /// Waits until [`Self::settle`] has an answer to commit. Give a timeout or `select!` to this, and not to that, which loses
-    /// the closure's result if it is dropped while it waits for the disk.
+    /// Waits until [`Self::settle`] has an answer to commit, or a result to return.
     pub async fn until_answered(&self) -> Result<(), Error> {
-        self.shared().until(Signal::Settlement, |replica, _| replica.can_settle().then_some(())).await
+        let is_ready = |replica: &mut Replica<Store>| replica.can_settle() || !self.untold().is_empty();
+        self.shared().until(Signal::Settlement, |replica, _| is_ready(replica).then_some(())).await
     }
 
     /// Like [`Self::settle`], but goes on to the others that have their answers, and returns what came of each. They share
     /// one wait for the disk, so a backlog of thousands takes seconds. Only the last can be an error of the closure's.
-    pub async fn settle_ready<T, E: From<Error>>(
+    pub async fn settle_ready<T: Send + 'static, E: From<Error>>(
         &self,
+        transaction: impl FnMut(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
+    ) -> Vec<Result<Commit<T>, E>> {
+        self.settle_up_to(SETTLED_TOGETHER_MAX, transaction).await
+    }
+
+    async fn settle_up_to<T: Send + 'static, E: From<Error>>(
+        &self,
+        count: usize,
         mut transaction: impl FnMut(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
     ) -> Vec<Result<Commit<T>, E>> {
-        let mut unsaved = match self.settle_unsaved(&mut transaction).await {
-            Ok(first) => vec![first],
-            Err(stopped) => return vec![Err(stopped.into())],
-        };
-        while unsaved.len() < SETTLED_TOGETHER_MAX
-            && unsaved.last().is_some_and(Result::is_ok)
-            && let Some(Ok(next)) = self.settle_unsaved(&mut transaction).now_or_never()
-        {
-            unsaved.push(next);
+        let mut commits = Vec::from_iter(std::iter::from_fn(|| self.untold().take()).take(count));
+        let mut failure = None;
+        while commits.len() < count && failure.is_none() {
+            let settling = self.settle_unsaved(&mut transaction);
+            let next = if commits.is_empty() { Some(settling.await) } else { settling.now_or_never() };
+            match next {
+                Some(Ok(Ok(committed))) => commits.push(self.track(committed)),
+                Some(Ok(Err(error))) => failure = Some(error),
+                Some(Err(stopped)) if commits.is_empty() => return vec![Err(stopped.into())],
+                _ => break,
+            }
         }
-        let mut saved = Vec::new();
-        for committed in unsaved {
-            saved.push(self.saved(committed).await);
-        }
-        saved
+        let failing = async { Some(self.saved(Err(failure?)).await) };
+        let (saved, failed) = self.untold().once_saved(commits, failing).await;
+        saved.into_iter().map(|outcome| Ok(outcome?)).chain(failed).collect()
     }
 
     async fn settle_unsaved<T, E: From<Error>>(

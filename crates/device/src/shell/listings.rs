@@ -109,7 +109,7 @@ impl Device {
 
     async fn fetch_listings_in(&self, scope: Scope, listings: &[Shape]) -> Result<Vec<Entry>, Error> {
         let prefixes = Vec::from_iter(listings.iter().map(|listing| listing.prefix.as_str()));
-        let entries = self.fetch(scope, &[], &prefixes).await?.entries;
+        let entries = self.fetch_unordered(scope, &[], &prefixes).await?.entries;
         // Reads go on if the disk fails.
         listings.iter().try_for_each(|listing| self.save_listing(listing, &entries)).ok();
         Ok(entries)

@@ -16,6 +16,9 @@ use crate::Error;
 use crate::outbox::Causes;
 use crate::storage::{self, Table, WriteBatch};
 
+const ADDITION_MAX: u64 = 1 << 40;
+const COUNT_MAX: u64 = 1 << 62;
+
 /// Edits, in any scopes, that every replica will show all at once.
 ///
 /// It reads like a [`View`] that includes its own edits so far. A write or a removal replaces what the
@@ -129,12 +132,16 @@ impl<'a> Transaction<'a> {
         self.write_over_own(scope, key, self.seen(scope, key, &row)?, None)
     }
 
-    /// Adds to a counter. It is an error if the sum, as far as the device knows it, would not fit 64 bits.
+    /// Adds at most 2⁴⁰ to a counter, or takes that much away. It is an error to take the sum that the device knows beyond ±2⁶².
+    /// So only four million additions that have not seen each other can wrap it.
     pub fn add(&mut self, scope: Scope, key: &str, amount: i64) -> Result<(), Error> {
         let sum = self.row_of_kind(scope, key, Kind::Counter)?.count;
-        if sum.checked_add(amount).is_none() {
+        let limit = sum.unsigned_abs().max(COUNT_MAX);
+        if amount.unsigned_abs() > ADDITION_MAX
+            || sum.checked_add(amount).is_none_or(|it| it.unsigned_abs() > limit)
+        {
             return Err(Error::InvalidArgument(format!(
-                "the counter {key:?} is at {sum}, and adding {amount} would take it past 64 bits"
+                "cannot add {amount} to the counter {key:?}, which is at {sum}: an addition is within ±2^40, and a sum within ±2^62"
             )));
         }
         self.push(Edit { scope, key: key.to_owned(), op: Op::Add(amount) });

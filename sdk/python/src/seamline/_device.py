@@ -3,12 +3,14 @@
 import os
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, Generic, Self, TypeAlias, TypeVar
 
 from ._native import seamline as native
 from ._native.seamline import Entry, Fetched, Forecast, Holding, ItemReport, Need, PendingTransaction, Shortage
 from ._native.seamline import Refused, Salvage, Shape, Spent, Status
 from ._queries import Index, LiveQuery
+from ._settler import Settler
 from ._transaction import Closure, Settlement, Transaction, View, as_bytes, settling
 from ._waiting import duration, wait_for, wait_until
 
@@ -237,10 +239,21 @@ class Device:
             call = self._raw.spend_or_defer(list(needs), duration(wait), key, as_bytes(intent), closure)
             return _outcome(wait_for(call), closure)
 
+    @cached_property
+    def _settler(self) -> Settler:
+        return Settler(self._raw)
+
     def settle(self, settlement: Settlement[T]) -> Commit[T]:
-        """Waits for a pending transaction's answer, and commits the closure's edits with it. Call it in a loop."""
-        with settling(settlement) as closure:
-            return Commit(wait_until(self._raw.settle(closure)), closure.value)
+        """Waits for a pending transaction's answer, and commits the closure's edits with it. Call it in a loop.
+
+        If a call is interrupted as it commits, the next call returns that commit, and runs no closure.
+        """
+
+        async def commit() -> Commit[T]:
+            with settling(settlement) as closure:
+                return Commit(await self._raw.settle(closure), closure.value)
+
+        return self._settler.next(commit)
 
     def abandon(self, scope: str, key: str) -> Commit[None]:
         """Declines a transaction that a lost device has left pending. If that device confirms it after all, that wins."""

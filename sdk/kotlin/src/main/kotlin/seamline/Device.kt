@@ -189,9 +189,15 @@ class Device private constructor(internal val raw: RawDevice) {
     ): Outcome<T> =
         Closure { edits(it.spent) }.during { raw.spendOrDefer(needs, wait?.toJavaDuration(), key, intent, it).outcome(it) }
 
-    /** Waits for a pending transaction's answer, and commits the lambda's edits with it. Call it in a loop. */
+    /**
+     * Waits for a pending transaction's answer, and commits the lambda's edits with it. Call it in one loop.
+     * If a call is cancelled as it commits, the next call returns that commit, and runs no lambda.
+     */
+    @Suppress("UNCHECKED_CAST")
     suspend fun <T> settle(edits: Transaction.(Settlement) -> T): Commit<T> =
-        waitFor { Closure { edits(it.settlement()) }.passTo { Commit(raw.settle(it), it.value) } }
+        settler.next { Closure { edits(it.settlement()) }.passTo { Commit(raw.settle(it), it.value) } } as Commit<T>
+
+    private val settler = Settler<Commit<*>>(this)
 
     /** Declines a transaction that a lost device has left pending. If that device confirms it after all, that wins. */
     suspend fun abandon(scope: Scope, key: String): Commit<Unit> = offload { Commit(raw.abandon(scope, key), Unit) }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use seamline_device::Shape;
+use seamline_core::Shape;
 use tokio::sync::watch;
 
 /// By their numbers, oldest first.
+#[doc(hidden)]
 #[derive(Default)]
 pub struct ReadsUnderWay(Mutex<BTreeMap<u64, Read>>);
 
@@ -25,6 +26,7 @@ pub struct Place<'a> {
 }
 
 impl ReadsUnderWay {
+    /// Adds a read of some rows.
     pub fn begin(&self, rows: Vec<Shape>) -> Place<'_> {
         let mut reads = self.lock();
         let number = reads.last_key_value().map_or(0, |(last, _)| last + 1);
