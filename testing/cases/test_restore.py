@@ -528,7 +528,7 @@ def test_a_moved_till_syncs_after_a_restore_without_its_old_site():
     till.sell(1, BEER)
     run(NEW, "move", "--data", till.sync().close().folder, "--token", cluster.token("moved", "till", "south")).must()
     till.open().sync()
-    cluster.must("cluster", "revoke", "north/till")
+    cluster.must("cluster", "revoke", "north/till", "--accept-refusing-tickets")
     if not CONTROL:
         cluster.network.allow(lambda caller, server: caller != till.name or server in cluster.hosts["south"])
     cluster.restore(backup)

@@ -35,7 +35,7 @@ async fn a_moved_device_offers_the_edits_of_its_revoked_id_and_keeps_them_once_a
         deliver_one(&device).await;
         device.close().await;
         Device::move_to(&options.clone().token(cluster.token(name, north()).await)).await.unwrap();
-        cluster.order(&format!("revoke {}", device.identity().name)).await;
+        cluster.order(&format!("revoke {} --accept-refusing-tickets", device.identity().name)).await;
         folders.push(options.directory.join(format!("former-{}", device.identity().device)));
     };
     move_on(till, &cluster, "second").await;
