@@ -36,7 +36,7 @@ def expect_sale_to_outlive_the_database(cluster, till, sale):
     expect(sale in cluster.confirmed(), said)
 
 
-@mark.bug("unseen-5")
+@mark.fixed("unseen-5")
 def test_damage_loses_no_unsent_sale_that_an_earlier_release_saved():
     cluster = Cluster.for_old_apps()
     till = cluster.device("till", binary=NEW if CONTROL else V34).sync()
@@ -48,7 +48,7 @@ def test_damage_loses_no_unsent_sale_that_an_earlier_release_saved():
     expect_sale_to_outlive_the_database(cluster, till, sale)
 
 
-@mark.bug("unseen-6")
+@mark.fixed("unseen-6")
 def test_damage_loses_no_sale_behind_a_large_backlog():
     cluster = Cluster()
     van = cluster.device("member").sync().offline()

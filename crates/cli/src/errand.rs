@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::config::ClusterDirectory;
 use crate::signals::stop_signal;
 
-const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
+pub const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
 /// How long the cluster may fail to answer. That outlasts the loss of any one server.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 /// A recovery whose devices are all in touch ends within moments.

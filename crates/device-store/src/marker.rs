@@ -26,7 +26,9 @@ use rustix::fs::{AtFlags, renameat, unlinkat};
 use rustix::io::Errno;
 use seamline_core::codec;
 
+use super::birthmark::Birthmark;
 use super::open_private;
+use super::witness::with_suffix;
 
 /// What a witness records of its marker.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -52,6 +54,9 @@ pub(super) struct Marker {
     /// The marker with the highest number. Any others have come from a backup.
     latest: Option<Mark>,
     others: Vec<u64>,
+    /// The fingerprint of the marker's file, if that has no creation time. A mark then has the birthmark's too.
+    undated: Option<u32>,
+    birthmark: Birthmark,
     /// No witness has a higher number, as far as the files tell.
     last_number: u64,
 }
@@ -61,31 +66,51 @@ pub(super) fn fingerprint(metadata: &Metadata) -> u32 {
     crc32c::crc32c(&codec::encode(&(metadata.ino(), metadata.created().ok())))
 }
 
+/// The paths that are a stem and a number, in the order of those.
+pub(super) fn numbered(stem: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(stem.with_file_name(""))? {
+        let path = entry?.path();
+        let digits = path.as_os_str().as_encoded_bytes().strip_prefix(stem.as_os_str().as_encoded_bytes());
+        let number = digits.and_then(|digits| str::from_utf8(digits).ok()?.parse().ok());
+        found.extend(number.map(|number| (number, path)));
+    }
+    found.sort();
+    Ok(found)
+}
+
+/// A birthmark that was copied here from another disk goes on counting.
+fn if_undated(file: &Metadata, birthmark: &Birthmark) -> Option<u32> {
+    (file.created().is_err() || birthmark.digest() != 0).then(|| fingerprint(file))
+}
+
 impl Marker {
     /// Looks for the markers of a witness that has `recorded` one. It changes nothing.
     pub fn find(witness_path: &Path, recorded: Option<Mark>) -> io::Result<Self> {
         let witness_path = fs::canonicalize(witness_path)?;
         let directory_path = witness_path.with_file_name("");
-        let mut stem = witness_path.file_name().unwrap_or_default().to_owned();
-        stem.push(".at-");
-        let mut marks = Vec::new();
-        for entry in fs::read_dir(&directory_path)? {
-            let entry = entry?;
-            let name = entry.file_name();
-            let digits = name.as_encoded_bytes().strip_prefix(stem.as_encoded_bytes());
-            if let Some(number) = digits.and_then(|digits| str::from_utf8(digits).ok()?.parse().ok()) {
-                marks.push(Mark { number, fingerprint: fingerprint(&entry.metadata()?) });
-            }
+        let (stem, birthmark) = (with_suffix(&witness_path, ".at-"), Birthmark::find(&witness_path)?);
+        let mut markers = numbered(&stem)?;
+        let (mut latest, mut undated) = (None, None);
+        if let Some((number, path)) = markers.pop() {
+            // An overlay gives a file of its image a new identity when that is first changed, or opened to be written.
+            let opened = File::options().write(true).open(&path);
+            let file = opened.and_then(|file| file.metadata()).or_else(|_| path.symlink_metadata())?;
+            let own = fingerprint(&file);
+            let is_from_before = birthmark.is_unused() && recorded.is_some_and(|it| it.fingerprint == own);
+            let fingerprint = if is_from_before { own } else { own ^ birthmark.digest() };
+            latest = Some(Mark { number, fingerprint });
+            undated = if_undated(&file, &birthmark);
         }
-        marks.sort_by_key(|mark| mark.number);
-        let latest = marks.pop();
         let highest = latest.iter().chain(&recorded).map(|mark| mark.number).max().unwrap_or(0);
         Ok(Self {
             directory: File::open(&directory_path)?,
             directory_path,
-            stem,
+            stem: stem.file_name().unwrap_or_default().to_owned(),
             latest,
-            others: marks.iter().map(|mark| mark.number).collect(),
+            others: markers.into_iter().map(|(number, _)| number).collect(),
+            undated,
+            birthmark,
             // The last run may have died between a write and its rename, and a backup may have that write.
             last_number: highest.saturating_add(1),
         })
@@ -119,19 +144,29 @@ impl Marker {
 
     /// What the next witness must record. The marker is durable before any witness records it.
     pub fn next(&mut self) -> io::Result<Mark> {
-        let latest = match self.latest {
+        let mut latest = match self.latest {
             Some(latest) => latest,
             None => {
-                let file = open_private(&self.directory_path.join(self.name(0)))?;
-                *self.latest.insert(Mark { number: 0, fingerprint: fingerprint(&file.metadata()?) })
+                let file = open_private(&self.directory_path.join(self.name(0)))?.metadata()?;
+                self.undated = if_undated(&file, &self.birthmark);
+                Mark { number: 0, fingerprint: fingerprint(&file) }
             }
         };
+        if let Some(own) = self.undated {
+            // A full disk must still open, and the next write tries again.
+            self.birthmark.make().ok();
+            latest.fingerprint = own ^ self.birthmark.digest();
+        }
+        self.latest = Some(latest);
         self.last_number = self.last_number.saturating_add(2);
         Ok(Mark { number: self.last_number, ..latest })
     }
 
     /// Renames the marker, durably, to what a durable witness has recorded.
     pub fn move_to(&mut self, mark: Mark) -> io::Result<()> {
+        if self.undated.is_some_and(|own| own != mark.fingerprint) {
+            self.birthmark.move_to(&self.directory, mark.number);
+        }
         self.rename_to(mark)?;
         for number in mem::take(&mut self.others) {
             unlinkat(&self.directory, self.name(number), AtFlags::empty()).ok();

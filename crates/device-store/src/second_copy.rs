@@ -5,6 +5,7 @@
 //!
 //! Groups are appended to two files in turn, and a file is emptied once servers have all of its groups.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
 use std::mem;
@@ -17,8 +18,8 @@ use super::block::{compress, decompress};
 use super::{Record, StorageError, open_private, read_if_there, records};
 
 pub(super) const FILE_NAMES: [&str; 2] = ["device.unsent-0", "device.unsent-1"];
-/// Some tens of thousands of sales. Later ones have no copy until servers have those.
-const FILE_BYTES_MAX: usize = 32 << 20;
+/// A copy that is larger than this gives way once the disk has less room than this, since the journal needs that more.
+const SPARED_BYTES: usize = 32 << 20;
 /// Every entry has this number, by which a reader finds the next after some damage.
 const ENTRY_NUMBER: u64 = u64::from_le_bytes(*b"unsent..");
 
@@ -42,24 +43,29 @@ struct Part {
 
 impl SecondCopy {
     /// Takes up what earlier runs have left in an open directory. A file is emptied unless its last group `is_own`, since
-    /// after a restore or a move the device will give its numbers to other groups.
+    /// after a restore or a move the device will give its numbers to other groups. Also returns the numbers of the groups that
+    /// it has.
     pub fn open(
         directory: &Path,
         is_own: impl Fn(u64, &Record) -> Result<bool, StorageError>,
-    ) -> Result<Self, StorageError> {
+    ) -> Result<(Self, BTreeSet<u64>), StorageError> {
+        let mut copied = BTreeSet::new();
         let [first, second] = FILE_NAMES.map(|name| -> Result<Part, StorageError> {
             let mut part = Part { path: std::path::absolute(directory.join(name))?, bytes: 0, last_group: 0 };
             if super::journal::has_bytes(&part.path) {
                 let file = open_private(&part.path)?;
                 // A copy that cannot be read is of no use, and must not keep the device from opening.
                 let bytes = read_if_there(&part.path).unwrap_or_default();
+                let mut numbers = BTreeSet::new();
                 match groups_in(&bytes)
+                    .inspect(|(number, _)| _ = numbers.insert(*number))
                     .last()
                     .and_then(|(number, mut records)| Some((number, records.pop()?)))
                 {
                     Some((number, (key, Some(group)))) if is_own(number, &(key.clone(), group.clone()))? => {
                         part.bytes = bytes.len();
-                        part.last_group = number;
+                        part.last_group = numbers.last().copied().unwrap_or(number);
+                        copied.append(&mut numbers);
                     }
                     _ => file.set_len(0).and_then(|()| file.sync_all())?,
                 }
@@ -68,7 +74,7 @@ impl SecondCopy {
         });
         let mut parts = [first?, second?];
         parts.sort_by_key(|part| std::cmp::Reverse(part.last_group));
-        Ok(Self { parts, unsaved: Vec::new() })
+        Ok((Self { parts, unsaved: Vec::new() }, copied))
     }
 
     /// Takes groups that a sync is about to save.
@@ -88,20 +94,25 @@ impl SecondCopy {
     fn write(&mut self, received: u64) -> io::Result<()> {
         let groups = mem::take(&mut self.unsaved);
         self.parts.iter_mut().filter(|part| part.last_group <= received).try_for_each(Part::empty)?;
-        let Some((last_group, _)) = groups.last() else { return Ok(()) };
+        let Some(&(last_group, _)) = groups.last() else { return Ok(()) };
         if self.parts[1].bytes == 0 {
             self.parts.swap(0, 1);
         }
         let (part, mut bytes) = (&mut self.parts[0], Vec::new());
-        if part.bytes >= FILE_BYTES_MAX {
-            return Ok(());
-        }
         for group in &groups {
             records::encode_onto(&mut bytes, ENTRY_NUMBER, &compress(&codec::encode(group)));
         }
         part.bytes += bytes.len();
-        part.last_group = *last_group;
-        part.open()?.write_all(&bytes)
+        part.last_group = part.last_group.max(last_group);
+        let mut file = part.open()?;
+        file.write_all(&bytes)?;
+        if self.parts.iter().map(|part| part.bytes).sum::<usize>() > SPARED_BYTES {
+            let disk = rustix::fs::fstatvfs(file)?;
+            if disk.f_bavail.saturating_mul(disk.f_frsize) < SPARED_BYTES as u64 {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+        }
+        Ok(())
     }
 }
 
@@ -114,6 +125,7 @@ impl Part {
         if self.bytes > 0 {
             self.open()?.set_len(0)?;
             self.bytes = 0;
+            self.last_group = 0;
         }
         Ok(())
     }

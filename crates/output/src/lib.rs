@@ -2,9 +2,11 @@
 //!
 //! Bytes go only into a draft that this process has just made, so no file that exists is ever cut short or written over. The
 //! draft gets its name once it is whole and synced, and the directory is then synced too. It takes the place of a file only
-//! if its writer has judged that very file. A symbolic link is followed, and stays.
+//! if its writer has judged that very file. A symbolic link is followed, and stays. It needs no more of a file system than a
+//! plain rename.
 
 mod draft;
+mod swap;
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
@@ -65,6 +67,9 @@ impl OutputFile {
         if_taken: IfTaken,
         judge: impl FnOnce(&Path) -> Result<(), E>,
     ) -> Result<Self, E> {
+        if path == Path::new("-") {
+            return Err(io::Error::other("this cannot go to standard output: name a file").into());
+        }
         if metadata(path)?.is_some_and(|found| !found.is_file()) {
             return Err(io::Error::other("that is not a regular file: name one").into());
         }
@@ -87,8 +92,9 @@ impl OutputFile {
         Self::finish_together(vec![self])
     }
 
-    /// Finishes files that must agree. A failure or a kill may leave some missing, but never a new one beside an earlier one.
-    pub fn finish_together(mut files: Vec<Self>) -> io::Result<()> {
+    /// Finishes files that must agree. A failure leaves the earlier ones. A kill may leave some missing, but never a new one
+    /// beside an earlier one.
+    pub fn finish_together(files: Vec<Self>) -> io::Result<()> {
         for file in &files {
             file.sync()?;
             if metadata(&file.path)?.is_some_and(|found| Some(Inode::from(&found)) != file.earlier) {
@@ -96,17 +102,7 @@ impl OutputFile {
                 return Err(io::Error::other(format!("another program has written {path} meanwhile")));
             }
         }
-        for file in files.iter_mut().skip(1) {
-            if file.earlier.take().is_some() {
-                remove(&file.path)?;
-            }
-        }
-        for Self { draft, path, earlier } in files {
-            let _locked =
-                if earlier.is_some() { draft.persist(&path) } else { draft.persist_noclobber(&path) }?;
-            sync_name(&path)?;
-        }
-        Ok(())
+        swap::all(files)
     }
 }
 
@@ -135,7 +131,14 @@ pub fn remove(path: &Path) -> io::Result<()> {
 
 /// Syncs the directory that a file is in.
 pub fn sync_name(path: &Path) -> io::Result<()> {
-    File::open(follow_links(path)?.with_file_name(""))?.sync_all()
+    match File::open(follow_links(path)?.with_file_name("")) {
+        // A folder that can be written and not listed cannot be opened.
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        Err(error) if error.kind() == ErrorKind::PermissionDenied && path.exists() => {
+            Ok(rustix::fs::syncfs(File::open(path)?)?)
+        }
+        directory => directory?.sync_all(),
+    }
 }
 
 /// Unlike [`fs::canonicalize`], it also follows a link to a file that has yet to be made.

@@ -47,6 +47,23 @@ fn a_file_that_appears_meanwhile_stays_and_so_do_those_that_must_agree_with_it()
 }
 
 #[test]
+fn a_file_that_cannot_get_its_name_leaves_all_the_earlier_ones() -> io::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let [orders, ledger] = ["orders", "ledger"].map(|name| directory.path().join(name));
+    fs::write(&orders, "old orders")?;
+    fs::write(&ledger, "old ledger")?;
+    let files = vec![begin(&orders, "new")?, begin(&ledger, "new")?];
+    fs::remove_file(files[1].draft.path())?;
+    assert!(OutputFile::finish_together(files).is_err());
+    assert_eq!([fs::read_to_string(&orders)?, fs::read_to_string(&ledger)?], ["old orders", "old ledger"]);
+
+    OutputFile::finish_together(vec![begin(&orders, "new")?, begin(&ledger, "new")?])?;
+    assert_eq!([fs::read_to_string(orders)?, fs::read_to_string(ledger)?], ["new", "new"]);
+    assert_eq!(fs::read_dir(directory.path())?.count(), 2);
+    Ok(())
+}
+
+#[test]
 fn writers_of_a_small_file_take_turns() -> io::Result<()> {
     let directory = tempfile::tempdir()?;
     let path = &directory.path().join("cluster.toml");

@@ -167,7 +167,10 @@ class Cluster:
 
     def export(self, book: str = "orders", archive: str = "") -> list[Json]:
         path = Path(f"export-{next(self.serial)}.jsonl")
-        self.must("export", "north", f"--{book}", path, *(["--archive", archive] if archive else []))
+        words = ["export", "north", f"--{book}", path, *(["--archive", archive] if archive else [])]
+        ran = self.command(*words)
+        # A case may look at one side of a partition.
+        (self.command(*words, "--accept-missing-edits") if "--accept-missing-edits" in ran.said else ran).must()
         return [json.loads(text) for text in path.read_bytes().splitlines()]
 
     def confirmed(self) -> set[str]:

@@ -32,10 +32,10 @@ const IN_DOUBT: &str = "No stock is granted until they have. If they stay away, 
 pub struct Arguments {
     /// End the recovery now, although edits may then show without the missing ones that they rest on
     #[arg(long)]
-    accept_losing_edits: bool,
+    pub accept_losing_edits: bool,
     /// After lost history, grant stock again now, although a till that is still away may have sold some of it
     #[arg(long)]
-    accept_selling_twice: bool,
+    pub accept_selling_twice: bool,
     /// For programs
     #[arg(long)]
     json: bool,

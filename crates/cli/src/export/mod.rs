@@ -12,9 +12,11 @@ mod table;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
+use seamline_core::{DeviceId, Identity};
 use seamline_device::{Device, Proxy, Role, Scope, Shape, Token};
 use seamline_output::OutputFile;
 use seamline_tickets::{Books, Name, Roster};
@@ -23,7 +25,7 @@ use self::sheet::{Format, Sheet};
 use self::source::Source;
 use self::table::Table;
 use crate::archive::file::Reader;
-use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY, is_read_only};
 use crate::{errand, progress};
 
 #[derive(clap::Args)]
@@ -64,6 +66,10 @@ pub struct Arguments {
     /// Connect through socks5://USER:PASS@HOST:PORT
     #[arg(long, value_name = "URL")]
     proxy: Option<Proxy>,
+    /// Go ahead although silent servers may have the only copies of some sales. The files may then lack any amount of what
+    /// was received
+    #[arg(long, conflicts_with = "archive")]
+    accept_missing_edits: bool,
 }
 
 /// One file to write.
@@ -92,7 +98,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         write(Source::Archive(path), &label.roster(), &mut jobs)?;
     } else {
-        let work = async |device: &Device, directory: &Path| export(device, directory, &mut jobs).await;
+        let work = async |device: &Device, directory: &Path| {
+            if let Err(doubt) = errand::hear_all_receipts(device).await? {
+                ensure!(
+                    arguments.accept_missing_edits,
+                    "nothing was written, since {doubt}. To export what is in reach, add --accept-missing-edits"
+                );
+                eprintln!("The export may lack sales that have receipts, since {doubt}.");
+            }
+            export(device, directory, &mut jobs).await
+        };
         errand::run_with_directory(
             token(&arguments)?,
             arguments.proxy,
@@ -107,9 +122,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn export(device: &Device, directory: &Path, jobs: &mut [Job]) -> Result<()> {
-    if let Err(doubt) = errand::hear_all_receipts(device).await? {
-        eprintln!("The export may lack sales that have receipts, since {doubt}.");
-    }
     for Job { shape, .. } in jobs.iter() {
         device.watch(shape.scope, &shape.prefix)?;
     }
@@ -166,5 +178,15 @@ fn token(Arguments { scope, cluster, token, .. }: &Arguments) -> Result<Token> {
     if let Some(token) = token {
         return Ok(token.clone());
     }
-    errand::token(&ClusterDirectory(cluster), "exporter", *scope, Role::Member)
+    let directory = ClusterDirectory(cluster);
+    match errand::token(&directory, "exporter", *scope, Role::Member) {
+        // It writes nothing under its tag, so it can do without the directory's list of those.
+        Err(error) if is_read_only(&error) => {
+            let device = DeviceId(rand::random());
+            let identity = Identity { device, name: "exporter".into(), home: *scope, role: Role::Member };
+            let expires = SystemTime::now() + errand::TOKEN_LIFETIME;
+            Ok(directory.authority()?.token_for(&directory.topology()?, identity, expires)?)
+        }
+        token => token,
+    }
 }

@@ -82,9 +82,7 @@ pub async fn take_backup(
     let may_be_partial = concession == Concession::Partial;
     let mut census = take_census(dialer, overview, may_be_partial).await;
     let judge = |census: &Census| match census.shortfall() {
-        Some(silent @ Shortfall::Silent(_)) if concession == Concession::None => {
-            Err(BackupError::Incomplete(silent))
-        }
+        Some(shortfall) if concession == Concession::None => Err(BackupError::Incomplete(shortfall)),
         shortfall => Ok(shortfall),
     };
     judge(&census)?;
@@ -102,8 +100,7 @@ pub async fn take_backup(
     census.hold_against(&course);
     let shortfall = judge(&census)?;
 
-    let is_partial = may_be_partial
-        && (by_scope.len() < topology.scopes.len() || matches!(shortfall, Some(Shortfall::Silent(_))));
+    let is_partial = may_be_partial && (by_scope.len() < topology.scopes.len() || shortfall.is_some());
     let is_recorded = !is_partial && set_aside.is_empty();
     let root_line = lines.get_mut(&topology.root).expect("the root has a source");
     match &longest_log {
