@@ -14,9 +14,10 @@ def move(cluster, till, name="moved"):
 
 
 def back_up_and_let_devices_hear(cluster):
-    time.sleep(3)  # A former device chooses the cut that it will ask about.
+    """It leaves the time in which a device of an earlier release would hear of the backup."""
+    time.sleep(3)
     cluster.backup()
-    time.sleep(15)  # Its successor asks every ten seconds.
+    time.sleep(15)
 
 
 @mark.fixed("former-1")
@@ -65,7 +66,7 @@ def erase_after_a_move(is_restored):
 
 
 @mark.fixed("former-2")
-def test_a_backed_up_old_id_that_can_hear_of_no_erasure_is_deleted():
+def test_an_erasure_reaches_a_backed_up_old_id_that_is_revoked_before_a_restore():
     cluster, name = Cluster(south=[1, 2, 3]), noise(24)
     till = cluster.device("till")
     sale, old_id = till.sell(1, BEER, customer={"name": name})["sale"], till.id

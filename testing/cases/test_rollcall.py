@@ -112,10 +112,9 @@ def test_a_till_that_was_moved_just_before_the_backup_needs_no_flag():
         till.close()
     backup = cluster.backup()
     till.open().sync()
-    eventually(lambda: list(till.folder.glob("former-*/backed-up")), 20)
     till.close()
-    for spare in list(till.folder.glob("former-*/backed-up")):  # It may be deleted at any time.
-        shutil.rmtree(spare.parent)
+    for former in till.folder.glob("former-*"):  # As for lack of room.
+        shutil.rmtree(former)
     till.open()
     cluster.restore(backup)
     expect(ends_by_itself(cluster), f"every device is back, and the recovery waits for {missing(cluster)}")

@@ -8,6 +8,7 @@ import openpyxl
 from pytest import mark
 
 from cases.rig import BEER, CONTROL, ENTRY, NEW, Cluster, eventually, expect, result, run, sync, until
+from cases.test_last_copies import back_up_and_let_devices_hear
 
 
 @mark.fixed("shown-price")
@@ -60,7 +61,7 @@ def test_a_gate_whose_port_another_program_has_opens_and_hears_its_neighbour():
         expect(one.scan(ticket) == "duplicate", "both gates admit the ticket")
 
 
-@mark.bug("former-4")
+@mark.fixed("former-4")
 def test_an_older_backup_gets_back_what_a_till_sold_five_moves_ago():
     cluster = Cluster()
     till, older = cluster.device("till"), cluster.backup()
@@ -70,7 +71,7 @@ def test_an_older_backup_gets_back_what_a_till_sold_five_moves_ago():
         run(NEW, "move", "--data", till.sync().close().folder, "--token", cluster.token(f"moved-{number}", "till")).must()
         till.open().sync()
         if number in (0, 3, 4):
-            until(lambda number=number: cluster.backup() and len(list(till.folder.glob("former-*/backed-up"))) > number, 3)
+            back_up_and_let_devices_hear(cluster)
     till.close().open().sync()
     cluster.restore(older)
     is_back = eventually(lambda: all(it["reason"] != "absent" for it in cluster.recovery()["missing"]), 30, 1)

@@ -64,7 +64,6 @@ async fn no_command_decides_without_two_servers_that_are_cut_off_and_each_does_w
         ("cluster remove-row south menu", false, (false, "has 1 version(s)")),
         ("cluster revoke newcomer", false, (true, "")),
         ("export south --orders -", false, (true, "south/fri/main/elsewhere")),
-        ("export south --orders - --accept-missing-edits", true, (true, "south/fri/main/elsewhere")),
         ("erase --matching email=ada@example.com --dry-run", false, (true, "south/fri/main/late")),
         ("erase --matching email=ada@example.com", false, (true, "erased 1 person(s)")),
         (

@@ -221,11 +221,8 @@ async fn a_moved_device_answers_for_its_former_self_until_a_backup_has_the_move(
     until_recovery(&cluster, "whole", &[]).await;
 
     let folder = options.directory.join(format!("former-{}", first.identity().device));
-    eventually("the former device to be a spare", async || {
-        back_up(&cluster).await;
-        folder.join("backed-up").exists()
-    })
-    .await;
+    in_time("a sync", second.sync()).await.unwrap();
+    back_up(&cluster).await;
     second.close().await;
     std::fs::remove_dir_all(folder).unwrap();
     let _second = Device::open(options.clone()).await.unwrap();

@@ -1,9 +1,9 @@
-//! What the root says of the cluster's backups and restores. Devices keep and offer their old groups by it.
+//! What the root says of the cluster's backups and restores.
 
 use std::ops::Range;
 
 use seamline_core::limits::GROUP_DOTS_MAX;
-use seamline_core::{Bytes, Edit, Incarnation, Op, Position, Scope, codec};
+use seamline_core::{Bytes, Edit, Incarnation, Op, Scope, codec};
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Frontier, State};
 use serde::de::DeserializeOwned;
@@ -28,7 +28,7 @@ pub const BEREFT_PREFIX: &str = "$bereft/";
 pub enum BackupStage {
     /// It has its cut, from which servers then keep their logs.
     Begun,
-    /// Its file is whole, so devices may drop the groups in that cut.
+    /// Its file is whole, so servers need keep no log from before that cut.
     Written,
 }
 
@@ -52,11 +52,6 @@ fn value<T: DeserializeOwned>(state: &State, root: Scope, key: &str) -> Result<O
 }
 
 impl Current<'_> {
-    /// Whether the latest backup has a cut.
-    pub fn is_backed_up(&self, cut: Position) -> Result<bool> {
-        Ok(self.latest_backup()?.is_some_and(|backup| backup.includes(cut)))
-    }
-
     /// The cut of the latest whole backup that was written.
     pub fn latest_backup(&self) -> Result<Option<Frontier>> {
         self.root_value(BACKED_UP_KEY)

@@ -44,6 +44,7 @@ pub use outbox::{Action, EnrolError, Outbox, SessionId};
 pub use placement::{FOUNDING_VERSION, PLACEMENT_KEY, Placement, Progress, are_same};
 pub use pressure::Pressure;
 pub use probe::{Phase, Probe, Wait};
-pub use recovery::{MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry};
+pub use recovery::{Missing, Reason, Recovery, RecoveryStage, RollEntry};
 pub use rulings::{AccessOrder, AccessRefusal, Ruling, Rulings};
+pub use seamline_core::roll::MOVED_PREFIX;
 pub use settings::{InvalidTuning, Settings, Tuning};

@@ -33,8 +33,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Current;
 
-pub const MOVED_PREFIX: &str = "$moved/";
-
 /// What a restore began from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {

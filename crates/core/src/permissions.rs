@@ -7,7 +7,8 @@ use crate::key::shortened;
 use crate::limits::{CLAIMS_PER_S_DEFAULT, HOLD_MAX_DEFAULT};
 use crate::protocol::Read;
 use crate::rights::{REFUND_PREFIX, Return, Right};
-use crate::{Area, Edit, Identity, Op, Role, Scope, codec, key};
+use crate::roll::MOVED_PREFIX;
+use crate::{Area, DeviceId, Edit, Identity, Op, Role, Scope, codec, key};
 
 const VOID_PREFIX: &str = "$void/";
 const ERASE_PREFIX: &str = "$erase/";
@@ -95,10 +96,12 @@ impl Permit<'_> {
     /// Checks that it may read a key, or every key with that prefix.
     pub fn check_watch(&self, scope: Scope, key: &str) -> Result<(), Forbidden> {
         let Identity { device, home, role, .. } = *self.identity;
+        let is_whole_id = |id: &str| id.parse::<DeviceId>().is_ok_and(|device| device.to_string() == id);
         let is_allowed = self.is_within(&self.permissions.read, scope, key)
             || (scope == home && key.starts_with(&Right::prefix_of_device(device)))
             || (scope == self.root
-                && key.strip_prefix(RECORD_PREFIX).is_some_and(|writer| writer.contains('/')));
+                && key.strip_prefix(RECORD_PREFIX).is_some_and(|writer| writer.contains('/')))
+            || (scope == self.root && key.strip_prefix(MOVED_PREFIX).is_some_and(is_whole_id));
         if is_allowed { Ok(()) } else { Err(Forbidden::Read(role, scope, shortened(key))) }
     }
 

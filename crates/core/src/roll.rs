@@ -88,6 +88,9 @@ pub struct SentRequest {
     pub items: String,
 }
 
+/// The root's row under this and a device's id says that the device has moved, and that its home has all its groups.
+pub const MOVED_PREFIX: &str = "$moved/";
+
 impl Identity {
     /// Whether a command has enrolled the device for itself, as far as its name and role tell.
     pub fn is_errand(&self) -> bool {

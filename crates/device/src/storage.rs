@@ -31,7 +31,7 @@ pub(crate) enum Table {
     Reservations = b'R',
     /// The seal of each right that the device holds, or that one of its groups uses.
     Seals = b'S',
-    /// How many of the covered groups a backup has.
+    /// How many of the covered groups a backup has. Only earlier releases write or read it.
     BackedUp = b'T',
     /// For some of the device's groups, the rows that they rest on.
     Causes = b'U',

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use seamline_core::protocol::{OwnGroup, Past};
+use seamline_core::protocol::{Hello, OwnGroup, Past, Upload};
 use seamline_device::Options;
 
 use super::*;
@@ -53,11 +53,9 @@ async fn a_moved_device_offers_the_edits_of_its_revoked_id_and_keeps_them_once_a
     let third = Device::open(options.clone()).await.unwrap();
     in_time("a sync", third.sync()).await.unwrap();
     assert!(folders[1].exists());
-    eventually("the former device to be a spare", async || {
-        back_up(&cluster).await;
-        folders[1].join("backed-up").exists()
-    })
-    .await;
+    back_up(&cluster).await;
+    in_time("a sync", third.sync()).await.unwrap();
+    assert!(folders.iter().all(|folder| folder.exists()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -80,4 +78,20 @@ async fn a_gap_is_still_named_once_the_server_that_heard_of_it_has_lost_its_disk
     cluster.restart(1);
     cluster.until_all_serve().await;
     eventually("the alarm", async || cluster.alarms().await.contains("Lost History: raw")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_device_with_too_many_runs_for_one_greeting_is_told_what_it_need_not_upload() {
+    let cluster = Cluster::start(3).await;
+    let till = RawDevice::join(&cluster, north()).await;
+    let mut session = till.welcomed(&cluster, 1).await;
+    let upload = Upload { run: RUN, first: 1, groups: vec![vec![add(north(), "count")]; 5] };
+    let last = OwnGroup { run: RUN, sequence: 5 }.dot(till.id);
+    session.ask(ToServer::Upload(upload), |it| *it == ToDevice::Receipt(last)).await;
+
+    let mut session = till.connect(&cluster, 1).await;
+    session.sender.send(&ToServer::MoreRuns).await.unwrap();
+    let greeting = Hello { late_runs: Vec::from_iter(Some(1..9)), ..hello(vec![RUN]) };
+    let marks = session.ask(ToServer::Hello(greeting), |it| matches!(it, ToDevice::Marks(_))).await;
+    assert_eq!(marks, ToDevice::Marks(vec![OwnGroup { run: RUN, sequence: 4 }.dot(till.id)]));
 }

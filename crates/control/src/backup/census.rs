@@ -80,8 +80,8 @@ impl Census {
 
     /// What to ask a server once a whole backup is written, if this census was taken since.
     ///
-    /// Devices drop what a recorded backup has. So it is recorded only if its cut is also in three members' logs, or in all
-    /// if there are fewer: a cluster that loses two disks should need no restore.
+    /// Servers of an earlier release have devices drop what a recorded backup has. So it is recorded only if its cut is also in
+    /// three members' logs, or in all if there are fewer: a cluster that loses two disks should need no restore.
     pub fn request_to_record(&self, cut: &Frontier) -> Option<BackupRequest> {
         let holders = self.answered.values().filter(|(held, _)| held.covers(cut)).count();
         (holders >= self.members.len().min(HOLDERS_MIN))

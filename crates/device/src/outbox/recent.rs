@@ -7,9 +7,8 @@
 //! A group's record stays where it was committed. One small record says which numbers are kept, and all after those are
 //! the outbox. So any number of groups leave it, or go back, in one small write.
 //!
-//! A group stays until a backup has it, and then for as long as it is among the last few megabytes. But a cluster that is
-//! never backed up must not fill the device's disk, which would refuse its sales. The last group to be dropped is noted, so
-//! that a server can tell whether anything is missing for good.
+//! Nobody can know which backup will be restored. So a group is dropped only for lack of room, and the oldest goes first. The
+//! last group to be dropped is noted, so that a server can tell whether anything is missing for good.
 
 use std::ops::Range;
 
@@ -20,12 +19,12 @@ use serde::{Deserialize, Serialize};
 use super::{Causes, GroupNumber, Queued};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
-/// Some thousands of sales. So much is kept even once a backup has it.
+/// Some thousands of sales. So much is kept even on a full disk.
 const BYTES_KEPT: u64 = 4 << 20;
-/// So much may wait for a backup, unless the disk is nearly full. Then they take up to this many bytes for each that is left.
+/// So much is kept, unless the disk is nearly full. Then they take up to this many bytes for each that is left.
 const BYTES_SPARED: u64 = 128 << 20;
 const BYTES_PER_LAST_ROOM: u64 = 4;
-/// More may only while the disk has this much room for each byte. A salvage needs that.
+/// More is kept only while the disk has this much room for each byte. A salvage needs that.
 const ROOM_PER_BYTE: u64 = 2;
 /// The oldest are dropped until this much is free, so that few cuts have to read any.
 const STEP_BYTES: u64 = 32 << 10;
@@ -79,9 +78,9 @@ impl Recent {
         self.bytes = 0;
     }
 
-    /// Whether there are more than need be kept once a backup has them.
-    pub fn has_surplus(&self) -> bool {
-        self.bytes > BYTES_KEPT
+    /// Whether they and so many other bytes leave no room for any edit that is older than those.
+    pub fn fill_the_room(&self, storage: &dyn Storage, other_bytes: u64) -> bool {
+        self.bytes.saturating_add(other_bytes) + 2 * STEP_BYTES > spared_bytes(storage)
     }
 
     /// The last of them, unless that is a stand-in.
@@ -99,16 +98,10 @@ impl Recent {
         if self.numbers.is_empty() { storage::load(storage, &Table::Dropped.key()) } else { Ok(None) }
     }
 
-    /// The batch that drops some of the oldest, if any should go. The groups up to `safe` are in a backup.
-    pub fn trim(
-        &mut self,
-        storage: &dyn Storage,
-        safe: GroupNumber,
-    ) -> Result<Option<WriteBatch>, StorageError> {
-        let room_bytes = if self.has_surplus() { storage.room_bytes() } else { None };
-        let spared_bytes = room_bytes.map_or(BYTES_SPARED, spared_bytes);
+    /// The batch that drops some of the oldest, if any should go.
+    pub fn trim(&mut self, storage: &dyn Storage) -> Result<Option<WriteBatch>, StorageError> {
+        let bytes_max = if self.bytes > BYTES_KEPT { spared_bytes(storage) } else { BYTES_SPARED };
         let should_drop = |it: &Self, margin_bytes: u64| {
-            let bytes_max = if it.numbers.start <= safe.0 { BYTES_KEPT } else { spared_bytes };
             it.undeleted < it.numbers.start || (it.bytes > bytes_max - margin_bytes && !it.numbers.is_empty())
         };
         if !should_drop(self, 0) {
@@ -182,8 +175,9 @@ impl Recent {
     }
 }
 
-/// How much may wait for a backup, on a disk with so much room left.
-fn spared_bytes(room_bytes: u64) -> u64 {
+/// How much may be kept, with the room that the disk has left.
+fn spared_bytes(storage: &dyn Storage) -> u64 {
+    let Some(room_bytes) = storage.room_bytes() else { return BYTES_SPARED };
     let least = room_bytes.saturating_mul(BYTES_PER_LAST_ROOM).clamp(BYTES_KEPT, BYTES_SPARED);
     least.max(room_bytes / ROOM_PER_BYTE)
 }

@@ -128,7 +128,7 @@ impl<S: Storage> Replica<S> {
         let mut batch = WriteBatch::default();
         let requeued = self.outbox.requeue(self.io.storage(), &mut batch)?;
         self.note_requeued(&mut batch)?;
-        // The backup that was restored may be an earlier one.
+        // An earlier release would drop groups by it.
         batch.delete(Table::BackedUp.key());
         let late_runs = requeued.runs();
         let repeated = (requeued.covered() < self.outbox.covered()).then_some(self.outbox.covered());

@@ -83,32 +83,22 @@ fn an_addition_that_is_uploaded_again_shows_once_all_along() {
     }
 }
 
-/// Covers more than a device keeps unasked. Returns the dots of all.
+/// Covers more than a device keeps on a full disk. Returns the dots of all.
 pub fn cover_too_much(bench: &mut Bench) -> Vec<Dot> {
     (0..100).map(|_| covered(bench, "large", vec![7; 100_000])).collect()
 }
 
-/// Answers the device's question about backups, if it has asked one, with a yes. Returns whether it has.
-pub fn hear_of_backup(bench: &mut Bench) -> bool {
-    let is_one = |message: &mut ToServer| matches!(message, ToServer::IsBackedUp(_));
-    let Some(ToServer::IsBackedUp(cut)) = bench.sent.extract_if(.., is_one).last() else { return false };
-    bench.receive(ToDevice::BackedUp(cut));
-    true
-}
-
-/// The same, after as long as a device waits between questions.
-fn hear_of_later_backup(bench: &mut Bench) {
-    bench.idle_ms(10_000);
-    covered(bench, "small", Vec::new());
-    assert!(hear_of_backup(bench));
+/// From now on the device has room for only the last few megabytes.
+pub fn cramp(bench: &mut Bench) {
+    bench.disk.0.borrow_mut().room_bytes = Some(1 << 20);
 }
 
 #[test]
-fn only_the_last_few_megabytes_are_kept_of_what_a_backup_has() {
+fn only_the_last_few_megabytes_are_kept_once_room_is_short() {
     let mut bench = Bench::online();
     let dots = cover_too_much(&mut bench);
-    assert!(hear_of_backup(&mut bench));
-    hear_of_later_backup(&mut bench);
+    cramp(&mut bench);
+    covered(&mut bench, "small", Vec::new());
     assert!(bench.backup().values().map(Vec::len).sum::<usize>() < 5 << 20);
     lose_cut(&mut bench);
     assert_eq!(deliver(&mut bench).split_last().unwrap().1, &dots[100 - 41..]);
@@ -122,7 +112,7 @@ fn a_group_is_uploaded_again_although_many_megabytes_have_followed_it() {
     assert!(deliver(&mut bench).contains(&dots[0]), "the oldest group is lost");
 }
 
-/// Covers 150 MB while no backup is taken.
+/// Covers 150 MB.
 fn cover_far_too_much(bench: &mut Bench) -> Vec<Dot> {
     (0..15).flat_map(|_| cover_at_once(bench, 100)).collect()
 }
@@ -138,7 +128,7 @@ fn cover_at_once(bench: &mut Bench, count: usize) -> Vec<Dot> {
 }
 
 #[test]
-fn a_cluster_with_no_backup_does_not_fill_the_disk() {
+fn kept_groups_do_not_fill_the_disk() {
     let mut bench = Bench::online();
     let bytes = |bench: &Bench| bench.disk.0.borrow().written.values().map(Vec::len).sum::<usize>();
     bench.disk.0.borrow_mut().room_bytes = Some(280 << 20);
@@ -305,9 +295,9 @@ fn a_stand_in_is_dropped_in_its_turn() {
         crate::salvage::salvage(&mut bench, records);
         deliver_salvaged(&mut bench, &small[8..]);
         let mut dots = vec![small[0], small[4], small[8]];
+        cramp(&mut bench);
         for _ in 0..large_groups {
             dots.push(covered(&mut bench, "large", vec![7; 100_000]));
-            hear_of_backup(&mut bench);
         }
         lose_cut(&mut bench);
         let mut merged = BTreeMap::new();
@@ -501,30 +491,16 @@ fn stale_records_cannot_put_a_salvaged_outbox_out_of_order() {
 }
 
 #[test]
-fn nothing_is_dropped_before_a_backup_has_it_and_a_later_run_can_learn_of_that() {
+fn nothing_is_dropped_for_a_backup() {
     let mut bench = Bench::online();
-    let dots = cover_too_much(&mut bench);
-    let backup = bench.backup();
+    let mut dots = cover_too_much(&mut bench);
+    for _ in 0..3 {
+        bench.idle_ms(10_000);
+        dots.push(covered(&mut bench, "small", Vec::new()));
+        assert!(!bench.sent.iter().any(|message| matches!(message, ToServer::IsBackedUp(_))));
+    }
     lose_cut(&mut bench);
     assert_eq!(deliver(&mut bench), dots);
-
-    bench.restore(backup);
-    bench.connect();
-    // Chores pause after the first cut's tidying.
-    bench.wait_ms(100);
-    assert!(hear_of_backup(&mut bench));
-    hear_of_later_backup(&mut bench);
-    assert!(bench.backup().values().map(Vec::len).sum::<usize>() < 5 << 20);
-}
-
-#[test]
-fn an_answer_stands_only_for_what_was_covered_at_the_checkpoint() {
-    let mut bench = Bench::online();
-    (0..42).for_each(|_| _ = covered(&mut bench, "large", vec![7; 100_000]));
-    let later = cover_too_much(&mut bench);
-    assert!(hear_of_backup(&mut bench));
-    lose_cut(&mut bench);
-    assert_eq!(deliver(&mut bench), later);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use seamline_core::protocol::{Page, ToDevice, ToServer};
 use seamline_core::{Dot, Incarnation};
 
 use crate::bench::*;
-use crate::lost_cuts::{cover_too_much, covered, deliver, hear_of_backup, receive_all};
+use crate::lost_cuts::{cover_too_much, covered, cramp, deliver, receive_all};
 
 fn hear_of_restore(bench: &mut Bench, incarnation: u32) {
     let mut restored = setup(7, 0, None, bench.now).topology;
@@ -78,8 +78,8 @@ fn no_server_can_have_a_device_go_back_that_has_only_lost_a_cut() {
 #[test]
 fn a_greeting_names_the_last_group_before_the_outbox_whether_it_is_kept_or_dropped() {
     let mut bench = Bench::online();
+    cramp(&mut bench);
     let dots = cover_too_much(&mut bench);
-    hear_of_backup(&mut bench);
     bench.restart();
     bench.accept();
     assert_eq!((bench.past.last_kept.unwrap().sequence, bench.past.last_dropped), (100, None));

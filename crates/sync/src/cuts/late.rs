@@ -23,6 +23,8 @@ use serde::{Deserialize, Serialize};
 
 /// How many groups are looked up at a time, since a device may claim to hold any number.
 const STEP_GROUPS: usize = 1024;
+/// Enough for all the runs that a greeting can name, each of which takes two lookups if it came on time.
+const GREETING_STEPS: usize = 3;
 /// How many are looked up for one page.
 const PAGE_GROUPS_MAX: u64 = 8192;
 
@@ -78,6 +80,23 @@ pub(super) fn merged_of(
         marks.push(Dot { writer, sequence: mark });
     }
     Ok(Some((marks, late)))
+}
+
+/// The marks of the late groups that a greeting names, for a session that gets no cuts. They stop one group short, since
+/// such a device goes on only at a receipt.
+pub(crate) fn marks_to_skip(
+    writers: &[WriterId],
+    sequences: &[Range<u64>],
+    home: Scope,
+    state: &State,
+) -> Result<Vec<Dot>> {
+    let (mut late, mut marks) = (LateGroups::new(writers, sequences.to_vec(), &[]), BTreeMap::new());
+    for _ in 0..GREETING_STEPS {
+        if late.advance(state, home, &mut marks)? {
+            break;
+        }
+    }
+    Ok(marks.into_iter().map(|(writer, mark)| Dot { writer, sequence: mark.saturating_sub(1) }).collect())
 }
 
 impl LateGroups {

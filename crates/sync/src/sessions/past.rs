@@ -11,7 +11,7 @@
 
 use seamline_cluster::{Action, Current, SessionId};
 use seamline_core::protocol::{Hello, OwnGroup, Past, ToDevice};
-use seamline_core::{Dot, Identity, Position, WriterId};
+use seamline_core::{Dot, Identity, WriterId};
 use seamline_store::disk::Result;
 
 use super::{Session, Sessions};
@@ -113,17 +113,6 @@ impl Sessions {
         if self.lost_cuts.is_on_disk(self.sessions[&id].identity.device) {
             self.close_with(id, ToDevice::StartOver(current.topology.clone()));
         }
-    }
-
-    /// A device drops the groups that a backup has. It asks again, so a no is not worth a message.
-    pub(super) fn answer_about_backup(
-        &mut self,
-        id: SessionId,
-        cut: Position,
-        current: &Current,
-    ) -> Result<()> {
-        self.answer(id, current.is_backed_up(cut)?.then_some(ToDevice::BackedUp(cut)));
-        Ok(())
     }
 
     fn close_with(&mut self, id: SessionId, message: ToDevice) {

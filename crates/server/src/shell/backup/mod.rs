@@ -118,7 +118,7 @@ pub async fn take_backup(
     };
     pages::write_all(course, lines, Writer::create(path, format, &label, heritage)?, bytes_per_s, show)
         .await?;
-    // The backup is whole either way. Without the record, devices only keep more. It takes a new line, since a server hangs up on
+    // The backup is whole either way. Without the record, servers only keep more log. It takes a new line, since a server hangs up on
     // one that has been idle while larger scopes were read.
     if is_recorded
         && let Some(request) =

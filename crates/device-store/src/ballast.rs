@@ -1,0 +1,33 @@
+//! Room that a large device holds back, for when another program fills its disk.
+//!
+//! Such a device may keep months of old groups, and deleting those needs room too. So a write that finds the disk full deletes
+//! this file and is tried again, and the device then drops old groups in the room that is left.
+
+use std::fs;
+use std::io;
+use std::path::Path;
+
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::database::Database;
+use super::open_private;
+
+const FILE_NAME: &str = "device.ballast";
+/// What filing needs. A smaller database has little to drop, and gets no ballast.
+const BYTES: u64 = 16 << 20;
+const ROOM_BYTES_MIN: u64 = 3 * BYTES;
+
+/// Takes the room, if the database is large and the disk can spare it.
+pub(super) fn take(database: &Database, database_path: &Path) -> io::Result<()> {
+    let path = database_path.with_file_name(FILE_NAME);
+    let is_taken = path.metadata().is_ok_and(|file| file.len() == BYTES);
+    if !is_taken && database.bytes() > Some(BYTES) && database.room_bytes() > Some(ROOM_BYTES_MIN) {
+        fallocate(open_private(&path)?, FallocateFlags::empty(), 0, BYTES)?;
+    }
+    Ok(())
+}
+
+/// Gives the room back. Returns whether there was any.
+pub(super) fn release(database_path: &Path) -> bool {
+    fs::remove_file(database_path.with_file_name(FILE_NAME)).is_ok()
+}
