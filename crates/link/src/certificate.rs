@@ -174,9 +174,8 @@ pub(crate) fn for_root() -> CertificateParams {
     params
 }
 
-/// Whether every server that a root has ever certified can have any connection countersigned, even a newcomer's.
-pub(crate) fn has_always_countersigned(root: &[u8]) -> bool {
-    carried::<u32>(root, FOUNDING_URI_PREFIX) >= Some(Format::V35.into())
+pub(crate) fn is_from_before_format_35(root: &[u8]) -> bool {
+    carried::<u32>(root, FOUNDING_URI_PREFIX) < Some(Format::V35.into())
 }
 
 pub(crate) fn for_device_issuer(commission: Commission) -> CertificateParams {

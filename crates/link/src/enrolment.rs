@@ -145,7 +145,7 @@ async fn ask(
     token: &Token,
     request: &Request,
 ) -> Result<Answer, LinkError> {
-    let needs_second = dialer.has_always_countersigned() && token.hosts().len() >= COUNTERSIGNING_SERVERS_MIN;
+    let needs_second = token.hosts().len() >= COUNTERSIGNING_SERVERS_MIN;
     let (mut sender, mut receiver) = if needs_second {
         let activity = Activity::default();
         let connecting = dialer.connect_countersigned(host, address, &activity);

@@ -121,9 +121,9 @@ impl Dialer {
         })
     }
 
-    /// Whether the cluster is too young for any server to plead a format that has no countersignatures.
-    pub fn has_always_countersigned(&self) -> bool {
-        certificate::has_always_countersigned(&self.root)
+    /// Whether the cluster was founded by release 0.1.0 or 0.2.0.
+    pub fn is_from_before_format_35(&self) -> bool {
+        certificate::is_from_before_format_35(&self.root)
     }
 
     /// The same dialer, for links of no earlier format than `oldest`. At first a dialer offers every format that is spoken.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use seamline_core::protocol::ReadError;
 use seamline_device::{Entry, Read, Scope};
 use seamline_tickets::archive::{Archive, Stage, Standing};
 use seamline_tickets::{Books, Name};
@@ -67,13 +68,16 @@ impl Known {
 
 /// Adds the archives that a cluster may have if it was founded before format 35, since the commands of release 0.2.0 keep no list.
 pub async fn note_earlier(operator: &mut Operator<'_>) -> Result<()> {
-    if operator.directory().dialer(None)?.has_always_countersigned() {
+    if !operator.directory().dialer(None)?.is_from_before_format_35() {
         return Ok(());
     }
     let mut archives = Vec::new();
     for site in Vec::from_iter(operator.overview().placement.topology.scopes.keys().copied()) {
-        archives
-            .extend(of_site(site, operator).await.with_context(|| format!("cannot list {site}'s archives"))?);
+        match of_site(site, operator).await {
+            // A recovery shows no order. The next backup lists them.
+            Err(error) if error.is::<ReadError>() => {}
+            found => archives.extend(found.with_context(|| format!("cannot list {site}'s archives"))?),
+        }
     }
     ARCHIVES.add(operator.directory(), &archives)
 }

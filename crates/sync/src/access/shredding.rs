@@ -25,20 +25,12 @@ const PASS_INTERVAL: Duration = Duration::from_secs(5);
 /// The same while none waits. One may yet come, and be decided.
 const IDLE_PASS_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Which discarded groups are shredded.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Discards {
-    All,
-    /// Those with a row that a lasting erasure binds.
-    Bound,
-}
-
 /// How far one turn has come through a home's quarantine.
-pub(super) struct Turn {
+struct Turn {
     /// Agreed once the quarantine's end is reached.
-    pub progress: Progress,
+    progress: Progress,
     /// The index key up to which nothing is left to remove.
-    pub after: Option<String>,
+    after: Option<String>,
     has_undecided: bool,
 }
 
@@ -62,7 +54,7 @@ impl Shredder {
         }
         let Some(&home) = self.homes.last() else { return Ok(()) };
         let turn = if current.state.hosts(home) {
-            shred(home, (self.after.take(), Discards::Bound), clerk, current)?
+            shred(home, self.after.take(), clerk, current)?
         } else {
             Turn { progress: Progress::Agreed, after: None, has_undecided: true }
         };
@@ -76,12 +68,7 @@ impl Shredder {
 }
 
 /// Removes the spare contents on one page. It goes on to the next page only once the cut shows none on this one.
-pub(super) fn shred(
-    home: Scope,
-    (after, discards): (Option<String>, Discards),
-    clerk: &mut Clerk,
-    current: &Current,
-) -> Result<Turn> {
+fn shred(home: Scope, after: Option<String>, clerk: &mut Clerk, current: &Current) -> Result<Turn> {
     let mut turn = Turn { progress: Progress::Submitted, after, has_undecided: false };
     if clerk.is_releasing(current.state)? {
         return Ok(turn);
@@ -92,7 +79,7 @@ pub(super) fn shred(
         let is_merged = current.state.is_merged(home, dot)?;
         if !is_merged && !is_discarded(device, current) {
             turn.has_undecided = true;
-        } else if is_merged || discards == Discards::All || has_bound_row(home, dot, current)? {
+        } else if is_merged || has_bound_row(home, dot, current)? {
             edits.extend(quarantine::removal_of_contents(current.state, home, dot)?);
         }
     }
