@@ -8,11 +8,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use seamline_core::{Incarnation, Position};
 use seamline_device::Device;
-use seamline_server::{NotedChange, OperatorChange, Records};
+use seamline_server::{Backup, NotedChange, OperatorChange, Records, bars_old_commands};
 
 use crate::config::{ClusterDirectory, read_list};
+use crate::errand;
 use crate::token::append_lines;
-use crate::{errand, tags};
 
 impl ClusterDirectory<'_> {
     pub fn changes_path(&self) -> PathBuf {
@@ -52,11 +52,10 @@ impl ClusterDirectory<'_> {
     }
 
     /// What the directory knows, and a backup may not.
-    pub fn records(&self) -> Result<Records> {
-        let tokens = self.tokens()?;
+    pub fn records(&self, backup: &Backup) -> Result<Records> {
         Ok(Records {
-            tags: tags::list(&read_list(&self.tags_path())?.unwrap_or_default(), tokens.keys().copied()),
-            tokens,
+            are_all_changes_noted: bars_old_commands(backup.state(), &backup.label().topology)?,
+            tokens: self.tokens()?,
             names_without_ids: self.names_without_ids()?,
             changes: self.changes()?,
         })

@@ -5,8 +5,7 @@
 //! whose list is old or lost is no worse off than with none. Two copies of a directory can give out one tag. One site then
 //! enrols only the first of the two devices, and two sites raise an alarm.
 //!
-//! A command that enrols a device of its own draws a tag too. This release marks each tag on a second line, so a restore can tell
-//! when an earlier release's command has run, which noted none of its [changes](crate::changes).
+//! A command that enrols a device of its own draws a tag too.
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -15,16 +14,6 @@ use std::iter::repeat_with;
 use std::path::Path;
 
 use seamline_core::DeviceId;
-
-const MARK: &str = "+";
-
-/// A list's tags in order, each with whether it is marked or is that of one of these tokens.
-pub fn list(text: &str, tokens: impl Iterator<Item = DeviceId>) -> Vec<(String, bool)> {
-    let marked = text.lines().filter_map(|line| line.strip_prefix(MARK)).map(str::to_owned);
-    let noted: HashSet<_> = marked.chain(tokens.map(DeviceId::tag)).collect();
-    let tags = text.lines().filter(|line| !line.is_empty() && !line.starts_with(MARK));
-    tags.map(|tag| (tag.to_owned(), noted.contains(tag))).collect()
-}
 
 /// Draws ids whose tags are not in the list at `path`, and adds those. Several commands may do so at once.
 pub fn draw_devices(path: &Path, count: usize) -> io::Result<Vec<DeviceId>> {
@@ -36,8 +25,7 @@ pub fn draw_devices(path: &Path, count: usize) -> io::Result<Vec<DeviceId>> {
     let drawn = repeat_with(|| DeviceId(rand::random()));
     let devices: Vec<_> = drawn.filter(|device| taken.insert(device.tag())).take(count).collect();
     // The line break comes first, so that a line which a crash cut short spoils no other.
-    let lines: String =
-        devices.iter().map(|device| format!("\n{tag}\n{MARK}{tag}", tag = device.tag())).collect();
+    let lines: String = devices.iter().map(|device| format!("\n{}", device.tag())).collect();
     file.write_all(lines.as_bytes())?;
     file.unlock()?;
     file.sync_all()?;

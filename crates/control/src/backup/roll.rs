@@ -3,6 +3,9 @@
 //! A device is *due* unless the backup shows that nobody can have seen anything later of it: its role only reads, it had
 //! been revoked on every server, or it had moved. Nothing tells an unused token from an absent till, so a token is due too.
 //!
+//! A backup from when servers still took old commands excuses no revoked device, and its recovery never ends by itself. Such a
+//! command may have let that device's groups in, or changed anything, and noted nothing.
+//!
 //! A backup that was taken during a recovery is no better than the one before it. So it passes on its whole roll.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +29,7 @@ use super::{Backup, Label};
 
 const OUTCOME_PREFIX: &str = "$stocked/";
 const KEYED_OUTCOME_PREFIX: &str = "$stocked/key/";
-const UNNOTED_COMMAND: &str = "any `import` or `archive` of an earlier release";
+const UNNOTED_COMMAND: &str = "any command of release 0.1.0 or 0.2.0, which servers still took at the backup";
 const EDITS_PER_GROUP: usize = 1024;
 
 /// What the cluster's directory knows, and a backup may not.
@@ -37,29 +40,11 @@ pub struct Records {
     /// The home and name of each other token. Release 0.1.0 noted no more.
     pub names_without_ids: Vec<(Scope, String)>,
     pub changes: Vec<NotedChange>,
-    /// Each tag that the directory has drawn, oldest first, and whether it knows what for. Earlier releases noted no command.
-    pub tags: Vec<(String, bool)>,
+    /// Whether the backup [bars old commands](seamline_cluster::bars_old_commands). If not, any change may be unnoted.
+    pub are_all_changes_noted: bool,
 }
 
 impl Records {
-    /// Whether a command of an earlier release has drawn a tag since the latest device that the backup has, and since
-    /// the restore that settled what came before.
-    fn has_unnoted_command(
-        &self,
-        enrolled: &BTreeMap<DeviceId, Identity>,
-        settled_before: Incarnation,
-    ) -> bool {
-        let mut known = BTreeSet::from_iter(enrolled.keys().map(|device| device.tag()));
-        for noted in self.changes.iter().filter(|noted| noted.incarnation == settled_before) {
-            if let OperatorChange::BeganAfterTag(tag) = &noted.change {
-                known.insert(tag.clone());
-            }
-        }
-        let later = self.tags.iter().rev().take_while(|(tag, _)| !known.contains(tag));
-        // Release 0.1.0 noted no token's id either, and those are listed by name.
-        later.filter(|(_, is_noted)| !is_noted).count() > self.unlisted(enrolled).len()
-    }
-
     /// The tokens that no roll can call, since neither the directory nor the backup has their ids.
     fn unlisted(&self, enrolled: &BTreeMap<DeviceId, Identity>) -> Vec<String> {
         let mut counts = BTreeMap::<(Scope, &str), i64>::new();
@@ -97,7 +82,7 @@ pub enum OperatorChange {
     Accepted(Scope, Dot),
     /// The incarnation began with an earlier release's `restore --go-back`, and so may have undone earlier changes on purpose.
     WentBack,
-    /// The incarnation began with a restore, when this was the last tag that the directory had drawn.
+    /// Nothing reads it. An earlier release began the incarnation with a restore, when this was the last tag that the directory had drawn.
     BeganAfterTag(String),
     /// A reinstatement answers the device's signed revocation of this number.
     Lifted(DeviceId, u32),
@@ -192,7 +177,7 @@ impl Backup {
                 missing.push((None, command.clone(), Reason::LostChange));
             }
         }
-        if self.records.has_unnoted_command(&enrolled, settled_before) {
+        if !self.records.are_all_changes_noted {
             missing.push((None, UNNOTED_COMMAND.into(), Reason::LostChange));
         }
         let unlisted = self.records.unlisted(&enrolled).into_iter();
@@ -260,6 +245,7 @@ impl Backup {
         let has_all_receipts = self.records.changes.iter().all(|noted| noted.change != in_part);
         let entry = |(device, (name, may_act)): (DeviceId, (String, bool))| {
             let is_revoked = self.label().topology.revoked.contains(&device)
+                && self.records.are_all_changes_noted
                 && has_all_receipts
                 && self.silenced.contains(&device)
                 && !admitted.contains(&device);

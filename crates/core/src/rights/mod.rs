@@ -37,6 +37,7 @@
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
 //! | `$sealed/<device>` | the holder | a server | a count, above zero once it has sold on a link that has [seals](SealedRight) |
 //! | `$sealer/<server>/<age>` | the root | that server | the print of a key with which it has sealed rights, and the day on which it began |
+//! | `$speaks-from-35/<incarnation>/<server>` | the root | that server | a count, above zero once it takes no link of an earlier format |
 //! | `$tag/<tag>/<device>` | the root | a server | a count, above zero once that device has greeted a server of format 35 |
 //! | `$allowance/<incarnation>/$right/<device>` | the root | a server | a count: the share of its [`Allowance`] that the device has used |
 //! | `$unproven/$right/<grant>` | the item | a server | a count, above zero if that right is from before a restore, and was sold from with no proof |

@@ -44,12 +44,15 @@ impl Sessions {
         }
     }
 
-    /// The same before any device calls, since a backup may come first. Call it at every tick.
-    pub(super) fn note_first_sealing_key(&mut self, current: &Current) {
+    /// The same before any device calls, since a backup may come first. For that reason, a server with real links also
+    /// says here that those take no old command. Call it at every tick.
+    pub(super) fn note_first_sealing_key(&mut self, current: &Current) -> Result<()> {
         let can_note = current.state.hosts(current.topology.root);
         if let Some((key, unix_s)) = self.first_sealing_key.take_if(|_| can_note) {
             self.note_key(key, unix_s, current);
+            self.uploads.clerk.accepted.extend(current.bar_to_old_commands()?);
         }
+        Ok(())
     }
 
     fn note_key(&mut self, key: KeyPrint, unix_s: u64, current: &Current) {

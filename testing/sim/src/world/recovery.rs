@@ -26,7 +26,7 @@ impl World {
         let admitted = identities.clone().map(|it| OperatorChange::Admitted(it.device));
         Records {
             names_without_ids: Vec::new(),
-            tags: Vec::new(),
+            are_all_changes_noted: true,
             tokens: identities.map(|it| (it.device, it.name.clone())).collect(),
             changes: admitted.map(|change| NotedChange { change, incarnation, cut: None }).collect(),
         }
