@@ -10,6 +10,6 @@
 
 **What is left.** Servers still make no such check. The command may be killed between its order and its second check, or the reader may take the role in that moment and go offline.
 
-**Test.** `scripts/test-cases K21`, which holds the command up in the middle of its first check. `K21-killed` is expected to fail.
+**Test.** None is left. The check and its hole went when gates of 0.1.0 were [no longer served](../decisions/no-live-old-programs.md).
 
 **Options for `K21-killed`, none built.** No order of checks within the command survives its being killed. It could first record the roles that it means to set, for `archive` to heed. But a killed command would then hold up archives, and a site that is cut off from the root would not see that record. Or hosts could refuse an old reader's scans for an archived list, but an offline gate has admitted by then. Either is a new stored state or a new rule in servers.

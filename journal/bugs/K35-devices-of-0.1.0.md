@@ -1,6 +1,6 @@
 # Devices of 0.1.0 misjudge some transfers, exits and spellings
 
-**Found by** reasoning, as each of those was mended for later devices. **It is not fixed.**
+**Found by** reasoning, as each of those was mended for later devices. It ended when such devices were [no longer served](../decisions/no-live-old-programs.md).
 
 | what an old device does | judgement |
 | --- | --- |
@@ -11,4 +11,4 @@
 
 The first three are decided by the old library's own code. The bound in the last keeps a forged sale from stalling a server. Updating the app ends all four.
 
-**Test.** `scripts/test-cases K35` is expected to fail.
+**Test.** `scripts/test-cases raising-2` shows that they are kept out.

@@ -1,4 +1,4 @@
-# third-2: a till that 0.2.0 reinstated and revoked again is excused from the roll (open)
+# third-2: a till that 0.2.0 reinstated and revoked again was excused from the roll
 
 **Found by** the test pass that tried to break [the fix of handover-2](handover-2-reinstated-by-an-earlier-release.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The directory has only that release's last ruling, which is the backup's too.
 
-**Fix.** None built. Waiting for every revoked device whenever `cluster.toml` is later than such a backup would do, at the price of the flag. There was no time to try that.
+**Fix.** A backup from before old commands were [no longer served](../decisions/no-live-old-programs.md) excuses no revoked till, and its recovery needs the flag.
 
-**Test.** The case `third-2`, which is expected to fail.
+**Test.** The case `third-2`, and `raising-6`.

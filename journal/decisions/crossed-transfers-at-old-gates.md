@@ -1,5 +1,7 @@
 # Crossed transfers at old gates
 
+This design was removed when [old programs were no longer served](no-live-old-programs.md).
+
 **Problem.** A gate of 0.1.0 voids a code only if some row ends the code's own line. A refund that crosses a transfer does not know the heir's id, so the old gate admitted the heir, whose seat was on sale again. An old till also offered to refund the heir.
 
 Only the choice was built.

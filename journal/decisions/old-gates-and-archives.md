@@ -1,5 +1,7 @@
 # Gates of 0.1.0, and an archived day
 
+This design was removed when [old programs were no longer served](no-live-old-programs.md).
+
 **The problem.** A gate of 0.1.0 admits on trust any code that its list lacks. After an archive, it admitted used and refunded codes of that day, online and synced.
 
 | option | why not |
