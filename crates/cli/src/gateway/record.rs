@@ -1,11 +1,10 @@
 //! The row in which the answer to an idempotency key is kept.
 //!
-//! It is JSON. That of the largest order is more than a value holds, and repeats itself much. So from format 35 a large
+//! It is JSON. That of the largest order is more than a value holds, and repeats itself much. So a large
 //! one is a zstd frame, with which no JSON begins.
 
 use std::io::{BufReader, Read};
 
-use seamline_core::Format;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -21,9 +20,9 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn encode(&self, format: Format) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let json = serde_json::to_vec(self).expect("JSON can be written to memory");
-        if format < Format::V35 || !(PLAIN_BYTES_MAX..JSON_BYTES_MAX).contains(&json.len()) {
+        if !(PLAIN_BYTES_MAX..JSON_BYTES_MAX).contains(&json.len()) {
             return json;
         }
         zstd::bulk::compress(&json, zstd::DEFAULT_COMPRESSION_LEVEL).unwrap_or(json)
