@@ -155,8 +155,8 @@ def test_a_released_seat_whose_sale_arrived_before_finalize_does_not_sell_after_
     cluster.must("cluster", "reinstate", till.id, "--accept-selling-twice")
     assert till.online().syncs()
     until(lambda: sale in cluster.confirmed())
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
+    cluster.raise_format()
+    office.update()
     time.sleep(2)  # The seams make up for what they could not record.
     second = result(office.offer(2, seat("A1")))
     expect(second != "confirmed", "the books had a sale of A1 at `finalize`, and it was then sold again")

@@ -2,7 +2,7 @@
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, V34, Cluster, eventually, expect, result, seat, until
+from cases.rig import BEER, CONTROL, NEW, V34, V35, Cluster, eventually, expect, result, seat, until
 from cases.test_handover import expect_no_refund_alone
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
 
@@ -27,18 +27,18 @@ def test_a_backup_that_may_lack_edits_excuses_no_revoked_till():
     expect_no_refund_alone(cluster, desk, sale)
 
 
-@mark.bug("handover-2-accept")
+@mark.fixed("handover-2-accept")
 def test_a_till_whose_sale_an_earlier_release_accepted_after_the_backup_is_on_the_roll():
-    """The control accepts with this release's command."""
+    """The control accepts with a command that notes it."""
     cluster = Cluster(binary=V34)
-    till, desk = cluster.device("till", binary=NEW).offline(), cluster.device("supervisor", binary=NEW)
+    till, desk = cluster.device("till", binary=V35).offline(), cluster.device("supervisor", binary=V35)
     sale = till.sell(1, BEER)["sale"]
     cluster.must("cluster", "revoke", till.id)
     backup = cluster.backup()
     till.online()
     until(lambda: "1 groups" in cluster.must("cluster", "quarantine"), 1)
     till.close()
-    cluster.binary = NEW if CONTROL else V34
+    cluster.binary = V35 if CONTROL else V34
     cluster.must("cluster", "accept", till.id)
     until(lambda: desk.order(sale))
     desk.ask("refund", sale=sale)

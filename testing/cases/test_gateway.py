@@ -281,16 +281,15 @@ def test_an_archive_deletes_nothing_from_the_stream_of_an_old_gateway_that_was_s
     follower.catch_up()
     until(cluster.export)
     gateway.stop()
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
+    cluster.raise_format()
+    gateway.binary = NEW
     if CONTROL:
         gateway.start()
         follower.catch_up()
-    archived = cluster.command("archive", "fri.archive", *FRIDAY, "--accept-old-gates")  # A member may also scan.
-    assert archived.worked or "--accept-old-gateways" in archived.said
+    cluster.must("archive", "fri.archive", *FRIDAY)
     gateway.stop()
     gateway.start()
-    is_deleted = eventually(lambda: follower.catch_up() and not all(it["order"] for it in follower.sales.values()), 60 * archived.worked)
+    is_deleted = eventually(lambda: follower.catch_up() and not all(it["order"] for it in follower.sales.values()), 60)
     expect(not is_deleted, "the stream reports archived sales as gone")
 
 

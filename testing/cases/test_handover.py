@@ -2,7 +2,7 @@
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, FRIDAY, NEW, V34, Cluster, Device, eventually, expect, line, sync, until
+from cases.rig import BEER, CONTROL, FRIDAY, NEW, V34, V35, Cluster, Device, eventually, expect, line, sync, until
 
 
 def ends_by_itself(cluster):
@@ -39,12 +39,12 @@ def test_a_till_that_was_revoked_while_its_region_was_away_is_on_the_roll():
 
 @mark.fixed("handover-2")
 def test_a_till_that_an_earlier_release_reinstated_after_the_backup_is_on_the_roll():
-    """The control gives the same order with this release's command."""
+    """The control gives the same order with a command that notes it."""
     cluster = Cluster(binary=V34)
-    till, desk = cluster.device("till", binary=NEW), cluster.device("supervisor", binary=NEW)
+    till, desk = cluster.device("till", binary=V35), cluster.device("supervisor", binary=V35)
     cluster.must("cluster", "revoke", till.id)
     backup = cluster.backup()
-    cluster.binary = NEW if CONTROL else V34
+    cluster.binary = V35 if CONTROL else V34
     cluster.must("cluster", "reinstate", till.id)
     sale = till.sell(1, BEER)["sale"]
     assert till.syncs()
@@ -59,10 +59,10 @@ def test_a_till_that_an_earlier_release_reinstated_after_the_backup_is_on_the_ro
 
 @mark.fixed("handover-3")
 def test_an_import_that_an_earlier_release_made_after_the_backup_is_named():
-    """The control imports with this release's command."""
+    """The control imports with a command that notes it."""
     cluster = Cluster(binary=V34)
-    till, backup = cluster.device("till", binary=NEW), cluster.backup()
-    cluster.binary = NEW if CONTROL else V34
+    till, backup = cluster.device("till", binary=V35), cluster.backup()
+    cluster.binary = V35 if CONTROL else V34
     cluster.load("scope,item,stock\nnorth,cup,10\n").must()
     sale = till.sell(1, line("cup"))["sale"]
     assert till.syncs()
@@ -78,16 +78,15 @@ def test_an_import_that_an_earlier_release_made_after_the_backup_is_named():
 
 @mark.fixed("handover-4")
 def test_erasing_after_a_restore_names_an_archive_of_an_earlier_release():
-    """The cluster is upgraded and backed up in between. The control archives with this release's command."""
+    """The cluster is upgraded and backed up in between. The control archives with a command that notes it."""
     cluster = Cluster(binary=V34)
-    till = cluster.device("till", binary=NEW)
+    till = cluster.device("till", binary=V35)
     till.sell(1, BEER, customer={"email": "ada@example.com"})
     assert till.syncs()
     backup = cluster.backup()
-    cluster.binary = NEW if CONTROL else V34
+    cluster.binary = V35 if CONTROL else V34
     cluster.must("archive", "fri.archive", *FRIDAY)
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
+    cluster.raise_format()
     cluster.backup()
     cluster.restore(backup)
     cluster.recovery("--accept-losing-edits")

@@ -5,7 +5,7 @@ import zipfile
 import openpyxl
 from pytest import mark
 
-from cases.rig import CONTROL, NEW, OLD, Cluster, expect, result
+from cases.rig import CONTROL, OLD, Cluster, expect, result
 
 
 def is_taken(imported):
@@ -102,11 +102,7 @@ def test_a_catalog_that_the_old_release_imported_can_be_imported_again():
             yield cluster.load(f'scope,item,stock,seats\nnorth,hall-{number},,"{seats}"\nnorth,{new_item}-{number},50,\n')
 
     assert all(imported.worked for imported in import_all("cap"))
-    cluster.binary = OLD if CONTROL else NEW
+    if not CONTROL:
+        cluster.raise_format()
     for imported in import_all("shirt"):
         expect(*imported)
-    if not CONTROL:
-        cluster.upgrade()
-        cluster.must("cluster", "finalize")
-        for imported in import_all("poster"):
-            expect(*imported)

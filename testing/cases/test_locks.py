@@ -6,7 +6,7 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, OLD, V34, Cluster, eventually, expect, sync, until
+from cases.rig import BEER, CONTROL, NEW, OLD, V34, V35, Cluster, eventually, expect, sync, until
 from cases.rig.cluster import SHIPPED_ROLES
 from cases.test_nearby import revoke_on_site
 from cases.test_operator import pages
@@ -64,8 +64,7 @@ def test_an_erasure_finds_a_name_in_mixed_case(name, typed):
 def test_an_item_of_the_old_release_can_be_given_its_price():
     cluster, seats = Cluster(binary=OLD), "1A 1B 1C 1D" if CONTROL else "1A 1B\n1C 1D"
     cluster.load(f'scope,item,stock,seats\nnorth,hall,,"{seats}"\n').must()
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
+    cluster.raise_format()
     expect(*cluster.load(f'scope,item,stock,seats,price\nnorth,hall,,"{seats}",30.00\n'))
 
 
@@ -84,11 +83,11 @@ def test_a_renewal_costs_an_honest_till_nothing_at_a_restore(way):
 
     if way == "enrols before the restart":
         renew()
-    till = cluster.device("till", binary=NEW)
+    till = cluster.device("till", binary=V35 if is_early else NEW)
     sale = till.sell(1, BEER)["sale"]
     till.sync().close()
     if is_early:
-        cluster.upgrade()
+        cluster.upgrade(V35)
     if way != "enrols before the restart":
         renew()
     for number in hosts:
@@ -97,8 +96,11 @@ def test_a_renewal_costs_an_honest_till_nothing_at_a_restore(way):
         cluster.must("cluster", "finalize")
     time.sleep(4)  # The root's seam records the generations, and any command then copies them into cluster.toml.
     cluster.must("cluster", "show")
+    cluster.install()
     cluster.restore(backup)
-    till.open()
+    till.update()
+    if is_early:
+        cluster.accept_losses()  # Its backup is of format 34.
     expect(till.syncs(25) and sale in cluster.confirmed(), f"a received sale is not back: {till.status('last_error')}")
 
 
@@ -127,16 +129,16 @@ def test_a_reinstated_till_stays_so_when_a_gate_brings_its_old_code_after_a_rest
 @mark.bug("locks-7")
 def test_an_erasure_binds_the_note_that_an_updated_app_wrote_before_it_heard_of_finalize():
     cluster = Cluster(binary=V34)
-    desk = cluster.device("supervisor", binary=NEW)
+    desk = cluster.device("supervisor", binary=V35)
     sale = desk.sell(1, BEER, customer={"name": "Ada"})["sale"]
     desk.sync().offline()
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
+    cluster.raise_format()
     if CONTROL:
         desk.online().sync().offline()
     desk.ask("note", sale=sale, text="ring Ada")
+    desk.close().binary = NEW
     cluster.must("erase", "--matching", "name=Ada")
-    desk.online().sync()
+    desk.open().sync()
     expect(eventually(lambda: "ring Ada" not in json.dumps(cluster.export()), 15, 2), "the note outlives the erasure")
 
 

@@ -2,12 +2,13 @@
 
 import http.client
 import json
+import shutil
 import time
 from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CLONE, CONTROL, NEW, OLD, Cluster, Device, Refused, eventually, expect, run, until
+from cases.rig import BEER, CLONE, CONTROL, NEW, OLD, V35, Cluster, Device, Refused, eventually, expect, run, until
 from cases.rig.disks import full, move_to_small_disk, no_room_for
 
 
@@ -34,8 +35,7 @@ def test_a_restore_beside_an_unreadable_configuration_keeps_its_revocations():
 def test_revoking_on_site_does_not_pick_the_replacement_of_a_till_of_the_same_name():
     cluster = Cluster(binary=NEW if CONTROL else OLD)
     stolen = cluster.device("member", "till-1")
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
+    cluster.raise_format()
     honest = Device("replacement").open("--token", cluster.token("till-1", "member")).sync()
     cluster.kill()
     worked, said = cluster.command("cluster", "revoke", "north/till-1", "--on-site")
@@ -106,9 +106,9 @@ def test_add_server_can_be_repeated_after_a_full_disk():
 
 
 @mark.fixed("operator-8")
-def test_finalize_strands_no_removed_server_that_has_the_only_copy_of_a_sale():
+def test_a_raise_strands_no_removed_server_that_has_the_only_copy_of_a_sale():
     cluster = Cluster(is_proxied=True, binary=OLD, north=[2, 3, 4], spares=[5])
-    cluster.binary = NEW
+    cluster.binary = V35
     till = cluster.device("member", "till")
     till.sell("first", BEER)
     till.sync()
@@ -116,15 +116,20 @@ def test_finalize_strands_no_removed_server_that_has_the_only_copy_of_a_sale():
     sales = {till.sell(id, BEER)["sale"] for id in range(3)}
     assert till.syncs()
     till.kill()
+    own_config = shutil.copy(cluster.folder / "cluster.toml", "own.toml")  # The operator's file will lack their addresses.
+    for number in (4, 5):
+        command = cluster.servers[number].command
+        command[command.index("--config") + 1] = own_config
     order = ["cluster", *cluster.network.proxy("office")]
     for number in (4, 5):
         cluster.must(*order, "replace", number)
-    cluster.upgrade(1, 2, 3)
     if CONTROL:
         cluster.network.split()
         time.sleep(15)
-    cluster.command(*order, "finalize")
+    cluster.raise_format(1, 2, 3)
     cluster.network.split()
+    cluster.kill(4, 5)
+    cluster.start(4, 5, flags=["--raise-format"])
     expect(eventually(lambda: sales <= cluster.confirmed(), 40, 2), "three received sales never arrive")
 
 

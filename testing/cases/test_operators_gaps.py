@@ -64,16 +64,14 @@ def expect_a_lost_sale_to_keep_its_seat(cluster):
 
 
 def upgraded(**layout):
-    """A cluster of format 34 on this build. Only the control finalizes it."""
+    """A cluster of format 34 that this build has taken over."""
     cluster = Cluster(binary=V34, **layout)
-    cluster.upgrade()
-    if CONTROL:
-        cluster.must("cluster", "finalize")
+    cluster.raise_format()
     return cluster
 
 
-@mark.bug("unseen-18")
-def test_lost_history_stops_grants_before_finalize():
+@mark.fixed("unseen-18")
+def test_lost_history_stops_grants_after_a_raise():
     expect_a_lost_sale_to_keep_its_seat(upgraded())
 
 
@@ -88,9 +86,9 @@ def test_lost_history_stops_grants_although_a_server_was_once_shut_out():
     expect_a_lost_sale_to_keep_its_seat(cluster)
 
 
-@mark.bug("unseen-24")
+@mark.fixed("unseen-24")
 @mark.parametrize("command", ["discard", "release"])
-def test_no_command_overlooks_a_sale_on_two_servers_that_are_cut_off_before_finalize(command):
+def test_no_command_overlooks_a_sale_on_two_servers_that_are_cut_off_after_a_raise(command):
     cluster = upgraded(is_proxied=True, spares=[4])
     cluster.office(arena=ARENA).close()
     till, operator = cluster.device("till"), cluster.network.proxy("operator")
@@ -111,8 +109,8 @@ def test_no_command_overlooks_a_sale_on_two_servers_that_are_cut_off_before_fina
     expect(not ran.worked, f"two servers have the till's sale, and `{command}` says: {ran.said}")
 
 
-@mark.bug("unseen-22")
-def test_a_released_seat_whose_sale_has_arrived_does_not_sell_before_finalize():
+@mark.fixed("unseen-22")
+def test_a_released_seat_whose_sale_has_arrived_does_not_sell_after_a_raise():
     cluster = upgraded()
     office, till = cluster.office(arena=ARENA), cluster.device("till")
     till.hold("arena", seats=["14C"])

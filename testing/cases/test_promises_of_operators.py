@@ -142,24 +142,22 @@ def test_a_restore_books_sealed_sales_and_unsealed_ones_only_up_to_their_roles_l
     expect(sold() == {"sealed": 6, "unsealed": 4}, str(sold()))
 
 
-def test_a_till_loses_nothing_when_every_server_goes_back_to_before_finalize():
+def test_a_till_loses_nothing_when_every_server_goes_back_to_before_the_raise():
     cluster = Cluster(binary=V34)
-    cluster.upgrade()
     till = cluster.device("till")
     cluster.kill()
     for number, server in cluster.servers.items():
         shutil.copytree(server.data, f"copy-{number}")
-    cluster.restart()
-    until(lambda: cluster.command("cluster", "finalize").worked, 1)
-    sales = {till.sync().sell(1, BEER)["sale"]}
+    cluster.raise_format()
+    sales = {till.update().sync().sell(1, BEER)["sale"]}
     till.sync()
     cluster.kill()
     sales.add(till.sell(2, BEER)["sale"])
     for number, server in cluster.servers.items():
         shutil.rmtree(server.data)
         shutil.copytree(f"copy-{number}", server.data)
-    cluster.restart()
-    until(lambda: cluster.command("cluster", "finalize").worked, 1)
+    cluster.raise_format()
+    until(lambda: cluster.command("cluster", "recovery", "--accept-selling-twice").worked and till.syncs(3))
     expect(till.syncs() and cluster.confirmed() == sales, "a saved sale is missing")
 
 

@@ -62,12 +62,11 @@ def test_lost_stock_that_is_added_again_after_finalize_is_not_oversold():
     till.sell("early", line("shirt", count=4))
     till.sync().offline()
     cluster.restore(backup)
-    cluster.upgrade()
     if not CONTROL:
         sync(till.online(), office)
         time.sleep(2)  # The seam takes word of the late sale.
-    cluster.must("cluster", "finalize")
-    sync(till.online(), office)
+    cluster.raise_format()
+    sync(till.update(), office.update())
     office.create("shirt", 10)
     sold = 4 + [result(till.offer(number, line("shirt"), wait_ms=3000)) for number in range(10)].count("confirmed")
     till.sync()
@@ -165,7 +164,7 @@ def test_after_two_restores_a_backup_replaces_those_that_it_has_all_of():
     replace_an_older_backup(NEW, 2)
 
 
-@mark.bug("rollout-8")
+@mark.fixed("rollout-8")
 def test_after_a_restore_of_format_33_a_backup_replaces_those_that_it_has_all_of():
     replace_an_older_backup(OLD, 1)
 
@@ -173,9 +172,9 @@ def test_after_a_restore_of_format_33_a_backup_replaces_those_that_it_has_all_of
 def replace_an_older_backup(release, restores):
     cluster = Cluster(binary=NEW if CONTROL else release)
     cluster.must("backup", "monday")
-    cluster.upgrade()
     for _ in range(1 if CONTROL else restores):
         cluster.must("backup", "tuesday")
+        cluster.install()
         cluster.restore("tuesday")
     ran = cluster.command("backup", "monday")
     expect(ran.worked, ran.said)

@@ -150,8 +150,7 @@ def test_a_gateway_that_is_upgraded_and_moved_in_one_stop_invents_no_lost_sale()
     follower = Follower(gateway)
     follower.catch_up()
     gateway.stop()
-    cluster.upgrade()
-    cluster.must("cluster", "finalize")
+    cluster.raise_format()
     gateway.binary = NEW
     move = NEW, "move", "--data", gateway.folder, "--token", cluster.token("web", "member", "south")
     if CONTROL or "open it once" in run(*move).said:

@@ -165,10 +165,12 @@ def test_a_code_whose_refund_crossed_an_upgrade_is_void_at_an_exit_too():
 @mark.parametrize("change", ["upgrade", "transfer"])
 def test_the_old_code_of_a_change_at_format_34_is_not_taken_for_a_refunded_one(change):
     cluster = Cluster(binary=V34)
-    desk, gate = cluster.device("supervisor"), cluster.gate(binary=NEW)
+    desk, gate = cluster.device("supervisor"), cluster.gate()
     old = desk.sell(1, ENTRY, codes=True)
     desk.sync().ask(change, sale=old["sale"], to=ENTRY | {"item": "vip"} if change == "upgrade" else {"name": "Bo"}, codes=True)
-    sync(desk, gate)
+    desk.sync().close()
+    cluster.raise_format()
+    gate.update().sync()
     expect(gate.scan(old, exit=True) == "left", "the exit of a guest whose entry this gate missed does not count")
 
 

@@ -6,7 +6,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, V34, Cluster, Device, eventually, expect, line, result, run, sync, until
+from cases.rig import BEER, CONTROL, NEW, V34, V35, Cluster, Device, eventually, expect, line, result, run, sync, until
 from cases.rig.wifi import Wifi
 from cases.test_nearby import expect_one_entry, gates_and_ticket, open_on
 from cases.test_tape import ends_by_itself, expect_no_refund_alone, missing, refund
@@ -31,11 +31,11 @@ def test_a_recovery_waits_for_a_copy_that_was_already_running_when_its_original_
     expect_no_refund_alone(cluster, desk, sale)
 
 
-@mark.bug("third-2")
+@mark.fixed("third-2")
 def test_a_recovery_waits_for_a_till_that_an_earlier_release_reinstated_and_revoked_again():
     """The control leaves it reinstated."""
     cluster = Cluster(binary=V34)
-    till, desk = cluster.device("till", binary=NEW), cluster.device("supervisor", binary=NEW)
+    till, desk = cluster.device("till", binary=V35), cluster.device("supervisor", binary=V35)
     cluster.must("cluster", "revoke", till.id)
     backup = cluster.backup()
     cluster.must("cluster", "reinstate", till.id)

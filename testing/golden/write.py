@@ -136,6 +136,7 @@ def lose_sales_to_a_restore(festival):
     shutil.copytree(restored, festival.folder, dirs_exist_ok=True)
     festival.start(range(1, 6), "--found")
     till = festival.open("till")
+    festival.order("recovery", "--accept-losing-edits")
     wait_until(lambda: till.call("sync") is not None, "the late groups are delivered")
     ask(till, "release", item="arena", seats=SEATS[0][2:] + SEATS[1][:6])
     ask(till, "release", scope="tour", item="cap", count=500)

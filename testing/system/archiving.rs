@@ -1,10 +1,7 @@
 //! Archiving a day: what leaves, what stays, and what nobody notices.
 
 use std::fs;
-use std::time::Duration;
 
-use seamline_core::Shape;
-use seamline_core::protocol::{Hello, ShapeId, ToDevice, Watched};
 use seamline_tickets::{Money, Offer, Sale};
 use serde_json::{Value, json};
 
@@ -210,85 +207,4 @@ async fn an_archived_code_admits_nobody_and_late_transfers_and_scans_accuse_nobo
     let refunded = gate.ask(scan(1)).await.to_string();
     assert!(refunded.contains("wrong_day"), "{refunded}");
     assert_no_alarm(&cluster).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_gate_of_format_33_comes_to_hold_an_archived_list() {
-    let roles = format!("{SHIPPED_ROLES}\n[role.usher]\nread = ['@home:gate/']");
-    let mut cluster = Cluster::start_with(3, &roles).await;
-    let mut office = Staff::open_shop(&cluster, "office", north()).await;
-    let request = json!({ "op": "sell", "sale": sale("s"), "lines": [line("1A", 5)], "gate_site": "south" });
-    office.until(request, json!({ "outcome": "confirmed" })).await;
-    catch_up(&mut office).await;
-    let join =
-        async |cluster: &Cluster, role| RawDevice::join_as(cluster, south(), role).await.of_format_33();
-    let (gate, till) = (join(&cluster, "gate").await, join(&cluster, "till").await);
-    for server in 1..=3 {
-        gate.welcomed(&cluster, server).await;
-    }
-    let command = |cluster: &Cluster| cluster.command("archive", &format!("fri.archive {ARCHIVE}"));
-    assert_fails(&mut command(&cluster), &format!("{} south/raw runs 0.1.0", gate.id)).await;
-    for server in 1..=3 {
-        cluster.stop(server).await;
-        cluster.restart(server);
-    }
-    cluster.until_all_serve().await;
-    assert_fails(&mut command(&cluster), &format!("{} south/raw has not called", gate.id)).await;
-    assert!(!cluster.path("fri.archive").exists());
-
-    till.welcomed(&cluster, 1).await;
-    cluster.order(&format!("revoke {}", gate.id)).await;
-    cluster.order(&format!("discard {}", gate.id)).await;
-    eventually("the archive", async || command(&cluster).status().await.unwrap().success()).await;
-    for server in 1..=3 {
-        let reader = cluster.device_at(&format!("reader-{server}"), south(), server).await;
-        eventually("the marker", async || {
-            reader
-                .fetch(south(), &["gate/fri/north/fri/~archived"], &[])
-                .await
-                .is_ok_and(|it| !it.entries.is_empty())
-        })
-        .await;
-    }
-
-    let watch = |id, prefix: &str| {
-        let shape = Shape::new(south(), prefix);
-        Watched { id: ShapeId(id), shape, interval: Duration::ZERO, held: false, staged: None }
-    };
-    for (role, prefix, is_given) in [
-        ("gate", "gate/fri/", false),
-        ("gate", "gate/fri/north/", false),
-        ("gate", "gate/fri", false),
-        ("gate", "gate/fr", false),
-        ("gate", "gate/", false),
-        ("member", "", false),
-        ("gate", "gate/fr/", true),
-        ("gate", "gate/s", true),
-        ("usher", "gate/", true),
-    ] {
-        let greeting = Hello { shapes: vec![watch(1, prefix), watch(2, "gate/sat/")], ..hello(vec![RUN]) };
-        let (mut session, _) = join(&cluster, role).await.greeted_with(&cluster, 1, &greeting).await;
-        let last = ShapeId(if is_given { 1 } else { 2 });
-        let has_last = |message: &ToDevice| {
-            let ToDevice::Cut(cut) = message else { return false };
-            assert!(is_given || cut.shapes.iter().all(|(id, _)| *id == last), "{role} {prefix:?}: {cut:?}");
-            cut.shapes.iter().any(|(id, _)| *id == last)
-        };
-        session.until(has_last).await.unwrap();
-    }
-
-    let usher = join(&cluster, "usher").await;
-    usher.welcomed(&cluster, 1).await;
-    let let_ushers_create = |area: &str| {
-        let role = format!("[role.usher]\nread = ['@home:gate/']\ncreate = ['{area}']");
-        fs::write(cluster.path("roles.toml"), role).unwrap();
-    };
-    let_ushers_create("@home:gate/sat/");
-    cluster.order("set-roles roles.toml").await;
-    let_ushers_create("@home:gate/*/*/*/*/*/scan/*{device}");
-    let refusal = format!("{} south/raw runs 0.1.0", usher.id);
-    assert_fails(&mut cluster.command("cluster", "--cluster . set-roles roles.toml"), &refusal).await;
-    cluster.order("set-roles roles.toml --accept-old-gates").await;
-    let_ushers_create("@home:gate/");
-    cluster.order("set-roles roles.toml").await;
 }

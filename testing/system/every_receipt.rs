@@ -66,11 +66,7 @@ async fn no_command_decides_without_two_servers_that_are_cut_off_and_each_does_w
         ("export south --orders -", false, (true, "south/fri/main/elsewhere")),
         ("erase --matching email=ada@example.com --dry-run", false, (true, "south/fri/main/late")),
         ("erase --matching email=ada@example.com", false, (true, "erased 1 person(s)")),
-        (
-            "archive fri.archive --site south --day fri --past fri --accept-old-gates",
-            false,
-            (true, "Archived 4 sales"),
-        ),
+        ("archive fri.archive --site south --day fri --past fri", false, (true, "Archived 4 sales")),
     ];
     let mut cluster = Cluster::start(5).await;
     let mut desk = Staff::open_shop(&cluster, "desk", south()).await;

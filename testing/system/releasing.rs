@@ -1,14 +1,10 @@
 //! Units come back from a till that is out of reach: by an operator's word, or by a refund that outruns its sale.
 
-use std::fs;
-
-use seamline_core::Format;
-use seamline_device::{Device, Error};
+use seamline_device::Error;
 use serde_json::json;
 
 use crate::harness::*;
 use crate::placement::{FORCE, change};
-use crate::stolen_servers::until_known;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lost_devices_units_are_released_after_a_warning_and_a_sale_that_turns_up_raises_the_alarm() {
@@ -45,112 +41,6 @@ async fn a_lost_devices_units_are_released_after_a_warning_and_a_sale_that_turns
     let listed = cluster.alarms().await;
     assert!(listed.starts_with("Alarms: 2\n") && listed.contains("Double Spend: lost"), "{listed}");
     assert!(listed.contains("Look for 1A in"), "{listed}");
-}
-
-/// Five servers of format 34, which take no census. Only those release a device on both sides of a partition.
-async fn unfinalized_cluster() -> Cluster {
-    let mut cluster = Cluster::start(5).await;
-    for server in 1..=5 {
-        cluster.stop(server).await;
-        let data = cluster.path(&format!("data-{server}"));
-        fs::remove_file(data.join("stamp")).unwrap();
-        fs::rename(data.join("format-35"), data.join("format-34")).unwrap();
-    }
-    (1..=5).for_each(|server| cluster.restart(server));
-    cluster.until_all_serve().await;
-    assert_eq!(cluster.report(1).await.unwrap().status.formats.current, Format::V34);
-    cluster
-}
-
-#[tokio::test]
-async fn a_release_that_two_hosts_carry_out_raises_no_alarm() {
-    let cluster = unfinalized_cluster().await;
-    let mut office = Staff::open_shop(&cluster, "office", north()).await;
-    let lost = cluster.device("lost", north()).await;
-    hold_shirts(&lost, tour(), 10).await;
-    lost.close().await;
-    cluster.order("revoke lost").await;
-    let listing = format!("release lost --cluster . --proxy {}", cluster.proxy_for("operator"));
-    for host in [1, 2] {
-        cluster.let_name_reach("operator", &[host, host + 3]);
-        eventually("a host to list the units", async || {
-            let listed = cluster.command("cluster", &listing).output().await.unwrap();
-            String::from_utf8_lossy(&listed.stdout).contains("10 tour:shirt")
-        })
-        .await;
-    }
-    cluster.set_linked(&[1, 4], &[2, 3, 5], false);
-    for host in [1, 2] {
-        cluster.let_name_reach("operator", &[host, host + 3]);
-        let said = change(&cluster, &format!("release lost {FORCE}")).await;
-        assert!(said.contains("Released 10 units"), "{said}");
-    }
-    cluster.set_linked(&[1, 4], &[2, 3, 5], true);
-    let witnesses = [cluster.device_at("one", north(), 1).await, cluster.device_at("two", north(), 2).await];
-    for witness in &witnesses {
-        bump(witness, north(), "healed").await;
-    }
-    for witness in &witnesses {
-        until_count(witness, north(), "healed", 2).await;
-    }
-    office.until_stock("tour", "shirt", json!({ "free": 10, "held": 0 })).await;
-    for host in [1, 2] {
-        assert_eq!(cluster.report(host).await.unwrap().status.counters.double_spends, 0);
-    }
-}
-
-/// The till's last group is accepted on one side of a partition, and it is then released on both.
-async fn alarms_of_a_release_at_hosts_that_differ(last: impl AsyncFnOnce(&Device)) -> String {
-    let cluster = unfinalized_cluster().await;
-    let mut office = Staff::open_shop(&cluster, "office", north()).await;
-    stock_up(&cluster.operator("stocker", north()).await, north()).await;
-    let lost = cluster.device_at("lost", north(), 2).await;
-    let id = lost.identity().device.to_string();
-    hold_shirts(&lost, north(), 5).await;
-    hold_shirts(&lost, tour(), 10).await;
-    cluster.let_reach(&lost, &[]);
-    last(&lost).await;
-    cluster.order("revoke lost").await;
-    let listing = format!("release {id} --cluster . --proxy {}", cluster.proxy_for("operator"));
-    for host in [1, 2] {
-        cluster.let_name_reach("operator", &[host, host + 3]);
-        eventually("a host to list the units", async || {
-            let listed = cluster.command("cluster", &listing).output().await.unwrap();
-            String::from_utf8_lossy(&listed.stdout).contains("10 tour:shirt")
-        })
-        .await;
-    }
-    until_known(&cluster, &[1, 2, 3]).await;
-    cluster.set_linked(&[1, 4], &[2, 3, 5], false);
-    cluster.let_reach(&lost, &[2]);
-    let listing = format!("quarantine {id} --json");
-    eventually("its group", async || !change(&cluster, &listing).await.trim().is_empty()).await;
-    lost.close().await;
-    change(&cluster, &format!("accept {id}")).await;
-    for host in [2, 1] {
-        cluster.let_name_reach("operator", &[host, host + 3]);
-        change(&cluster, &format!("release {id} {FORCE}")).await;
-    }
-    cluster.set_linked(&[1, 4], &[2, 3, 5], true);
-    let mut witnesses = Vec::new();
-    for host in 1..=3 {
-        witnesses.push(cluster.device_at(&format!("witness-{host}"), north(), host).await);
-        bump(witnesses.last().unwrap(), north(), "healed").await;
-    }
-    for witness in &witnesses {
-        until_count(witness, north(), "healed", 3).await;
-    }
-    office.until_stock("tour", "shirt", json!({ "free": 10, "held": 0 })).await;
-    cluster.alarms().await
-}
-
-/// One host has released the unit that was sold, so that much is a true alarm.
-#[tokio::test]
-async fn a_release_at_hosts_that_differ_raises_the_alarm_for_no_unit_that_was_only_released() {
-    let sell = async |lost: &Device| drop(sell_held_shirt(lost, tour()).await);
-    let alarms = alarms_of_a_release_at_hosts_that_differ(sell).await;
-    assert_eq!(alarms.matches("Double Spend: lost").count(), 1, "{alarms}");
-    assert!(alarms.contains(" 1 unit ") && !alarms.contains("north:shirt"), "{alarms}");
 }
 
 #[tokio::test]
@@ -192,14 +82,6 @@ async fn a_hand_back_of_released_units_raises_no_alarm_even_once_the_rest_of_the
     crate::stolen_tills::until_alarms(&cluster, 0, "").await;
     assert_eq!(office.item_report(north(), "shirt").await.unwrap().unwrap().alarms, []);
     assert_eq!(cluster.report(1).await.unwrap().status.counters.double_spends, 0);
-}
-
-/// Nothing of the right was sold, so whichever of the two reaches the lender first empties its loan.
-#[tokio::test]
-async fn a_release_of_units_that_their_till_has_handed_back_raises_no_alarm() {
-    let hand_back = async |lost: &Device| drop(lost.hand_back(tour(), "shirt").await.unwrap());
-    let alarms = alarms_of_a_release_at_hosts_that_differ(hand_back).await;
-    assert!(!alarms.contains("Double Spend"), "it has sold nothing: {alarms}");
 }
 
 #[tokio::test]

@@ -368,9 +368,9 @@ async fn a_seat_that_was_sold_with_no_seal_stays_off_sale_when_its_firm_holder_g
 /// K44.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a made-up sale has taken stock off sale")]
-async fn a_till_of_format_33_makes_up_no_sale() {
+async fn a_till_that_has_had_no_seal_makes_up_no_sale() {
     let (cluster, mut office) = shop().await;
-    let raw = RawDevice::join_as(&cluster, north(), "till").await.of_format_33();
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
     upload_late(&cluster, &raw, 1, vec![vec![sale_of(&made_up(&raw, "cup", 1), 0..2000, &[])]])
         .await
         .unwrap();

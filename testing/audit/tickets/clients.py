@@ -71,6 +71,14 @@ class Till(Handheld):
         return found and digest(found["rows"])
 
 
+class Desk(Till):
+    """It watches nothing."""
+
+    def open(self, lines):
+        if lines.call("sync", timeout_ms=60_000) is not None:
+            self.link = lines
+
+
 class Shop(Gateway):
     def post(self, key, op, body, what="sent"):
         self.note(what, id=key, line={"op": op, **body})

@@ -8,7 +8,7 @@ from ..rig.hardware import DeviceFiles, Disk
 from ..rig.processes import SCOPES, Device, make_token
 from ..rig.record import Recorder
 from ..rig.threads import spawn, together, wait_until
-from .clients import Shop, Till, digest, keys
+from .clients import Desk, Shop, Till, digest, keys
 from .history import BULK_ROWS, BULK_WRITTEN, SEATS
 from .workload import SEASON_S, Workload, catalog
 
@@ -29,6 +29,7 @@ SPARE_SEAT = {"scope": "east", "item": "seats-spare", "seats": SEATS[:1]}
 class Run:
     def __init__(self, given, cluster):
         self.given, self.cluster, self.note, self.backup = given, cluster, cluster.note, given.folder / "backup"
+        self.last_backup = given.folder / "last-backup"
         self.handhelds = [Till(cluster, f"{site}-{name}", site, kind, can_fill, is_gate="gate" in name) for site in SITES
                           for name, kind, can_fill in (FEW_HANDHELDS if given.few_handhelds else [*HANDHELDS, SDK_GATES[site]])]
         self.gateways = [Shop(cluster, f"{site}-web", site, "gateway", site == "east") for site in SITES]
@@ -64,8 +65,10 @@ class Run:
         return request["sale"]
 
     def refund_spare_seat(self):
-        """Its desk never calls again, so the restore loses the refund."""
-        desk = Till(self.cluster, "east-desk", "east", "json", False, is_gate=False)
+        """After a backup at rest. Its desk never calls again, so the restore loses the refund, and nothing else."""
+        self.settle()
+        self.cluster.command("backup", self.last_backup)
+        desk = Desk(self.cluster, "east-desk", "east", "json", False, is_gate=False)
         desk.start()
         desk.wait_until_open()
         assert desk.call("refund", sale=self.spare_sale, lines=["1"]) and desk.call("sync", timeout_ms=60_000) is not None
@@ -155,6 +158,9 @@ class Run:
             self.cluster.command("cluster", "recovery", "--accept-losing-edits")
             for site in SITES:
                 assert self.export(site, "backup export")
+            self.cluster.stop()
+            self.cluster.restore(self.last_backup)
+            self.cluster.command("cluster", "recovery", "--accept-losing-edits")
         self.settle()
         self.note("audit", "phase", phase="frozen")
         together([(sell, client) for client in self.handhelds])

@@ -67,7 +67,7 @@ class BoxOffice:
                 self.verdict.expect("codes_cross_releases", scan and scan["verdict"] == expected, name, release, expected, scan)
 
     def check_transfers(self):
-        """Only this build can transfer. Each gate admits the last holder alone, whichever release sold the ticket."""
+        """Each gate admits the last holder alone, whichever release sold the ticket."""
         desk = self.tills["new-till0"]
         for name, (release, gate) in itertools.product([f"{release}-till0" for release in self.gates], self.gates.items()):
             sale = self.sell(name, codes=True)

@@ -1,4 +1,4 @@
-"""This build opens a till of release 0.1.0 and sells, and is killed or loses power after each write in turn."""
+"""This build takes over a stopped cluster of format 33 or 34, and its tills. Each is killed after each write in turn."""
 
 import itertools
 import os
@@ -15,12 +15,41 @@ WRITES = "write,pwrite64,ftruncate,fallocate,fsync,fdatasync,?rename,renameat,re
 # How long a write's thread is held, so that the kill comes before its next.
 HOLD_US = 10_000
 HELD = 4
+FORMAT = 35
+# More than a till makes in its first open and sale. Each needs a till of its own, which the old servers must have served.
+TILL_WRITES_MAX = 200
 SHORT = ["--stride", "5"]
 
 
 def add_options(parser):
     add_old_binary(parser)
+    parser.add_argument("--format", type=int, choices=[33, 34], default=33, help="of the old release")
     parser.add_argument("--stride", type=int, default=1, help="interrupt only after every so many writes")
+
+
+class Killer:
+    """Kills the program that runs under `tracer`, after so many writes in a folder."""
+
+    def __init__(self, folder, last_write):
+        self.folder, self.last_write, self.has_killed = folder, last_write, False
+        self.trace, self.sink = os.pipe()
+        self.tracer = ["strace", "-fqqy", "-o", f"/proc/{os.getpid()}/fd/{self.sink}", "-e", f"trace={WRITES}"]
+        self.tracer += ["-e", f"inject={WRITES}:delay_exit={HOLD_US}"]
+
+    def __enter__(self):
+        self.watcher = spawn(self.kill_in_time)
+        return self
+
+    def __exit__(self, *_):
+        os.close(self.sink)
+        self.watcher.join()
+
+    def kill_in_time(self):
+        with open(self.trace) as lines:
+            for number, line in enumerate((line for line in lines if str(self.folder) in line), 1):
+                if number == self.last_write:
+                    self.has_killed = True
+                    os.kill(int(line.split()[0]), signal.SIGKILL)
 
 
 class Till:
@@ -54,25 +83,12 @@ class Till:
 
     def migrate_until(self, new, last_write):
         """Returns whether it was killed, and whether its sale was confirmed."""
-        trace, sink = os.pipe()
-        tracer = ["strace", "-fqqy", "-o", f"/proc/{os.getpid()}/fd/{sink}", "-e", f"trace={WRITES}"]
-        device = self.open(*tracer, "-e", f"inject={WRITES}:delay_exit={HOLD_US}", new, *self.options)
-        killed = []
-
-        def kill_in_time():
-            with open(trace) as lines:
-                for number, line in enumerate((line for line in lines if str(self.files.data.parent) in line), 1):
-                    if number == last_write:
-                        killed.append(line)
-                        os.kill(int(line.split()[0]), signal.SIGKILL)
-
-        watcher = spawn(kill_in_time)
-        has_sold = self.sell(device, "upgraded") == "confirmed"
-        device.process.stdin.close()
-        device.process.wait()
-        os.close(sink)
-        watcher.join()
-        return bool(killed), has_sold
+        with Killer(self.files.data.parent, last_write) as killer:
+            device = self.open(*killer.tracer, new, *self.options)
+            has_sold = self.sell(device, "upgraded") == "confirmed"
+            device.process.stdin.close()
+            device.process.wait()
+        return killer.has_killed, has_sold
 
     def check_offline(self, device, has_sold, verdict):
         status, rights = device.call("status"), device.call("holdings")
@@ -106,15 +122,53 @@ def check_old_release_refuses(till, old, verdict):
         verdict.expect("old_release_refuses", done.returncode == 1 and "have format 34" in done.stderr and contents() == before, done)
 
 
+def raise_with_kills(cluster, old, stride, verdict):
+    """Server 1 is killed ever later in its raise, until one has gone through. It starts again on what each kill left."""
+    cluster.stop()
+    first, *_ = servers = list(cluster.servers.values())
+    for server in servers:
+        server.command[0] = cluster.given.binary
+        done = subprocess.run(server.command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
+        verdict.expect("raise_needs_its_flag", done.returncode == 1 and "--raise-format" in done.stderr, done)
+    command = first.command
+    for last_write in itertools.count(1, stride):
+        with Killer(first.data, last_write) as killer:
+            first.command = killer.tracer + command
+            first.start("--raise-format")
+            wait_until(lambda: killer.has_killed or first.status(), "server 1 is killed, or runs")
+            first.process.stdin.close()
+            first.process.wait()
+        if not killer.has_killed:
+            break
+        verdict.counts["kill of a server"] += 1
+    first.command = command
+    for server in servers:
+        server.start("--raise-format")
+    cluster.wait_until_repaired()
+    verdict.expect("all_reach_the_format", {server.status()["formats"]["current"] for server in servers} == {FORMAT})
+
+    first.stop(signal.SIGTERM)
+    done = subprocess.run([old, *command[1:]], stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
+    verdict.expect("old_release_refuses", done.returncode == 1 and f"it has format {FORMAT}" in done.stderr, done)
+    first.start()
+    cluster.wait_until_repaired()
+
+
 def run(given, verdict):
-    old, new = old_binary(given), given.binary
+    old, new = old_binary(given, given.format), given.binary
     disk = (Ext4Disk if given.may_mount else Disk)(given.folder / "tills")
     given.binary = old
     with Cluster(given, {"tour": [1, 2, 3]}, {}, is_proxied=False) as cluster:
-        for fault in ["kill"] + ["power-cut"] * given.may_mount:
-            for last_write in itertools.count(1, given.stride):
-                till = Till(cluster, disk, f"{fault}{last_write}")
-                till.trade_on(old)
+        faults, writes = ["kill"] + ["power-cut"] * given.may_mount, range(1, TILL_WRITES_MAX, given.stride)
+        tills = {(fault, last_write): Till(cluster, disk, f"{fault}{last_write}") for fault in faults for last_write in writes}
+        for till in tills.values():
+            till.trade_on(old)
+        given.binary = new
+        raise_with_kills(cluster, old, given.stride, verdict)
+
+        for fault in faults:
+            for last_write in writes:
+                till = tills[fault, last_write]
                 with cluster.network.cut(lambda caller, _, name=till.name: caller == name):
                     was_killed, has_sold = till.migrate_until(new, last_write)
                     if fault == "power-cut":
@@ -124,9 +178,11 @@ def run(given, verdict):
                 if is_open:
                     till.check_online(device, verdict)
                 device.kill()
-                check_old_release_refuses(till, old, verdict)
+                if given.format == 33:  # A till's files have had one layout since.
+                    check_old_release_refuses(till, old, verdict)
                 if not was_killed:
                     break
                 verdict.counts[fault] += 1
-        verdict.expect("some_write_was_met", verdict.counts["kill"] > 0)
+            verdict.expect("every_write_was_met", not was_killed, fault)
+        verdict.expect("some_write_was_met", verdict.counts["kill"] > 0 and verdict.counts["kill of a server"] > 0)
         verdict.expect("no_alarm", not cluster.count_alarms())

@@ -95,14 +95,13 @@ class Cluster:
         shutil.rmtree(self.servers[number].data)
         self.start(number)
 
-    def upgrade(self, *numbers: int) -> None:
-        """Restarts servers on this build, one at a time. It does not finalize."""
-        self.binary = NEW
-        for number in numbers or self.servers:
+    def upgrade(self, binary: str = NEW) -> None:
+        """Restarts the servers on a build, one at a time."""
+        self.install(binary)
+        for number in self.servers:
             self.kill(number)
-            self.servers[number].command[0] = NEW
             self.start(number)
-            self.wait_until_well(*numbers)
+            self.wait_until_well()
 
     def install(self, binary: str = NEW) -> None:
         """Commands, new devices and each server's next start run this build."""
@@ -114,6 +113,13 @@ class Cluster:
         """Restarts all the servers at once, on this build."""
         self.install()
         self.restart()
+
+    def raise_format(self, *numbers: int) -> None:
+        """Stops servers of format 33 or 34, and starts them on this build with its flag for that."""
+        self.install()
+        self.kill(*numbers)
+        self.start(*numbers, flags=["--raise-format"])
+        self.wait_until_well(*numbers)
 
     def status(self, number: int) -> Json:
         return dict(self.servers[number].status())

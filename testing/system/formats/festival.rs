@@ -28,6 +28,7 @@ pub struct Festival {
     pub cluster: Cluster,
     /// What the release that wrote the files showed.
     pub expected: Value,
+    format: Format,
 }
 
 impl Festival {
@@ -39,7 +40,7 @@ impl Festival {
             }
         }
         let expected = serde_json::from_slice(&fs::read(cluster.path("expected.json")).unwrap()).unwrap();
-        Self { cluster, expected }
+        Self { cluster, expected, format }
     }
 
     pub async fn start(format: Format) -> Self {
@@ -51,7 +52,9 @@ impl Festival {
     pub async fn start_servers(&mut self, servers: &[u16]) {
         for &server in servers {
             let listen = self.cluster.address(server).to_string();
-            self.cluster.spawn(server, self.cluster.server_command(server).args(["--listen", &listen]));
+            let mut command = self.cluster.server_command(server);
+            command.args((self.format < Format::SPOKEN_MIN).then_some("--raise-format"));
+            self.cluster.spawn(server, command.args(["--listen", &listen]));
         }
         self.cluster.until_all_serve().await;
     }
@@ -113,10 +116,8 @@ impl Festival {
 }
 
 #[tokio::test]
-async fn a_customer_of_format_33_is_erased_once_the_cluster_is_finalized() {
+async fn a_customer_of_format_33_is_erased_once_the_cluster_is_raised() {
     let festival = Festival::start(Format::V33).await;
-    assert_fails(&mut festival.command("erase", "--matching name=ZOË"), "finalize").await;
-    output_of(&mut festival.command("cluster", "finalize")).await;
     let mut expected = festival.json("export", "north --orders -").await;
     // It erases what it finds, and then says where it could not look.
     assert_fails(&mut festival.command("erase", "--matching name=ZOË"), "quarantine were not searched").await;
@@ -133,7 +134,7 @@ async fn servers_open_with_all_their_books_and_take_what_old_tills_have_saved(fo
 }
 
 async fn a_till_opens_offline_with_its_rights_outbox_and_view_however_often_it_is_killed(format: Format) {
-    let Festival { cluster, expected } = Festival::unpack(format).await;
+    let Festival { cluster, expected, .. } = Festival::unpack(format).await;
     for _ in 0..3 {
         let mut till = Staff::reopen(&cluster, "till").await;
         till.event(json!({ "event": "ready", "restored": false })).await;
@@ -176,7 +177,7 @@ async fn an_unused_token_enrols_a_till(format: Format) {
 }
 
 async fn a_gateway_repeats_its_answer_to_an_old_key(format: Format) {
-    let Festival { cluster, expected } = Festival::start(format).await;
+    let Festival { cluster, expected, .. } = Festival::start(format).await;
     let proxy = cluster.proxy_for("web");
     let arguments = format!("--data web --witness web.witness --proxy {proxy} --listen 127.0.0.1:0");
     let mut command = cluster.command("gateway", &format!("{arguments} --bearer-tokens bearers"));
@@ -243,6 +244,11 @@ macro_rules! on_each_released_format {
             #[tokio::test]
             async fn format_34() {
                 super::$test(super::Format::V34).await;
+            }
+
+            #[tokio::test]
+            async fn format_35() {
+                super::$test(super::Format::V35).await;
             }
         }
     )*};

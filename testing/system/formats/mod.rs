@@ -9,7 +9,7 @@
 //! | `festival.tar.gz` | the same after a restore and a force, with a gateway, tickets and a token | what is signed or fingerprinted, and the rarer rows |
 
 mod festival;
-mod finalize;
+mod raising;
 mod sample;
 mod types;
 

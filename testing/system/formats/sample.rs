@@ -23,7 +23,7 @@ async fn this_build_goes_on_from_the_files_of_format_33() {
 
     for server in 1..=3 {
         let listen = cluster.address(server).to_string();
-        cluster.spawn(server, cluster.server_command(server).args(["--listen", &listen]));
+        cluster.spawn(server, cluster.server_command(server).args(["--raise-format", "--listen", &listen]));
     }
     cluster.until_all_serve().await;
     till.go_online(&cluster, &[1, 2, 3]).await;

@@ -6,9 +6,7 @@ use std::ops::Range;
 use seamline_core::limits::{SCATTER_MAX, UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::{Bar, Goodbye, Hello, ToDevice, ToServer, Upload};
 use seamline_core::rights::{Claim, ClaimId, Return, Right, Supply, Want};
-use seamline_core::{
-    DeviceId, Edit, Format, Incarnation, LifeId, Op, RunId, Scope, ServerId, WriterId, codec,
-};
+use seamline_core::{DeviceId, Edit, Incarnation, LifeId, Op, RunId, Scope, ServerId, WriterId, codec};
 use seamline_device::Device;
 use seamline_link::{Credentials, DeviceKey, Dialer, EnrolError, Enrolled, Receiver, Sender, Token, enrol};
 use serde::Serialize;
@@ -64,11 +62,6 @@ impl RawDevice {
 
     pub fn with(credentials: &Credentials) -> Self {
         Self { id: credentials.identity().unwrap().device, dialer: Dialer::new(credentials, None).unwrap() }
-    }
-
-    /// The same device, with the links of release 0.1.0.
-    pub fn of_format_33(self) -> Self {
-        Self { dialer: self.dialer.at_most(Format::V33), ..self }
     }
 
     /// Asks until it gets a verdict.

@@ -35,43 +35,8 @@ async fn a_device_does_not_enrol_at_a_server_that_was_shut_out_after_its_token_w
     let mut cluster = Cluster::start(4).await;
     let token = cluster.token("till", north()).await;
     let stolen = shut_out(&mut cluster).await;
-    for format in Format::ALL {
+    for format in Format::spoken() {
         assert!(!is_shown_a_token(&cluster, &stolen, &token, format).await, "a stolen key has the token");
     }
     enrol(&token).await;
-}
-
-#[tokio::test]
-async fn a_device_that_has_only_enrolled_takes_no_link_of_format_33_from_a_stolen_key() {
-    let mut cluster = Cluster::start(4).await;
-    let token = cluster.token("till", north()).await;
-    let topology = cluster.device("guide", north()).await.topology().unwrap();
-    let member = identity_of(&cluster, 1);
-    let stolen = shut_out(&mut cluster).await;
-    let listener = crate::harness::take_over(cluster.address(3)).await;
-    cluster.let_name_reach("till", &[3]);
-    // The enrolment stands for one from before the shut-out, so a member countersigns it.
-    let is_greeted = async {
-        loop {
-            let (stream, _) = listener.accept().await.unwrap();
-            match Acceptor::new(&stolen).unwrap().accept_at(Format::V33, stream).await {
-                Ok((Caller::Stranger, link)) => {
-                    let standing = link
-                        .challenge()
-                        .map(|it| Standing::Countersigned(member.countersign(ServerId(3), it)));
-                    let application =
-                        Application::receive_after(standing, link, &stolen, SystemTime::now()).await;
-                    application.unwrap().answer(Ok(topology.clone())).await.unwrap();
-                }
-                Ok((Caller::Device(device), link)) if device.identity.name == "till" => {
-                    let (_sender, mut receiver) = link.split::<ToDevice, ToServer>(1 << 20);
-                    return receiver.receive().await.is_ok();
-                }
-                _ => {}
-            }
-        }
-    };
-    let (_till, is_greeted) =
-        tokio::join!(cluster.bare_device("till", token), in_time("the till's call", is_greeted));
-    assert!(!is_greeted, "the till talks to a stolen key");
 }
