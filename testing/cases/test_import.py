@@ -98,7 +98,7 @@ def test_a_catalog_that_the_old_release_imported_can_be_imported_again():
     cluster = Cluster(binary=OLD)
 
     def import_all(new_item):
-        for number, seats in enumerate(["1A 1B|2A 2B|", "1A 1B||2A 2B", "1A 1B\n1C 1D", "Su\u0308d1 Su\u0308d2"]):
+        for number, seats in enumerate(["1A 1B|2A 2B|", "1A 1B||2A 2B", "Su\u0308d1 Su\u0308d2"]):
             yield cluster.load(f'scope,item,stock,seats\nnorth,hall-{number},,"{seats}"\nnorth,{new_item}-{number},50,\n')
 
     assert all(imported.worked for imported in import_all("cap"))

@@ -34,7 +34,7 @@ def test_a_till_whose_enrolment_an_earlier_loss_took_hides_no_till_of_a_later_on
     expect(not sold, f"with no flag, 14C is sold twice after a device proved the loss: {cluster.recovery()}")
 
 
-@mark.bug("last-look-3")
+@mark.fixed("last-look-3")
 @mark.needs("soffice")
 def test_a_price_that_an_ods_cell_shows_rounded_in_arabic_digits_is_refused():
     """It shows thirteen. In the control it does so in Western digits."""
@@ -42,7 +42,7 @@ def test_a_price_that_an_ods_cell_shows_rounded_in_arabic_digits_is_refused():
     expect(not imported.worked, "a cell that shows 13 is imported as 12.50")
 
 
-@mark.bug("last-look-4")
+@mark.fixed("last-look-4")
 @mark.needs("soffice")
 def test_a_price_that_an_ods_cell_shows_as_a_fraction_with_no_whole_part_is_imported():
     """It shows 1/2. In the control it shows 12 1/2."""

@@ -9,6 +9,7 @@ from pytest import mark
 
 from cases.rig import BEER, CONTROL, ENTRY, NEW, Cluster, eventually, expect, result, run, sync, until
 from cases.test_last_copies import back_up_and_let_devices_hear
+from cases.test_second import import_price
 
 
 @mark.fixed("shown-price")
@@ -32,7 +33,17 @@ def test_a_price_that_its_cell_shows_as_another_number_is_refused(kind):
         expect(imported.worked == (cell in true), f"of {cell} it says {imported.said}")
 
 
-@mark.bug("sheets-4-no-terms")
+@mark.fixed("field-8")
+@mark.needs("soffice")
+@mark.parametrize("kind", ["xlsx", "xls", "ods"])
+@mark.parametrize("cell", [(4550, r"0\.00"), (12, '0".99"'), (15, '#,##0",000"')], ids=["45.50", "12.99", "15,000"])
+def test_a_price_whose_format_writes_a_point_or_digits_of_its_own_is_refused(cell, kind):
+    price, number_format = cell
+    imported = import_price(price, "0%" if CONTROL else number_format, kind)
+    expect(not imported.worked and "line 2: the cell under price" in imported.said, imported.said)
+
+
+@mark.fixed("sheets-4-no-terms")
 def test_an_import_with_no_terms_that_parts_a_row_of_seats_is_refused_or_parts_it():
     cluster, row_end = Cluster(), "|" if CONTROL else "\n"
     cluster.load('scope,item,seats\nnorth,hall,"A1 A2 B1 B2"\n').must()

@@ -2,7 +2,9 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
+use regex::Regex;
 use seamline_core::{Scope, spelling};
 use seamline_device::Supply;
 
@@ -13,6 +15,11 @@ pub const HEADER_LINES_MAX: u64 = 100;
 const NAMES: [&str; 8] = ["scope", "item", "stock", "seats", "title", "price", "admits", "days"];
 /// The columns in which a number means the same, however it is formatted.
 const AMOUNTS: [&str; 3] = ["stock", "price", "admits"];
+/// No currency has more.
+const DECIMALS_MAX: u32 = 4;
+/// A price with a decimal comma, or with a comma before its last thousands.
+static PARTED_PRICE: LazyLock<Regex> =
+    LazyLock::new(|| mangled::whole(r"[^\d.,]*(\d+,\d\d|[1-9]\d?\d?,\d{3}(\.\d+)?)\s*\p{Sc}?"));
 const NO_HEADER: &str = "there is no header that names the columns scope and item, and stock or seats";
 
 #[derive(Debug, Clone, Copy)]
@@ -36,6 +43,8 @@ pub struct Reader {
     decimal_marks: BTreeSet<char>,
     /// For each mark, the first stock in which it may be a decimal mark, with its line.
     doubtful_stocks: BTreeMap<char, (u64, String)>,
+    /// The same of prices, in a currency with three decimals.
+    doubtful_prices: BTreeMap<char, (u64, String)>,
     header: Option<Header>,
     /// The first line above the header that is not blank.
     title_line: Option<u64>,
@@ -60,8 +69,14 @@ impl Reader {
         self.header.is_some()
     }
 
-    /// `shared` are the columns, in order, whose cells are merged with those of a line above.
-    pub fn take(&mut self, line: u64, cells: &[Cell<'_>], shared: &[usize]) -> Result<(), Error> {
+    /// `shared` are the columns, in order, whose cells are merged with those of a line above. `written` is a text file's line.
+    pub fn take(
+        &mut self,
+        line: u64,
+        cells: &[Cell<'_>],
+        shared: &[usize],
+        written: &str,
+    ) -> Result<(), Error> {
         let own = cells.iter().enumerate().filter(|(column, _)| shared.binary_search(column).is_err());
         let mut filled = own.map(|(_, cell)| cell).filter(|cell| !cell.is_blank());
         match (filled.next(), filled.next()) {
@@ -77,7 +92,7 @@ impl Reader {
                 return Ok(());
             }
             let unshifted = match self.delimiter {
-                Some(delimiter) => header.check_unshifted(cells, delimiter),
+                Some(delimiter) => header.check_unshifted(cells, written, delimiter),
                 None => header.check_own_supply(cells, shared),
             };
             unshifted.and_then(|()| header.pick(cells)).and_then(|texts| self.take_item(line, texts))
@@ -89,6 +104,15 @@ impl Reader {
     }
 
     pub fn finish(self) -> Result<Catalog, Error> {
+        for (mark, (line, price)) in self.doubtful_prices {
+            if self.decimal_marks.len() > 1 || self.delimiter == Some(mark) {
+                let reason = format!(
+                    "the price {price:?} has a decimal mark or a thousands separator: write every price with a decimal \
+                     point, and with no separator"
+                );
+                return Err(Error::Line { line, reason });
+            }
+        }
         for (mark, (line, stock)) in self.doubtful_stocks {
             // No spreadsheet parts cells with its decimal mark. Any other delimiter is used with either mark.
             let is_separator = !self.decimal_marks.contains(&mark)
@@ -155,19 +179,18 @@ impl Reader {
         }
         let [_, price, ..] = terms;
         self.decimal_marks.extend(terms::decimal_mark(price));
-        let unbroken = seats.contains('\n').then(|| spelling::composed(seats).replace(['\r', '\n'], " "));
-        let unbroken = unbroken.and_then(|seats| seats::read(&seats).ok());
+        if let Some(mark) = count::doubtful_mark(price.trim_matches(|c: char| !c.is_ascii_digit())) {
+            self.doubtful_prices.entry(mark).or_insert((line, price.to_owned()));
+        }
         let mut terms = terms::read(terms, self.decimals)?;
         if supply.is_none() || terms != seamline_tickets::Listing::default() {
             terms.unlimited = Some(supply.is_none());
         }
-        // Release 0.1.0 had no terms.
-        let unbroken = unbroken.filter(|_| terms == seamline_tickets::Listing::default());
         terms.check().map_err(|error| error.to_string())?;
         match self.catalog.items.entry(scope).or_default().entry(spelling::composed(item).into_owned()) {
             Entry::Occupied(earlier) => Err(format!("{item:?} is already on line {}", earlier.get().line)),
             Entry::Vacant(place) => {
-                place.insert(Listing { line, supply, unbroken, terms });
+                place.insert(Listing { line, supply, terms });
                 Ok(())
             }
         }
@@ -200,24 +223,34 @@ impl Header {
     }
 
     /// A delimiter inside a cell that is not quoted moves the later cells of its line to the right.
-    fn check_unshifted(&self, cells: &[Cell<'_>], delimiter: char) -> Result<(), String> {
-        let [_, _, stock, _, _, price, ..] = self.columns;
-        let text = |column: Option<usize>, further| {
-            column.and_then(|it| cells.get(it + further)).map_or("", Cell::text)
-        };
-        let rejoined = format!("{},{}", text(stock, 0), text(stock, 1));
-        // A price of 500 may follow a stock of 2, but no second price then follows that.
-        let has_second_price =
-            text(price, 1).contains('.') && terms::read_price(text(price, 1), Some(3)).is_ok();
-        let is_parted = count::doubtful_mark(&rejoined).is_some()
-            && (rejoined.ends_with("000") || (has_second_price && !text(price, 0).contains('.')));
+    fn check_unshifted(&self, cells: &[Cell<'_>], written: &str, delimiter: char) -> Result<(), String> {
         if cells.len() > self.cells {
-            Err(format!(
+            return Err(format!(
                 "it goes past the header's last column: quote a cell that has {delimiter:?} in it, or remove the \
                  {delimiter:?} that is too many"
+            ));
+        }
+        let [scope, item, stock, seats, _, price, ..] = self.columns;
+        let text = |column: usize| cells.get(column).map_or("", Cell::text);
+        // A column's cell and the next as one, if neither is in quotes, and if the line makes sense without the next.
+        let rejoined = |column: Option<usize>| {
+            let (column, next) = (column.filter(|_| delimiter == ',')?, column? + 1);
+            let can_move_up = match Some(next) {
+                // A price of 500 may follow a stock of 2, but no second price then follows that.
+                it if it == price => {
+                    text(next) == "000" || terms::read_price(text(next + 1), Some(DECIMALS_MAX)).is_ok()
+                }
+                it if it == stock => count::read(text(next + 1)).is_ok(),
+                it => ![scope, item, seats].contains(&it),
+            };
+            Some(format!("{},{}", text(column), text(next))).filter(|it| can_move_up && written.contains(it))
+        };
+        if let Some(stock) = rejoined(stock).filter(|it| count::doubtful_mark(it).is_some()) {
+            Err(format!(
+                "the stock may be {stock}: write it without a thousands separator, or put it in quotes"
             ))
-        } else if delimiter == ',' && is_parted {
-            Err(format!("the stock may be {rejoined}: write it without a thousands separator"))
+        } else if let Some(price) = rejoined(price).filter(|it| PARTED_PRICE.is_match(it)) {
+            Err(format!("the price may be {price}: write it as in 1250.00, or put it in quotes"))
         } else {
             Ok(())
         }

@@ -117,8 +117,7 @@ async fn send_to_seam(
     }
 }
 
-/// Whether release 0.1.0 created the item from this very line. It kept empty rows and each label's spelling, and took a line
-/// break for a space.
+/// Whether release 0.1.0 created the item from this very line. It kept empty rows and each label's spelling.
 async fn has_its_seats(device: &Device, scope: Scope, item: &str, listing: &Listing) -> Result<bool, Error> {
     let Some(Supply::Seats(seats)) = &listing.supply else { return Ok(false) };
     let entries = device.fetch(scope, &[&SeatMap::key(item)], &[]).await?.entries;
@@ -128,5 +127,5 @@ async fn has_its_seats(device: &Device, scope: Scope, item: &str, listing: &List
     let composed =
         |row: &Vec<String>| row.iter().map(|label| spelling::composed(label).into_owned()).collect();
     let stored = SeatMap(rows.iter().filter(|row| !row.is_empty()).map(composed).collect());
-    Ok(*seats == stored || listing.unbroken == Some(stored))
+    Ok(*seats == stored)
 }

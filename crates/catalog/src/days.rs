@@ -39,6 +39,9 @@ pub fn read(cell: &str) -> Result<Vec<Name>, String> {
             Some("a date: write that as in 2027-07-30")
         } else if RANGE.is_match(word) || PHRASE.is_match(word) {
             Some("several days: name each, as in fri sat sun")
+        } else if word.contains(char::is_uppercase) {
+            // A spreadsheet adds capitals by itself, and a gate's day must be the same in every letter.
+            Some("a day that gates call by small letters: write it so")
         } else {
             None
         };

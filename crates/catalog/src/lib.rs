@@ -39,8 +39,6 @@ struct Listing {
     line: u64,
     /// None if the item has no stock limit.
     supply: Option<Supply>,
-    /// The seats, if a line break in their cell ends no row. Release 0.1.0 created them so.
-    unbroken: Option<SeatMap>,
     terms: seamline_tickets::Listing,
 }
 

@@ -103,7 +103,7 @@ impl Sheet {
                 cells.push(content.as_cell());
                 shared.extend(matches!(content, Content::Shared(_)).then_some(column as usize));
             }
-            reader.take(u64::from(row) + 1, &cells, &shared)
+            reader.take(u64::from(row) + 1, &cells, &shared, "")
         })
     }
 
@@ -130,7 +130,7 @@ impl Content {
             (true, true) => Self::Number(digits),
             (true, false) => Self::Formatted(digits),
             (false, _) => Self::Unusable(
-                "is shown rounded or as a percentage, and so has two meanings: give the cell the format General",
+                "is shown rounded, or as what may be another number, and so has two meanings: give the cell the format General",
             ),
         };
         Some(match value {

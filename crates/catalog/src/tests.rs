@@ -259,12 +259,12 @@ fn days_that_may_be_a_range_a_phrase_or_a_date_must_be_quoted() {
         ("2027-07-30|2027-07-31", 2),
         ("1 2 3", 3),
         ("day-1 d2 w1-fri", 3),
-        ("'fri-night' '30.07'", 2),
+        ("'fri-night' '30.07' 'Friday'", 3),
     ] {
         assert_eq!(days::read(cell).map(|days| days.len()), Ok(count), "{cell}");
     }
     let doubtful = "fri-sun/fri - sun/fri..sun/fri to sun/Fri and Sat/all/1-3/day1-day3/day-1-day-3/day 1/30 Jul 2027/\
-                    30 07 2027/30.07.2027/30.07./30-07-2027/30-Jul/Jul-30/46598/2027-07-30-2027-08-01/Friday 30th";
+                    30 07 2027/30.07.2027/30.07./30-07-2027/30-Jul/Jul-30/46598/2027-07-30-2027-08-01/Friday 30th/Friday Saturday/FRI";
     for cell in doubtful.split('/') {
         assert!(days::read(cell).is_err_and(|error| error.contains("may mean")), "{cell}");
     }
@@ -307,4 +307,39 @@ fn a_formula_that_was_never_calculated_is_refused() {
                 .contains("under price is a formula that was never calculated")
         );
     }
+}
+
+#[test]
+fn two_cells_that_may_be_one_number_must_be_quoted() {
+    let line = |columns: &str, cells: &str| {
+        let options = Options { decimals: Some(2), ..Options::default() };
+        Catalog::read(format!("scope,item,{columns}\ntour,cap,{cells}\n").as_bytes(), &options)
+            .map(only_count)
+    };
+    for (columns, cells, cause) in [
+        ("stock,price,notes", "2,500,12", "the stock may be 2,500"),
+        ("stock,notes", "2,500", "the stock may be 2,500"),
+        ("stock,price,notes", "2,1,250.00", "the price may be 1,250.00"),
+        ("stock,price,notes", "2,€12,50", "the price may be €12,50"),
+    ] {
+        let error = line(columns, cells).unwrap_err().to_string();
+        assert!(error.starts_with("line 2: ") && error.contains(cause), "{cells}: {error}");
+    }
+    for cells in [r#""2","500",12"#, "2,500.00,12", "2,500,one size", "2,500", "2,12.50,50"] {
+        assert_eq!(line("stock,price,notes", cells), Ok(2), "{cells}");
+    }
+    assert_eq!(line("price,stock,notes", "12,50,one size"), Ok(50));
+    assert!(line("price,stock,notes", "12,50,20").is_err());
+}
+
+#[test]
+fn three_digits_after_a_mark_are_decimals_only_if_the_file_has_no_other_decimal_mark() {
+    let is_read = |delimiter: &str, [one, other]: [&str; 2]| {
+        let lines = format!("scope/item/stock/price\ntour/cap/1/\"{one}\"\ntour/mug/1/\"{other}\"");
+        let options = Options { decimals: Some(3), ..Options::default() };
+        Catalog::read(lines.replace('/', delimiter).as_bytes(), &options).is_ok()
+    };
+    assert!(is_read(",", ["2.500", "1.250"]) && is_read(";", ["2,500", "1,250"]));
+    assert!(!is_read(";", ["2.500", "1,250"]) && !is_read(";", ["2.5", "1,250"]));
+    assert!(!is_read(",", ["500", "1,250"]));
 }

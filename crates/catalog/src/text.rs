@@ -25,7 +25,7 @@ pub fn read(file: &[u8], encoding: Option<&str>, decimals: Option<u32>) -> Resul
         line += (end - offset - written.len()) as u64;
         check_quotes(written, &record, delimiter.into())
             .map_err(|reason| Error::Line { line, reason: reason.into() })?;
-        reader.take(line, &Vec::from_iter(record.iter().map(Cell::Text)), &[])?;
+        reader.take(line, &Vec::from_iter(record.iter().map(Cell::Text)), &[], written)?;
         line += line_breaks(written);
         offset = end;
     }
