@@ -8,6 +8,7 @@ use std::borrow::Cow;
 use deunicode::deunicode_char;
 use unicode_normalization::char::is_combining_mark;
 use unicode_normalization::{UnicodeNormalization, is_nfc, is_nfd};
+use unicode_security::skeleton;
 
 /// The composed form (NFC), which all spellings of a name share.
 pub fn composed(name: &str) -> Cow<'_, str> {
@@ -36,7 +37,7 @@ pub fn others(name: &str) -> Vec<String> {
     forms
 }
 
-/// Whether two names differ only in case or spelling. Capitals hide some differences: `KIR` is both `Kir` and `Kır`, which differ.
+/// Whether two names differ only in case, spelling, spacing or [keyboard](typed). Capitals hide some differences: `KIR` is both `Kir` and `Kır`, which differ.
 pub fn is_same_in_any_case(one: &str, other: &str) -> bool {
     let lower = |word: &str| composed(word).to_lowercase().replace("i\u{307}", "i");
     let is_same_word = |(one, other): (&str, &str)| {
@@ -46,7 +47,8 @@ pub fn is_same_in_any_case(one: &str, other: &str) -> bool {
             caseless(one) == caseless(other)
         }
     };
-    let [one, other] = [one, other].map(|name| name.split(' '));
+    let names = [one, other].map(typed);
+    let [one, other] = names.each_ref().map(|name| name.split_whitespace());
     one.clone().count() == other.clone().count() && one.zip(other).all(is_same_word)
 }
 
@@ -57,14 +59,49 @@ fn caseless(name: &str) -> String {
     String::from_iter(letters.flat_map(char::to_lowercase)).replace("i\u{307}", "i")
 }
 
-/// A text as searches compare it: in any case, with no accents or strokes, and with the punctuation of any keyboard.
+/// A text without its invisible characters, and with the digits, apostrophes and hyphens of any keyboard in ASCII.
+fn typed(text: &str) -> String {
+    let mut plain = String::with_capacity(text.len());
+    for letter in text.chars() {
+        if letter.is_ascii() && letter != '`' {
+            plain.push(letter);
+            continue;
+        }
+        let is_modifier = matches!(letter, '\u{2b0}'..='\u{2ff}');
+        match &*look_of(letter) {
+            "" => {}
+            _ if letter.is_numeric() => {
+                plain += deunicode_char(letter).unwrap_or(letter.encode_utf8(&mut [0; 4]))
+            }
+            mark @ ("'" | "-") if is_modifier || !letter.is_alphabetic() => plain += mark,
+            _ => plain.push(letter),
+        }
+    }
+    plain
+}
+
+/// What a character shares with all that look like it, by Unicode's list of those. It is empty for an invisible one.
+fn look_of(letter: char) -> String {
+    skeleton(letter.encode_utf8(&mut [0; 4])).collect()
+}
+
+/// A text as searches compare it: in any case, with no accents or strokes, and as typed on any keyboard.
+///
+/// Nothing stores it, so it may change from one release to the next.
 pub fn searchable(text: &str) -> String {
     let mut plain = String::with_capacity(text.len());
-    for letter in caseless(&String::from_iter(text.nfkd())).chars().filter(|&it| !is_combining_mark(it)) {
-        let is_latin_or_punctuation = matches!(letter, '\u{80}'..='\u{2ff}' | '\u{2010}'..='\u{201f}');
-        match deunicode_char(letter).filter(|_| is_latin_or_punctuation) {
-            Some(ascii) => plain += &ascii.to_ascii_lowercase(),
-            None => plain.push(letter),
+    let letters = caseless(&String::from_iter(typed(text).nfkd()));
+    for letter in letters.chars().filter(|&it| !is_combining_mark(it)) {
+        match letter {
+            // It only stretches an Arabic word.
+            '\u{640}' => {}
+            // Latin letters and punctuation.
+            '\u{80}'..='\u{2ff}' | '\u{2010}'..='\u{201f}' => {
+                plain += &deunicode_char(letter).unwrap_or_default().to_ascii_lowercase();
+            }
+            // The alphabets from Greek to Arabic, whose keyboards write one shape with several letters.
+            '\u{370}'..='\u{6ff}' => plain += &look_of(letter).to_ascii_lowercase(),
+            _ => plain.push(letter),
         }
     }
     plain
@@ -92,5 +129,30 @@ mod tests {
             assert_ne!(caseless(name), caseless(typed));
         }
         assert_ne!(searchable("张"), searchable("章"));
+    }
+
+    #[test]
+    fn a_name_is_the_same_from_any_keyboard_and_only_a_search_takes_one_letter_for_another() {
+        for (name, typed) in [
+            ("O’Keefe", "o'keefe"),
+            ("O´Keefe", "O`Keefe"),
+            ("Ka\u{2bb}eo", "Ka'eo"),
+            ("Anne\u{2011}Marie", "Anne-Marie"),
+            ("\u{202a}+44\u{a0}7700\u{202c}", "+44 7700"),
+            ("حسن\u{200c}زاده", "حسنزاده"),
+            ("٠١٢ ۴۵۶ ७८९", "012 456 789"),
+        ] {
+            assert!(is_same_in_any_case(name, typed), "{name}");
+            assert_eq!(searchable(name), searchable(typed));
+        }
+        for (name, typed) in [("علی کریمی", "علي كريمي"), ("محـمد", "محمد"), ("Сергій", "СЕРГIЙ")]
+        {
+            assert!(!is_same_in_any_case(name, typed), "{name}");
+            assert_eq!(searchable(name), searchable(typed));
+        }
+        assert!(
+            is_same_in_any_case(" Ada  Byron", "Ada Byron") && !is_same_in_any_case("Ada Byron", "AdaByron")
+        );
+        assert_ne!(searchable("حسن"), searchable("حسين"));
     }
 }

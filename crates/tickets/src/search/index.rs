@@ -11,7 +11,7 @@ use seamline_core::spelling;
 use crate::{Customer, Name};
 
 /// What a search looks for. A customer matches if each word is somewhere in its fields.
-pub(super) struct Words(Vec<Finder<'static>>);
+pub(crate) struct Words(Vec<Finder<'static>>);
 
 #[derive(Default)]
 pub(super) struct Index {
@@ -88,7 +88,7 @@ impl Index {
 
 /// Appends a text without its case, its accents and its line breaks, and then a space.
 pub(super) fn fold(text: &str, folded: &mut String) {
-    if text.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
+    if text.bytes().all(|byte| (b' '..=b'~').contains(&byte) && byte != b'`') {
         let start = folded.len();
         folded.extend([text, " "]);
         return folded[start..].make_ascii_lowercase();

@@ -17,7 +17,8 @@ use seamline_device::{Device, Entry, LiveQuery, Read};
 use tokio::sync::Mutex;
 use tokio::task::yield_now;
 
-use self::index::{Index, Words};
+use self::index::Index;
+pub(crate) use self::index::Words;
 pub(crate) use self::summary::CUSTOMERS;
 use crate::books::{holder_in, parse};
 use crate::{Books, Customer, Error, Name, News, Order, SaleName, Till, before_acting};
