@@ -103,16 +103,12 @@ groups:
           or (seamline_quarantined_groups_total > 0 unless last_over_time(seamline_quarantined_groups_total[2m] offset 1h))
           unless (seamline_quarantined_groups_total == last_over_time(seamline_quarantined_groups_total[1d] offset 1h) and seamline:same_counters:1h)
         labels: { severity: ticket }
-      # One server at a time audits the books, and exports these two. Most of its alarms stand for good, so a page is for a rise.
-      # A server that takes the duty over finds the old alarms anew, so only after an hour does a rise count from a recent low.
+      # One server at a time audits the books, and exports these. Most of its alarms stand for good, so each pages for an hour.
+      # Every server gives an alarm the same id, so one that has stood for long enough to page does not again.
       - alert: BooksAreWrong
         expr: >
-          max by (kind) (seamline_alarms{kind=~"double_spend|ticket_without_stock|stock_without_order|order_without_payment|removed_server_heard"})
-          unless (max by (kind) (seamline_alarms) <= max by (kind) (max_over_time(seamline_alarms[1h] offset 1h))
-          unless max by (kind) (max_over_time((
-          (seamline_alarms unless seamline_alarms <= seamline_alarms offset 1m)
-          and ignoring (kind) seamline_audit_age_seconds offset 1h
-          unless on () max_over_time(absent(seamline_audit_age_seconds)[1h:1m]))[1h:1m])))
+          max by (kind, id) (seamline_alarm_raised{kind=~"double_spend|ticket_without_stock|stock_without_order|order_without_payment|removed_server_heard"})
+          unless count_over_time((max by (kind, id) (seamline_alarm_raised))[1d:1m] offset 1h) > 10
         for: 5m
         labels: { severity: page }
       - alert: AlarmsStand

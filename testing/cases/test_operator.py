@@ -146,6 +146,10 @@ def test_the_package_makes_its_user_where_the_group_exists():
     expect("seamline:" in (etc / "passwd").read_text() or not installed.worked, "postinst succeeded, and the unit's user does not exist")
 
 
+def raised(id, kind="ticket_without_stock", instance="one"):
+    return f'seamline_alarm_raised{{kind="{kind}",id="{id}",instance="{instance}"}}'
+
+
 def pages(series, from_minute, to_minute, alerts='severity="page"'):
     """Whether the shipped alerts page anybody in that time, given series with a value for each minute."""
     count = f'count(count_over_time(ALERTS{{alertstate="firing",{alerts}}}[{to_minute - from_minute}m]))'
@@ -164,7 +168,7 @@ def pages(series, from_minute, to_minute, alerts='severity="page"'):
 @mark.needs("promtool")
 def test_a_second_alarm_of_one_kind_pages():
     first = "_x30" if CONTROL else "1x28 stale"
-    series = {'seamline_alarms{kind="ticket_without_stock"}': f"{first} _x40 1x300", "seamline_audit_age_seconds": "30x370"}
+    series = {raised("first"): first, raised("second"): "_x70 1x300", "seamline_audit_age_seconds": "30x370"}
     expect(pages(series, 70, 360), "a new ticket without stock stood for five hours, and nobody was paged")
 
 
@@ -172,9 +176,9 @@ def test_a_second_alarm_of_one_kind_pages():
 @mark.needs("promtool")
 def test_an_old_alarm_that_another_server_finds_anew_does_not_page():
     series = {
-        'seamline_alarms{kind="double_spend",instance="one"}': "1x200 stale",
+        raised("old", "double_spend", "one"): "1x200 stale",
         'seamline_audit_age_seconds{instance="one"}': "30x200 stale",
-        'seamline_alarms{kind="double_spend",instance="two"}': "_x230 1x100",
+        raised("old", "double_spend", "two"): "_x230 1x100",
         'seamline_audit_age_seconds{instance="two"}': "_x201 30x129",
     }
     expect(not pages(series, 100, 320), "an alarm of three hours before paged again")
@@ -183,8 +187,8 @@ def test_an_old_alarm_that_another_server_finds_anew_does_not_page():
 @mark.fixed("unseen-38")
 @mark.needs("promtool")
 def test_a_second_alarm_of_one_kind_pages_soon_after_the_first_was_settled():
-    alarms = f"1x120 stale _x{40 if CONTROL else 5} 1x200"
-    series = {'seamline_alarms{kind="ticket_without_stock"}': alarms, "seamline_audit_age_seconds": "30x400"}
+    second = f"_x{162 if CONTROL else 127} 1x200"
+    series = {raised("first"): "1x120 stale", raised("second"): second, "seamline_audit_age_seconds": "30x400"}
     expect(pages(series, 125, 320), "a new ticket without stock stood for three hours, and nobody was paged")
 
 
@@ -192,15 +196,22 @@ def test_a_second_alarm_of_one_kind_pages_soon_after_the_first_was_settled():
 @mark.needs("promtool")
 @mark.parametrize("gap", ["stale", "stale _x4"])
 def test_an_old_alarm_does_not_page_after_missed_scrapes(gap):
-    series = {'seamline_alarms{kind="ticket_without_stock"}': f"1x200 {gap} 1x200", "seamline_audit_age_seconds": f"30x200 {gap} 30x200"}
+    series = {raised("old"): f"1x200 {gap} 1x200", "seamline_audit_age_seconds": f"30x200 {gap} 30x200"}
     expect(not pages(series, 150, 390), "an alarm of three hours before paged again")
 
 
-@mark.bug("unseen-38-gap")
+@mark.fixed("unseen-38-gap")
 @mark.needs("promtool")
 def test_a_second_alarm_of_one_kind_pages_soon_after_a_gap_in_the_audit():
     ages = f"30x128 {30 if CONTROL else 'stale'} 30x270"
-    series = {'seamline_alarms{kind="ticket_without_stock"}': "1x120 stale _x15 1x200", "seamline_audit_age_seconds": ages}
+    series = {raised("first"): "1x120 stale", raised("second"): "_x137 1x200", "seamline_audit_age_seconds": ages}
+    expect(pages(series, 125, 320), "a new ticket without stock stood for three hours, and nobody was paged")
+
+
+@mark.fixed("unseen-38-gap")
+@mark.needs("promtool")
+def test_an_alarm_pages_that_takes_the_place_of_another_at_once():
+    series = {raised("first"): "1x120 stale", raised("second"): f"_x{160 if CONTROL else 121} 1x200"}
     expect(pages(series, 125, 320), "a new ticket without stock stood for three hours, and nobody was paged")
 
 

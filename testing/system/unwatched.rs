@@ -13,6 +13,13 @@ async fn metrics(cluster: &Cluster, server: u16) -> String {
     request.send().await.unwrap().error_for_status().unwrap().text().await.unwrap()
 }
 
+/// The series that has the alarm's id.
+async fn named_flaw(cluster: &Cluster, server: u16) -> String {
+    let is_its =
+        |line: &&str| line.starts_with("seamline_alarm_raised{id=") && line.contains("ticket_without_stock");
+    metrics(cluster, server).await.lines().find(is_its).unwrap().to_owned()
+}
+
 /// A patrol starts late and rests long, so this outlasts the harness's usual patience.
 async fn until_raised(cluster: &Cluster, server: u16) {
     let raised = async {
@@ -36,6 +43,8 @@ async fn one_server_counts_an_oversold_item_in_its_metrics_and_another_takes_ove
     for server in [1, 2] {
         assert!(!metrics(&cluster, server).await.contains("seamline_audit_age_seconds"));
     }
+    let flaw = named_flaw(&cluster, 3).await;
     cluster.kill(3).await;
     until_raised(&cluster, 2).await;
+    assert_eq!(named_flaw(&cluster, 2).await, flaw);
 }

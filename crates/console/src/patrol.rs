@@ -16,8 +16,8 @@ use seamline_server::{Condition, Status};
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit, watch};
 use tokio::time::{sleep, sleep_until};
 
-use crate::Console;
 use crate::recent::Recent;
+use crate::{Attention, Console};
 
 /// A server that has just started has catching up to do first.
 const START_DELAY: Duration = Duration::from_secs(20);
@@ -94,11 +94,7 @@ impl Console {
                     as_of =
                         Instant::now().checked_sub(Duration::from_millis(coverage.age_ms)).unwrap_or(as_of);
                 }
-                let mut by_kind = BTreeMap::new();
-                for alarm in attention.alarms.iter().chain(&attention.warnings) {
-                    *by_kind.entry(alarm.kind.to_string().to_lowercase().replace(' ', "_")).or_default() += 1;
-                }
-                counts.send_replace(Some(AlarmCounts { by_kind, as_of }));
+                counts.send_replace(Some(AlarmCounts { ids_by_kind: ids_by_kind(&attention), as_of }));
             }
             self.surveys.looking_at(sleep(ROUND)).await;
         }
@@ -111,6 +107,20 @@ impl Console {
             _ => None,
         }
     }
+}
+
+/// The list of alarms has a bound. Those beyond it stand as one more of its last kind, whose id changes with their number.
+fn ids_by_kind(Attention { alarms, warnings, alarm_count, .. }: &Attention) -> BTreeMap<String, Vec<String>> {
+    let listed = alarms.iter().chain(warnings).map(|alarm| (alarm.kind, alarm.id()));
+    let rest = alarms
+        .last()
+        .filter(|_| *alarm_count > alarms.len())
+        .map(|last| (last.kind, format!("of-{alarm_count}")));
+    let mut ids = BTreeMap::<_, Vec<_>>::new();
+    for (kind, id) in listed.chain(rest) {
+        ids.entry(kind.to_string().to_lowercase().replace(' ', "_")).or_default().push(id);
+    }
+    ids
 }
 
 fn has_the_duty(status: &Status) -> bool {

@@ -85,8 +85,13 @@ pub(super) fn render(
 struct Metrics(Registry);
 
 impl Metrics {
-    fn alarms(&self, AlarmCounts { by_kind, as_of }: &AlarmCounts) -> Result<()> {
-        let counts = by_kind.iter().map(|(kind, &count)| (kind, count as f64));
+    fn alarms(&self, AlarmCounts { ids_by_kind, as_of }: &AlarmCounts) -> Result<()> {
+        let raised = GaugeVec::new(Opts::new("alarm_raised", "1 for each of those alarms"), &["kind", "id"])?;
+        for (kind, ids) in ids_by_kind {
+            ids.iter().for_each(|id| raised.with_label_values(&[kind, id]).set(1.0));
+        }
+        self.add(raised)?;
+        let counts = ids_by_kind.iter().map(|(kind, ids)| (kind, ids.len() as f64));
         self.gauges(
             ("alarms", "kind"),
             "The cluster's alarms, as `seamline status alarms` lists them",

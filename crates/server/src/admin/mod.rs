@@ -57,8 +57,8 @@ pub struct Admin {
 /// The whole cluster's alarms, for the metrics.
 #[derive(Debug, Clone)]
 pub struct AlarmCounts {
-    /// Only the kinds that are raised.
-    pub by_kind: BTreeMap<String, u64>,
+    /// The ids of those that are raised, and not acknowledged.
+    pub ids_by_kind: BTreeMap<String, Vec<String>>,
     /// When the last search of every scope began, or else the first.
     pub as_of: Instant,
 }
