@@ -255,7 +255,7 @@ def test_a_restore_brings_back_no_erased_buyer_whose_sale_was_pending_in_the_bac
     expect(eventually(lambda: ADA not in str(cluster.export()), 10, 1), f"she is back: {cluster.export()}")
 
 
-@mark.bug("doors-11")
+@mark.fixed("doors-11")
 def test_an_erasure_that_succeeds_without_a_deleted_archive_clears_the_till():
     cluster = Cluster()
     till = cluster.device("till")

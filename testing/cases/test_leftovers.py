@@ -68,7 +68,7 @@ def test_a_revoke_that_fails_says_so_if_it_may_still_take_effect():
         expect(not eventually(lambda: till.status("barred"), 10), f"it took effect, although the command said: {revoke.said}")
 
 
-@mark.bug("leftover-5")
+@mark.fixed("leftover-5")
 @mark.parametrize("role", ["supervisor", "gateway"])
 def test_no_shipped_role_changes_the_order_of_another_sites_till(role):
     cluster = Cluster(south=[1, 2, 3])

@@ -126,7 +126,7 @@ def test_a_reinstated_till_stays_so_when_a_gate_brings_its_old_code_after_a_rest
     expect(till.syncs(20) and sale in cluster.confirmed(), f"a received sale is not back: {till.status('last_error')}")
 
 
-@mark.bug("locks-7")
+@mark.fixed("locks-7")
 def test_an_erasure_binds_the_note_that_an_updated_app_wrote_before_it_heard_of_finalize():
     cluster = Cluster(binary=V34)
     desk = cluster.device("supervisor", binary=V35)

@@ -167,7 +167,7 @@ def sell_and_erase(cluster, till, name):
     return sale
 
 
-@mark.bug("unseen-27")
+@mark.fixed("unseen-27")
 @mark.needs("zstd")
 def test_a_partial_backup_lacks_the_erased_buyer_of_a_sale_that_had_been_pending():
     cluster, name = Cluster(is_proxied=True, south=[4, 5, 6], regions="aaabbb"), noise(24)
@@ -182,7 +182,7 @@ def test_a_partial_backup_lacks_the_erased_buyer_of_a_sale_that_had_been_pending
     expect(name.encode() not in contents, "a backup from after the erasure has the buyer's name")
 
 
-@mark.bug("unseen-28", race=True)
+@mark.fixed("unseen-28")
 def test_servers_do_not_log_again_the_erased_buyer_of_a_sale_that_had_been_pending():
     cluster, name = Cluster(), noise(24)
     cluster.office(cap=5)

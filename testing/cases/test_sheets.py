@@ -12,7 +12,7 @@ from cases.rig import BEER, CONTROL, FRIDAY, NEW, OLD, Cluster, eventually, expe
 from cases.test_box_office import shown
 from cases.test_gateway import Follower, cash
 from cases.test_import import import_workbook, is_taken
-from cases.test_operator import pages
+from cases.test_operator import pages, raised
 
 
 @mark.fixed("sheets-1")
@@ -104,7 +104,7 @@ def test_a_second_failure_before_a_restarted_servers_first_scrape_pages(counter)
 @mark.parametrize("ages", ["30x200 stale _x16 30x120", "30x200 stale 30x137"], ids=["missed scrapes", "restart"])
 def test_an_old_alarm_that_the_same_server_exports_again_does_not_page(ages):
     series = {
-        'seamline_alarms{kind="double_spend",instance="one"}': "1x338" if CONTROL else "1x200 stale _x16 1x120",
+        raised("old", "double_spend"): "1x338" if CONTROL else "1x200 stale _x16 1x120",
         'seamline_audit_age_seconds{instance="one"}': ages,
     }
     expect(not pages(series, 200, 320), "an alarm of three hours before paged again")
@@ -114,9 +114,11 @@ def test_an_old_alarm_that_the_same_server_exports_again_does_not_page(ages):
 def test_an_erasure_spares_somebody_whose_name_has_other_letters():
     cluster = Cluster()
     till, other = cluster.device("supervisor"), "Ilgaz Kır" if CONTROL else "Ilgın Kır"
-    _, kept = (till.sell(id, BEER, customer={"name": name})["sale"] for id, name in enumerate(["İlgin Kir", other]))
+    meant, kept = (till.sell(id, BEER, customer={"name": name})["sale"] for id, name in enumerate(["İlgin Kir", other]))
     till.sync()
-    cluster.must("erase", "--matching", "name=İlgin Kir")
+    erased = cluster.command("erase", "--matching", "name=İlgin Kir")
+    expect(erased.worked if CONTROL else kept in erased.said, erased.said)
+    expect(not till.sync().order(meant).get("customer"), "İlgin Kir was not erased")
     expect(till.sync().order(kept).get("customer") == {"name": other}, f"{other} was erased too")
 
 

@@ -11,7 +11,7 @@ from cases.rig.processes import shifted_clock
 from cases.test_kiosk import says_to_reverse_the_charge
 
 
-@mark.bug("unseen-3")
+@mark.fixed("unseen-3")
 def test_an_erasure_with_a_fast_clock_spares_the_later_note_of_a_desk_that_has_not_read_the_order():
     cluster = Cluster()
     eraser = cluster.device("supervisor", "eraser", under=() if CONTROL else shifted_clock("+1h"))

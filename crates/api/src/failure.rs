@@ -143,6 +143,7 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::NameDeclined(_)
         | E::NameTaken(_)
         | E::Ambiguous(..)
+        | E::Namesake(_)
         | E::NotConfirmed(_)
         | E::LineInUse(_)
         | E::LineEnded(_)

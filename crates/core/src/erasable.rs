@@ -5,7 +5,7 @@
 //! find those by the start of the row, whose layout has been permanent since format 33. No length is ever blanked, so what
 //! can be erased does not depend on what has been, and erasures commute.
 
-use crate::rights::Spend;
+use crate::rights::{Spend, Want};
 use crate::{Scope, Units, codec};
 
 /// A row of the books leaves out the zeros at its end.
@@ -29,6 +29,18 @@ pub fn erasable(key: &str, value: &[u8], named: &Units) -> Units {
         _ => named.clone(),
     };
     &allowed & &Units::from(0..value.len() as u64)
+}
+
+/// The offsets of the intent in the row of a sale that is pending. It has the buyer, and comes after the state and the needs.
+pub fn pending_intent(key: &str, value: &[u8]) -> Option<Units> {
+    let row = value.strip_prefix(&[0]).filter(|_| is_pending_key(key))?;
+    let (_, intent): (Vec<(Scope, &str, Want)>, &[u8]) = codec::decode(row).ok()?;
+    Some(((value.len() - intent.len()) as u64..value.len() as u64).into())
+}
+
+/// Whether a key is that of the row which says how a pending sale stands.
+pub fn is_pending_key(key: &str) -> bool {
+    key.starts_with("order/") && key.ends_with("/pending")
 }
 
 /// A text is named by its first byte.

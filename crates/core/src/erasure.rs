@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-pub use crate::erasable::{erasable, written_at_ms};
+pub use crate::erasable::{erasable, is_pending_key, pending_intent, written_at_ms};
 use crate::id::fingerprint;
 use crate::{Dot, Edit, Fingerprint, FingerprintKey, Group, Op, Row, Scope, Units, WriterId, codec, key};
 

@@ -7,6 +7,9 @@
 //!
 //! It spares a note or a transfer whose device's clock was later than the eraser's, or that has no date. That depends on the row alone, so every
 //! host judges alike, also after a restore or in an archive.
+//!
+//! A second record, its [dateline](LastingErasure::dateline), tells the date to the devices that write notes, so that they date
+//! no later row of that sale earlier.
 
 use crate::erasable::{erasable, written_at_ms};
 use crate::erasure::{BLANK, Erasure, blanked};
@@ -19,6 +22,8 @@ pub const RECORDS_PREFIX: &str = "$erased/ffffffff";
 pub const MARKER_ID: &str = "erased";
 /// A length, a blank and a date.
 const MARKER_BYTES_MAX: usize = 12;
+/// The writer of the versions that all datelines name. Any role may watch one writer's records.
+const DATELINES_WRITER: WriterId = WriterId([0xfe; 10]);
 const WRITER_START: [u8; 4] = [0xff; 4];
 
 /// What is to be erased from one sale, whenever it comes. The notes always are.
@@ -56,6 +61,22 @@ impl LastingErasure {
         })
     }
 
+    /// An erasure of nothing, whose version has the date for its sequence number.
+    pub fn dateline(&self) -> Erasure {
+        let version = Dot { writer: DATELINES_WRITER, sequence: self.clock_ms };
+        Erasure {
+            scope: self.scope,
+            key: Self::dateline_key(self.scope, &self.key),
+            version,
+            bytes: Units::default(),
+        }
+    }
+
+    /// The key in the datelines of all that may bind a row. It is a hash, since devices of every site read it.
+    pub fn dateline_key(scope: Scope, key: &str) -> String {
+        format!("order/{}", writer_for(scope, key))
+    }
+
     /// What the keys begin with of the records of all that may bind a row.
     pub fn records_for(scope: Scope, key: &str) -> String {
         Erasure::prefix_of(writer_for(scope, key))
@@ -83,6 +104,11 @@ impl LastingErasure {
         let bytes = erasable(key, value, &(0..value.len() as u64).into());
         (is_bound && blanked(value, &bytes) != value).then_some(bytes)
     }
+}
+
+/// What the keys of the records of all [datelines](LastingErasure::dateline) begin with.
+pub fn datelines_prefix() -> String {
+    Erasure::prefix_of(DATELINES_WRITER)
 }
 
 /// Whether a row is [such a note](MARKER_ID). Any role that may erase its sale may create it.

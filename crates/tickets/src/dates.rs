@@ -1,20 +1,37 @@
 //! Dating notes, holders and [lasting erasures](seamline_core::lasting_erasure), so that no wrong clock puts a row before an
-//! erasure that its device has seen.
+//! erasure that its device has heard of.
 //!
-//! An eraser leaves a blank note with the erasure's date. Readers leave it out, and earlier releases take it for a note
-//! which was erased. A device that has been shown it dates no row of that sale earlier.
+//! A till that may write orders watches the datelines of all erasures, and so has each date once it has synced. An eraser also
+//! leaves a blank note with the date, for an order that is fetched before that, and for tills that watch no datelines. Readers
+//! leave that marker out. A device that has either dates no row of that sale earlier.
 
-use seamline_core::erasure::{BLANK, written_at_ms};
-use seamline_core::lasting_erasure::{MARKER_ID, is_marker};
-use seamline_core::{DeviceId, codec};
-use seamline_device::{Device, Entry, Error, Transaction, View};
+use seamline_core::erasure::{BLANK, Erasure, written_at_ms};
+use seamline_core::lasting_erasure::{LastingErasure, MARKER_ID, datelines_prefix, is_marker};
+use seamline_core::{Area, DeviceId, codec};
+use seamline_device::{Device, Entry, Error, Transaction};
 
 use crate::SaleName;
 use crate::books::write::write_note;
+use crate::books::{Book, Slot};
 use crate::till::memo_name;
 
 /// Before the key of a marker that the device has fetched, this names the memo of its date.
 pub(crate) const ERASED_MEMO_PREFIX: &str = "till/erased/";
+
+/// An erasure's record has room for no later date, and only a tampered device writes one.
+const DATE_MAX_MS: u64 = 1 << 60;
+
+/// Watches the datelines of erasures for good, if the role may write in an order book.
+pub(crate) fn keep_datelines(device: &Device) -> Result<(), Error> {
+    let topology = device.topology()?;
+    let permissions = topology.permit(device.identity()).permissions;
+    let may_have_orders =
+        |area: &Area| area.prefix().starts_with("order/") || "order/".starts_with(area.prefix());
+    if permissions.create.iter().chain(&permissions.write).any(may_have_orders) {
+        device.keep(topology.root, &datelines_prefix())?;
+    }
+    Ok(())
+}
 
 /// The date for a note or a holder. `rows` are those of the sale that are at hand.
 pub(crate) fn date_of_row(
@@ -58,12 +75,23 @@ pub(crate) fn note_markers(device: &Device, entries: &[Entry]) {
 
 fn date_of_marker(entry: &Entry) -> Option<u64> {
     let value = entry.row.value().filter(|value| is_marker(&entry.key, value))?;
-    // An erasure's record has room for no later date, and only a tampered device writes one.
-    Some(written_at_ms("note", value)).filter(|date_ms| *date_ms < 1 << 60)
+    Some(written_at_ms("note", value))
 }
 
-fn last_erased_ms(view: &View<'_>, sale: &SaleName, rows: &[Entry]) -> Result<u64, Error> {
+fn last_erased_ms(view: &Transaction<'_>, sale: &SaleName, rows: &[Entry]) -> Result<u64, Error> {
     let memos = view.memos(&format!("{ERASED_MEMO_PREFIX}{}", memo_name(sale)), usize::MAX)?;
     let kept = memos.iter().filter_map(|(_, date_ms)| codec::decode(date_ms).ok());
-    Ok(rows.iter().filter_map(date_of_marker).chain(kept).max().unwrap_or(0))
+    let dates = rows.iter().filter_map(date_of_marker).chain(kept).chain(dates_of_datelines(view, sale)?);
+    Ok(dates.filter(|&date_ms| date_ms < DATE_MAX_MS).max().unwrap_or(0))
+}
+
+fn dates_of_datelines(view: &Transaction<'_>, sale: &SaleName) -> Result<Vec<u64>, Error> {
+    let (root, prefix) = (view.root(), datelines_prefix());
+    if !view.holds(root, &prefix) {
+        return Ok(Vec::new());
+    }
+    let (scope, key) = Book::Orders.place(sale, &Slot::Sale);
+    let key = LastingErasure::dateline_key(scope, &key);
+    let datelines = view.scan(root, &prefix)?.into_iter().filter_map(|it| Erasure::of_record(&it.row));
+    Ok(datelines.filter(|it| it.key == key).map(|it| it.version.sequence).collect())
 }

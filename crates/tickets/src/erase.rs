@@ -8,6 +8,7 @@ use seamline_device::{Entry, Transaction};
 
 use crate::books::{Book, Details, Landmark, Slot, parse};
 use crate::dates::{date_of_erasure, leave_marker};
+use crate::search::Words;
 use crate::till::check_customer;
 use crate::{Books, Customer, Error, OpenOrder, Order, SaleName, State, Till};
 
@@ -27,6 +28,26 @@ pub struct Erased {
     pub group: Option<Dot>,
 }
 
+/// Finds the people whom a search for some fields finds, but whom an erasure with those fields spares. Each may be that
+/// person, or somebody else.
+pub struct Namesakes<'a> {
+    matching: &'a Customer,
+    words: Option<Words>,
+}
+
+impl<'a> Namesakes<'a> {
+    /// Those of somebody with these fields. With no fields there are none.
+    pub fn of(matching: &'a Customer) -> Self {
+        Self { matching, words: Words::new(&Vec::from_iter(matching.values().cloned()).join(" ")) }
+    }
+
+    /// The sale that a row of the order book is of, if the row names one.
+    pub fn sale_in(&self, entry: &Entry) -> Option<SaleName> {
+        let words = self.words.as_ref()?;
+        sale_with(entry, |person| words.are_in(person) && !matches(person, self.matching))
+    }
+}
+
 /// One version that is to be blanked.
 struct Target {
     entry: Entry,
@@ -42,7 +63,8 @@ impl Till {
     /// It needs no network, and a role with `"SCOPE:$erase/order/"` under `sell`. It cannot be undone. A pending sale must
     /// first settle or be abandoned. Hosts also erase what other devices wrote before now, and deliver later.
     ///
-    /// Of an archived sale it erases the rows that came after the archive, and then fails, since the file has the rest.
+    /// Of an archived sale it erases the rows that came after the archive, and then fails, since the file has the rest. It
+    /// also fails after erasing if a search for `matching` still finds somebody in the order.
     pub async fn erase(&self, order: &OpenOrder, matching: Option<&Customer>) -> Result<Erased, Error> {
         if matching.is_some_and(Customer::is_empty) {
             return Err(Error::MatchesNobody);
@@ -51,8 +73,12 @@ impl Till {
         let is_in_books = has_order(order.sale(), &entries);
         let matching = matching.cloned().unwrap_or_default();
         let erased = self.erase_from(order.sale(), &mut entries, &matching, is_in_books).await?;
+        let namesakes = Namesakes::of(&matching);
         match self.device.read(|view| order.read(view)) {
             Err(archived @ Error::Archived(_)) => Err(archived),
+            _ if entries.iter().any(|it| namesakes.sale_in(it).as_ref() == Some(order.sale())) => {
+                Err(Error::Namesake(order.sale().clone()))
+            }
             _ => Ok(erased),
         }
     }
@@ -76,7 +102,7 @@ impl Till {
         is_in_books: bool,
     ) -> Result<Erased, Error> {
         check_customer(matching)?;
-        if matching.values().any(|text| text.trim().is_empty()) {
+        if matching.values().any(|text| spelling::is_same_in_any_case(text, "")) {
             return Err(Error::MatchesNobody);
         }
         let is_its = |entry: &&Entry| {
@@ -127,9 +153,13 @@ impl Till {
             if is_in_books {
                 leave_marker(transaction, self.device.identity().device, sale, clock_ms)?;
             }
-            let version =
-                LastingErasure { scope, key: key.clone(), clock_ms, has_buyer, has_holders }.version();
-            transaction.erase(&Entry { scope, key, row: Row::default() }, version, Units::default())
+            let lasting = LastingErasure { scope, key: key.clone(), clock_ms, has_buyer, has_holders };
+            let dateline = lasting.dateline();
+            [(dateline.key, dateline.version), (key, lasting.version())].into_iter().try_for_each(
+                |(key, version)| {
+                    transaction.erase(&Entry { scope, key, row: Row::default() }, version, Units::default())
+                },
+            )
         };
         Ok(self.device.transact(bind).await?.dot())
     }
@@ -180,11 +210,15 @@ pub fn is_declined(entry: &Entry) -> bool {
 
 /// The sale that a row of the order book is of, if the row names somebody who has all the fields in `matching`.
 pub fn sale_naming(entry: &Entry, matching: &Customer) -> Option<SaleName> {
+    sale_with(entry, |person| matches(person, matching))
+}
+
+fn sale_with(entry: &Entry, is_meant: impl Fn(&Customer) -> bool) -> Option<SaleName> {
     let is_of_order = entry.key.starts_with(Landmark::Pending.book_prefix());
     let (sale, slot) = parse(entry.scope, &entry.key).filter(|_| is_of_order)?;
     let mut details =
         entry.row.versions.iter().filter_map(|version| Details::of((&entry.key, &slot), &version.value));
-    details.any(|details| matches(&details.person, matching)).then_some(sale)
+    details.any(|details| is_meant(&details.person)).then_some(sale)
 }
 
 /// Whether an earlier value of a row may have had details that are gone now. Whoever copies rows should then purge its files.
@@ -225,7 +259,7 @@ fn targets(entries: &[Entry], matching: &Customer) -> Vec<Target> {
 
 fn matches(person: &Customer, matching: &Customer) -> bool {
     let has = |(name, text): (&String, &String)| {
-        person.get(name).is_some_and(|own| spelling::is_same_in_any_case(own.trim(), text.trim()))
+        person.get(name).is_some_and(|own| spelling::is_same_in_any_case(own, text))
     };
     !person.is_empty() && matching.iter().all(has)
 }

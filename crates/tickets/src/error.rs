@@ -53,6 +53,12 @@ pub enum Error {
     /// An erasure's `matching` has no field, or a blank one.
     #[error("`matching` has no field, or a blank one, so it names nobody: leave it out to erase everybody")]
     MatchesNobody,
+    /// An erasure has spared somebody whom a search for its `matching` finds.
+    #[error(
+        "a search still finds such a person in {0}, whose fields are not just those in `matching`. If that is the same person, \
+         erase again with the fields that the order shows"
+    )]
+    Namesake(SaleName),
     #[error("a cashier and a tender each have at most {DRAWER_BYTES_MAX} bytes")]
     DrawerTooLarge,
     #[error("a sale admits on at most {DAYS_MAX} days: sell the rest separately")]

@@ -59,7 +59,9 @@ pub use books::{
 pub use catalog::{Catalog, Listing, Seat, SeatState, Shelved};
 pub use code::{BadCode, Code, Pass};
 pub use customers::OrdersByCustomer;
-pub use erase::{Erased, has_note, has_order, is_declined, may_be_erased, sale_meant, sale_naming};
+pub use erase::{
+    Erased, Namesakes, has_note, has_order, is_declined, may_be_erased, sale_meant, sale_naming,
+};
 pub use error::Error;
 pub use gate::{Direction, Entered, Gate, Scanned};
 pub use lost::lost_sales;

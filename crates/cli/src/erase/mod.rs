@@ -14,7 +14,7 @@ use clap::ArgGroup;
 use seamline_core::Units;
 use seamline_core::erasure::GROUP_ERASURES_MAX;
 use seamline_device::{Device, Entry, Proxy, Role, Transaction};
-use seamline_tickets::{Books, Customer, Erased, Name, SaleName, Till, has_note, sale_naming};
+use seamline_tickets::{Books, Customer, Erased, Name, Namesakes, SaleName, Till, has_note, sale_naming};
 
 use self::list::{ERASURES, recorded};
 pub use self::list::{inherit_lists, listed};
@@ -26,13 +26,16 @@ use crate::cluster::{Operator, erase_from_quarantine};
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 use crate::errand;
 
+/// How many sales or devices a message names.
+const NAMED_MAX: usize = 20;
+
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("whom").required(true).multiple(true)))]
 pub struct Arguments {
     /// Erase the buyer, every holder and the notes of these sales
     #[arg(value_name = "SALE", group = "whom")]
     sales: Vec<SaleName>,
-    /// Erase only people with this field, whatever its case, and the notes of their orders. With several, a person must
+    /// Erase only people with this field, whatever its case and spacing, and the notes of their orders. With several, a person must
     /// have them all. Unless sales are named, every site's orders are searched
     #[arg(long, value_name = "FIELD=VALUE", value_parser = field, group = "whom")]
     matching: Vec<(String, String)>,
@@ -40,7 +43,8 @@ pub struct Arguments {
     /// keep its sales erase them too
     #[arg(long = "archive", value_name = "FILE")]
     archives: Vec<PathBuf>,
-    /// Do not fail for want of the archive with this id, since its file and every copy have been deleted
+    /// The archive with this id and every copy of it have been deleted. Its sales cannot be found, so tills may keep their
+    /// details, and a search by --matching alone still fails
     #[arg(long = "deleted-archive", value_name = "ID", allow_hyphen_values = true)]
     deleted_archives: Vec<Name>,
     /// List the sales, and erase nothing
@@ -99,9 +103,10 @@ impl Eraser<'_> {
         let given = files.iter().map(|path| Ok(Reader::open(path)?.label.archive.id));
         let accounted = given.chain(deleted_archives.iter().cloned().map(Ok)).collect::<Result<_>>()?;
         let archives = BTreeSet::from_iter(ARCHIVES.read(&self.directory)?);
-        let mut search =
-            Search { device, files, accounted, archives, unsearched: BTreeSet::new(), declined: Vec::new() };
+        let (unsearched, declined, namesakes) = Default::default();
+        let mut search = Search { device, files, accounted, archives, unsearched, declined, namesakes };
         self.erase_sales(&mut search).await?;
+        self.fail_for_namesakes(&search.namesakes);
         if !dry_run {
             self.failures.extend(erase_declined(device, &search.declined).await.err());
             let erasures = recorded(device).await?;
@@ -111,7 +116,23 @@ impl Eraser<'_> {
                 self.failures.extend(outcome.err());
             }
             self.failures.extend(ERASURES.add(&self.directory, &erasures).err());
-            self.failures.extend(ARCHIVES.add(&self.directory, &Vec::from_iter(search.archives)).err());
+            self.failures
+                .extend(ARCHIVES.add(&self.directory, &Vec::from_iter(search.archives.clone())).err());
+        }
+        let deleted = search.archives.iter().filter(|it| it.has_begun && deleted_archives.contains(&it.id));
+        let days = BTreeSet::from_iter(deleted.map(|it| format!("{}/{}", it.site, it.day)));
+        if !days.is_empty() {
+            let stay = format!(
+                "only a deleted archive could name the sales of {}, so their details STAY on the tills that made them, until \
+                 those devices' folders are deleted",
+                Vec::from_iter(days).join(", ")
+            );
+            // A sale that was named has been found elsewhere, or has failed by itself.
+            if self.arguments.sales.is_empty() {
+                self.failures.push(anyhow!(stay))
+            } else {
+                eprintln!("Note: {stay}.")
+            }
         }
         if !search.unsearched.is_empty() {
             self.failures.push(anyhow!(
@@ -123,19 +144,37 @@ impl Eraser<'_> {
         Ok(())
     }
 
+    fn fail_for_namesakes(&mut self, sales: &BTreeSet<SaleName>) {
+        if !sales.is_empty() {
+            let named = Vec::from_iter(sales.iter().take(NAMED_MAX).map(SaleName::to_string));
+            self.failures.push(anyhow!(
+                "a search finds somebody in {} sale(s) whose fields are not just those that were given, and who was NOT erased: \
+                 {}. If that is the same person, erase again with the fields that the order shows",
+                sales.len(),
+                named.join(", ")
+            ));
+        }
+    }
+
     async fn erase_sales(&mut self, search: &mut Search<'_>) -> Result<()> {
         let named = &self.arguments.sales;
         // Before the rows, so that no archive can have taken a sale since it was seen on the servers, and count as finished.
         let finished = search.finished_archives(named).await?;
         let names = if named.is_empty() { search.sales_naming(&self.matching).await? } else { named.clone() };
-        if names.is_empty() {
+        if names.is_empty() && search.namesakes.is_empty() {
             eprintln!("No order that was searched names such a person.");
         }
         let mut all_rows = search.rows_of(&names).await?;
         for name in names {
             let rows = all_rows.entry(name.unstamped()).or_default();
-            let erasing =
-                async { self.erase_sale(search.device, search.resolve(&name, rows, &finished)?, rows).await };
+            let erasing = async {
+                let (sale, namesakes) =
+                    (search.resolve(&name, rows, &finished)?, Namesakes::of(&self.matching));
+                search
+                    .namesakes
+                    .extend(rows.iter().filter_map(|it| namesakes.sale_in(it)).find(|it| *it == sale));
+                self.erase_sale(search.device, sale, rows).await
+            };
             let outcome = erasing.await.with_context(|| format!("{name} was not erased"));
             self.failures.extend(outcome.err());
         }
@@ -169,7 +208,26 @@ impl Eraser<'_> {
             (is_erased && has_note(entry)) || (has_person && (is_erased || is_named || named.is_empty()))
         };
         let mut operator = Operator::open(&self.directory, proxy.clone(), false).await?;
+        if !dry_run {
+            say_what_is_out_of_reach(&operator);
+        }
         erase_from_quarantine(&mut operator, is_meant, named.is_empty(), *dry_run).await
+    }
+}
+
+fn say_what_is_out_of_reach(operator: &Operator<'_>) {
+    eprintln!(
+        "Details stay in earlier backups, exports and copies of archives, and on each device that has them until it syncs. \
+         One that is lost or expired never does."
+    );
+    let revoked = operator.overview().placement.rulings.revoked();
+    if !revoked.is_empty() {
+        let named = Vec::from_iter(revoked.iter().take(NAMED_MAX).map(ToString::to_string));
+        eprintln!(
+            "They also stay on {} revoked device(s), if those have them, until their folders are deleted: {}.",
+            revoked.len(),
+            named.join(", ")
+        );
     }
 }
 

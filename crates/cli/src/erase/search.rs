@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use seamline_device::{Device, Entry};
 use seamline_tickets::archive::{Stage, Standing};
-use seamline_tickets::{Books, Customer, Error, Name, SaleName, Sample, is_declined, sale_naming};
+use seamline_tickets::{Books, Customer, Error, Name, Namesakes, SaleName, Sample, is_declined, sale_naming};
 
 use crate::archive::file::Reader;
 use crate::archive::list::Known;
@@ -25,22 +25,30 @@ pub struct Search<'a> {
     pub unsearched: BTreeSet<Known>,
     /// The `pending` rows of declined sales. Only their tills know whom those were for.
     pub declined: Vec<Entry>,
+    /// The sales that name one of the person's [`Namesakes`].
+    pub namesakes: BTreeSet<SaleName>,
 }
 
 impl Search<'_> {
     /// The sales of every site that name such a person.
     pub async fn sales_naming(&mut self, matching: &Customer) -> Result<Vec<SaleName>> {
         let (mut found, mut meter) = (BTreeSet::new(), Meter::new("rows of orders searched", None));
+        let (namesakes, mut alike) = (Namesakes::of(matching), BTreeSet::new());
+        let mut look_at = |entry: &Entry| {
+            found.extend(sale_naming(entry, matching));
+            alike.extend(namesakes.sale_in(entry));
+        };
         for &site in self.device.topology()?.scopes.keys() {
             let mut rows = Rows::new(self.device, Books { site, day: None }.orders());
             while let Some(page) = rows.next_page().await? {
-                found.extend(page.iter().filter_map(|entry| sale_naming(entry, matching)));
+                page.iter().for_each(&mut look_at);
                 self.archives.extend(page.iter().filter_map(Known::of_row).map(|(known, _)| known));
                 meter.add(page.len() as u64);
                 self.declined.extend(page.into_iter().filter(is_declined));
             }
         }
-        self.each_archived_row(|entry| found.extend(sale_naming(&entry, matching)))?;
+        self.each_archived_row(|entry| look_at(&entry))?;
+        self.namesakes = alike;
         self.unsearched = self.left_out().cloned().collect();
         Ok(found.into_iter().collect())
     }

@@ -86,6 +86,11 @@ impl<'a> Transaction<'a> {
         self.unix_ms
     }
 
+    /// The cluster's root scope.
+    pub fn root(&self) -> Scope {
+        self.topology.root
+    }
+
     /// Writes a register. Of writes that did not see each other, the later by their devices' clocks wins.
     pub fn put(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
         let row = self.row_of_kind(scope, key, Kind::Register)?;

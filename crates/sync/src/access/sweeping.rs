@@ -62,6 +62,12 @@ impl Sweeper {
             Some((key, record)) => {
                 self.last_record = Some(key);
                 self.erasure = lasting_in(&record);
+                // Not every eraser has written the dateline.
+                if let Some(dateline) =
+                    self.erasure.as_ref().filter(|it| state.hosts(it.scope)).map(LastingErasure::dateline)
+                {
+                    clerk.accepted.extend((!is_recorded(&dateline, current)?).then(|| dateline.group(root)));
+                }
             }
             None => *self = Self { resume_at: current.now + ROUND_INTERVAL, ..Self::default() },
         }

@@ -1,7 +1,10 @@
 //! A server's part in [erasing](seamline_core::erasure) the groups that devices keep.
 
+use std::collections::BTreeSet;
+
 use seamline_cluster::{Current, SessionId};
-use seamline_core::erasure::{Erasure, TALLY_KEY, Voucher};
+use seamline_core::erasure::{Erasure, TALLY_KEY, Voucher, is_pending_key};
+use seamline_core::lasting_erasure::LastingErasure;
 use seamline_core::protocol::{Bar, OwnGroup, Read, RequestId, Scrub, ToDevice};
 use seamline_core::{Dot, Edit, Group, Identity, RunId, Salt, Scope, WriterId, check_edits, key};
 use seamline_store::Blanker;
@@ -85,24 +88,37 @@ fn voucher_for(scrub: Scrub, identity: &Identity, current: &Current) -> Result<O
     Ok(is_allowed.then(|| state.vouch((dot, edits), earlier, erasure)).flatten())
 }
 
-/// The erasures of the run that a device is offering again, with that run and the tally at which they were read.
+/// The erasures of the runs that a device is offering again, with the tally at which they were read.
 #[derive(Default)]
-pub(super) struct RunErasures(Option<((WriterId, i64), Blanker)>);
+pub(super) struct RunErasures(Option<(i64, BTreeSet<WriterId>, Blanker)>);
 
 impl RunErasures {
-    /// Keeps erased values out of the lane, although the device has not heard of their erasure.
-    pub fn blank(&mut self, group: &mut Group, current: &Current) -> Result<()> {
-        let (root, writer) = (current.topology.root, group.dot.writer);
-        let wanted = (writer, current.state.row(root, TALLY_KEY)?.count);
-        if self.0.as_ref().is_none_or(|(read, _)| *read != wanted) {
-            let mut blanker = Blanker::new(current.state);
-            current
-                .state
-                .scan(root, &Erasure::prefix_of(writer), None, |record| blanker.add_record(&record))?;
-            self.0 = Some((wanted, blanker));
+    /// Keeps erased values out of the lane, although the device has not heard of their erasure. `writers` are all its runs.
+    /// Returns what must enter the lane first.
+    pub fn blank(
+        &mut self,
+        group: &mut Group,
+        writers: &[WriterId],
+        current: &Current,
+    ) -> Result<Vec<Group>> {
+        let (state, root) = (current.state, current.topology.root);
+        let tally = state.row(root, TALLY_KEY)?.count;
+        self.0.take_if(|(read_at, ..)| *read_at != tally);
+        let (_, read, blanker) = self.0.get_or_insert_with(|| (tally, BTreeSet::new(), Blanker::new(state)));
+        let mut prefixes = Vec::from_iter(
+            group
+                .edits
+                .iter()
+                .filter(|it| is_pending_key(&it.key))
+                .map(|it| LastingErasure::records_for(it.scope, &it.key)),
+        );
+        // A later run may have settled a pending sale.
+        let wanted = if prefixes.is_empty() { &[group.dot.writer][..] } else { writers };
+        prefixes.extend(wanted.iter().filter(|&&it| read.insert(it)).map(|&it| Erasure::prefix_of(it)));
+        for prefix in prefixes {
+            state.scan(root, &prefix, None, |record| blanker.add_record(&record))?;
         }
-        self.0.iter().for_each(|(_, blanker)| blanker.blank(group));
-        Ok(())
+        unrecorded(&blanker.blank(group), current)
     }
 }
 
@@ -120,8 +136,12 @@ pub(super) fn lost_erasures(
         return Ok(Vec::new());
     }
     edits.push(voucher.edit(home));
+    unrecorded(&voucher.erasures, current)
+}
+
+fn unrecorded(erasures: &[Erasure], current: &Current) -> Result<Vec<Group>> {
     let mut groups = Vec::new();
-    for erasure in &voucher.erasures {
+    for erasure in erasures {
         groups.extend((!is_recorded(erasure, current)?).then(|| erasure.group(current.topology.root)));
     }
     Ok(groups)
