@@ -251,6 +251,8 @@
 - [famine-2: a pending sale repeats a claim whose refusal can never be final](famine-2-stale-claim-insists.md)
 - [A till's pending sales waited for each other in a famine](famine-pending-sales-in-a-circle.md)
 - [fetch-1: a slow `fetch` lacked rows that a later one had shown](fetch-1-overtaken-fetch.md)
+- [field-5, field-6: `erase` succeeded and left somebody, and a search missed other keyboards](field-5-erase-left-whom-a-search-finds.md)
+- [field-8: `import` read another number than its cell or line showed](field-8-import-read-another-number.md)
 - [files-1: after a salvage, a sale stayed pending](files-1-salvaged-sale-stays-pending.md)
 - [files-2: an upgraded till refused every edit if its witness's disk was full](files-2-full-disk-at-an-upgrade.md)
 - [files-3: after a salvage, `void` took back an old sale](files-3-second-copy-out-of-order.md)
@@ -346,8 +348,8 @@
 - [last-1: a forger can make hosts differ while their digests agree](last-1-digests-made-equal.md)
 - [last-2: two copies of a device scatter a right until servers refuse an outbox](last-2-scattered-by-twins.md)
 - [last-look-1: after two losses of history, a late device hides a lost till (open)](last-look-1-two-losses-hide-a-till.md)
-- [last-look-2: a second restore of one backup needs a needless flag (open)](last-look-2-second-restore-forgets-a-tag.md)
-- [last-look-3, last-look-4: `import` misjudges two looks of an ods price (open)](last-look-3-two-looks-of-an-ods-price.md)
+- [last-look-2: a second restore of one backup needs a needless flag](last-look-2-second-restore-forgets-a-tag.md)
+- [last-look-3, last-look-4: `import` misjudges two looks of an ods price](last-look-3-two-looks-of-an-ods-price.md)
 - [last-look-5: an upgraded device hides a lost till of the same second (open)](last-look-5-upgraded-device-hides-a-till.md)
 - [late-1: a postponed sale that could never be booked froze its seat, and nothing showed why](late-1-postponed-sale-freezes-a-seat.md)
 - [late-2: each small made-up sale could have 64 MB of postponed ones read again](late-2-large-sales-read-again.md)
@@ -529,7 +531,7 @@
 - [restore-9: `release-frozen` freed units whose sales were in the books](restore-9-release-of-delivered-sales.md)
 - [restore-9: the keeper missed sales whose word waited at a site with no leader](restore-9-word-waits-at-a-site.md)
 - [restore-10: erasing by name missed an unfinished archive](restore-10-erase-missed-unfinished-archive.md)
-- [restore-11: a `sync` can time out after `--go-back` (open)](restore-11-sync-times-out-after-going-back.md)
+- [restore-11: a `sync` could time out after `--go-back`](restore-11-sync-times-out-after-going-back.md)
 - [restore-under-1: a database that was put back under a running device passed for the original](restore-under-1-database-replaced-while-open.md)
 - [restoring-1: a forced seam's recall hid that a right was retired](restoring-1-recall-hides-retirement.md)
 - [restoring-2: late sales that two epochs had booked cancelled each other](restoring-2-late-sales-in-two-epochs.md)

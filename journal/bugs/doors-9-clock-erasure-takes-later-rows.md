@@ -10,6 +10,6 @@
 
 Two other ways were weighed. Going by servers' clocks lets one wrong server misdate every device. Counting the blanks that a writer saw cannot tell a repeated erasure from the first.
 
-**What is left.** Clocks still decide for a device that has not been shown the order since the erasure, and for an archived sale.
+**What is left.** Clocks still decide for a device that has not synced since the erasure. One that has learns the date [from a dateline](../decisions/erasures-that-bind.md#telling-devices-the-date).
 
 **Test.** The three cases of `doors-9-clock`.

@@ -1,4 +1,4 @@
-# last-look-3, last-look-4: `import` misjudges two looks of an ods price (open)
+# last-look-3, last-look-4: `import` misjudges two looks of an ods price
 
 **Found by** the test pass over the last fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Look::of_text` knows only the digits 0 to 9, and `FRACTION` needs a whole part.
 
-**Fix.** None tried. It was found when no time was left to test a change.
+**Fix.** [A text that cannot be read is refused](field-8-import-read-another-number.md), and a fraction needs no whole part.
 
-**Test.** The cases `last-look-3` and `last-look-4` are expected to fail.
+**Test.** The cases `last-look-3` and `last-look-4`.

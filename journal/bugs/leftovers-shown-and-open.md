@@ -4,7 +4,7 @@ Each was listed with no test. Each now has one that is expected to fail. No fix 
 
 | the bug | its test | where it was found |
 | --- | --- | --- |
-| A `supervisor` or a `gateway` erases the buyer of another site's order. The shipped roles grant that on purpose, so narrowing them takes it from whoever relies on it. | `leftover-5` | the reading of promise 94 |
+| A `supervisor` or a `gateway` erases the buyer of another site's order. The shipped roles grant that on purpose, so narrowing them takes it from whoever relies on it. They have [since been narrowed](field-5-erase-left-whom-a-search-finds.md). | `leftover-5` | the reading of promise 94 |
 | A busy till of 0.1.0 is quarantined after a restore. | `leftover-6` | [sealing keys](../decisions/sealing-keys.md) |
 | So is a till whose right was sealed by a start that the restore has lost, if that server is then shut out. | `leftover-7` | the same |
 | A device of 0.1.0 that watches an archived list ends no `sync`. | `leftover-8` | the manual |

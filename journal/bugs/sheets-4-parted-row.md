@@ -8,6 +8,6 @@
 
 **Fix.** It does so only for a line with no terms, as all of that release were.
 
-**What is left.** Such a line is still passed over, since nothing records which release created an item. The case `sheets-4-no-terms` is expected to fail.
+Nothing records which release created an item, so [that allowance has since gone](field-8-import-read-another-number.md).
 
 **Tests.** The case `sheets-4`.

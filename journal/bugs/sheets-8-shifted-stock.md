@@ -8,6 +8,6 @@
 
 **Fix.** Any three digits are refused if a second price follows them.
 
-**What is left.** `2,500,12` reads just as a stock, a price and a remark do, and is taken so.
+`2,500,12` reads just as a stock, a price and a remark do, so [that is refused too](field-8-import-read-another-number.md).
 
 **Tests.** The case `sheets-8`.

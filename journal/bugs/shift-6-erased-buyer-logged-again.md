@@ -10,6 +10,8 @@
 
 **Cost.** A session reads the records of each late run, once for each tally. A partial backup reads all records in one turn of the store. Neither was measured.
 
-**What is left.** No record names the bytes of a pending row that was replaced, so that row is not blanked. Nor is a group that reaches a server just before the erasure does, or one that is copied from the log in quarantine's wrapping.
+No record names the bytes of a pending row that was replaced. So a server finds its intent as the till would, and puts that erasure in its lane first (`unseen-27`, `unseen-28`).
+
+**What is left.** A group is not blanked if it reaches a server just before the erasure does, or is copied from the log in quarantine's wrapping.
 
 **Tests.** The cases `shift-6` and `shift-8`.

@@ -10,6 +10,6 @@
 
 **Cost.** A flaw that an audit misses for a minute and then finds again pages again.
 
-**What is left.** The rule sees only counts. So a flaw that takes another's place within one minute, or within an hour of a gap in the audit's series, may raise only `AlarmsStand`.
+Counts could still not show a flaw that took another's place. So each alarm is now exported with its id, and the rule pages for an id that is new.
 
-**Tests.** The cases `unseen-38`. `unseen-38-gap` is expected to fail.
+**Tests.** The cases `unseen-38` and `unseen-38-gap`.

@@ -83,6 +83,7 @@
 - [What a `member` may do to the books](members-and-the-books.md)
 - [New keys for servers, devices and the root](new-keys.md)
 - [A crowd does not wait to hear "sold out"](no-check-for-a-crowd.md)
+- [No going back](no-going-back.md)
 - [Gates of 0.1.0, and an archived day](old-gates-and-archives.md)
 - [One allowance for each device](one-allowance.md)
 - [One audit, and few ways to start a cluster](one-audit.md)

@@ -17,3 +17,16 @@ A lasting erasure is stored as an erasure of no bytes, whose version holds the c
 Hosts go round those records instead of watching new rows. That adds nothing to a sale and keeps no state, and it reads at most 128 rows a tick. By that budget, a round takes a second for each 300 or so erased sales. It was not measured at scale.
 
 **What it costs.** A late row is visible until the next round. A wrong clock moves the line between earlier and later. A row with no date [is spared](../bugs/doors-9-erasure-takes-later-rows.md), so a late note from a device of format 34 stays. A late transfer cannot be matched against a person, since the record would then need a hash of the very details that were erased. A tampered till can backdate notes on an erased sale, and each makes devices purge, as any erasure does.
+
+## Telling devices the date
+
+A wrong clock [took the later note](../bugs/doors-9-clock-erasure-takes-later-rows.md) of a device that had synced, but had not read the order. Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| One row with the latest date of any erasure. | One eraser whose clock is years ahead would misdate every note of the fleet for as long. Servers would have to write the row, at uploads and at restores. |
+| Fetch the sale's erasures at each note. | It misses a device that synced, and then went offline. |
+| Let devices watch the lasting erasures themselves. | Earlier servers forbid it, and it shows every site's sale ids to every till. |
+| **A second record, the dateline, under one fixed writer.** | Chosen. It is an ordinary erasure of no bytes, so earlier servers take it, restores repeat it, and any role may watch it. Its key is a hash. |
+
+It costs each till that may write orders about 100 bytes for each erased sale, and a scan of those at each note. That was not timed. Hosts add the dateline of an eraser that wrote none.

@@ -4,7 +4,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, Cluster, eventually, expect, sync
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, V35, Cluster, eventually, expect, sync
 from cases.rig.processes import shifted_clock
 
 # The field, what was stored, and what staff type.
@@ -103,4 +103,20 @@ def test_an_erasure_spares_the_note_of_a_desk_that_synced_after_it_and_binds_no_
     cluster.must("erase", second)
     desk.online().sync()
     expect(eventually(lambda: "ring Ada" not in str(cluster.export()), 15, 1), "a note outlives the erasure that followed it")
+    expect(not eventually(lambda: "needs a ramp" not in str(cluster.export()), 4, 1), "a note that has its receipt is gone")
+
+
+@mark.fixed("unseen-3")
+@mark.parametrize("earlier", ["servers", "eraser"])
+def test_an_erasure_spares_a_later_note_beside_programs_that_know_no_datelines(earlier):
+    cluster = Cluster(binary=V35 if earlier == "servers" else NEW)
+    clock = () if CONTROL else shifted_clock("+1h")
+    eraser = cluster.device("supervisor", "eraser", binary=V35 if earlier == "eraser" else NEW, under=clock)
+    desk = cluster.device("supervisor", "desk", binary=NEW)
+    sale = eraser.sell(1, ENTRY, customer={"name": "Ada"})["sale"]
+    eraser.sync().ask("erase", sale=sale)
+    eraser.sync()
+    time.sleep(3)  # Hosts go round the erasures once a second.
+    desk.sync().ask("note", sale=sale, text="needs a ramp")
+    desk.sync()
     expect(not eventually(lambda: "needs a ramp" not in str(cluster.export()), 4, 1), "a note that has its receipt is gone")
