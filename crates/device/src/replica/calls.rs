@@ -365,7 +365,7 @@ impl<S: Storage> Replica<S> {
     ) -> Result<Draft<T>, E> {
         let names = (self.outbox.next_dot(), self.outbox.next_version());
         let mut transaction = Transaction::new(view, &self.topology, names, self.outbox.unix_ms(now));
-        transaction.format = self.format;
+        transaction.format = self.format();
         let value = run(&mut transaction)?;
         let (edits, batch) = transaction.into_parts();
         Ok(Draft { value, edits, batch })

@@ -3,7 +3,7 @@
 //! The device may save edits of that format, offline too, and a server of an earlier one could not take them. So the
 //! format is stored before any such edit, it only rises, and the device stays on no link of an earlier one.
 //!
-//! It is never below [`Format::SPOKEN_MIN`], whatever was stored, since the device can reach no cluster that is.
+//! The device takes [`Format::SPOKEN_MIN`] for shown, whatever is stored, since it can reach no cluster below that.
 
 use seamline_core::protocol::Cut;
 use seamline_core::{Format, Moment};
@@ -34,7 +34,7 @@ impl<S: Storage> Replica<S> {
 
     /// The latest format that the cluster has shown. The device makes no edit of a later one.
     pub fn format(&self) -> Format {
-        self.format
+        self.format.max(Format::SPOKEN_MIN)
     }
 
     /// Takes note of a new link's format. If the disk is full, the device keeps to its earlier one until the next link.
