@@ -8,6 +8,6 @@
 
 **Fix.** An addition that the device can tell would overflow is an error.
 
-**What is left.** Additions that overflow only together, unseen, still wrap. Saturating would make replicas depend on the order, and a wider sum changes a stored field and every SDK's type.
+**Additions that do not see each other** could still wrap it. Saturating would make replicas depend on the order, and a wider sum changes a stored field and every SDK's type. So one addition is limited to 2⁴⁰, and a known sum to 2⁶², and a wrap takes four million of them. The case `unseen-21` has that.
 
 **Test.** The case `clients-15`.

@@ -10,3 +10,5 @@
 Letting the whole call go on would have settled a later sale with nobody to tell.
 
 **Tests.** The case `clients-4`, and `test_ctrl_c_loses_no_settlement` in Python.
+
+**`Device.settle`** keeps its result likewise, in Rust too. There the result waits in the device, by its type, which must therefore be `Send + 'static`.

@@ -8,6 +8,6 @@
 
 **Fix.** In JSON lines and TypeScript, whose answers have an order, a fetch that is overtaken by one of the same rows begins again. Later ones then wait for it, so it ends.
 
-**What is left.** Overlapping calls of `Device::fetch` in Rust, Python, Kotlin and Swift are each still as of a moment within the call.
+**The other SDKs** have that rule since it moved down into `Device::fetch`. The library's own questions stay outside it, or a sale could wait behind an app's long read.
 
 **Test.** The case `fetch-1`.

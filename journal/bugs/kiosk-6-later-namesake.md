@@ -8,6 +8,6 @@
 
 **Fix.** Only one that was certified no later does.
 
-**What is left.** Those dates are in seconds, and a renewal moves them. The later of two living namesakes still takes the earlier for replaced, so give each till its own name.
+**Since replaced:** see [guessed identities](guessed-identities.md).
 
 **Test.** The case `kiosk-6`.

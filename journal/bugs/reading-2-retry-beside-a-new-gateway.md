@@ -11,6 +11,6 @@ Asking before every key was not tried again: for [K26](K26-retry-at-another-gate
 
 **Cost.** A lone gateway's first new key after 2 idle seconds waits for a round of questions. If it is cut off, requests wait for up to 5 s once, and then as a sibling's do, but only once in 2 s. A second gateway's first start takes 2.2 s more. Nothing was timed.
 
-**Left.** A new gateway of an earlier release does not wait, so it can be missed in its first 2 s.
+**Since replaced:** see [guessed identities](guessed-identities.md).
 
 **Test.** The case `reading-2`.

@@ -8,6 +8,6 @@
 
 **Fix.** The store asks its log for a report at once, and the next round begins as soon as all members but one have answered the last. Skipping the census was no option, since a retry would sell again.
 
-**What is left.** Each new key still costs a round trip to all servers but one.
+**Since replaced:** see [guessed identities](guessed-identities.md).
 
 **Test.** The case `sales-4`.

@@ -18,6 +18,6 @@ The key fits the pattern by which roles may add a line to any sale, so no role c
 
 **Cost.** A reprint of another's sale waits for one sync of the disk. Its memo stays until `forget_day`. A move writes an empty row for each reprinted line and day, which archives leave in place.
 
-**Left.** Reprints by a role that may not upgrade others' sales, such as `till` and `cashier`: see [shift-4-till](shift-4-till-a-moved-tills-reprints.md). Also those that an earlier release printed or scans, that were printed while the disk failed, or whose device moved below format 35.
+**Since replaced:** see [guessed identities](guessed-identities.md).
 
 **Tests.** The cases `shift-4`. One of them checks that a stolen desk's reprint is still refused.

@@ -10,6 +10,6 @@
 
 **Cost.** About 400 bytes for each reprinted line and day, and one more signature to check when such a code is scanned.
 
-**What is left.** A move to another role, and a second move whose old id is revoked too: see `shift-4-twice`. The third id would have to sign again, and the second may have had no right to write at the first site.
+**Since replaced:** see [guessed identities](guessed-identities.md).
 
 **Tests.** The two cases of `shift-4-till`. One checks that the reprint is refused once the new id is revoked. A case of `shift-4` now also runs with a till, against old gates, the alarms and an archive.

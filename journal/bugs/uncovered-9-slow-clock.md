@@ -9,3 +9,5 @@
 **Cost.** None. Such a host renews nothing, so a device that uses no other for a certificate's whole life still expires.
 
 **Test.** `a_clock_that_is_behind_makes_no_certificate_older`, in [the link's tests](../../crates/link/src/tests.rs).
+
+**A first certificate** still had the server's date, so a host with a flat battery made devices that had expired once its clock was right. A token has no date but its expiry, so the certificate is now dated no earlier than 30 days before that. A token that lasts longer postdates its certificate, but never beyond what enrolling late would give. The case `weekend-3` has that.

@@ -8,6 +8,6 @@
 
 **Fix.** One task hears for all requests, and tries again until it succeeds. That also leaves no abandoned questions to make the device `Busy`.
 
-**What is left.** A gateway that has tried for 5 s goes on selling, by the hosts that it can reach.
+**Since replaced:** see [guessed identities](guessed-identities.md).
 
 **Test.** The case `webshop-1`.

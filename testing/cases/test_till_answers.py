@@ -83,6 +83,20 @@ def test_a_till_that_is_upgraded_offline_sells_no_pass_without_a_code():
     expect(answer.get("outcome") != "confirmed" or answer.get("codes"), f"the pass admits nobody: {answer}")
 
 
+@mark.fixed("weekend-3")
+def test_a_till_that_enrols_while_its_hosts_clocks_are_years_behind_is_not_barred_once_they_are_right():
+    cluster = Cluster()
+    commands = {number: server.command[:] for number, server in cluster.servers.items()}
+    for server in cluster.servers.values():
+        server.command[:0] = shifted_clock("+0d" if CONTROL else "-9000d")
+    cluster.restart()
+    till = cluster.device("till").sync()
+    for number, server in cluster.servers.items():
+        server.command[:] = commands[number]
+    cluster.restart()
+    expect(till.syncs(20) and not till.status("barred"), f"a minute after it enrolled, the till is {till.status('barred')}")
+
+
 @mark.fixed("unseen-21")
 def test_a_counter_does_not_wrap_although_its_additions_did_not_see_each_other():
     cluster = Cluster()

@@ -72,7 +72,7 @@ def test_a_retry_of_a_200_at_another_gateway_outwaits_a_blip():
     until(lambda: second.call("/v1/takings?day=fri")[0] == 200)
     away_s = time.monotonic() - began
     status, again = receive(retry)
-    expect(status == 421 and again["error"]["gateway"] == "web-0", f"servers answered after {away_s:.1f} s: one key sold {answer['sale']}, {again.get('sale')}")
+    expect(status == 421 and again["error"]["gateway"] == "web-0", f"after {away_s:.1f} s, the retry of {answer['sale']} got {again}")
 
 
 @mark.fixed("webshop-2")

@@ -72,3 +72,15 @@ def test_a_reservation_is_confirmed_offline_after_a_restart(operator: Device, na
             receipt = till.confirm(paid, tender="card")
             assert (receipt.sale, receipt.sold, len(receipt.codes)) == (reserved[0].sale, reserved[0].lines, 1)
         assert [(it.tender, it.total) for it in till.takings(name).sums] == [("card", 900)]
+
+
+def test_another_tills_reservation_is_in_doubt(operator: Device, name: str, tmp_path: Path) -> None:
+    operator.create_item("north", name, stock=1)
+    cap = [Offer(need=Need(scope="north", item=name), price=900)]
+    with Device(tmp_path, token=token("till")) as device:
+        reservation = Till(device).reserve(f"north/{name}/box/1", cap, wait=DEADLINE)
+        assert isinstance(reservation, Reservation)
+        device.set_offline(True)
+        Till(device).confirm(reservation.sale)
+        with pytest.raises(errors.InDoubt):
+            Till(operator).confirm(reservation.sale)

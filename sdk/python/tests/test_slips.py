@@ -194,12 +194,13 @@ def test_an_empty_list_means_neither_one_nor_all(device: Device, name: str) -> N
         tickets.Gate(device, name, DEADLINE, items=[])
 
 
-def test_ctrl_c_loses_no_settlement(device: Device, operator: Device, name: str) -> None:
+@pytest.mark.parametrize("is_till", [True, False])
+def test_ctrl_c_loses_no_settlement(device: Device, operator: Device, name: str, is_till: bool) -> None:
     operator.create_item("north", name, stock=1)
     device.set_offline(True)
     device.spend_or_defer([Need(scope="north", item=name)], lambda tx, spent: None, key=name)
     device.set_offline(False)
-    till, caller, has_given_up = Till(device), threading.get_ident(), threading.Event()
+    settler, caller, has_given_up = Till(device) if is_till else device, threading.get_ident(), threading.Event()
 
     def interrupt(*_: object) -> None:
         signal.pthread_kill(caller, signal.SIGINT)
@@ -208,8 +209,8 @@ def test_ctrl_c_loses_no_settlement(device: Device, operator: Device, name: str)
 
     usual = signal.signal(signal.SIGINT, signal.default_int_handler)
     with pytest.raises(KeyboardInterrupt):
-        till.settle(interrupt)
+        settler.settle(interrupt)
     signal.signal(signal.SIGINT, usual)
     has_given_up.set()
     with pytest.raises(LookupError):
-        till.settle(lambda tx, pending, answer: None)
+        settler.settle(lambda tx, pending, answer: None)
