@@ -24,6 +24,11 @@ A backup, an archive, an export, the list of erasures, the address book and the 
 
 We first meant to refuse every backup of an earlier incarnation. That would stop the nightly backup after each restore, just when it matters, so `restore` notes what it began with.
 
+## What a file system must offer
+
+Only a plain rename. We first required a rename that refuses to replace, or else a hard link, and so wrote no backup to exFAT or a cloud mount. Both are now only tried.
+An export of several files deleted the earlier ones before it renamed its own. It now sets them aside, and a failure puts them back. `-` is refused as a name, except by `export`, which streams.
+
 ## What is left
 
 On a file system with no locks, two runs at once are not kept apart. Files that are only appended to, such as `tags`, do not use this type.

@@ -20,7 +20,7 @@ The older cases were matched by their names. Most new ones have never been seen 
 | 107 | Partial backups | [`partial_backups_spare_a_whole_one_and_restore_both_sides_sales`](../../testing/cases/test_promises_of_operators.py) |
 | 112 | Going back to before `finalize` loses nothing | [`a_till_loses_nothing_when_every_server_goes_back_to_before_finalize`](../../testing/cases/test_promises_of_operators.py) |
 | 113 | A backup has every received edit | [`a_backup_has_every_received_sale_or_fails`](../../testing/cases/test_promises_of_operators.py) |
-| 114 | A device keeps its edits until a backup has them | [the model](../../testing/cases/test_model.py) |
+| 114 | A device keeps its edits for as long as it has room | [the model](../../testing/cases/test_model.py) |
 | 115 | A trial restore changes nothing | [`a_trial_restore_changes_nothing`](../../testing/cases/test_promises_of_operators.py) |
 | 116 | A restore keeps revocations and erasures | [`a_restore_keeps_a_revocation_and_releases_no_seat_of_a_sale_in_quarantine`](../../testing/cases/test_promises_of_operators.py), [the model](../../testing/cases/test_model.py) |
 | 117 | Nothing is released while a sale is in quarantine | [`a_restore_keeps_a_revocation_and_releases_no_seat_of_a_sale_in_quarantine`](../../testing/cases/test_promises_of_operators.py) |

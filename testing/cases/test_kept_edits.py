@@ -53,6 +53,25 @@ def test_no_sale_fails_for_the_room_of_old_edits_when_another_program_fills_the_
         expect(result(van.offer(1, BEER)) == "confirmed", "the sale fails")
 
 
+@mark.fixed("user-2")
+@mark.needs("namespaces")
+def test_what_was_dropped_for_lack_of_room_is_a_gap_that_raises_an_alarm() -> None:
+    cluster = Cluster()
+    van, backup = cluster.device("member", "van", disk=small_disk(256 if CONTROL else 32)), cluster.backup()
+    first = van.sell(1, BEER)["sale"]
+    put_photos(van, 16)
+    last = van.sell(2, BEER)["sale"]
+    van.sync()
+    cluster.restore(backup)
+    until(lambda: all(it["reason"] != "absent" for it in cluster.recovery()["missing"]))
+    missing = [(it["subject"], it["reason"]) for it in cluster.recovery()["missing"]]
+    expect(missing == ([] if CONTROL else [("van", "gap")]), f"the recovery waits for {missing}")
+    cluster.recovery("--accept-losing-edits")
+    van.sync()
+    expect(cluster.confirmed() == ({first, last} if CONTROL else {last}), "it has not dropped just the oldest")
+    expect(CONTROL or cluster.alarm_names("LostHistory"), "no alarm names the gap")
+
+
 @mark.fixed("former-4")
 def test_restores_and_erasures_reach_every_former_id_and_few_are_open_at_once() -> None:
     cluster, name = Cluster(), noise(24)

@@ -242,7 +242,7 @@ async fn a_partial_backup_replaces_only_its_own_kind_and_has_devices_drop_nothin
         assert_kept("backup.bin", "--partial --side-of 1", "name a new one"),
         assert_kept("south.bin", "--partial --side-of 1", "name a new one"),
         back_up_side(&cluster, "north.bin", 2),
-        // A device asks about backups as it trades, and at most every ten seconds.
+        // An earlier release asks about backups as it trades, and at most every ten seconds.
         sleep(Duration::from_secs(11)),
     );
     deliver_one(&till).await;

@@ -157,23 +157,21 @@ async fn a_busy_device_keeps_all_that_no_backup_has() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn it_drops_what_a_backup_has_so_an_earlier_backup_leaves_a_gap_and_an_alarm() {
+async fn it_keeps_what_a_backup_has_so_an_earlier_backup_leaves_no_gap() {
     let mut cluster = Cluster::start(3).await;
     let till = cluster.device("till", north()).await;
     back_up(&cluster).await;
     deliver_megabytes(&till, 10).await;
     output_of(&mut cluster.command("backup", "later.bin --cluster .")).await;
-    // A device asks about backups as it trades, and at most every ten seconds.
+    // An earlier release asks about backups as it trades, and at most every ten seconds.
     sleep(Duration::from_secs(11)).await;
     deliver_one(&till).await;
     deliver_one(&till).await;
 
     recover(&mut cluster, "old").await;
-    accept_losing(&cluster, &["till: gap"]).await;
     deliver_one(&till).await;
-    let sold = fresh_count(&cluster, "reader").await;
-    assert!((7..13).contains(&sold), "{sold}");
-    eventually("the alarm", async || cluster.alarms().await.contains("Lost History: till")).await;
+    assert_eq!(fresh_count(&cluster, "reader").await, 13);
+    assert_no_alarm(&cluster).await;
 }
 
 /// No allowance for sales without seals would cover one of these.

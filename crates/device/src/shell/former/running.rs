@@ -142,7 +142,7 @@ impl Formers {
 
     async fn excuse(&self, keys: &[String], incarnation: Incarnation, successor: &Device) {
         let keys = Vec::from_iter(keys.iter().map(String::as_str));
-        let fetched = successor.fetch(successor.root(), &keys, &[]).await;
+        let fetched = successor.fetch_unordered(successor.root(), &keys, &[]).await;
         for entry in fetched.into_iter().flat_map(|it| it.entries).filter(|it| it.row.is_written()) {
             for former in lock(&self.state).formers.iter_mut().filter(|former| former.key() == entry.key) {
                 former.excused_in = Some(incarnation);
