@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, Cluster, Device, eventually, expect, result, run, until
+from cases.rig import BEER, CONTROL, NEW, V35, Cluster, Device, eventually, expect, result, run, until
 from cases.rig.disks import files_with, full, noise, small_disk
 
 MOVES = 7
@@ -25,9 +25,10 @@ def move_on(cluster: Cluster, till: Device, role: str = "till") -> None:
 
 
 @mark.fixed("user-2")
-def test_a_later_backup_that_is_lost_costs_an_earlier_one_no_sale() -> None:
-    cluster = Cluster()
-    van, off_site = cluster.device("member"), cluster.backup()
+@mark.parametrize(("servers", "app"), [(NEW, NEW), (NEW, V35), (V35, NEW)], ids=["new", "old-app", "old-servers"])
+def test_a_later_backup_that_is_lost_costs_an_earlier_one_no_sale(servers: str, app: str) -> None:
+    cluster = Cluster(binary=servers)
+    van, off_site = cluster.device("member", binary=app), cluster.backup()
     sale = van.sell(1, BEER)["sale"]
     put_photos(van, 10)
     if not CONTROL:
