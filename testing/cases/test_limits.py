@@ -1,4 +1,4 @@
-"""What no system can prevent. Each case shows the safest behaviour that is left, and has its proof in journal/decisions/what-cannot-be-prevented.md."""
+"""What no system can prevent, and the safest behaviour that is left. The proofs: journal/decisions/what-cannot-be-prevented.md."""
 
 import shutil
 import time
