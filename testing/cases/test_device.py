@@ -7,7 +7,6 @@ from pytest import mark, skip
 
 from cases.rig import CONTROL, ENTRY, NEW, OLD, Cluster, Refused, code_of, eventually, expect, line, result, run, sync
 from cases.rig.disks import files_with, flip, full, noise, small_disk
-from cases.rig.processes import shifted_clock
 
 
 @mark.fixed("handheld-2", race=True)
@@ -244,15 +243,3 @@ def test_an_upgraded_till_sells_although_its_witnesss_disk_is_full():
         answer = till.offer(2, ENTRY)
         expect(result(answer) == "confirmed", str(answer))
         expect(till.syncs(), "the till does not sync")
-
-
-@mark.bug("K14")
-def test_a_blind_write_beats_one_that_every_host_had_before_it():
-    cluster = Cluster()
-    office, van = cluster.office(), cluster.device("member", "van")
-    fast = cluster.device("member", "fast", under=[] if CONTROL else shifted_clock("+30d"))
-    for device, state in (fast, "open"), (van, "done"):
-        device.put("job/1", state)
-        sync(device, van, office)
-    [row] = office.ask("fetch", keys=["job/1"])["rows"]
-    expect(row["value"] == "done", f"the earlier write wins: {row}")

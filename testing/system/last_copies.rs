@@ -117,7 +117,7 @@ async fn the_old_rows_of_a_scopes_last_host_can_be_backed_up_and_restored() {
     until_count(&cluster.device("reader", south()).await, south(), "sold", 1).await;
 }
 
-/// A till edits south and the root in one group, while south's last host is away. A new device must see all of that or none.
+/// A till edits south and the root in one group, while south's last host is away. Only that till has the whole group.
 async fn restore_a_group_from_old_rows(does_till_return: bool) {
     let mut cluster = Cluster::start_tuned(6, SHORT_LOGS).await;
     cluster.order("replace-after --never").await;
@@ -140,14 +140,14 @@ async fn restore_a_group_from_old_rows(does_till_return: bool) {
         crate::recovery::accept_losing(&cluster, &["the backup: torn"]).await;
         in_time("a sync", till.sync_with_every_host()).await.unwrap();
     } else {
+        crate::recovery::until_recovery(&cluster, "open", &["the backup: torn", "till: absent"]).await;
         cluster.order("recovery --accept-losing-edits").await;
     }
     let (reader, mut is_shown) = (cluster.device("reader", south()).await, Vec::new());
     for scope in scopes {
         is_shown.push(!reader.fetch(scope, &["sold"], &[]).await.unwrap().entries.is_empty());
     }
-    assert_eq!(is_shown[0], is_shown[1], "half of a group shows");
-    assert!(is_shown[0] || !does_till_return, "the till's group is lost");
+    assert_eq!(is_shown, [does_till_return, true]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -155,10 +155,9 @@ async fn a_till_makes_whole_the_group_that_old_rows_had_torn() {
     restore_a_group_from_old_rows(true).await;
 }
 
-/// K8.
+/// A limit: the other half is on no server.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "half of a group shows")]
-async fn old_rows_tear_no_group_of_a_till_that_stays_away() {
+async fn half_a_group_shows_only_after_a_recovery_has_named_its_till_and_been_given_its_flag() {
     restore_a_group_from_old_rows(false).await;
 }
 

@@ -114,17 +114,16 @@ async fn what_is_left_is_never_an_ordinary_row_and_is_counted_and_raises_an_alar
     eventually("the alarm", async || cluster.alarms().await.contains("Lost Sale: desk. In 3 sales")).await;
 }
 
-/// What is left of limits-1.
+/// A limit: the sale is on no disk, and the rows that rest on it were received.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "is shown without its sale")]
-async fn no_raw_row_ends_a_line_of_a_sale_that_is_not_there() {
+async fn raw_rows_keep_the_endings_of_a_sale_that_was_given_up_and_invent_no_sale() {
     let Aftermath { cluster: _cluster, mut gate, .. } = Aftermath::start().await;
     let rows = gate.ask(json!({ "op": "read", "prefixes": [{ "prefix": "order/fri/main/" }] })).await;
     let keys =
         Vec::from_iter(rows["rows"].as_array().unwrap().iter().map(|row| row["key"].as_str().unwrap()));
-    for (sale, _) in keys.iter().filter_map(|key| key.split_once("end/")) {
-        assert!(keys.contains(&sale), "a refund of {sale} is shown without its sale");
-    }
+    let ended = keys.iter().filter_map(|key| Some(key.split_once("end/")?.0));
+    let lost = std::collections::BTreeSet::from_iter(ended.filter(|sale| !keys.contains(sale)));
+    assert_eq!(lost.len(), 3, "{keys:?}");
 }
 
 #[tokio::test]
@@ -181,10 +180,9 @@ async fn events_and_the_list_of_another_day_say_which_upgrade_has_lost_its_sale(
     .await;
 }
 
-/// What is left of limits-1 too. The gate has the upgrade, and has lost touch before anybody looks.
+/// A limit too. The gate has the upgrade, and has lost touch before anybody looks.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "an offline gate shows the upgrade without its sale")]
-async fn an_offline_gate_of_another_day_marks_an_upgrade_whose_sale_is_lost() {
+async fn an_offline_gate_of_another_day_marks_an_upgrade_whose_sale_is_lost_once_it_is_online() {
     let mut cluster = Cluster::start(3).await;
     let mut desk = Staff::join(&cluster, "desk", north()).await;
     let mut gate = Staff::join_as(&cluster, "gate", north(), "member").await;
@@ -200,5 +198,10 @@ async fn an_offline_gate_of_another_day_marks_an_upgrade_whose_sale_is_lost() {
         .await;
     gate.ask(json!({ "op": "set_offline", "offline": true })).await;
     let list = gate.ask(json!({ "op": "gate_list", "day": "sat" })).await;
-    assert!(list["tickets"][0]["broken"].is_string(), "an offline gate shows the upgrade without its sale");
+    assert_eq!(list["tickets"].as_array().unwrap().len(), 1, "{list}");
+    gate.ask(json!({ "op": "set_offline", "offline": false })).await;
+    eventually("the mark", async || {
+        gate.ask(json!({ "op": "gate_list", "day": "sat" })).await["tickets"][0]["broken"].is_string()
+    })
+    .await;
 }

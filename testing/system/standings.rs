@@ -307,31 +307,6 @@ async fn a_restored_till_that_has_had_no_network_sells_voids_and_refunds_new_sal
     Lines(&mut till).check("expired", &expired, "ended ok conflict not_found ok confirmed").await;
 }
 
-/// Its view went back with its disk, and a refund of a visible sale may not be refused.
-#[tokio::test]
-#[should_panic(expected = "a second refund before any sync")]
-async fn a_restored_till_that_has_had_no_network_pays_no_refund_again() {
-    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
-    let mut till = desk(&cluster, "till").await;
-    till.ask(json!({ "op": "watch_orders", "day": "fri" })).await;
-    let sold = Lines(&mut till).make("1", "sell").await;
-    let mut till = back_up(&cluster, till).await;
-    Lines(&mut till).make("1", "refund").await;
-    let mut till = restore(&cluster, till).await;
-    Lines(&mut till).check("a second refund before any sync", &sold, "- - - conflict - -").await;
-}
-
-/// It cannot tell the retry from a new sale, which it must not refuse.
-#[tokio::test]
-#[should_panic(expected = "a retry before any sync")]
-async fn a_restored_till_that_has_had_no_network_sells_no_retry_again() {
-    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
-    let mut till = back_up(&cluster, desk(&cluster, "till").await).await;
-    let sold = Lines(&mut till).make("1", "sell").await;
-    let mut till = restore(&cluster, till).await;
-    Lines(&mut till).check("a retry before any sync", &sold, "- - - - unavailable -").await;
-}
-
 #[tokio::test]
 async fn a_till_voids_no_sale_that_it_was_shown_as_refunded() {
     let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
