@@ -128,6 +128,15 @@ def test_a_reinstated_till_stays_so_when_a_gate_brings_its_old_code_after_a_rest
 
 @mark.fixed("locks-7")
 def test_an_erasure_binds_the_note_that_an_updated_app_wrote_before_it_heard_of_finalize():
+    erase_before_a_note_arrives(NEW)
+
+
+@mark.bug("locks-7-undated")
+def test_an_erasure_binds_the_note_that_an_earlier_release_saved_with_no_date():
+    erase_before_a_note_arrives(V35)
+
+
+def erase_before_a_note_arrives(noter):
     cluster = Cluster(binary=V34)
     desk = cluster.device("supervisor", binary=V35)
     sale = desk.sell(1, BEER, customer={"name": "Ada"})["sale"]
@@ -135,8 +144,12 @@ def test_an_erasure_binds_the_note_that_an_updated_app_wrote_before_it_heard_of_
     cluster.raise_format()
     if CONTROL:
         desk.online().sync().offline()
-    desk.ask("note", sale=sale, text="ring Ada")
+    desk.close().binary = noter
+    cluster.kill()
+    desk.open().offline().ask("note", sale=sale, text="ring Ada")
     desk.close().binary = NEW
+    cluster.start()
+    cluster.wait_until_well()
     cluster.must("erase", "--matching", "name=Ada")
     desk.open().sync()
     expect(eventually(lambda: "ring Ada" not in json.dumps(cluster.export()), 15, 2), "the note outlives the erasure")

@@ -218,7 +218,8 @@ impl Eraser<'_> {
 fn say_what_is_out_of_reach(operator: &Operator<'_>) {
     eprintln!(
         "Details stay in earlier backups, exports and copies of archives, and on each device that has them until it syncs. \
-         One that is lost or expired never does."
+         One that is lost or expired never does. Erase again once any device has synced that has been away since before \
+         the cluster had format 35."
     );
     let revoked = operator.overview().placement.rulings.revoked();
     if !revoked.is_empty() {
