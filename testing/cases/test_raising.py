@@ -9,7 +9,7 @@ from threading import Event
 
 from pytest import mark
 
-from rig import BEER, NEW, OLD, V34, V35, Cluster, Device, eventually, expect, line, run, until
+from cases.rig import BEER, NEW, OLD, V34, V35, Cluster, Device, eventually, expect, line, run, until
 
 RAISE = ["--raise-format"]
 RELEASES = mark.parametrize("release", [OLD, V34], ids=["33", "34"])
