@@ -14,6 +14,7 @@ def expect_no_refund_alone(cluster, desk, sale):
         expect("broken" not in desk.sync().books()[sale]["order"], "with no flag, a received sale is gone and its refund shows")
     else:
         listed = {(it["subject"], it["reason"]) for it in cluster.recovery()["missing"]}
+        listed = {it for it in listed if not it[0].startswith("any command of release")}  # Every backup of format 34 lists that.
         expect(listed in ({("till", "absent")}, {("till", "barred")}), f"the recovery waits, but for {listed}")
 
 

@@ -425,7 +425,8 @@ def test_a_sale_that_was_pending_in_the_backup_ends_after_going_back():
     until(lambda: cluster.serves(1, 2))
     sale = till.pend(1, seat("14C"))
     until(lambda: office.order(sale).get("state") == "pending")
-    backup = cluster.backup()
+    backup = "pending.backup"
+    cluster.must("backup", backup, "--accept-missing-edits")  # Server 2 has not heard from server 3 since it started.
     cluster.start(3)
     until(lambda: office.order(sale).get("state") == "confirmed")
     till.sync()
