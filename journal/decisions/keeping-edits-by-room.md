@@ -35,8 +35,9 @@ A server already told a device which late groups to skip, unless the session got
 
 ## A disk that another program fills
 
-Deleting needs room too. With 60 MB kept and the disk then filled, 85 of 200 commits of 100 kB failed. A large device now holds back 16 MiB, and gives that up at the first write that fails. None of the 200 fails.
-The ballast is taken again once 48 MiB are free. Until then a second filling can fail commits, but by then the device keeps little.
+Deleting needs room too. With 60 MB kept and the disk then filled, 85 of 200 commits of 100 kB failed. A large device now holds back 32 MiB, and gives that up at the first write that fails.
+We first held back 16 MiB, and only a commit gave that up. A filing that failed in the background then let the next turn double, and 15 commits failed in one run of two.
+The ballast is taken again once 64 MiB are free. Until then a second filling can fail commits, but by then the device keeps little.
 
 ## Former ids
 

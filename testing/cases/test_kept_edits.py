@@ -70,7 +70,8 @@ def test_what_was_dropped_for_lack_of_room_is_a_gap_that_raises_an_alarm() -> No
     cluster.recovery("--accept-losing-edits")
     van.sync()
     expect(cluster.confirmed() == ({first, last} if CONTROL else {last}), "it has not dropped just the oldest")
-    expect(CONTROL or cluster.alarm_names("LostHistory"), "no alarm names the gap")
+    is_named = CONTROL or eventually(lambda: "Lost History: van" in cluster.command("status", "alarms").said, 30, 1)
+    expect(is_named, "no alarm names the gap")
 
 
 @mark.fixed("former-4")

@@ -9,7 +9,8 @@ from cases.rig import BEER, CONTROL, FRIDAY, NEW, Cluster, expect, run, until
 from cases.rig.processes import CLEANUP
 
 # The answers of exFAT through FUSE.
-NO_LINKS = [] if CONTROL else ["strace", "-f", "-o", "/dev/null", "-e", "inject=link,linkat:error=EPERM", "-e", "inject=renameat2:error=EINVAL"]
+REFUSALS = ["-e", "inject=link,linkat:error=EPERM", "-e", "inject=renameat2:error=EINVAL"]
+NO_LINKS = [] if CONTROL else ["strace", "-f", "-o", "/dev/null", *REFUSALS]
 
 
 def cluster_with_a_sale() -> Cluster:

@@ -13,15 +13,21 @@ use super::database::Database;
 use super::open_private;
 
 const FILE_NAME: &str = "device.ballast";
-/// What filing needs. A smaller database has little to drop, and gets no ballast.
-const BYTES: u64 = 16 << 20;
-const ROOM_BYTES_MIN: u64 = 3 * BYTES;
+/// Two turns may have to be filed before any deletion is, and the second may be twice as long. Each takes room in its ring, in the
+/// database's log and in the database.
+const BYTES: u64 = 32 << 20;
+/// A smaller database has little to drop.
+const DATABASE_BYTES_MIN: u64 = 16 << 20;
+const ROOM_BYTES_MIN: u64 = 2 * BYTES;
 
 /// Takes the room, if the database is large and the disk can spare it.
 pub(super) fn take(database: &Database, database_path: &Path) -> io::Result<()> {
     let path = database_path.with_file_name(FILE_NAME);
     let is_taken = path.metadata().is_ok_and(|file| file.len() == BYTES);
-    if !is_taken && database.bytes() > Some(BYTES) && database.room_bytes() > Some(ROOM_BYTES_MIN) {
+    if !is_taken
+        && database.bytes() > Some(DATABASE_BYTES_MIN)
+        && database.room_bytes() > Some(ROOM_BYTES_MIN)
+    {
         fallocate(open_private(&path)?, FallocateFlags::empty(), 0, BYTES)?;
     }
     Ok(())

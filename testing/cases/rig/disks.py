@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import errno
 import os
 import shutil
 import subprocess
@@ -32,7 +33,10 @@ def full(disk: Path) -> Iterator[None]:
     """Fills a small disk for a while, except in the control."""
     assert disk.is_mount()
     filler = disk / "filler"
-    filler.write_bytes(bytes(0 if CONTROL else shutil.disk_usage(disk).free))
+    try:
+        filler.write_bytes(bytes(0 if CONTROL else shutil.disk_usage(disk).free))
+    except OSError as error:  # A running program may take some of that room first.
+        assert error.errno == errno.ENOSPC
     yield
     filler.unlink()
 
