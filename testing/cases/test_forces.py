@@ -4,7 +4,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, eventually, expect, line, result, sync, until
+from cases.rig import CONTROL, Cluster, eventually, expect, line, result, seat, sync, until
 
 
 def two_offices():
@@ -14,10 +14,10 @@ def two_offices():
     return cluster, near, far.sync()
 
 
-def force_without_the_far_side(cluster, near=(1, 2, 3)):
+def force_without_the_far_side(cluster):
     """Except in the control."""
     if not CONTROL:
-        cluster.split([*near, "near", "force"], [*set(cluster.servers).difference(near), "far"])
+        cluster.split([1, 2, 3, "near", "force"], [4, 5, "far"])
         force = ["cluster", "force-seam", "north", "--accept-selling-twice", *cluster.network.proxy("force")]
         until(lambda: cluster.command(*force).worked, 1)
         until(lambda: "north" in cluster.leaders(1, 2, 3) and "north" in cluster.leaders(4, 5))
@@ -53,18 +53,55 @@ def test_the_old_voters_call_no_restocked_item_sold_out():
     expect(not eventually(lambda: result(far.offer(2, line("cap"))) == "sold_out", 30, 1), "ten caps are on sale")
 
 
-@mark.bug("K29-minority")
-def test_nor_do_they_if_they_are_on_the_larger_side():
+@mark.fixed("K29-minority")
+def test_the_smaller_side_cannot_force_a_seam():
+    cluster, _, _ = two_offices()
+    cluster.split([1, 3, "near", "force"], [2, 4, 5, "far"])
+    force = ["cluster", "force-seam", "north", "--accept-selling-twice", *cluster.network.proxy("force")]
+    expect(not eventually(lambda: cluster.command(*force).worked, 25, 1), "the smaller side has forced the seam")
+    assert "north" not in cluster.leaders(1, 3)
+
+
+@mark.fixed("K29-forced-side")
+def test_the_forced_side_denies_nothing_that_the_old_voters_restock():
     cluster, near, far = two_offices()
-    far.sell(1, line("cap"))
-    sync(far, near)
-    force_without_the_far_side(cluster, near=(1, 3))
-    restock(near)
-    expect(not eventually(lambda: result(far.offer(2, line("cap"))) == "sold_out", 30, 1), "ten caps are on sale")
+    near.sell(1, line("cap"))
+    sync(near, far)
+    force_without_the_far_side(cluster)
+    restock(far)
+    pending = near.offline().pend(2, line("cap"))
+    near.online()
+    expect(not eventually(lambda: result(near.offer(3, line("cap"))) == "sold_out", 20, 1), "ten caps are on sale")
+    cluster.heal()
+    answer = result(near.settlement(pending))
+    expect(answer == "confirmed", f"ten caps were on sale, and a pending sale ends as {answer}")
+
+
+@mark.fixed("K29-seats")
+def test_neither_side_calls_a_seat_unknown_that_the_other_has_added():
+    cluster, near, far = two_offices()
+    near.create("arena", ["A1"])
+    sync(near, far)
+    force_without_the_far_side(cluster)
+    for office, label in (near, "B1"), (far, "C1"):
+        until(lambda: "error" not in office.attempt("add_stock", items=[{"item": "arena", "seats": [[label]]}], key=label), 1)
+    for office, label in (near, "C1"), (far, "B1"):
+        expect(not eventually(lambda: result(office.offer(1, seat(label))) == "unknown_seat", 5, 1), f"{label} is on sale")
+
+
+@mark.fixed("force-loses-order")
+def test_the_roots_voters_take_no_order_that_a_force_by_the_other_members_would_lose():
+    cluster = Cluster(is_proxied=True, spares=[4, 5])
+    cluster.split([1, 2, "order"], [3, 4, 5])
+    until(lambda: "tour" in cluster.leaders(1, 2))
+    order = ["cluster", "replace-after", 1000, *cluster.network.proxy("order")]
+    expect(not cluster.command(*order).worked, "two of five members have agreed an order")
+    cluster.heal()
+    until(lambda: cluster.command(*order).worked, 1)
 
 
 def sell_out_and_kill(*dead):
-    """The seam is forced if it has lost two hosts."""
+    """If the seam has lost two hosts it is forced, and one of them is replaced: two silent voters could still be deciding."""
     cluster = Cluster(spares=[4, 5])
     office = cluster.office(cap=1)
     office.sell(1, line("cap"))
@@ -73,7 +110,10 @@ def sell_out_and_kill(*dead):
         cluster.kill(*dead)
         time.sleep(8)  # The others give them up.
         if 2 in dead:
-            until(lambda: cluster.command("cluster", "force-seam", "north", "--accept-selling-twice").worked, 1)
+            for scope in "tour", "north":
+                force = ["cluster", "force-seam", scope, "--accept-selling-twice"]
+                expect(eventually(lambda: cluster.command(*force).worked, 30, 1), f"{scope} cannot be forced")
+            cluster.must("cluster", "replace", 2)
     expect(eventually(lambda: result(office.offer(2, line("cap"))) == "sold_out", 30, 1), "nobody hears `sold_out`")
 
 

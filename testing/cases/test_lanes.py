@@ -109,11 +109,11 @@ def vouches_after(harm):
     harm(cluster)
     cluster.start(2)
     until(lambda: cluster.serves(2, 3))
-    return eventually(lambda: cluster.command("cluster", "vouch", 2).worked, 10, 2)
+    return eventually(lambda: cluster.command("cluster", "vouch", 2, "--accept-selling-twice").worked, 10, 2)
 
 
 @mark.fixed("lanes-3")
-def test_a_voter_whose_seam_log_ends_in_blanks_needs_the_flag_for_a_vouch():
+def test_a_voter_whose_seam_log_ends_in_blanks_takes_no_vouch():
     def blank_the_end(cluster):
         path = max(cluster.servers[2].data.glob("seams/*.log"))
         with path.open("r+b") as log:

@@ -139,7 +139,7 @@ def test_a_server_that_has_just_restarted_twice_can_be_vouched_for():
         cluster.kill(2, 1)
         cluster.start(2)
         until(lambda: cluster.serves(2, 3))
-        eventually(lambda: cluster.command("cluster", "vouch", "2,3").worked, 9, 3)
+        eventually(lambda: cluster.command("cluster", "vouch", "2,3", "--accept-selling-twice").worked, 9, 3)
         expect(eventually(lambda: len(cluster.leaders(2, 3)) == 2, 20), "after a true vouch, a seam has no leader")
         cluster.restart(1)
 

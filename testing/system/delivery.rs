@@ -329,16 +329,13 @@ async fn a_device_that_enrolled_under_a_lost_edition_goes_by_all_that_were_made_
 async fn a_forced_root_loses_no_edition_that_a_device_has_saved_under() {
     let mut cluster = Cluster::start_with(5, "[role.clerk]\nwrite = [\"@home:a\"]\n").await;
     let clerk = RawDevice::join_as(&cluster, north(), "clerk").await;
-    cluster.set_linked(&[1, 2], &[3, 4, 5], false);
-    cluster.let_name_reach("operator", &[1, 2]);
+    crate::placement::keep_orders_from_3_and_5(&cluster);
     for key in ["b", "c"] {
         fs::write(cluster.path("roles.toml"), format!("[role.clerk]\nwrite = [\"@home:{key}\"]")).unwrap();
         change(&cluster, "set-roles roles.toml").await;
     }
-    cluster.kill(1).await;
-    cluster.kill(2).await;
+    crate::placement::lose_the_orders(&mut cluster).await;
     cluster.let_name_reach("operator", &[1, 2, 3, 4, 5]);
-    until_leaderless(&cluster, tour()).await;
     change(&cluster, &format!("force-seam tour {FORCE}")).await;
     let is_taken = async || clerk.upload(&cluster, 3, vec![add(north(), "b")]).await.is_ok();
     eventually("the edit to be taken", is_taken).await;

@@ -8,7 +8,7 @@ use seamline_server::{Overview, Ruling};
 
 use crate::harness::*;
 use crate::lost_disks::copy_all_disks;
-use crate::placement::{FORCE, change, until_leaderless};
+use crate::placement::{FORCE, change, keep_orders_from_3_and_5, lose_the_orders, until_leaderless};
 use crate::restoring::{back_up, found, restore_with};
 
 const WIDE: &str = "[role.clerk]\nread = [\"@home:\"]\n";
@@ -46,12 +46,8 @@ async fn clamp_down(cluster: &Cluster) {
 async fn a_root_whose_last_orders_died_with_it_can_be_forced_and_gets_them_again() {
     let mut cluster = Cluster::start_with(5, WIDE).await;
     let devices = enrol_two(&cluster).await;
-    cluster.set_linked(&[1, 2], &[3, 4, 5], false);
-    for server in [1, 2] {
-        cluster.let_name_reach("operator", &[server]);
-        eventually("the rest to be missed", async || overview(&cluster).await.absent.len() == 3).await;
-    }
-    cluster.let_name_reach("operator", &[1, 2]);
+    keep_orders_from_3_and_5(&cluster);
+    eventually("the rest to be missed", async || overview(&cluster).await.absent.len() == 2).await;
     change(&cluster, "replace-after 1000").await;
     eventually("both devices to be known", async || {
         let devices = change(&cluster, "devices").await;
@@ -62,14 +58,7 @@ async fn a_root_whose_last_orders_died_with_it_can_be_forced_and_gets_them_again
     let due = access(&cluster, &devices).await;
     assert_eq!(due.0, [Some(Ruling::Revoked), Some(Ruling::Discarded)]);
 
-    cluster.kill(1).await;
-    cluster.kill(2).await;
-    cluster.let_name_reach("operator", &[3, 4, 5]);
-    eventually("the rest to serve with no leader", async || {
-        let overview = overview(&cluster).await;
-        overview.leader(tour()).is_none() && overview.present.values().filter(|it| it.is_serving).count() == 3
-    })
-    .await;
+    lose_the_orders(&mut cluster).await;
     change(&cluster, &format!("force-seam tour {FORCE}")).await;
     assert_eq!(access(&cluster, &devices).await, due);
 }
@@ -202,16 +191,12 @@ async fn a_restore_keeps_the_orders_that_an_interrupted_force_had_yet_to_repeat(
     let devices = enrol_two(&cluster).await;
     back_up(&cluster).await;
     copy_the_directory(&cluster);
-    cluster.set_linked(&[1, 2], &[3, 4, 5], false);
-    cluster.let_name_reach("operator", &[1, 2]);
+    keep_orders_from_3_and_5(&cluster);
     change(&cluster, &format!("revoke {}", devices[0])).await;
     narrow_the_role(&cluster).await;
     let due = access(&cluster, &devices).await;
-    for server in [1, 2, 5] {
-        cluster.kill(server).await;
-    }
-    cluster.let_name_reach("operator", &[3, 4, 5]);
-    until_leaderless(&cluster, tour()).await;
+    lose_the_orders(&mut cluster).await;
+    cluster.kill(5).await;
     eventually("server 5 to be missed", async || overview(&cluster).await.absent.len() == 3).await;
     let force = |directory| format!("force-seam tour {FORCE} --cluster {directory}");
     assert_fails(&mut cluster.command("cluster", &force(".")), "more than half").await;

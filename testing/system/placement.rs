@@ -19,6 +19,28 @@ pub async fn change(cluster: &Cluster, arguments: &str) -> String {
     output_of(&mut order(cluster, arguments)).await
 }
 
+/// Has the operator's orders reach only servers 1, 2 and 4 of five, which is just a majority.
+pub fn keep_orders_from_3_and_5(cluster: &Cluster) {
+    cluster.set_linked(&[1, 2, 4], &[3, 5], false);
+    cluster.let_name_reach("operator", &[1, 2, 4]);
+}
+
+/// Servers 1 and 2 die, and 4 loses its disk. So those orders are lost, and the rest have a majority but no leader.
+pub async fn lose_the_orders(cluster: &mut Cluster) {
+    for server in [1, 2, 4] {
+        cluster.kill(server).await;
+    }
+    fs::remove_dir_all(cluster.path("data-4")).unwrap();
+    cluster.set_linked(&[4], &[3, 5], true);
+    cluster.restart(4);
+    cluster.let_name_reach("operator", &[3, 4, 5]);
+    eventually("the rest to serve with no leader", async || {
+        let overview = overview(cluster).await;
+        overview.leader(tour()).is_none() && [3, 4, 5].iter().all(|&it| overview.serves(ServerId(it), tour()))
+    })
+    .await;
+}
+
 async fn overview(cluster: &Cluster) -> Overview {
     serde_json::from_str(&change(cluster, "show --json").await).unwrap()
 }
@@ -201,7 +223,7 @@ async fn after_a_power_cut_that_kills_one_voter_a_vouch_resumes_every_seam_for_o
         let status = async || output_of(&mut cluster.command("status", "--cluster .")).await;
         let advice = format!("vouch {advice}");
         eventually("the way out to be named", async || status().await.contains(&format!("{advice}`"))).await;
-        change(&cluster, &advice).await;
+        change(&cluster, &format!("{advice} {FORCE}")).await;
         change(&cluster, &format!("replace-after {}", 1000 + restarted.len())).await;
         tills.until_selling().await;
         cluster.kill(3).await;
@@ -210,7 +232,7 @@ async fn after_a_power_cut_that_kills_one_voter_a_vouch_resumes_every_seam_for_o
     cluster.until_all_serve().await;
     let is_waiting = async || overview(&cluster).await.to_vouch_for(tour()) == [ServerId(3)];
     eventually("server 3 to wait again", is_waiting).await;
-    change(&cluster, "vouch 3").await;
+    change(&cluster, &format!("vouch 3 {FORCE}")).await;
     assert!(overview(&cluster).await.charters.values().all(|charter| charter.epoch == Epoch::default()));
     change(&cluster, "replace 1").await;
     tills.audit(&cluster).await;
@@ -225,7 +247,7 @@ async fn nobody_can_vouch_for_an_emptied_disk() {
     fs::remove_dir_all(cluster.path("data-2")).unwrap();
     cluster.restart(2);
     until_waiting(&cluster, 2, Unsound::Empty).await;
-    assert_fails(&mut order(&cluster, "vouch 2"), "emptied").await;
+    assert_fails(&mut order(&cluster, &format!("vouch 2 {FORCE}")), "emptied").await;
     let seams = cluster.report(2).await.unwrap().status.seams;
     assert!(seams.iter().any(|seam| seam.scope == tour() && seam.condition == SeamCondition::Starting));
 }
@@ -247,7 +269,7 @@ async fn nobody_can_vouch_for_a_damaged_disk_even_after_another_restart() {
         cluster.restart(2);
         cluster.until_all_serve().await;
         until_waiting(&cluster, 2, Unsound::Damaged).await;
-        assert_fails(&mut order(&cluster, "vouch 2"), "damaged").await;
+        assert_fails(&mut order(&cluster, &format!("vouch 2 {FORCE}")), "damaged").await;
         cluster.kill(2).await;
     }
 }
@@ -285,7 +307,7 @@ async fn voters_that_were_only_cut_off_come_back_to_an_alarm_and_the_same_rows()
     };
     cluster.set_linked(&[1, 2], &[3, 4, 5], false);
     cluster.let_name_reach("operator", &[1, 2]);
-    change(&cluster, "replace-after 1000").await;
+    assert_fails(&mut order(&cluster, "replace-after 1000"), "more than half").await;
     fs::write(cluster.path("cluster.toml"), fs::read(cluster.path("draft.toml")).unwrap()).unwrap();
     cluster.let_name_reach("operator", &[3, 4, 5]);
     for scope in [tour(), north()] {

@@ -9,9 +9,9 @@ use serde_json::json;
 use crate::harness::*;
 use crate::restoring::{back_up, found, restore_with};
 
-/// South's hosts, and the root's voters.
-const SITE: [u16; 3] = [4, 5, 6];
-const CLOUD: [u16; 3] = [1, 2, 3];
+/// South's hosts, and the majority that has the root's voters.
+const SITE: [u16; 3] = [5, 6, 7];
+const CLOUD: [u16; 4] = [1, 2, 3, 4];
 
 async fn until_bar(device: &Device, bar: Option<Bar>) {
     eventually(&format!("{device:?} to have {bar:?}"), async || device.status().unwrap().barred == bar).await;
@@ -31,7 +31,7 @@ async fn until_told(device: &Device, revoked: DeviceId, is_revoked: bool) {
 
 #[tokio::test]
 async fn it_holds_on_site_with_no_uplink_outlasts_a_power_cut_there_and_then_spreads() {
-    let mut cluster = Cluster::start(6).await;
+    let mut cluster = Cluster::start(7).await;
     let (stolen, gate) = (cluster.device("stolen", south()).await, cluster.device("gate", south()).await);
     let (far, id) = (cluster.device("far", north()).await, stolen.identity().device);
     cluster.set_linked(&SITE, &CLOUD, false);
@@ -39,7 +39,10 @@ async fn it_holds_on_site_with_no_uplink_outlasts_a_power_cut_there_and_then_spr
     order_at(&cluster, &CLOUD, "replace-after 1000").await;
 
     let said = order_at(&cluster, &SITE, "revoke south/stolen").await;
-    assert!(said.contains("revoked at these servers: 4, 5, 6") && said.contains("those: 1, 2, 3"), "{said}");
+    assert!(
+        said.contains("revoked at these servers: 5, 6, 7") && said.contains("those: 1, 2, 3, 4"),
+        "{said}"
+    );
     until_bar(&stolen, Some(Bar::Revoked)).await;
     until_told(&gate, id, true).await;
     for server in SITE {
@@ -76,7 +79,7 @@ async fn it_holds_with_one_voter_dead_and_another_restarted() {
 /// The site goes by the first revocation, and has not heard that it was answered.
 #[tokio::test]
 async fn it_is_not_answered_by_a_reinstatement_that_did_not_know_of_it() {
-    let cluster = Cluster::start(6).await;
+    let cluster = Cluster::start(7).await;
     let (stolen, far) = (cluster.device("stolen", south()).await, cluster.device("far", north()).await);
     let id = stolen.identity().device;
     cluster.order("revoke stolen").await;
@@ -90,7 +93,7 @@ async fn it_is_not_answered_by_a_reinstatement_that_did_not_know_of_it() {
 
 #[tokio::test]
 async fn it_is_not_answered_by_the_reinstatement_of_a_later_one_from_the_other_side() {
-    let cluster = Cluster::start(6).await;
+    let cluster = Cluster::start(7).await;
     let (stolen, far) = (cluster.device("stolen", south()).await, cluster.device("far", north()).await);
     let id = stolen.identity().device;
     cluster.set_linked(&SITE, &CLOUD, false);

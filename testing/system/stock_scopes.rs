@@ -141,10 +141,13 @@ async fn an_item_stays_with_its_stock_scope_while_that_is_moved_and_forced_and_o
     until_leaderless(&cluster, depot).await;
     change(&cluster, &format!("force-seam depot {FORCE}")).await;
     ada.sell("t", &[seat("1B")]).await;
-    ada.until(spend("final", 1), json!({ "reason": "sold_out" })).await;
     for number in 0..16 {
         ada.until(spend(&format!("pin-{number}"), 1), confirmed()).await;
     }
+    // Two silent voters may still be deciding.
+    ada.until(spend("final", 1), json!({ "reason": "none_now" })).await;
+    cluster.restart(5);
+    ada.until(spend("final", 1), json!({ "reason": "sold_out" })).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -3,7 +3,6 @@
 use std::fs;
 
 use nix::sys::signal::Signal;
-use seamline_server::shell::kernel_note_path;
 use serde_json::json;
 use tokio::process::Command;
 
@@ -14,6 +13,10 @@ use crate::stolen_tills::until_alarms;
 
 fn order(cluster: &Cluster, arguments: &str) -> Command {
     cluster.command("cluster", &format!("{arguments} --cluster ."))
+}
+
+fn vouch(cluster: &Cluster, servers: &str) -> Command {
+    order(cluster, &format!("vouch {servers} --accept-selling-twice"))
 }
 
 async fn until_all_are_repaired(cluster: &Cluster) {
@@ -104,14 +107,14 @@ async fn a_payment_is_removed_only_with_the_flag_and_the_audit_then_misses_it() 
 }
 
 #[tokio::test]
-async fn a_vouch_for_a_directory_that_was_put_back_needs_its_flag_even_after_another_restart() {
+async fn a_vouch_needs_its_flag_whether_or_not_the_directory_was_put_back() {
     let ways = [
         "rm -r data-2 && cp -a copy data-2",
         "cp -a copy/. data-2",
         "cp -r copy/. data-2",
         "cp -a copy/seams/. data-2/seams",
         "mv data-2 aside && mv aside data-2",
-        "sed -i 1s/./x/ data-2/provenance",
+        "true",
     ];
     for way in ways {
         let mut cluster = Cluster::start(3).await;
@@ -163,7 +166,7 @@ async fn a_server_that_says_it_is_repaired_has_no_damage_left_to_bar_a_vouch() {
     cluster.until_all_serve().await;
     assert_eq!(cluster.report(3).await.unwrap().disk.failures, 0);
     until_vouch_is_advised(&cluster, "3").await;
-    cluster.order("vouch 3").await;
+    cluster.order("vouch 3 --accept-selling-twice").await;
     office.hold("1D").await;
 }
 
@@ -207,7 +210,7 @@ async fn a_sale_in_the_outbox_of_a_discarded_till_is_not_lost() {
 
 /// The server was given another disk, and is then started on its first directory, which nothing has touched.
 #[tokio::test]
-async fn a_vouch_for_a_directory_that_the_server_had_left_needs_its_flag() {
+async fn a_vouch_for_a_directory_that_the_server_had_left_is_refused() {
     let mut cluster = Cluster::start(3).await;
     cluster.order("replace-after 1000").await;
     until_all_are_repaired(&cluster).await;
@@ -225,18 +228,18 @@ async fn a_vouch_for_a_directory_that_the_server_had_left_needs_its_flag() {
         cluster.restart(2);
         cluster.until_all_serve().await;
         until_vouch_is_advised(&cluster, "2").await;
-        assert_fails(&mut order(&cluster, "vouch 2"), "SOLD TWICE").await;
+        assert_fails(&mut vouch(&cluster, "2"), "on another data directory").await;
     }
     // The witness remembers that too.
     cluster.kill(3).await;
     cluster.restart(3);
     cluster.until_all_serve().await;
     until_vouch_is_advised(&cluster, "2,3").await;
-    assert_fails(&mut order(&cluster, "vouch 2,3"), "SOLD TWICE").await;
+    assert_fails(&mut vouch(&cluster, "2,3"), "on another data directory").await;
 }
 
 #[tokio::test]
-async fn a_vouch_needs_no_flag_for_a_copy_that_has_been_repaired_since() {
+async fn a_vouch_is_taken_for_a_copy_that_has_been_repaired_since() {
     let mut cluster = Cluster::start(3).await;
     cluster.order("replace-after 1000").await;
     until_all_are_repaired(&cluster).await;
@@ -250,7 +253,7 @@ async fn a_vouch_needs_no_flag_for_a_copy_that_has_been_repaired_since() {
     cluster.restart(2);
     cluster.until_all_serve().await;
     until_vouch_is_advised(&cluster, "2").await;
-    cluster.order("vouch 2").await;
+    output_of(&mut vouch(&cluster, "2")).await;
     cluster.order("replace-after 1001").await;
 }
 
@@ -271,34 +274,24 @@ async fn shop_with_a_snapshot() -> (Cluster, Staff) {
 async fn take_snapshot(cluster: &Cluster) {
     cluster.signal(2, Signal::SIGSTOP);
     shell(cluster, "rm -rf copy && cp -r data-2 copy").await;
-    fs::copy(kernel_note_path(&cluster.path("data-2")).unwrap(), cluster.path("memory")).unwrap();
     cluster.signal(2, Signal::SIGCONT);
 }
 
-/// As when a virtual machine goes back to a snapshot that has its memory too.
-async fn roll_back_with_memory(cluster: &Cluster) {
-    shell(cluster, ROLL_BACK).await;
-    fs::copy(cluster.path("memory"), kernel_note_path(&cluster.path("data-2")).unwrap()).unwrap();
-}
+/// As when a machine or its file system goes back to a snapshot.
+const ROLL_BACK: &str = "rm -r data-2/state data-2/lanes && rm data-2/seams/* && cp -r copy/. data-2";
 
-/// Puts the old bytes into the same files, and leaves the marker alone. Times and inodes then tell nothing, as when a file
-/// system is rolled back.
-const ROLL_BACK: &str =
-    "rm copy/provenance* && rm -r data-2/state data-2/lanes && rm data-2/seams/* && cp -r copy/. data-2";
-
-async fn assert_vouch_is_doubted(cluster: &mut Cluster, doubt: &str) {
+async fn assert_vouch_is_refused(cluster: &mut Cluster, reason: &str) {
     // The second start finds a disk that has caught up.
-    for doubt in [doubt, "SOLD TWICE"] {
+    for _ in 0..2 {
         cluster.restart(2);
         cluster.until_all_serve().await;
-        until_vouch_is_advised(cluster, "2").await;
-        assert_fails(&mut order(cluster, "vouch 2"), doubt).await;
+        assert_fails(&mut vouch(cluster, "2"), reason).await;
         cluster.kill(2).await;
     }
 }
 
 #[tokio::test]
-async fn a_vouch_for_seams_that_were_put_back_by_a_plain_copy_needs_its_flag() {
+async fn a_vouch_for_seams_that_were_put_back_by_a_plain_copy_is_refused_until_the_repair() {
     let (mut cluster, mut office) = shop_with_a_snapshot().await;
     cluster.set_linked(&[3], &[1, 2], false);
     office.hold("1A").await;
@@ -306,11 +299,12 @@ async fn a_vouch_for_seams_that_were_put_back_by_a_plain_copy_needs_its_flag() {
     cluster.kill(2).await;
     cluster.set_linked(&[3], &[1, 2], true);
     shell(&cluster, "rm data-2/seams/* && cp copy/seams/* data-2/seams").await;
-    assert_vouch_is_doubted(&mut cluster, "older than the rest").await;
+    assert_vouch_is_refused(&mut cluster, "found damaged").await;
+    assert_vouch_is_taken_after_a_repair(&mut cluster).await;
 }
 
 #[tokio::test]
-async fn a_vouch_for_a_rollback_that_another_server_can_tell_needs_its_flag_until_the_repair() {
+async fn a_vouch_for_a_rollback_that_another_server_can_tell_is_refused_until_the_repair() {
     let (mut cluster, mut office) = shop_with_a_snapshot().await;
     cluster.kill(1).await;
     // Server 2 says in gossip how far its lane has come, ten times a second.
@@ -321,22 +315,25 @@ async fn a_vouch_for_a_rollback_that_another_server_can_tell_needs_its_flag_unti
         office.sync().await;
     }
     cluster.kill(2).await;
-    roll_back_with_memory(&cluster).await;
-    assert_vouch_is_doubted(&mut cluster, "had told server 3").await;
+    shell(&cluster, ROLL_BACK).await;
+    assert_vouch_is_refused(&mut cluster, "had told server 3").await;
+    assert_vouch_is_taken_after_a_repair(&mut cluster).await;
+}
 
+async fn assert_vouch_is_taken_after_a_repair(cluster: &mut Cluster) {
     cluster.restart(1);
     cluster.restart(2);
-    until_all_are_repaired(&cluster).await;
+    until_all_are_repaired(cluster).await;
     cluster.kill(1).await;
     cluster.kill(2).await;
     cluster.restart(2);
     cluster.until_all_serve().await;
-    until_vouch_is_advised(&cluster, "2").await;
-    assert!(cluster.order("vouch 2").await.contains("rests on your word"));
+    until_vouch_is_advised(cluster, "2").await;
+    output_of(&mut vouch(cluster, "2")).await;
 }
 
 #[tokio::test]
-async fn a_vouch_for_a_rollback_that_only_a_device_can_tell_needs_its_flag() {
+async fn a_vouch_for_a_rollback_that_only_a_device_can_tell_is_refused() {
     let (mut cluster, mut office) = shop_with_a_snapshot().await;
     cluster.set_linked(&[3], &[1, 2], false);
     take_snapshot(&cluster).await;
@@ -344,35 +341,24 @@ async fn a_vouch_for_a_rollback_that_only_a_device_can_tell_needs_its_flag() {
     cluster.kill(1).await;
     cluster.kill(2).await;
     cluster.set_linked(&[3], &[1, 2], true);
-    roll_back_with_memory(&cluster).await;
+    shell(&cluster, ROLL_BACK).await;
     cluster.restart(2);
     cluster.until_all_serve().await;
     until_vouch_is_advised(&cluster, "2").await;
     // Server 3 waits for nobody, so a vouch for it changes nothing, and shows when the device has called.
-    eventually("the device's word", async || {
-        !order(&cluster, "vouch 3").output().await.unwrap().status.success()
-    })
-    .await;
-    assert_fails(&mut order(&cluster, "vouch 2"), "device \"office\" was shown").await;
+    eventually("the device's word", async || !vouch(&cluster, "3").output().await.unwrap().status.success())
+        .await;
+    assert_fails(&mut vouch(&cluster, "2"), "device \"office\" was shown").await;
 }
 
 #[tokio::test]
-async fn a_vouch_for_a_rollback_that_only_the_kernel_can_tell_needs_its_flag() {
-    let mut cluster = with_a_grant_that_nobody_in_reach_knows().await;
-    shell(&cluster, ROLL_BACK).await;
-    assert_vouch_is_doubted(&mut cluster, "file system has been rolled back").await;
-}
-
-/// K27 in the known issues.
-#[tokio::test]
-#[should_panic(expected = "the vouch was taken")]
 async fn a_vouch_for_a_machine_that_went_back_with_its_memory_needs_its_flag() {
     let mut cluster = with_a_grant_that_nobody_in_reach_knows().await;
-    roll_back_with_memory(&cluster).await;
+    shell(&cluster, ROLL_BACK).await;
     cluster.restart(2);
     cluster.until_all_serve().await;
     until_vouch_is_advised(&cluster, "2").await;
-    assert!(!order(&cluster, "vouch 2").output().await.unwrap().status.success(), "the vouch was taken");
+    assert_fails(&mut order(&cluster, "vouch 2"), "SOLD TWICE").await;
 }
 
 /// Servers 1 and 2 grant a seat after the snapshot, and stop. So does the device.

@@ -1,19 +1,49 @@
-//! Whether the rest of the cluster may have forced a seam without its leader.
+//! Whether another epoch of a seam may be deciding, out of its leader's hearing.
 //!
-//! The old voters [vouch for each other](super::lead_checks), and cannot tell a force from the death of those that they do not
-//! hear. A forced epoch may have added stock or items. So a leader that is cut off from most members calls nothing sold and no
-//! item unknown, and declines no pending sale for lack of units. It goes on granting.
+//! Each side of a force has voters who [vouch for each other](super::lead_checks), and cannot tell the other side from dead
+//! servers. The other epoch may have added stock, seats or items. So a leader that may have a rival calls nothing sold and
+//! nothing unknown, and declines no pending sale for lack of units. It goes on granting.
 //!
-//! A force begins only after its server has heard of no leader for longer than any election, and a server that is heard
-//! passes the forced charter on. So it takes servers that are silent here. For the root those must be a majority. Any other
-//! seam can be forced by two, but to allow for that would let two dead servers end every "sold out".
+//! A server that is heard passes a forced charter on, which ends the old epoch. So a rival takes servers that are silent here:
+//!
+//! | the rival | takes |
+//! | --- | --- |
+//! | has forced this epoch | more than half of the members, of which one has the scope |
+//! | is the epoch that this one has overruled | two of its three voters |
+//! | was overruled, and had been forced itself | one server, since a force keeps only the voters that are present |
 
-use seamline_cluster::is_majority;
-use seamline_core::{Scope, ServerId, Topology};
+use seamline_cluster::{Charter, ClusterMap, is_majority};
+use seamline_core::rights::{Claim, Refusal, Want};
+use seamline_core::{Scope, ServerId};
 
-/// Any members can force the root. Another scope takes one of its hosts. A host that a force has left out counts too, since it
-/// may still be deciding.
-pub(super) fn could_force(scope: Scope, topology: &Topology, is_silent: impl Fn(ServerId) -> bool) -> bool {
-    is_majority(topology, &is_silent)
-        && (scope == topology.root || topology.voters(scope).iter().any(|&host| is_silent(host)))
+/// The length of the random label by which a till asks whether an item has stock.
+const PROBE_LABEL_BYTES: usize = 12;
+
+pub(super) fn may_have_rival(
+    scope: Scope,
+    charter: &Charter,
+    cluster_map: &ClusterMap,
+    is_silent: impl Fn(ServerId) -> bool,
+) -> bool {
+    let topology = cluster_map.topology();
+    let silent = || topology.servers.keys().copied().filter(|&member| is_silent(member));
+    let old_voters_may_decide = match charter.overruled.len() {
+        0 => false,
+        1 => silent().count() >= 2,
+        _ => silent().count() >= 1,
+    };
+    let has_scope = |member| cluster_map.kept_by(member).contains(&scope);
+    old_voters_may_decide || (is_majority(topology, &is_silent) && silent().any(has_scope))
+}
+
+/// Whether a rival may have added what a refusal calls unknown.
+///
+/// A till that may not read stock claims one seat with a random label, and "no such seat" tells it that the item is not
+/// unlimited. Any other answer would let it sell beyond the stock, so that probe always hears it.
+pub(super) fn rival_may_know(claim: &Claim, refusal: Refusal) -> bool {
+    let is_random =
+        |label: &str| label.len() == PROBE_LABEL_BYTES && label.bytes().all(|it| it.is_ascii_alphanumeric());
+    let is_probe = claim.is_live()
+        && matches!(&claim.want, Want::Seats(labels) if labels.len() == 1 && labels.iter().all(|it| is_random(it)));
+    refusal == Refusal::UnknownItem || (refusal == Refusal::UnknownSeat && !is_probe)
 }

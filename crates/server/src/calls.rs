@@ -23,7 +23,7 @@ pub enum OperatorCall {
     Inquiry(Inquiry),
     /// How are the server and its disk? This alone is answered while the disk is failing.
     Health,
-    /// Why may its data directory be an old one, if it may? Since format 34.
+    /// What does it know of its own data directory's past, and of other servers'? Since format 34.
     Provenance,
     /// Since format 34.
     Upgrade(UpgradeStep),
@@ -51,7 +51,7 @@ impl OperatorCall {
 /// What a server can say for its data directory, and of other servers'.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Testimony {
-    /// Why its own may be an old one.
+    /// Why its own may be an old one. It always names a reason, or the commands of earlier releases would vouch with no flag.
     pub doubt: Option<String>,
     /// The latest starts that it has heard of each server, oldest first. The last of its own that was repaired is named once
     /// more, at the front.

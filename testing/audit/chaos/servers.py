@@ -207,7 +207,8 @@ class DrawnCluster(Cluster):
 
     def vouch(self, victim: Server) -> None:
         with self.standstill(victim, "after a vouch"):
-            self.command("cluster", "vouch", ",".join(str(server.number) for server in self.running()))
+            numbers = ",".join(str(server.number) for server in self.running())
+            self.command("cluster", "vouch", numbers, "--accept-selling-twice")
 
     def force(self, victim: Server) -> None:
         with self.standstill(victim, "after a force") as voted_in:

@@ -1,4 +1,4 @@
-//! Whether servers run on the disks that they had before. A vouch rests on that, and so does shutting a silent server out.
+//! What shows that a server has lost writes. That rules out a vouch for it, and shutting a silent server out.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use futures::future::join_all;
-use seamline_core::{Format, Position, ServerId};
+use seamline_core::{Position, ServerId};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAhead, Start, Testimony};
 
@@ -18,32 +18,22 @@ use crate::config::read_list;
 const NEWCOMERS_FILE: &str = "newcomers";
 
 /// What the members in reach say of their own disks, of each other's, and of what devices have seen.
-pub struct Evidence(Option<BTreeMap<ServerId, Testimony>>);
+pub struct Evidence(BTreeMap<ServerId, Testimony>);
 
 impl Evidence {
     pub async fn gather(operator: &Operator<'_>) -> Self {
-        if operator.format() < Format::V34 {
-            return Self(None);
-        }
         let answers = ask_present_members(operator, &OperatorCall::Provenance).await;
         let testimony = |(server, answer)| match answer {
             OperatorAnswer::Provenance(testimony) => Some((server, testimony)),
             _ => None,
         };
-        Self(Some(answers.into_iter().filter_map(testimony).collect()))
+        Self(answers.into_iter().filter_map(testimony).collect())
     }
 
-    /// Why a server's disk may be an old or an empty one.
-    pub fn doubt_about(&self, server: ServerId) -> Option<String> {
-        let Some(all) = &self.0 else {
-            return Some("servers check that only after `seamline cluster finalize`".to_owned());
-        };
-        let Some(own) = all.get(&server) else { return Some("it is out of this command's reach".to_owned()) };
-        if own.doubt.is_some() {
-            return own.doubt.clone();
-        } else if all.len() == 1 {
-            return Some("no other server is in this command's reach".to_owned());
-        }
+    /// What shows that a server's disk is an old one.
+    pub fn against(&self, server: ServerId) -> Option<String> {
+        let all = &self.0;
+        let own = all.get(&server)?;
         let starts = own.starts.get(&server).map_or(&[][..], Vec::as_slice);
         let has_heard_another = |testimony: &Testimony| {
             testimony.starts.get(&server).is_some_and(|heard| has_stranger_since_repair(heard, starts))
@@ -57,11 +47,11 @@ impl Evidence {
         Some(format!("it started without writes which it had told server {witness} were on its disk"))
     }
 
-    /// Why one of the servers in reach has an old disk, although nothing says which.
+    /// What shows that one of the servers in reach has an old disk, although nothing says which.
     ///
     /// All that a device is shown is on two disks. If two members are out of reach, those may be the two.
-    pub fn doubt_about_all(&self, member_count: usize) -> Option<String> {
-        let all = self.0.as_ref().filter(|all| all.len() + 2 > member_count)?;
+    pub fn against_all(&self, member_count: usize) -> Option<String> {
+        let all = Some(&self.0).filter(|all| all.len() + 2 > member_count)?;
         let DeviceAhead { name, cut } = all.values().find_map(|it| it.device_ahead.as_ref())?;
         Some(format!(
             "device {name:?} was shown cut {cut}, which was on two disks, and no server in reach has it"
@@ -88,14 +78,12 @@ pub async fn starts_that_kept_all(
     if !overview.placement.topology.servers.contains_key(&leaver) {
         return None;
     }
-    let (evidence, health) =
-        futures::join!(Evidence::gather(operator), ask_present_members(operator, &OperatorCall::Health));
+    let health = ask_present_members(operator, &OperatorCall::Health).await;
     let silence = overview.absent.get(&leaver).copied().unwrap_or_default();
     let start_of = |&member: &ServerId| {
-        let Some(OperatorAnswer::Health(status, disk)) = health.get(&member) else { return None };
-        let is_same_disk = evidence.doubt_about(member).is_none() && disk.failures == 0;
+        let Some(OperatorAnswer::Health(status, _)) = health.get(&member) else { return None };
         let is_newcomer = time_since_added(operator, member).is_some_and(|time| time < silence);
-        (status.repaired || is_same_disk || is_newcomer).then(|| (member, overview.present[&member].start))
+        (status.repaired || is_newcomer).then(|| (member, overview.present[&member].start))
     };
     overview.placement.topology.servers.keys().filter(|&&member| member != leaver).map(start_of).collect()
 }
@@ -152,8 +140,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a true vouch needs its flag")]
+    #[should_panic(expected = "a true vouch is refused")]
     fn a_witness_may_miss_the_first_start_on_a_new_directory() {
-        assert!(!is_doubted(&[9, 2], &[1, 1, 2]), "a true vouch needs its flag");
+        assert!(!is_doubted(&[9, 2], &[1, 1, 2]), "a true vouch is refused");
     }
 }

@@ -1,23 +1,26 @@
 //! `seamline cluster vouch`: lets restarted voters go on without a dead one.
+//!
+//! Nothing shows that a disk is not an old one, so every vouch needs its flag. Some things show that it is, and no flag overrides those.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use seamline_core::ServerId;
 use seamline_server::{Order, OrderRefusal, Unsound};
 
 use super::disks::Evidence;
 use super::operator::Operator;
 
-const LEFT_TO_THE_OPERATOR: &str = "Checked: the files of these servers, what the other servers in reach have heard from \
-them, and what devices that called in the last 10 minutes have seen. One thing cannot be checked, and rests on your word: \
-that no machine was rolled back with its memory, past writes which only silent servers and absent devices know of. If one was, a \
-unit may be sold twice.";
-
 /// Vouches for the starts that are running as the command begins, and no later ones.
 pub async fn run(operator: &mut Operator<'_>, servers: Vec<ServerId>, is_risk_accepted: bool) -> Result<()> {
-    let (mut orders, mut is_any_in_doubt) = (Vec::new(), false);
+    ensure!(
+        is_risk_accepted,
+        "nobody was vouched for. No server can rule out that its disk is an old one, which has forgotten the units that it \
+         granted. Those would then be SOLD TWICE. Start the missing voter if you can, since that needs no vouch. If you cannot, \
+         make sure that no disk of these servers was restored from a copy or a snapshot, and then add --accept-selling-twice"
+    );
+    let mut orders = Vec::new();
     // A later start may answer, but then the vouch for the earlier one is refused.
     let evidence = Evidence::gather(operator).await;
-    let shared_doubt = evidence.doubt_about_all(operator.overview().placement.topology.servers.len());
+    let against_all = evidence.against_all(operator.overview().placement.topology.servers.len());
     for server in servers {
         let standing = operator.overview().present.get(&server).ok_or(OrderRefusal::Silent(server))?;
         orders.push((server, Order::Vouch(server, standing.start)));
@@ -25,19 +28,12 @@ pub async fn run(operator: &mut Operator<'_>, servers: Vec<ServerId>, is_risk_ac
         let is_refused =
             |(_, unsound): &(_, Option<Unsound>)| unsound.is_some_and(|it| it != Unsound::Recovering);
         let would_act = standing.waiting.is_empty() || !standing.waiting.iter().all(is_refused);
-        if would_act && let Some(doubt) = evidence.doubt_about(server).or(shared_doubt.clone()) {
-            eprintln!("Server {server} cannot rule out that its disk is an old one: {doubt}.");
-            is_any_in_doubt = true;
+        if would_act && let Some(proof) = evidence.against(server).or(against_all.clone()) {
+            bail!(
+                "nobody was vouched for, since a disk has gone back, and it may be that of server {server}: {proof}. Start the \
+                 missing voter, even with an empty disk, or see `force-seam`"
+            );
         }
-    }
-    ensure!(
-        is_risk_accepted || !is_any_in_doubt,
-        "nobody was vouched for. An old disk has forgotten the units that it granted, which would then be SOLD TWICE. \
-         Start the missing voter if you can, since that needs no vouch. If you cannot, make sure that no disk of these \
-         servers was restored from a copy or a snapshot, and then add --accept-selling-twice"
-    );
-    if !is_any_in_doubt {
-        println!("{LEFT_TO_THE_OPERATOR}");
     }
     for (server, order) in orders {
         operator.until_agreed(&order).await?;

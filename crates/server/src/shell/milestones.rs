@@ -5,10 +5,10 @@
 //! | `found` | how far each of the server's own lanes went, when a start first found that lane | nothing alone |
 //! | `milestones` | how far the other servers have announced their own lanes | another server's rollback, if its `found` is shorter |
 //! | `milestones` | where the seams' log ended at its last sync | that log put back without the rest |
-//! | a [note in memory](super::kernel_note) | the same | the whole file system rolled back |
+//! | `shortened` | nothing | that a start has found that log put back, and the server has not been repaired since |
 //!
-//! A server announces a batch only once its own disk has it, so no crash can make a true disk look old. No file is synced:
-//! a power cut puts the directory [in doubt](super::provenance) anyway, and otherwise leaves an earlier milestone or none.
+//! Each of these refuses a vouch, so a crash should not make a true disk look old. A server announces a batch only once its own
+//! disk has it. `milestones` is not synced, since an earlier one, or none, accuses nobody.
 
 use std::fs::{self, File};
 use std::io;
@@ -20,20 +20,19 @@ use seamline_core::{Position, ServerId, codec};
 use seamline_store::Frontier;
 use seamline_store::storage::Syncer;
 
-use super::kernel_note;
-
 const FOUND_FILE: &str = "found";
 const MILESTONES_FILE: &str = "milestones";
+const SHORTENED_FILE: &str = "shortened";
 
 /// The name of a log's last file, and that file's length.
-pub(super) type LogEnd = Option<(PathBuf, u64)>;
+type LogEnd = Option<(PathBuf, u64)>;
 
 pub(super) struct Milestones {
     directory: PathBuf,
     found: Frontier,
     announced: Announced,
-    /// Why the seams' log may be shorter than it was.
-    pub doubt: Option<&'static str>,
+    /// Whether the seams' log has lost what it had synced.
+    pub is_seam_log_shortened: bool,
 }
 
 #[derive(Clone)]
@@ -52,11 +51,17 @@ impl Milestones {
         let milestones = bytes(MILESTONES_FILE);
         let ((synced_end, announced), _) =
             codec::decode_front::<(LogEnd, Frontier)>(&milestones).unwrap_or_default();
+        let end = seam_log_end(directory).unwrap_or_default();
+        let is_found_short = end < synced_end || is_blank_at(directory, &synced_end);
+        if is_found_short {
+            tracing::error!("the seams' log has lost records that were synced");
+            keep(&directory.join(SHORTENED_FILE), &[]);
+        }
         Self {
             directory: directory.to_owned(),
             found: codec::decode_front(&bytes(FOUND_FILE)).unwrap_or_default().0,
             announced: Announced(Arc::new(Mutex::new(announced))),
-            doubt: doubt_about_seam_log(directory, &synced_end),
+            is_seam_log_shortened: is_found_short || directory.join(SHORTENED_FILE).exists(),
         }
     }
 
@@ -74,8 +79,11 @@ impl Milestones {
         self.add_found(held.positions().filter(is_new).collect());
     }
 
-    /// Notes that the disk lacks nothing of the server's lanes, so that what an earlier start found no longer matters.
+    /// Notes that the disk lacks nothing, so that what an earlier start found no longer matters.
     pub fn note_repaired(&mut self) {
+        if std::mem::take(&mut self.is_seam_log_shortened) {
+            fs::remove_file(self.directory.join(SHORTENED_FILE)).ok();
+        }
         self.add_found(self.found.positions().map(|it| Position { number: u64::MAX, ..it }).collect());
     }
 
@@ -90,37 +98,28 @@ impl Milestones {
         let path = directory.join(MILESTONES_FILE);
         let write = move || {
             let end = seam_log_end(&directory)?;
-            let noted = kernel_note::write(&directory, &end);
             let bytes = codec::encode(&(end, &*announced.lock()));
-            overwrite(&path, &bytes)?;
-            noted
+            overwrite(&path, &bytes)
         };
         Box::new(move || sync().inspect(|()| drop(write())))
     }
 
     fn add_found(&mut self, positions: Vec<Position>) {
         self.found.extend(positions);
-        if let Err(error) = overwrite(&self.directory.join(FOUND_FILE), &codec::encode(&self.found)) {
-            tracing::info!(%error, "cannot note how far the server's lanes went");
-        }
+        keep(&self.directory.join(FOUND_FILE), &codec::encode(&self.found));
+    }
+}
+
+fn keep(path: &Path, bytes: &[u8]) {
+    if let Err(error) = overwrite(path, bytes).and_then(|file| file.sync_data()) {
+        tracing::info!(%error, ?path, "cannot note how far the data directory has come");
     }
 }
 
 /// A file that was truncated first would be left empty by a kill, and some file systems would write it out at once.
-fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(bytes, 0)
-}
-
-fn doubt_about_seam_log(directory: &Path, synced_end: &LogEnd) -> Option<&'static str> {
-    let end = seam_log_end(directory).unwrap_or_default();
-    match kernel_note::read(directory) {
-        _ if end < *synced_end => Some("its folder `seams` is older than the rest"),
-        _ if is_blank_at(directory, synced_end) => {
-            Some("the end of its seams' log is blank, although that was synced")
-        }
-        Ok(noted_end) => (end < noted_end).then_some("its file system has been rolled back"),
-        Err(_) => Some("its note in /dev/shm is gone, so a rollback of its file system would not show"),
-    }
+fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<File> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all_at(bytes, 0).map(|()| file)
 }
 
 /// No record ends in so many zeros, and the log itself would take them for a torn tail.

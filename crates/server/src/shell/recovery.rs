@@ -11,6 +11,7 @@
 //! | Damage in the state. | It is set aside, so the server starts with none and rebuilds it. |
 
 use std::ops::ControlFlow;
+use std::path::Path;
 use std::time::Duration;
 
 use seamline_cluster::Settings;
@@ -22,9 +23,10 @@ use seamline_store::storage::{DataDirectory, Syncer};
 
 use super::driver::Clock;
 use super::inbox::{Input, Inputs};
-use super::provenance::Provenance;
+use super::milestones::Milestones;
+use super::starts::Starts;
 use crate::admin::Report;
-use crate::calls::{DiskReport, OperatorAnswer, OperatorCall};
+use crate::calls::{DeviceAhead, DiskReport, OperatorAnswer, OperatorCall, Testimony};
 use crate::net::{Delivery, Feeds};
 use crate::store_part::StorePart;
 use crate::{Event, Status, Traffic};
@@ -44,7 +46,8 @@ pub(super) type Run = (StorePart, LogPart, [(Volume, Syncer); 3]);
 /// Starts a server, as often as it takes.
 pub(super) struct Recovery {
     directory: DataDirectory,
-    pub provenance: Provenance,
+    pub starts: Starts,
+    pub milestones: Milestones,
     /// Since the server last started, within this process too.
     was_repaired: bool,
     settings: Settings,
@@ -57,13 +60,14 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    /// Each start draws its own [`Settings::seed`].
-    pub fn new(directory: DataDirectory, provenance: Provenance, settings: Settings, clock: Clock) -> Self {
+    /// Each start draws its own [`Settings::seed`]. `path` is the directory's.
+    pub fn new(directory: DataDirectory, path: &Path, settings: Settings, clock: Clock) -> Self {
         let report =
             DiskReport { has_state_set_aside: directory.has_state_set_aside(), ..Default::default() };
         Self {
             directory,
-            provenance,
+            starts: Starts::read(path, settings.id),
+            milestones: Milestones::read(path),
             was_repaired: false,
             settings,
             clock,
@@ -83,11 +87,10 @@ impl Recovery {
         )]
         let settings =
             Settings { seed: rand::random(), format: self.directory.format(), ..self.settings.clone() };
-        let (server, log) = StorePart::start(settings, disk, self.clock.now())?;
-        self.provenance.milestones.note_found(self.settings.id, log.held());
-        if std::mem::take(&mut self.settings.found) {
-            self.provenance.settle();
-        }
+        let (mut server, log) = StorePart::start(settings, disk, self.clock.now())?;
+        self.milestones.note_found(self.settings.id, log.held());
+        server.is_seam_log_shortened = self.milestones.is_seam_log_shortened;
+        self.settings.found = false;
         (self.report.trouble, self.was_repaired) = (None, false);
         let counted = self.damaged.take();
         for damage in server.damage() {
@@ -98,10 +101,20 @@ impl Recovery {
             }
         }
         let follow = |(volume, sync)| match volume {
-            Volume::Seams => (volume, self.provenance.milestones.follow(sync)),
+            Volume::Seams => (volume, self.milestones.follow(sync)),
             _ => (volume, sync),
         };
         Ok((server, log, syncers.map(follow)))
+    }
+
+    pub fn testimony(&self, device_ahead: Option<DeviceAhead>) -> Testimony {
+        Testimony {
+            doubt: Some("nothing tells a disk from an old snapshot of it".to_owned()),
+            starts: self.starts.latest(),
+            found: self.milestones.found(),
+            announced: self.milestones.announced(),
+            device_ahead,
+        }
     }
 
     pub fn directory(&mut self) -> &mut DataDirectory {
@@ -119,9 +132,8 @@ impl Recovery {
     /// Deletes a state that was set aside. Until the server is whole again, it might have been the last copy.
     pub fn on_repaired(&mut self) -> Result<()> {
         self.was_repaired = true;
-        self.provenance.settle();
-        self.provenance.starts.note_repaired(self.settings.id);
-        self.provenance.milestones.note_repaired();
+        self.starts.note_repaired();
+        self.milestones.note_repaired();
         if !self.report.has_state_set_aside {
             return Ok(());
         }

@@ -1,9 +1,7 @@
 //! The starts of servers that have run on a data directory, or been heard by one that did.
 //!
-//! A server may move to another directory, and later be started on the first. Nothing has touched that one, so its
-//! [provenance](super::provenance) is in order. But the other voters have heard a start that it has no record of.
-//!
-//! The file is never synced. A power cut puts the directory in doubt anyway.
+//! A server may move to another directory, and later be started on the first. The other voters have then heard a start that it
+//! has no record of, which refuses a vouch. So a server syncs its own starts, or a power cut would look the same.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -23,15 +21,16 @@ const COVERED_MAX: usize = 4096;
 
 pub(super) struct Starts {
     path: PathBuf,
+    me: ServerId,
     latest: BTreeMap<ServerId, Vec<Start>>,
     /// The directory's own starts, up to the last that was repaired. `latest` has those since.
     covered: BTreeMap<ServerId, Vec<Start>>,
 }
 
 impl Starts {
-    pub fn read(directory: &Path) -> Self {
+    pub fn read(directory: &Path, me: ServerId) -> Self {
         let mut starts =
-            Self { path: directory.join(FILE_NAME), latest: BTreeMap::new(), covered: BTreeMap::new() };
+            Self { path: directory.join(FILE_NAME), me, latest: BTreeMap::new(), covered: BTreeMap::new() };
         for line in fs::read_to_string(&starts.path).unwrap_or_default().lines() {
             starts.take_in(line);
         }
@@ -49,20 +48,25 @@ impl Starts {
 
     pub fn note(&mut self, server: ServerId, start: Start) {
         if self.latest.get(&server).and_then(|starts| starts.last()) != Some(&start) {
-            self.append(&format!("{server} {}", start.0));
+            self.append(server, &start.0.to_string());
         }
     }
 
-    pub fn note_repaired(&mut self, me: ServerId) {
-        self.append(&format!("{me} {REPAIRED}"));
+    pub fn note_repaired(&mut self) {
+        self.append(self.me, REPAIRED);
     }
 
-    fn append(&mut self, line: &str) {
-        self.take_in(line);
-        // The line break comes first, so that a line which a full disk cut short spoils no other.
-        let file = File::options().append(true).create(true).open(&self.path);
-        if let Err(error) = file.and_then(|mut file| file.write_all(format!("\n{line}").as_bytes())) {
-            tracing::info!(%error, "cannot note a server's start, so a later vouch may need its flag");
+    fn append(&mut self, server: ServerId, word: &str) {
+        let line = format!("{server} {word}");
+        self.take_in(&line);
+        let write = || {
+            let mut file = File::options().append(true).create(true).open(&self.path)?;
+            // The line break comes first, so that a line which a full disk cut short spoils no other.
+            file.write_all(format!("\n{line}").as_bytes())?;
+            if server == self.me { file.sync_data() } else { Ok(()) }
+        };
+        if let Err(error) = write() {
+            tracing::info!(%error, "cannot note a server's start, so a later vouch may be refused");
         }
     }
 

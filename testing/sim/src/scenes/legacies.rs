@@ -133,7 +133,7 @@ fn force_after_a_forgotten_proposal(power_lasts: Duration) -> Verdict<World> {
 /// The same, with any time for the leader's sync, and anything between its proposal and the power cut.
 fn force_after_a_power_cut(sync_time: Duration, meanwhile: impl Fn(&mut World) -> Verdict) -> Verdict<World> {
     let (site, stock) = (scope("north"), vec![Stock::new(0, scope("north"), false, 4)]);
-    let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(4, 2) }, 0)?;
+    let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(5, 2) }, 0)?;
     gather(&mut world)?;
     come_to_rest(&mut world)?;
     let (before, entries) = (world.snapshot(FIRST), seam(&world, FIRST, site).entries);
@@ -147,7 +147,7 @@ fn force_after_a_power_cut(sync_time: Duration, meanwhile: impl Fn(&mut World) -
     let host = world.hosts.get_mut(&FIRST).expect("the server exists");
     (host.volumes.seams, host.machine.seam_sync_delay) = (before.seams, Duration::ZERO);
     world.links.rejoin();
-    world.links.divide(&[FIRST, THIRD], &ids(&[2, 4]), false, FOR_GOOD);
+    world.links.divide(&[FIRST, THIRD], &ids(&[2, 4, 5]), false, FOR_GOOD);
     world.handhelds[1].confined_to = Some(THIRD);
     world.run_for(ms(10_000))?;
     let vouch = Order::Vouch(FIRST, show(&mut world, FIRST).present[&FIRST].start);
@@ -196,7 +196,7 @@ fn force_after_a_lost_disk<T>(
     afterwards: impl Fn(&mut World, T) -> Verdict,
 ) -> Verdict {
     let (site, stock) = (scope("north"), vec![Stock::new(0, scope("north"), false, 4)]);
-    let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(4, 2) }, 0)?;
+    let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(5, 2) }, 0)?;
     gather(&mut world)?;
     come_to_rest(&mut world)?;
     let (before, entries) = (world.snapshot(FIRST), seam(&world, FIRST, site).entries);
@@ -212,7 +212,7 @@ fn force_after_a_lost_disk<T>(
     world.links.cut(FIRST, THIRD, Duration::ZERO);
     catch_moment(&mut world, "the leader has rejoined", |world| has_rejoined(world, FIRST))?;
     afterwards(&mut world, kept)?;
-    world.links.divide(&[FIRST, THIRD], &ids(&[2, 4]), false, FOR_GOOD);
+    world.links.divide(&[FIRST, THIRD], &ids(&[2, 4, 5]), false, FOR_GOOD);
     world.handhelds[1].confined_to = Some(THIRD);
     world.run_for(ms(10_000))?;
     world.with_app(1, |app| app.insist(0, 2))?;
@@ -305,7 +305,10 @@ pub(crate) fn a_starting_voter_tells_a_leader_of_a_later_term() -> Verdict {
 /// A decision is in the other voters' cuts, so every log has dropped it. But the third server's link is thin, and it forces.
 #[cfg_attr(test, test)]
 pub(crate) fn a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs() -> Verdict {
-    let (mut world, site) = (site_with_stock(0)?, scope("north"));
+    let (site, stock) = (scope("north"), vec![Stock::new(0, scope("north"), false, 4)]);
+    let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(5, 2) }, 0)?;
+    gather(&mut world)?;
+    come_to_rest(&mut world)?;
     world.links.throttle(THIRD, 100);
     let value = (0..100_000_u64).map(|place| (place.pow(3) % 1_000_003) as u8).collect();
     world.links.divide(&[FIRST, SECOND], &[THIRD], true, world.now + ms(300));

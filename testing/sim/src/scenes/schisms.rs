@@ -246,8 +246,9 @@ fn a_member_that_hears_too_few_others_counts_again_once_it_is_vouched_for() -> V
     insist(&mut world, first, &removal, |overview| !overview.placement.removed.is_empty())
 }
 
-/// Before the partition one device is revoked, and in it the forced side reinstates that. The old voters revoke another,
-/// discard a third and define a role. As the sides merge, an operator gives one order after another.
+/// Before the partition one device is revoked, and in it the forced side reinstates that. Before they miss the others, the old voters
+/// revoke another, discard a third and define a role. As the sides merge, an
+/// operator gives one order after another.
 #[cfg_attr(test, test)]
 pub(crate) fn what_the_old_voters_ruled_about_devices_outlasts_the_force() -> Verdict {
     let rule = |world: &mut World, server, device: usize, ruling| {
@@ -258,9 +259,7 @@ pub(crate) fn what_the_old_voters_ruled_about_devices_outlasts_the_force() -> Ve
     for seed in 0..3 {
         let mut world = cluster(seed, &[1, 2, 3], 0)?;
         rule(&mut world, 3, 0, Ruling::Revoked)?;
-        divide(&mut world, &[1, 2], &[3, 4, 5])?;
-        take_over(&mut world, 3)?;
-        rule(&mut world, 3, 0, Ruling::Reinstated(0))?;
+        world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5]), false, FOR_GOOD);
         rule(&mut world, 1, 1, Ruling::Revoked)?;
         rule(&mut world, 1, 2, Ruling::Revoked)?;
         rule(&mut world, 1, 2, Ruling::Discarded)?;
@@ -271,6 +270,9 @@ pub(crate) fn what_the_old_voters_ruled_about_devices_outlasts_the_force() -> Ve
         )]));
         let has_role = |overview: &Overview| !overview.placement.topology.roles.editions(role).is_empty();
         insist(&mut world, ServerId(1), &order, has_role)?;
+        world.run_for(Duration::from_secs(3))?;
+        take_over(&mut world, 3)?;
+        rule(&mut world, 3, 0, Ruling::Reinstated(0))?;
 
         world.mend_servers();
         for step in 1..=1000 {

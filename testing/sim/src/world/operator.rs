@@ -191,6 +191,13 @@ impl World {
         if let Some(&server) = placement.draining.keys().find(|server| !self.hosts[server].is_gone) {
             return Some(Order::Undrain(server));
         }
+        // No frozen unit is released while two removed servers may hold edits.
+        if placement.topology.incarnation.is_restored()
+            && placement.still_heard().count() >= 2
+            && let Some(gone) = placement.still_heard().find(|server| self.hosts[server].is_gone)
+        {
+            return Some(Order::ShutOut(gone));
+        }
         self.newcomer(overview).or_else(|| {
             let dead = members().find(|server| self.hosts[server].is_gone)?;
             Some(if members().count() == 3 {
