@@ -42,7 +42,6 @@ mod rows;
 mod scan_debts;
 mod scatter;
 mod seating;
-mod sell_through;
 mod sharing;
 #[cfg(test)]
 mod sharing_tests;
@@ -69,6 +68,5 @@ pub use decrees::{Decree, Guard};
 pub use lost_seats::awaited_item;
 pub use rows::{MemoryCut, Rows};
 pub use seating::{Seating, Seatings};
-pub use sell_through::Unsold;
 pub use sharing::Shared;
 pub use soundness::Booked;

@@ -234,9 +234,6 @@ impl Draft<'_> {
         }
         item.recalling &= Outlook::of(item).is_owed();
         self.balances.note_loan(name, units_before, loan.out.len());
-        if was_open {
-            self.followed.note_return(name, &loan, &places, is_open);
-        }
         self.tally_return(name, &loan, &freed, is_open);
 
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);

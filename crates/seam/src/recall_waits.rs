@@ -22,7 +22,7 @@ use super::queue::Asked;
 /// How many requests may wait.
 const WAITING_MAX: usize = 10_000;
 /// What is left of a customer's time for a refusal to reach the till.
-pub(super) const ANSWER_TIME: Duration = Duration::from_millis(500);
+const ANSWER_TIME: Duration = Duration::from_millis(500);
 /// A site that has left a call unanswered for so long is out of reach.
 const SITE_PATIENCE: Duration = Duration::from_secs(3);
 /// Past so many, the oldest call is forgotten, and may be waited for once more.

@@ -177,19 +177,13 @@ impl Fleet {
     }
 
     fn submit_from(&mut self, claimant: Claimant, claim: Claim) {
-        self.submit_on(SessionId(self.customers.len() as u64), claimant, claim);
-    }
-
-    fn submit_on(&mut self, session: SessionId, claimant: Claimant, claim: Claim) {
+        let session = SessionId(self.customers.len() as u64);
         let (number, now) = (self.customers.len(), self.now());
         let router = &mut self.routers[session.0 as usize % ROUTERS];
         let mut customer = Customer { session, asked_ms: self.ms, claim: claim.clone(), answer: None };
         match router.judge(now, claimant.device, &claim) {
             Some(Verdict::Refuse(refusal)) if refusal.is_sold() => {
                 router.refuse_once_checked(now, number, (claimant, claim), refusal);
-            }
-            Some(Verdict::Refuse(Refusal::NoneNow)) if router.is_amid_resales(now, &claim) => {
-                router.refuse_once_sold_through(now, number, claimant, claim);
             }
             Some(Verdict::Refuse(refusal)) => {
                 router.note_shortage(now, &claim, session);

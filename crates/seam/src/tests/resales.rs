@@ -7,8 +7,8 @@ const STOCK: u64 = 400;
 const SALE_MS: u64 = 100;
 
 /// Customer 0 has bought all the stock, and refunds a unit every 20 ms.
-pub(super) struct Trade {
-    pub fleet: Fleet,
+struct Trade {
+    fleet: Fleet,
     refunds: u64,
     /// The customers whose tills have done what they will with their grants.
     done: BTreeSet<usize>,
@@ -16,12 +16,8 @@ pub(super) struct Trade {
 
 impl Trade {
     fn new() -> Self {
-        Self::with_stock(STOCK)
-    }
-
-    pub fn with_stock(stock: u64) -> Self {
-        let mut fleet = Fleet::with(Supply::Count(stock));
-        fleet.ask(Want::Count(stock));
+        let mut fleet = Fleet::with(Supply::Count(STOCK));
+        fleet.ask(Want::Count(STOCK));
         fleet.close(0, false);
         Self { fleet, refunds: 0, done: [0].into() }
     }
@@ -50,17 +46,6 @@ impl Trade {
         self.refunds += 1;
     }
 
-    /// Lets a millisecond pass, in which no customer comes.
-    pub fn tick(&mut self) {
-        if self.fleet.ms.is_multiple_of(5) {
-            self.sell_granted();
-        }
-        if self.fleet.ms.is_multiple_of(20) {
-            self.refund();
-        }
-        self.fleet.run(1);
-    }
-
     /// Two customers come every 5 ms. Returns how many of those who were answered meanwhile heard "sold out", and how many "none now".
     fn run(&mut self, ms: u64) -> [usize; 2] {
         let began_ms = self.fleet.ms;
@@ -70,7 +55,6 @@ impl Trade {
             if step % 4 == 0 {
                 self.refund();
             }
-            // The tills at every router stock up on the item, so their customers are no rush.
             if step % 3 == 0 {
                 top_ups.insert(self.fleet.customers.len());
                 self.fleet.top_up();
@@ -100,24 +84,14 @@ impl Trade {
     }
 }
 
-#[test]
-fn customers_hear_sold_out_although_some_refund_is_always_being_sold_again() {
-    let mut trade = Trade::new();
-    trade.run(2000);
-    let [sold_out, none_now] = trade.run(2000);
-    // Those who are forwarded for a refund, and lose it to another router, hear "none now".
-    assert!(sold_out > 500 && none_now < 200, "{sold_out} against {none_now}");
-    trade.fleet.run(2000);
-    assert!(trade.fleet.granted() + 5 > trade.refunds, "the refunds are still sold");
-}
-
 /// A unit is refunded every 20 ms, and takes five times as long to sell again.
 #[test]
-#[should_panic(expected = "at no moment was every unit sold")]
 fn nobody_hears_sold_out_while_some_refund_is_always_unsold() {
     let mut trade = Trade::new();
     trade.run(2000);
     assert_eq!(trade.run(2000)[0], 0, "at no moment was every unit sold");
+    trade.fleet.run(2000);
+    assert!(trade.fleet.granted() + 5 > trade.refunds, "the refunds are still sold");
 }
 
 #[test]
@@ -125,8 +99,6 @@ fn amid_resales_a_unit_on_a_silent_till_is_none_now_at_once() {
     let mut trade = Trade::new();
     trade.run(2000);
     trade.hold_one_back();
-    // Those who asked before that unit was refunded still hear "sold out".
-    trade.run(200);
     assert_eq!(trade.run(2000)[0], 0);
     let first = trade.fleet.customers.len();
     assert_eq!(trade.run(2000)[0], 0);
@@ -137,29 +109,11 @@ fn amid_resales_a_unit_on_a_silent_till_is_none_now_at_once() {
 }
 
 #[test]
-fn an_item_has_not_sold_through_until_a_unit_that_was_handed_back_is_sold() {
-    let mut fleet = Fleet::with(Supply::Count(2));
-    (0..2).for_each(|_| drop(fleet.ask(Want::Count(1))));
-    let ask_leader = |fleet: &mut Fleet, number, request| {
-        fleet.leader.take_request(fleet.now(), (ServerId(0), RequestNumber(number)), request);
-        fleet.run(150);
-    };
-    let sell_to = |fleet: &mut Fleet, customer: usize| {
-        ask_leader(
-            fleet,
-            customer as u64,
-            Request::Claim(claimant(customer), claim_of(customer, Want::Count(1))),
-        );
-        fleet.close(customer as u64, false);
-        fleet.run(150);
-        fleet.lost_answers.contains(&Answer::Checked)
-    };
+fn an_earlier_releases_router_is_never_told_that_an_item_has_sold_through() {
+    let mut fleet = sold_out(Supply::Count(1), 100);
     fleet.is_leader_cut_off = true;
-    ask_leader(&mut fleet, 10, Request::SellThrough(ITEM.into()));
-    // The first unit is sold, refunded and sold again. That makes two sales, but none of the second unit.
-    fleet.close(0, false);
-    fleet.close(1, true);
-    fleet.run(10);
-    fleet.post_return(0, |units| units, false);
-    assert_eq!([sell_to(&mut fleet, 11), sell_to(&mut fleet, 12)], [false, true]);
+    let question = Request::SellThrough(ITEM.into());
+    fleet.leader.take_request(fleet.now(), (ServerId(0), RequestNumber(10)), question);
+    fleet.run(150);
+    assert_eq!(fleet.lost_answers, [Answer::Refused(Refusal::NoneNow)]);
 }
