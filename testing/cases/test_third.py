@@ -98,7 +98,7 @@ def test_a_restore_frees_the_units_that_were_kept_for_a_hold_which_it_has_ended(
     expect(is_sold, f"2 of 6 shirts are sold, and the rest are not on sale: {office.ask('stock', item='shirt')}")
 
 
-@mark.bug("third-5", race=True)
+@mark.fixed("third-5")
 def test_a_pending_sale_is_not_declined_for_a_unit_that_was_refunded_just_after_a_leader_hung():
     """The leader is the north's, and the desk's server is another. The south's hosts have none of the north's rows."""
     cluster, cap = Cluster(is_proxied=True, north=[4, 5, 6], south=[1, 2, 3]), line("cap", scope="tour")

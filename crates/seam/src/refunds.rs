@@ -25,7 +25,7 @@ pub(super) type ItemId = (Scope, String);
 /// A row's scope and key.
 type Place = (Scope, String);
 /// Reads a row of the cut. None if its scope is not hosted.
-type ReadRow<'a> = &'a dyn Fn(Scope, &str) -> Result<Option<Row>>;
+pub(super) type ReadRow<'a> = &'a dyn Fn(Scope, &str) -> Result<Option<Row>>;
 
 #[derive(Default)]
 pub(super) struct Refunds {
@@ -115,11 +115,11 @@ impl Refunds {
         Ok(refusal)
     }
 
-    /// The items whose refunds wait for a scope's seam, other than its own.
-    pub fn waiting_at(&self, scope: Scope) -> BTreeSet<ItemId> {
+    /// The items whose refunds have waited for a scope's seam for so long, other than its own.
+    pub fn waiting_at(&self, scope: Scope, now: Moment, waited: Duration) -> BTreeSet<ItemId> {
         let rows = self.rows.range((scope, String::new())..).take_while(|(place, _)| place.0 == scope);
         let mut items = BTreeSet::new();
-        for (place, (at, item)) in rows.filter(|(_, (_, item))| item.0 != scope) {
+        for (place, (at, item)) in rows.filter(|(_, (at, item))| item.0 != scope && now - *at >= waited) {
             if items.len() < ITEMS_MAX
                 && !items.contains(item)
                 && self.by_item.get(item).is_some_and(|rows| rows.contains(&(true, *at, place.clone())))
@@ -163,6 +163,7 @@ mod tests {
     use seamline_core::{Dot, HolderId, ServerId, WriterId};
 
     use super::*;
+    use crate::stranded_refunds::STUCK_TIME;
 
     #[test]
     fn no_refusal_is_final_while_a_refund_of_its_item_is_at_another_seam() {
@@ -185,13 +186,14 @@ mod tests {
         assert_eq!(told(&mut refunds, "cap", 2, 2), [Refusal::NoneNow, Refusal::Unavailable]);
         assert_eq!(told(&mut refunds, "mug", 2, 2), [Refusal::SoldOut; 2]);
         let mut elsewhere = Refunds::default();
-        elsewhere.stranded.hear(at(2), (ServerId(1), north), refunds.waiting_at(north));
+        assert!(refunds.waiting_at(north, at(1), STUCK_TIME).is_empty());
+        elsewhere.stranded.hear(at(2), (ServerId(1), north), refunds.waiting_at(north, at(2), STUCK_TIME));
         assert_eq!(told(&mut elsewhere, "cap", 2, 2), [Refusal::NoneNow, Refusal::Unavailable]);
         assert_eq!(told(&mut elsewhere, "mug", 2, 2), [Refusal::SoldOut; 2]);
         elsewhere.stranded.tick(at(4));
         assert_eq!(told(&mut elsewhere, "cap", 4, 4), [Refusal::SoldOut; 2], "word lapses");
         refunds.note_row(at(3), north, &edit.key, &Row::default());
-        assert!(refunds.waiting_at(north).is_empty());
+        assert!(refunds.waiting_at(north, at(4), STUCK_TIME).is_empty());
         assert_eq!(told(&mut refunds, "cap", 2, 4), [Refusal::SoldOut, Refusal::Unavailable]);
         assert_eq!(told(&mut refunds, "cap", 4, 4), [Refusal::SoldOut; 2]);
         refunds.note_row(at(5), north, &edit.key, &row);

@@ -1,17 +1,27 @@
-//! Refunds that wait at a seam with no leader, as that seam's voters tell all other servers. From format 35.
+//! Refunds that are received, and stuck on their way to their items' seams.
 //!
-//! The item's own seam takes those units for sold for as long as the other is down, and most routers do not have the
-//! [refund's row](super::refunds). So each voter that knows of no leader names the items again and again, and a router keeps
-//! their refusals from being final. Word that is not repeated lapses, so no dead server can end "sold out".
+//! A refund goes by way of its holder's home. The item's own seam takes those units for sold for as long as that home is slow or
+//! down, and most routers do not have the [refund's row](super::refunds). So a router keeps a shortage from being final:
+//!
+//! | the home | a router knows since |
+//! | --- | --- |
+//! | has no leader, or one that is stuck | its voters name the items again and again. Word that is not repeated lapses. |
+//! | is cut off or dead | most of its hosts are silent. It may then have a refund of any item. |
+//!
+//! Either takes a moment to show, so the refusal of a pending sale, which is final, waits for that long.
+//!
+//! Silence does not count against a site's own items at its own tills, or no site with a dead uplink could sell out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::{Moment, Scope, ServerId};
+use seamline_core::{Moment, Scope, ServerId, Topology};
 
 use super::refunds::ItemId;
 
 const TELL_INTERVAL: Duration = Duration::from_millis(250);
+/// A seam that is at work passes a refund on sooner than this.
+pub(super) const STUCK_TIME: Duration = Duration::from_millis(250);
 /// Long enough for a new leader to pass a refund on.
 const KEPT_TIME: Duration = Duration::from_secs(2);
 /// The most that one message names.
@@ -22,9 +32,18 @@ pub(super) struct StrandedRefunds {
     /// By the voter and its seam: the last word, and when it came.
     heard: BTreeMap<(ServerId, Scope), (Moment, BTreeSet<ItemId>)>,
     tell_at: Moment,
+    /// Whether most hosts of some site are silent. Two hosts can give a refund its receipt.
+    pub is_any_site_silent: bool,
 }
 
 impl StrandedRefunds {
+    pub fn judge_sites(&mut self, topology: &Topology, is_silent: impl Fn(ServerId) -> bool) {
+        let is_site = |scope: &Scope| *scope != topology.root && !topology.stock_scopes.contains(scope);
+        let mut sites = topology.scopes.iter().filter(|(scope, _)| is_site(scope));
+        self.is_any_site_silent =
+            sites.any(|(_, hosts)| 2 * hosts.iter().filter(|&&host| is_silent(host)).count() > hosts.len());
+    }
+
     pub fn hear(&mut self, now: Moment, teller: (ServerId, Scope), items: BTreeSet<ItemId>) {
         self.heard.insert(teller, (now, items));
     }

@@ -1,0 +1,46 @@
+"""A refund is received at a site whose hosts are all cut off."""
+
+import time
+
+from pytest import mark
+
+from cases.rig import CONTROL, Cluster, eventually, expect, line, result, sync, until
+
+CAP = line("cap", scope="tour")
+
+
+def refunded_behind_a_cut():
+    """The north has sold the tour's one cap, and refunds it out of the others' hearing."""
+    cluster = Cluster(is_proxied=True, tour=[1, 2, 3], north=[4, 5, 6], south=[1, 2, 3])
+    office, desk = cluster.device("operator", "office", "south"), cluster.device("operator", "desk", "north")
+    office.create("cap", 1, "tour")
+    office.create("mug", 1, "south")
+    office.sell(1, line("mug", scope="south"))
+    sale = desk.sync().sell(1, CAP)["sale"]
+    sync(desk, office)
+    until(lambda: result(office.offer(2, CAP)) == "sold_out")
+    if not CONTROL:
+        cluster.split([1, 2, 3, "office"], [4, 5, 6, "desk"])
+    desk.ask("refund", sale=sale)
+    assert desk.delivers()
+    return cluster, office
+
+
+@mark.fixed("silent-refund")
+def test_an_item_is_not_sold_out_while_a_silent_site_may_have_refunded_it():
+    _, office = refunded_behind_a_cut()
+    time.sleep(3)  # The others miss the site.
+    expect(not eventually(lambda: result(office.offer(2, CAP)) == "sold_out", 5, 0.5), "a refunded cap is sold out")
+    is_sold_out = eventually(lambda: result(office.offer(3, line("mug", scope="south"))) == "sold_out", 10)
+    expect(is_sold_out, "a site's own item never sells out while another site is away")
+
+
+@mark.fixed("silent-refund")
+def test_a_pending_sale_waits_for_that_refund():
+    cluster, office = refunded_behind_a_cut()
+    pending = office.offline().pend(2, CAP)
+    office.online()
+    time.sleep(8)  # Long enough for a decline.
+    cluster.heal()
+    answer = result(office.settlement(pending))
+    expect(answer == "confirmed", f"after a refund's receipt, a pending sale of its unit ends as {answer}")
