@@ -112,9 +112,12 @@ impl Draft<'_> {
         let may_owe = self.keeps_debts() && !needs_own_seats;
         // Moving a sale frees its unit's number for another. Only an operator's release has given that number up.
         let moves_doubled = may_owe && grant.is_stand_in();
-        if moves_doubled {
-            // A debt that is paid at once puts no unit out twice. A site leaves its debts to the item's keeper.
-            twice = &twice - &twice.lowest(if passes_on { u64::MAX } else { spare });
+        if passes_on && may_owe {
+            // Only the item's keeper has debts and spares.
+            twice = Units::default();
+        } else if moves_doubled {
+            // A debt that is paid at once puts no unit out twice.
+            twice = &twice - &twice.lowest(spare);
         }
         let booked = &taken | &twice;
         let rest = sale.part(&(&sale.sold - &booked));

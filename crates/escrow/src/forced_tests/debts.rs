@@ -100,7 +100,6 @@ fn an_oversold_item_sells_no_refunded_or_added_unit_until_every_sale_has_one() {
 
 /// Only an item's keeper has spares.
 #[test]
-#[should_panic(expected = "too many units are on sale")]
 fn so_it_is_if_a_site_has_lent_the_unit_again_from_its_slice() {
     let [mut lost, mut side] = [(); 2].map(|()| Side::with(Supply::Count(100)));
     let sold = lost.claim(lost.home, Want::Count(3)).unwrap();
