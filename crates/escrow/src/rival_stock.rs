@@ -3,6 +3,9 @@
 //! The stock is all that either has numbered, less all that either has withdrawn. Counted units get
 //! [different numbers](super::rival_additions) in each. A loan outweighs a withdrawal, since its holder may have sold the unit.
 //!
+//! A seat can be put back, so a withdrawn one may only be one that its epoch has not touched. The seam therefore keeps each
+//! overruled epoch's withdrawn seats as it last saw them, and takes in what that epoch has changed since.
+//!
 //! A seat's number is its place in the map, so the epochs may have given one number to different seats. The seats of
 //! one must then move to the map's end. The forced epoch's move if it has lent none of them. Otherwise the old voters' do,
 //! and are frozen, since they may have been sold under their old numbers in decisions that are yet to come.
@@ -38,21 +41,50 @@ impl Numberings {
     }
 }
 
-/// Takes in what overruled voters have added or frozen. Returns what they have withdrawn.
-pub(super) fn take_rival_stock(item: &mut Item, others: &[Item]) -> Units {
-    let mut withdrawn = Units::default();
+/// Takes in what overruled voters have added or frozen.
+pub(super) fn take_rival_stock(item: &mut Item, others: &[Item]) {
     for other in others.iter().filter(|_| item.slice.is_none()) {
-        withdrawn = &withdrawn | &other.withdrawn;
         item.frozen = &item.frozen | &(&(&other.frozen - &item.free) - &item.withheld);
         if !item.seated && !other.seated {
             item.next_unit = item.next_unit.max(other.next_unit);
             item.added = item.added.max(other.added);
         }
     }
-    withdrawn
 }
 
 impl Draft<'_> {
+    /// Takes in the seats that overruled voters have put back. Returns the units that they have withdrawn.
+    pub(super) fn take_rival_withdrawals(
+        &mut self,
+        name: &str,
+        item: &mut Item,
+        others: &[(WriterId, Item)],
+        out: &Units,
+    ) -> Units {
+        let author = self.value_and_writer(&Item::key(name)).map(|(writer, _)| writer);
+        let mut withdrawn = Units::default();
+        for (writer, other) in others {
+            if !item.seated || !other.seated || self.book.is_restoring {
+                withdrawn = &withdrawn | &other.withdrawn;
+                continue;
+            }
+            let key = format!("$withdrawn/{writer}/{name}");
+            let seen: Units = self.read(&key).unwrap_or_default();
+            // A page that has not changed is missing from their version, so a seat's absence alone says nothing.
+            let put_back = &(&seen - &other.withdrawn) & &(&other.free | out);
+            // The item goes on from its author's version, and so has all of that already.
+            if author != Some(*writer) {
+                item.withdrawn = &item.withdrawn - &put_back;
+                withdrawn = &withdrawn | &(&other.withdrawn - &seen);
+            }
+            let seen_now = &(&seen - &put_back) | &other.withdrawn;
+            if seen_now != seen {
+                self.write(key, &seen_now);
+            }
+        }
+        withdrawn
+    }
+
     /// Takes in the units that overruled voters have added, and puts their versions of the item in the merged map's numbers.
     pub(super) fn merge_seat_maps(
         &mut self,

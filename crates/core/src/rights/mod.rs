@@ -47,6 +47,7 @@
 //! | `$unlimited/<item>` | the item | the seam | true, once the name is [an unlimited item's](StockChange::MakeUnlimited) |
 //! | `$unreplaced/<incarnation>/<item>` | the item | the seam | the number of its first lost unit, if it was first added to after that restore at format 35 or later |
 //! | `$skipped/<writer>/<item>` | the item | a forced seam | the numbers that its epoch has left for overruled voters' units |
+//! | `$withdrawn/<writer>/<item>` | the item | a forced seam | the seats that an overruled epoch had withdrawn when it was last seen |
 //! | `$added/<item> <outcome's key>` | the item | a forced seam | the units that it added for one request |
 //! | `$backfilled/<prefix>` | any | the seam | true, once it has gone through those rows for what earlier formats did not record |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |

@@ -113,13 +113,35 @@ fn both_sides_additions_count_after_such_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "the seat is withdrawn again")]
 fn an_unsold_seat_that_one_side_put_back_stays_on_sale() {
-    let mut old = Side::with(row("A B"));
-    assert!(old.change(StockChange::Withdraw(Want::Seats(seats("B")))));
-    let mut forced = old.divide();
-    assert!(old.change(StockChange::Add(row("B"))));
-    assert!(sells(&mut forced, "A"));
-    forced.heal(old);
-    assert!(sells(&mut forced, "B"), "the seat is withdrawn again");
+    for is_by_old_voters in [true, false] {
+        let mut old = Side::with(row("A B C D E"));
+        assert!(old.change(StockChange::Withdraw(Want::Seats(seats("B C")))));
+        let mut forced = old.divide();
+        let (one, other) = if is_by_old_voters { (&mut old, &mut forced) } else { (&mut forced, &mut old) };
+        assert!(one.change(StockChange::Add(row("B"))));
+        assert!(sells(other, "A"));
+        assert!(other.change(StockChange::Withdraw(Want::Seats(seats("D")))));
+        forced.heal(old);
+        let on_sale = ["B", "C", "D", "E"].map(|seat| sells(&mut forced, seat));
+        assert_eq!(on_sale, [true, false, false, true], "the seat is withdrawn again");
+    }
+}
+
+#[test]
+fn a_seat_that_the_old_voters_put_back_and_withdrew_again_stays_withdrawn_however_their_decisions_come() {
+    for comes_at_once in [true, false] {
+        let mut old = Side::with(row("A B"));
+        assert!(old.change(StockChange::Withdraw(Want::Seats(seats("B")))));
+        let mut forced = old.divide();
+        assert!(old.change(StockChange::Add(row("B"))));
+        assert!(old.change(StockChange::Withdraw(Want::Seats(seats("B")))));
+        assert!(sells(&mut forced, "A"));
+        while !comes_at_once && !old.log.is_empty() {
+            forced.merge(old.log.remove(0));
+            forced.settle();
+        }
+        forced.heal(old);
+        assert!(!sells(&mut forced, "B"));
+    }
 }
