@@ -241,6 +241,8 @@ async fn sell_a_retired_right(hand_back: Value, empty_rights: usize) {
     till.go_online(&cluster, &[1, 2, 3]).await;
     let alarms = json!([{ "kind": "double_spend", "subject": "cheat" }]);
     until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 1, "alarms": alarms })).await;
+    // The seat was handed back, and is sold all the same.
+    office.until_stock("north", "arena", json!({ "sold": 1 })).await;
 }
 
 #[tokio::test]

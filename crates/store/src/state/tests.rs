@@ -359,7 +359,6 @@ impl Host {
 
 /// An old copy of a till can make such a sale. It shows no seal, so no host can tell the sale from one that is made up.
 #[test]
-#[should_panic(expected = "no seam hears of the sale")]
 fn the_lender_hears_of_a_sale_on_a_right_that_was_handed_back_whole_and_is_retired() {
     let mut host = Host::new(Incarnation::FIRST);
     host.state.set_format(Format::LATEST);

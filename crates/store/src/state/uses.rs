@@ -104,6 +104,8 @@ pub fn with_late_sales(edits: Vec<Edit>, incarnation: Incarnation) -> Vec<Edit> 
 pub enum Absence {
     /// All its units had come back, so this is a second use.
     Retired,
+    /// The same, and its lender is to take the units that it sells off sale, as if they had been handed back.
+    Returned,
     /// It was lost, as a seal or an operator says.
     Lost,
     /// The device says that it was lost, and has no seal for it.
@@ -114,7 +116,7 @@ impl State {
     /// The same as [`Self::after_word_of_absent_rights`], for a group that an operator has accepted. Its rights count as lost
     /// if it is late, or if it `is_salvaged`, since its device may then have forgotten its last cut.
     pub fn after_word_of_lost_grants(&self, group: Group, is_salvaged: bool) -> Result<Vec<Group>> {
-        let absence = if is_salvaged || late::is_late(&group) { Absence::Lost } else { Absence::Retired };
+        let absence = if is_salvaged || late::is_late(&group) { Absence::Lost } else { Absence::Returned };
         self.after_word_of_absent_rights(group, |_| absence)
     }
 
@@ -148,9 +150,9 @@ impl State {
             };
             groups.push(note(late_uses_key(key)));
             let absence = absence_of(key);
-            if let Some(grant) = Grant::of_right_key(key)
-                .filter(|it| absence != Absence::Retired && !it.is_from_before(self.incarnation))
-            {
+            if let Some(grant) = Grant::of_right_key(key).filter(|it| {
+                matches!(absence, Absence::Lost | Absence::Unproven) && !it.is_from_before(self.incarnation)
+            }) {
                 if let Op::Spend(_, seats) = op
                     && !fail_point!("lost-grant-stays-on-sale")
                 {
@@ -178,7 +180,13 @@ impl State {
     ) -> Result<Option<(Scope, Return)>> {
         let grant = self.incarnation.is_restored().then(|| Grant::of_right_key(key)).flatten();
         let Some(grant) = grant.filter(|grant| grant.is_from_before(self.incarnation)) else {
-            let word = Return::sale_of_returned(&self.row(home, key)?, units);
+            let word = if absence == Absence::Returned && !self.has_right(home, key)? {
+                // A host that still has the right tells of the same sale under the stand-in too, so it is booked once.
+                let sale = |grant: Grant| Return::late_sale(grant.stand_in(), units.clone()).of_seats(seats);
+                Grant::of_right_key(key).map(|grant| Return { closes: true, ..sale(grant) })
+            } else {
+                Return::sale_of_returned(&self.row(home, key)?, units)
+            };
             return Ok(word.map(|word| (word.grant.lender, word)));
         };
         if !self.hosts(grant.scope) || fail_point!("late-sale-stays-frozen") {

@@ -3,13 +3,16 @@
 //! | the use comes with | the server |
 //! | --- | --- |
 //! | a true [seal](SealedRight), from a cut that is lost | has the lender book the sale |
-//! | a true seal, from a cut that the server has | takes it for a second use, within the device's [allowance](Allowances). No seam hears of it. |
+//! | a true seal, from a cut that the server has | takes it for a second use, within the device's [allowance](Allowances). See below. |
 //! | no seal, and the device can have had no such right | rejects it, or [quarantines it](never_granted) if a stolen server key may have made the right up |
 //! | no seal, within the allowance | merges it. If the right may be lost, the lender books a sale as [unproven](Absence::Unproven). |
 //! | either of those, beyond the allowance | puts the group into quarantine, with all that follow it. No seam hears of it. |
 //!
 //! The allowance is for copies of a device, and for rights that format 33 stored without seals. It gives a thief no more stock than one claim would.
-//! A device that has once sold on a link with seals is [noted](note_of_seals), and gets no stock that way again.
+//! A device that has once sold on a link with seals is [noted](note_of_seals), and gets no stock for a lost right again.
+//!
+//! A second use may be an old copy's sale of units that the till has since handed back. Those are on sale, so the lender books that
+//! sale too, if the device could claim them and its allowance has room for so many units.
 //!
 //! A device has one [`Allowance`] in the whole cluster. Each charge goes into the lane ahead of its use. Hosts that have not
 //! heard from each other may together charge too much, and lenders then book no more of that device's unproven sales.
@@ -130,6 +133,11 @@ impl Claimant<'_> {
         }
         let permit = current.topology.permit(self.identity);
         let allowance = permit.permissions.units_max;
+        let may_take_returned =
+            !may_be_lost && matches!(edit.op, Op::Spend(..)) && self.could_claim(&grant, current);
+        if may_take_returned && self.pay(&grant, units.len(), allowance, current)? {
+            return Ok(Some(Absence::Returned));
+        }
         let is_allowed = if takes_stock {
             self.pay(&grant, units.len(), allowance, current)?
         } else {
