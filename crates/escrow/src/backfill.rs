@@ -1,15 +1,16 @@
 //! What a seam makes up for, since it could not record it before format 35.
 //!
 //! It goes through its catalog, for the names that are [unlimited](super::unlimited). After a restore it also goes through its
-//! devices' rights, for [sales of lost stock](super::retold_sales). Each decision takes a page. Either pass may be repeated, and
+//! devices' rights, for [sales of lost stock](super::retold_sales). And it goes through their releases, for
+//! [sales that were never booked](super::unbooked_sales). Each decision takes a page. Any pass may be repeated, and
 //! one that was costly leaves a row to say that it is done.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::rights::{CATALOG_PREFIX, RIGHT_PREFIX, Switch};
+use seamline_core::rights::{CATALOG_PREFIX, RELEASED_PREFIX, RIGHT_PREFIX, Switch};
 use seamline_core::{Row, Scope};
 
-use super::{Draft, Rows};
+use super::{Draft, Rows, unbooked_sales};
 
 const PAGE_ROWS: usize = 1024;
 /// Any more are left to another pass through the catalog.
@@ -20,6 +21,9 @@ pub struct Backfill {
     scope: Scope,
     listings: Option<Pass>,
     rights: Option<Pass>,
+    releases: Option<Pass>,
+    /// The keys of the word of unbooked sales, and whether each is new. The others wait for units to come free.
+    unbooked: BTreeMap<String, bool>,
     /// The items that have been listed as unlimited under this leader. An older app saved such listings without asking the seam.
     names: BTreeSet<String>,
 }
@@ -36,7 +40,9 @@ impl Backfill {
     pub fn new(scope: Scope, cut: &dyn Rows) -> Self {
         let listings = Pass::if_due(CATALOG_PREFIX, cut);
         let rights = cut.incarnation().is_restored().then(|| Pass::if_due(RIGHT_PREFIX, cut)).flatten();
-        Self { scope, listings, rights, names: BTreeSet::new() }
+        let releases = Pass::if_due(RELEASED_PREFIX, cut);
+        let unbooked = cut.scan(unbooked_sales::PREFIX).into_iter().map(|(key, _)| (key, true)).collect();
+        Self { scope, listings, rights, releases, unbooked, names: BTreeSet::new() }
     }
 
     /// Notes that a field of any scope's catalog has been set to true.
@@ -49,12 +55,24 @@ impl Backfill {
         }
     }
 
+    /// Notes a row of its scope that a cut has changed.
+    pub fn note_row(&mut self, key: &str) {
+        if key.starts_with(unbooked_sales::PREFIX) {
+            self.unbooked.entry(key.to_owned()).or_insert(true);
+        }
+    }
+
     pub fn has_work(&self) -> bool {
-        self.listings.is_some() || self.rights.is_some() || !self.names.is_empty()
+        let has_pass = self.listings.is_some() || self.rights.is_some() || self.releases.is_some();
+        has_pass || !self.names.is_empty() || self.unbooked.values().any(|&is_new| is_new)
     }
 
     /// Does one decision's share. It should come before that decision's requests.
     pub fn step(&mut self, draft: &mut Draft<'_>) {
+        if !self.unbooked.is_empty() {
+            draft.settle_returns();
+            self.unbooked.retain(|key, is_new| !draft.freeze_for_unbooked_sale(key, std::mem::take(is_new)));
+        }
         if !self.has_work() {
             return;
         }
@@ -69,6 +87,8 @@ impl Backfill {
         };
         self.listings.take_if(|pass| pass.step(draft, note_listing));
         self.rights.take_if(|pass| pass.step(draft, |draft, key, row| draft.retell_sales(key, row)));
+        self.releases
+            .take_if(|pass| pass.step(draft, |draft, key, row| draft.tell_of_unbooked_sales(key, row)));
     }
 }
 

@@ -57,6 +57,7 @@ mod tally;
 mod tests;
 mod twice_lists;
 mod unbooked;
+mod unbooked_sales;
 mod unlimited;
 mod unrest;
 

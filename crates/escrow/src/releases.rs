@@ -9,7 +9,8 @@
 //! host may not have seen the release, so the seam of the holder's home does too, once the right's row shows both.
 //!
 //! Before format 35 the refund of such a sale left no trace, so a right's row cannot tell whether the sale still stands. The
-//! home therefore tells only of releases that were made since. A new sale on an older release has its host's word.
+//! home therefore tells only of releases that were made since. A new sale on an older release has its host's word, and the
+//! units of an older sale are [frozen](super::unbooked_sales).
 
 use seamline_core::codec;
 use seamline_core::rights::{Grant, Loan, Return, Right};

@@ -32,6 +32,7 @@
 //! | `$released/$right/<grant>` | the holder | a server | the [`crate::Usage`] that it has made for a lost device, on an operator's word |
 //! | `$unretired/$right/<grant>` | the item | the seam | true, if it has freed units of that right for a release |
 //! | `$bookable/$right/<grant>` | the holder | the seam | true, if it did so at format 35 or later, and so has kept the refunds of their sales |
+//! | `$unbooked/$right/<grant>` | the item | the holder's seam | a [`Return`]: released units that were sold before format 35, until they are frozen |
 //! | `$restored/<incarnation>/<lender>` | a home | a restore | a count: the last of that seam's decisions that the backup had there |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |

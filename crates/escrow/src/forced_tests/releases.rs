@@ -64,3 +64,34 @@ fn one_that_was_refunded_at_format_34_is_not_booked_afterwards() {
     look_at(&mut side, &right);
     assert!(sells(&mut side, "A"));
 }
+
+/// Lets a new leader of each seam make up for format 34, as often as word may be passed on.
+fn backfill(side: &mut Side) {
+    for scope in scopes().into_iter().cycle().take(4 * scopes().len()) {
+        let mut backfill = side.decide(scope, |draft| Backfill::new(scope, draft.cut));
+        while backfill.has_work() {
+            side.decide(scope, |draft| backfill.step(draft));
+        }
+        side.settle();
+    }
+}
+
+#[test]
+fn one_that_was_sold_at_format_34_is_frozen_once_whoever_lent_it() {
+    let lendings = [
+        (row("A B C"), root(), 3),
+        (Supply::Count(100), root(), 100),
+        (Supply::Count(100), scopes()[1], 100),
+    ];
+    for (supply, lender, stock) in lendings {
+        let mut side = Side { format: Format::V34, ..Side::with(supply) };
+        let right = side.claim(lender, Want::Count(1)).unwrap();
+        release_and_sell(&mut side, &right);
+        side.format = Format::V35;
+        backfill(&mut side);
+        assert_eq!((free(&mut side), side.item(root()).frozen.len()), (stock - 1, 1), "{lender}");
+        assert!(side.change(StockChange::ReleaseAll));
+        backfill(&mut side);
+        assert_eq!(free(&mut side), stock, "{lender}");
+    }
+}
