@@ -6,11 +6,11 @@
 
 **Cause.** Every note that a server kept was on the file system that went back. [The argument that nothing could know](../decisions/what-a-vouch-can-check.md) left out the kernel, which a vouch with no flag already requires to be the same.
 
-**Fix.** Each sync of the seams' log also [notes the log's end in `/dev/shm`](../../crates/server/src/shell/kernel_note.rs), before a voter acts on that sync. A start that finds the log shorter, or the note gone, puts the directory in doubt.
+**Fix.** Each sync of the seams' log also notes the log's end in `/dev/shm`, before a voter acts on that sync. A start that finds the log shorter, or the note gone, puts the directory in doubt.
 The kernel's keyring would do too, but containers commonly forbid it.
 
 **Cost.** One write to memory for each sync. Where `/dev/shm` does not outlast the process, as in many containers, a vouch needs its flag.
 
-**What is left.** A virtual machine that goes back *with its memory* has the same boot, and an old note. The earlier argument does hold for that: no byte in reach differs.
+**What was left.** A virtual machine that goes back *with its memory* has the same boot, and an old note. The earlier argument does hold for that: no byte in reach differs. So the note is gone, and [every vouch needs its flag](../decisions/majorities-and-flags.md).
 
-**Tests.** On processes, `a_vouch_for_a_rollback_that_only_the_kernel_can_tell_needs_its_flag`. `a_vouch_for_a_machine_that_went_back_with_its_memory_needs_its_flag` is expected to fail.
+**Tests.** `a_vouch_for_a_machine_that_went_back_with_its_memory_needs_its_flag`.

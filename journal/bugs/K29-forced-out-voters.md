@@ -11,6 +11,6 @@ It rests on the leader noticing silence within the 5 s that a force waits.
 
 **Cost.** With a host of a scope and any second member silent, or for the root a majority, nobody hears `sold_out`, and pending sales that lack stock wait. Below format 35 a router's check gets no answer then, so its customer waits to the deadline.
 
-That cost was too high, so the rule [was narrowed](encore-3-probe-gets-no-answer.md) to a silent majority.
+That cost was too high, so the rule [was narrowed](encore-3-probe-gets-no-answer.md) to a silent majority. That became sound once [every force needed a majority](../decisions/majorities-and-flags.md).
 
 **Tests.** The case `K29`, and the last four scenes of `restocks.rs`. Three of those used to require `sold_out`.

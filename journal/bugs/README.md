@@ -517,6 +517,7 @@
 - [recovery-12: three commands report success falsely](recovery-12-false-success.md)
 - [recovery-13: restoring a keeper that was ever forced raised false double spends](recovery-13-false-alarm-in-a-restore.md)
 - [recovery-14: a removed server forgets the cluster in a crash](recovery-14-removed-server.md)
+- [`sold_out` of a unit whose refund the seam had not heard of](refunds-that-the-seam-had-not-heard-of.md)
 - [reread-1: the steps that a seam log carries along multiplied with each crash](reread-1-waiting-steps-multiply.md)
 - [resales-1: a best-seller said "none now" for a minute after it had sold out](resales-1-never-sold-out.md)
 - [The simulator took a kept grant for a leak](rest-kept-grant-taken-for-a-leak.md)
@@ -602,6 +603,7 @@
 - [sales-8: a restored till sold a retried reservation again](sales-8-retried-reservation.md)
 - [sales-9: a replacement till said `ended` of an archived sale](sales-9-bare-id-denies-an-archived-sale.md)
 - [sales-10: a once-restored till could not void offline after its upgrade](sales-10-upgraded-till-cannot-void.md)
+- [Sales and put-backs that the books missed](sales-that-the-books-missed.md)
 - [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
 - [screens-2: a hung console looked healthy](screens-2-a-hung-console-looked-healthy.md)
 - [screens-3: the console's search box lost keystrokes](screens-3-a-search-box-lost-keystrokes.md)

@@ -9,7 +9,7 @@
 **Fix.** A release at format 35 writes `$bookable/` beside the right. The home's seam tells only of sales on those releases, whose refunds are kept. A new sale on an older release is booked by the word of the host that takes it.
 Freezing the doubtful units was considered. It would take a rightly refunded seat off sale, by an upgrade alone.
 
-**Left.** A sale of released units that was merged at format 34, and never refunded, stays as that format left it: on sale, with `DoubleSpend` raised. No row tells it from a refunded one.
+**Left.** A sale of released units that was merged at format 34, and never refunded, stayed on sale, with `DoubleSpend` raised. No row tells it from a refunded one, so both [are now frozen](sales-that-the-books-missed.md) after all.
 A rolled-back till's sale of units that it had handed back, refunded at format 34, is still booked if the same right changes again at format 35. That is by reading.
 
 **Tests.** `one_that_was_refunded_at_format_34_is_not_booked_afterwards`, in `escrow`.

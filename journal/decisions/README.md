@@ -80,6 +80,7 @@
 - [Levels: one rule shares stock among tills and sites](levels.md)
 - [Loading a season in bulk](loading-a-season.md)
 - [Secondary indexes](local-indexes.md)
+- [Every force and order needs a majority, and every vouch its flag](majorities-and-flags.md)
 - [What a `member` may do to the books](members-and-the-books.md)
 - [New keys for servers, devices and the root](new-keys.md)
 - [A crowd does not wait to hear "sold out"](no-check-for-a-crowd.md)

@@ -61,3 +61,11 @@ With 3 and gathering later, three more seeds of a scarce world on a busy machine
 
 A copy with 1,200 devices on 16 cores, with 4 and gathering later, had 0.02% idle refusals, so the 45% of 0.1.0 are still unexplained. Its p99 was 389 ms. 39% of sales were slow in the 5 s in which two sites came back into the rush, when held rights took two to four times as long too.
 The first 10 s had 1.6%, the 5 s after the return 2.2%, and the rest under 0.8%. `served_p99_ms` was infinite, as it is [wherever many items run out](last-units.md#why-due-customers-are-refused).
+
+## Taken out
+
+A customer could hear `sold_out` although at no moment of the call was every unit sold. A right answer comes before the share of refusals, so selling through is gone, with the rushes that spared a crowd its wait. Such an item says `none_now` until its books show every unit sold.
+
+Holding later refunds back while customers wait would make the books agree with that answer. It was only reasoned about. Customers would hear just what they did before, refunds would sell a second later, and a router that sees a waiting refund says `none_now` anyway.
+
+**Cost.** Without selling through, false refusals at full size were 1.7%, against a limit of 1%. That has not been measured again.

@@ -26,3 +26,5 @@ Two edges are coarser than that. A server notes the others' gossip ten times a s
 - *A counter in gossip.* It needs a new message, and says no more than the lane's end does.
 
 **Cost.** Listing one folder and one unsynced write for each sync of the seams' log, on the thread that syncs. A device that lies about its cut can make a vouch need the flag, and is named.
+
+**Since then** the flag on every vouch [has won after all](majorities-and-flags.md). The checks stop scripts too, since they now refuse.

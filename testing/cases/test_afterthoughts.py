@@ -144,7 +144,7 @@ def test_the_order_of_a_sale_that_was_declined_as_closed_says_so():
     assert cluster.device("supervisor", "old", binary=V35).order(sale)["state"] == "declined"
 
 
-@mark.bug("sales-3-unrefunded")
+@mark.fixed("sales-3-unrefunded")
 def test_a_released_seat_whose_sale_arrived_before_finalize_does_not_sell_after_it():
     cluster = Cluster(binary=NEW if CONTROL else V34)
     office, till = cluster.office(arena=ROW), cluster.device("till")

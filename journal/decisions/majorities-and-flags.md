@@ -1,0 +1,37 @@
+# Every force and order needs a majority, and every vouch its flag
+
+**The problem.** Five known bugs came from two guesses. A seam other than the root's could be forced by any two servers, so no leader could rule a rival out, and each guessed from how many members it heard.
+A side that heard half of them said `sold_out` of what the other restocked, declined pending sales, and called the other's seats unknown. Two root voters could agree orders that a force then lost.
+And `vouch` needed no flag if boots, inodes and a note in memory looked untouched, which they also do after a snapshot with memory.
+
+## Forces and orders
+
+| option | why not, or why |
+| --- | --- |
+| Call nothing sold while any two members are silent | Tried earlier. Two dead servers of thirty then end every `sold_out`. |
+| A majority for every force | **Chosen.** Old voters then miss a majority, so they know. Only a seam that was forced need mind two silent members. |
+| Forget that once all members have been heard since the force | Reasoned about. One gossip over a flapping link does not show that the charter has reached the old voters. |
+| A majority *present* for every order | Not enough: the two voters can commit it and die before a third hears. |
+| A majority that *has* the order before it is called agreed | **Chosen.** A force goes on from the cluster maps of a majority, and the two overlap. |
+
+A forced epoch can have a single voter, so after a second force one silent member is enough for a rival.
+
+**A wrong guess.** We first counted a new server among the members that must have the order which adds it. With one of three servers dead, `add-server` was then never agreed, since the newcomer starts afterwards. Two system tests showed that.
+
+**Cost.** A site with no uplink cannot force its seam, and neither half of an even split takes orders. After a force, `sold_out` returns only once a dead voter is back or replaced.
+
+**What is left.** Both need a force against voters that still run, which its flag rules out.
+
+- Reports count for 1.6 s. If most members cross to the old voters' side in that time, just as the force is made, those voters hear a majority and have a rival. The simulator's Ousting theme stages that.
+- A till that may not read stock asks for one seat with a random label of twelve letters and digits, and must hear `unknown_seat`, or it sells the item as unlimited. So a real seat with such a label still does.
+
+## Vouches
+
+Nothing in reach tells a true disk from a snapshot with memory, so every vouch needs its flag. The notes on boots, inodes and `/dev/shm` only spared it, and are gone.
+
+Scripts will always pass a flag. So what proves a rollback now refuses a vouch outright: a seam log that is shorter than it was synced, a witness of another directory or of longer lanes, and a device that was shown more.
+The way out is a force, which raises an alarm if the lost decisions turn up. A server now syncs the list of its own starts, since a power cut that lost its last line would look like another directory.
+
+The same notes had let `replace` shut a dead server out although a member had restarted since it last heard from it. That now takes `shut-out`.
+
+**Tests.** `testing/cases/test_forces.py` and `testing/system/unsafe_commands.rs`.
