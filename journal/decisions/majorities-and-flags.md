@@ -18,6 +18,8 @@ A forced epoch can have a single voter, so after a second force one silent membe
 
 **A wrong guess.** We first counted a new server among the members that must have the order which adds it. With one of three servers dead, `add-server` was then never agreed, since the newcomer starts afterwards. Two system tests showed that.
 
+We also let a leader say `sold_out` again as soon as it heard the old voters. Their decisions come later than their gossip, and a case lost its pending sale in that gap. The leader now [waits for its cut](../../crates/seam/src/unheard.rs), as a router does for a site that was silent.
+
 **Cost.** A site with no uplink cannot force its seam, and neither half of an even split takes orders. After a force, `sold_out` returns only once a dead voter is back or replaced.
 
 **What is left.** Both need a force against voters that still run, which its flag rules out.

@@ -15,8 +15,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::*;
-use crate::restoring::{back_up, restore};
 use crate::placement::{FORCE, change};
+use crate::restoring::{back_up, restore};
 use crate::tampering::{hand_back, right_to_all, scattered_sale};
 
 pub async fn set_clerk(cluster: &Cluster, terms: &str) {

@@ -51,6 +51,7 @@ async fn a_running_server_is_shut_out_once_the_members_have_all_that_it_holds() 
 #[tokio::test]
 async fn a_dead_server_is_shut_out_once_every_member_is_repaired() {
     let mut cluster = Cluster::start(4).await;
+    until_repaired(&cluster, 4).await;
     cluster.kill(4).await;
     let said = cluster.order("replace 4").await;
     assert!(said.contains("is shut out") && said.contains("DESTROY"), "{said}");
@@ -239,6 +240,7 @@ async fn a_silent_server_is_not_shut_out_after_a_member_has_lost_its_disk() {
 async fn a_dead_server_is_shut_out_when_a_newcomer_replaces_it() {
     let mut cluster = Cluster::start(3).await;
     cluster.order("replace-after 1000").await;
+    until_repaired(&cluster, 3).await;
     cluster.kill(3).await;
     crate::procedures::until_silent(&cluster, &[3], &[1, 2]).await;
     cluster.order(&format!("--no-wait add-server 4 --address {}", cluster.address(4))).await;
@@ -251,6 +253,7 @@ async fn a_dead_server_is_shut_out_when_a_newcomer_replaces_it() {
 #[tokio::test]
 async fn a_replacement_shuts_its_server_out_also_with_no_wait() {
     let mut cluster = Cluster::start(4).await;
+    until_repaired(&cluster, 4).await;
     cluster.kill(4).await;
     let said = cluster.order("replace 4 --no-wait").await;
     assert!(said.contains("Server 4 is shut out"), "{said}");
@@ -266,4 +269,12 @@ async fn a_server_that_is_replaced_while_another_is_silent_is_no_peer() {
     cluster.kill(5).await;
     cluster.order("remove-server 4").await;
     assert!(!is_taken_for_a_peer(&cluster, 4).await, "a removed server is still a peer");
+}
+
+/// Until then a member cannot tell whether it has all that another sent it.
+async fn until_repaired(cluster: &Cluster, servers: u16) {
+    for server in 1..=servers {
+        eventually("a repair", async || cluster.report(server).await.is_some_and(|it| it.status.repaired))
+            .await;
+    }
 }

@@ -217,7 +217,7 @@ async fn after_a_restore_no_sale_without_a_seal_is_taken_from_a_till_that_had_se
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_seal_from_a_cut_that_the_servers_have_takes_nothing_off_sale() {
+async fn a_seal_from_a_cut_that_the_servers_have_takes_no_more_off_sale_than_the_allowance() {
     let (cluster, mut office) = shop().await;
     let raw = RawDevice::join_as(&cluster, north(), "till").await;
     let right = claim_and_hand_back(&cluster, &raw, 5000).await;
@@ -226,8 +226,11 @@ async fn a_seal_from_a_cut_that_the_servers_have_takes_nothing_off_sale() {
         .await
         .unwrap();
     eventually("the alarm", async || cluster.alarms().await.contains("Double Spend: raw.")).await;
+    // An old copy of an honest till makes just that sale. It has used up the allowance.
+    raw.upload_at(&cluster, 1, 3, vec![sale_of(&made_up(&raw, "cup", 1), 5000..5001, &[])]).await.unwrap();
+    until_quarantined(&cluster, "raw", 1).await;
     until_booked(&cluster, &mut office).await;
-    assert_stock(&mut office, "cup", json!({ "free": CUPS })).await;
+    assert_stock(&mut office, "cup", json!({ "free": CUPS - 5000 })).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

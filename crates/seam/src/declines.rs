@@ -32,7 +32,7 @@ impl Declines {
         let is_sites_own = scope == claimant.home && scope != current.topology.root;
         if !refusal.is_shortage() || is_sites_own {
             return Ok(Some(refusal));
-        } else if refunds.stranded.is_any_site_silent {
+        } else if refunds.stranded.at_silent_sites.may_be_any() {
             return Ok(Some(if claim.is_pending { Refusal::Unavailable } else { Refusal::NoneNow }));
         }
         let due_at = *taken_at + tuning.peer_timeout * 3 / 2;

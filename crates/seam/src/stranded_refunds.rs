@@ -15,9 +15,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::{Moment, Scope, ServerId, Topology};
+use seamline_cluster::Current;
+use seamline_core::{Moment, Scope, ServerId};
+use seamline_log::Health;
+use seamline_store::Frontier;
 
+use super::outbox::Outbox;
 use super::refunds::ItemId;
+use super::unheard::Unheard;
 
 const TELL_INTERVAL: Duration = Duration::from_millis(250);
 /// A seam that is at work passes a refund on sooner than this.
@@ -32,16 +37,18 @@ pub(super) struct StrandedRefunds {
     /// By the voter and its seam: the last word, and when it came.
     heard: BTreeMap<(ServerId, Scope), (Moment, BTreeSet<ItemId>)>,
     tell_at: Moment,
-    /// Whether most hosts of some site are silent. Two hosts can give a refund its receipt.
-    pub is_any_site_silent: bool,
+    /// What a site may have received while most of its hosts were silent. Two hosts can give a refund its receipt.
+    pub at_silent_sites: Unheard,
 }
 
 impl StrandedRefunds {
-    pub fn judge_sites(&mut self, topology: &Topology, is_silent: impl Fn(ServerId) -> bool) {
+    pub fn judge_sites(&mut self, health: &Health, reach: &Frontier, outbox: &mut Outbox, current: &Current) {
+        let topology = current.topology;
         let is_site = |scope: &Scope| *scope != topology.root && !topology.stock_scopes.contains(scope);
+        let is_silent = |host: &&ServerId| **host != current.me && !health.is_present(**host);
         let mut sites = topology.scopes.iter().filter(|(scope, _)| is_site(scope));
-        self.is_any_site_silent =
-            sites.any(|(_, hosts)| 2 * hosts.iter().filter(|&&host| is_silent(host)).count() > hosts.len());
+        let is_any_silent = sites.any(|(_, hosts)| 2 * hosts.iter().filter(is_silent).count() > hosts.len());
+        self.at_silent_sites.judge(is_any_silent, reach, current.state, outbox);
     }
 
     pub fn hear(&mut self, now: Moment, teller: (ServerId, Scope), items: BTreeSet<ItemId>) {

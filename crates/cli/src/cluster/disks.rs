@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use futures::future::join_all;
@@ -11,11 +11,13 @@ use seamline_core::{Position, ServerId};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAhead, Start, Testimony};
 
-use super::operator::Operator;
+use super::operator::{Operator, POLL_INTERVAL};
 use crate::config::read_list;
 
 /// In the cluster's directory. Each line has a server's id, and when it was added, in milliseconds since 1970.
 const NEWCOMERS_FILE: &str = "newcomers";
+/// A member is not repaired while a seam that was just handed over finds its feet.
+const REJOINING_TIME: Duration = Duration::from_secs(5);
 
 /// What the members in reach say of their own disks, of each other's, and of what devices have seen.
 pub struct Evidence(BTreeMap<ServerId, Testimony>);
@@ -78,14 +80,22 @@ pub async fn starts_that_kept_all(
     if !overview.placement.topology.servers.contains_key(&leaver) {
         return None;
     }
-    let health = ask_present_members(operator, &OperatorCall::Health).await;
     let silence = overview.absent.get(&leaver).copied().unwrap_or_default();
-    let start_of = |&member: &ServerId| {
-        let Some(OperatorAnswer::Health(status, _)) = health.get(&member) else { return None };
-        let is_newcomer = time_since_added(operator, member).is_some_and(|time| time < silence);
-        (status.repaired || is_newcomer).then(|| (member, overview.present[&member].start))
-    };
-    overview.placement.topology.servers.keys().filter(|&&member| member != leaver).map(start_of).collect()
+    let began_at = Instant::now();
+    loop {
+        let health = ask_present_members(operator, &OperatorCall::Health).await;
+        let start_of = |&member: &ServerId| {
+            let Some(OperatorAnswer::Health(status, _)) = health.get(&member) else { return None };
+            let is_newcomer = time_since_added(operator, member).is_some_and(|time| time < silence);
+            (status.repaired || is_newcomer).then(|| (member, overview.present[&member].start))
+        };
+        let members = overview.placement.topology.servers.keys().filter(|&&member| member != leaver);
+        let starts: Option<_> = members.map(start_of).collect();
+        if starts.is_some() || began_at.elapsed() > REJOINING_TIME {
+            return starts;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Notes that a server is being added now, so that its empty disk is not taken for a lost one.

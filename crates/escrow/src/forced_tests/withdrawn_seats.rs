@@ -76,9 +76,8 @@ fn a_seat_that_one_epoch_put_back_and_sold_is_sold_just_once_and_can_be_refunded
     }
 }
 
-/// A merge cannot tell which epoch's word on an unsold seat is the later, and so keeps the seat off sale.
 #[test]
-fn an_unsold_seat_that_only_one_epoch_put_back_must_be_put_back_again_after_the_healing() {
+fn an_unsold_seat_that_only_one_epoch_put_back_sells_once_after_the_healing() {
     for is_put_back_by_old in [true, false] {
         let mut old = with_withdrawn("A B C", "B");
         let mut forced = old.divide();
@@ -87,9 +86,6 @@ fn an_unsold_seat_that_only_one_epoch_put_back_must_be_put_back_again_after_the_
         assert!(adder.change(StockChange::Add(row("B"))));
         assert!(sells(other, "A"));
         forced.heal(old);
-        assert_eq!(judge(&mut forced, Want::Seats(seats("B"))), Verdict::Refuse(Refusal::NoneNow));
-        assert!(forced.change(StockChange::Add(row("B"))));
-        forced.settle();
         assert_eq!(["B", "B", "C"].map(|seat| sells(&mut forced, seat)), [true, false, true]);
     }
 }
