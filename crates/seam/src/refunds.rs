@@ -116,18 +116,26 @@ impl Refunds {
     }
 
     /// The items whose refunds have waited for a scope's seam for so long, other than its own.
-    pub fn waiting_at(&self, scope: Scope, now: Moment, waited: Duration) -> BTreeSet<ItemId> {
+    pub fn waiting_at(
+        &self,
+        scope: Scope,
+        now: Moment,
+        waited: Duration,
+        read: ReadRow<'_>,
+    ) -> Result<BTreeSet<ItemId>> {
         let rows = self.rows.range((scope, String::new())..).take_while(|(place, _)| place.0 == scope);
         let mut items = BTreeSet::new();
         for (place, (at, item)) in rows.filter(|(_, (at, item))| item.0 != scope && now - *at >= waited) {
             if items.len() < ITEMS_MAX
                 && !items.contains(item)
                 && self.by_item.get(item).is_some_and(|rows| rows.contains(&(true, *at, place.clone())))
+                // It may have gone with no cut.
+                && read(scope, &place.1)?.is_some_and(|row| row.value().is_some())
             {
                 items.insert(item.clone());
             }
         }
-        items
+        Ok(items)
     }
 
     /// Forgets old refunds, but for those that wait for a seam which may be down.
@@ -186,14 +194,18 @@ mod tests {
         assert_eq!(told(&mut refunds, "cap", 2, 2), [Refusal::NoneNow, Refusal::Unavailable]);
         assert_eq!(told(&mut refunds, "mug", 2, 2), [Refusal::SoldOut; 2]);
         let mut elsewhere = Refunds::default();
-        assert!(refunds.waiting_at(north, at(1), STUCK_TIME).is_empty());
-        elsewhere.stranded.hear(at(2), (ServerId(1), north), refunds.waiting_at(north, at(2), STUCK_TIME));
+        let stuck = |refunds: &Refunds, now_s, row: &Row| {
+            refunds.waiting_at(north, at(now_s), STUCK_TIME, &|_, _| Ok(Some(row.clone()))).unwrap()
+        };
+        assert!(stuck(&refunds, 1, &row).is_empty());
+        assert!(stuck(&refunds, 2, &Row::default()).is_empty(), "a copy of the scope has taken it away");
+        elsewhere.stranded.hear(at(2), (ServerId(1), north), stuck(&refunds, 2, &row));
         assert_eq!(told(&mut elsewhere, "cap", 2, 2), [Refusal::NoneNow, Refusal::Unavailable]);
         assert_eq!(told(&mut elsewhere, "mug", 2, 2), [Refusal::SoldOut; 2]);
         elsewhere.stranded.tick(at(4));
         assert_eq!(told(&mut elsewhere, "cap", 4, 4), [Refusal::SoldOut; 2], "word lapses");
         refunds.note_row(at(3), north, &edit.key, &Row::default());
-        assert!(refunds.waiting_at(north, at(4), STUCK_TIME).is_empty());
+        assert!(stuck(&refunds, 4, &row).is_empty());
         assert_eq!(told(&mut refunds, "cap", 2, 4), [Refusal::SoldOut, Refusal::Unavailable]);
         assert_eq!(told(&mut refunds, "cap", 4, 4), [Refusal::SoldOut; 2]);
         refunds.note_row(at(5), north, &edit.key, &row);

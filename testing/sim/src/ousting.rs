@@ -56,7 +56,7 @@ fn secede(world: &mut World, site: Scope) -> Verdict {
     // On a slow disk the force may take longer than those reports last.
     for _ in 0..TRIES_MAX {
         divide(world, &old_voters);
-        world.run_for(SPLIT_TIME)?;
+        world.run_for(SPLIT_TIME + 3 * world.plan.tuning.peer_timeout)?;
         divide(world, &[REBEL, COMPANION]);
         world.give_order(REBEL, &Order::ForceSeam(site, Epoch::default()));
         world.run_for(SPLIT_TIME)?;
