@@ -69,3 +69,13 @@ A customer could hear `sold_out` although at no moment of the call was every uni
 Holding later refunds back while customers wait would make the books agree with that answer. It was only reasoned about. Customers would hear just what they did before, refunds would sell a second later, and a router that sees a waiting refund says `none_now` anyway.
 
 **Cost.** Without selling through, false refusals at full size were 1.7%, against a limit of 1%. That has not been measured again.
+
+A small world shows the cost at its worst: 48 devices, 12 items that all run out, and 300 actions a second for 30 s, of which 15% are refunds. It ran once on each build, with servers starved for over 30% of the time.
+
+| | with selling through | without |
+| --- | ---: | ---: |
+| false refusals, % | 1.9 | 11.8 |
+| customers turned away | 3,983 | 6,275 |
+| told `sold_out` | 621 | 456 |
+
+The second build also [waits for stuck refunds](../bugs/refunds-that-the-seam-had-not-heard-of.md), which starved servers have more of. We did not measure the two apart.
