@@ -121,6 +121,7 @@
 - [A best-seller's end: selling through, and gathering later](selling-through.md)
 - [A crate for each of the server's parts](server-crates.md)
 - [The server's storage engine](server-storage.md)
+- [Sharing a discount](sharing-a-discount.md)
 - [Shelves, and figures that refusing cannot improve](shelves-and-due-customers.md)
 - [A short turn before each merge (not kept)](short-turns.md)
 - [Shortest first, by the pressure on live work](shortest-first.md)

@@ -127,7 +127,7 @@ def test_a_price_that_is_shown_as_a_fraction_is_imported_only_if_it_equals_that(
     expect(imported.worked == (price == 12.5), imported.said)
 
 
-@mark.bug("coda-6-upgraded")
+@mark.fixed("coda-6-upgraded")
 def test_a_refunded_code_is_void_at_an_exit_although_the_refunding_desk_once_upgraded_its_place():
     """The refund crosses a further upgrade. In the control the other desk makes every change but the refund."""
     cluster = Cluster()

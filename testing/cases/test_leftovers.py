@@ -24,7 +24,7 @@ def test_a_gate_with_only_a_link_local_address_meets_one_that_has_more():
     expect_one_entry(one, other, ticket)
 
 
-@mark.bug("leftover-2")
+@mark.fixed("leftover-2")
 @mark.needs("namespaces")
 def test_gates_meet_by_link_local_addresses_although_each_has_an_address_on_another_network():
     (one, other, ticket), wifi = gates_and_ticket(), Wifi()

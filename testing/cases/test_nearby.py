@@ -44,6 +44,45 @@ def test_two_tills_that_are_in_contact_pay_a_refund_once():
     expect(is_paid_once(sales[0], 5), "as neighbours with no uplink, and 5 s apart, both paid")
 
 
+@mark.fixed("screens-2")
+@mark.parametrize("change", [{"op": "refund"}, {"op": "transfer", "to": {"name": "Bo"}}], ids=["refund", "transfer"])
+def test_two_tills_that_open_no_gate_end_a_ticket_once_with_no_uplink(change):
+    cluster = Cluster()
+    one, other = (cluster.device("supervisor", name, options=cluster.nearby) for name in ("one", "other"))
+    for till in (one, other):
+        till.ask("watch_orders", day="fri")
+    meet(one, other)
+    sales = [one.sell(id, ENTRY)["sale"] for id in range(10)]
+    sync(one, other)
+    if not CONTROL:
+        cluster.kill()
+
+    def is_done_once(sale):
+        one.ask(**change, sale=sale)
+        time.sleep(3)
+        return "error" in other.attempt(**change, sale=sale, places=[1], **({} if change["op"] == "refund" else {"line": "1"}))
+
+    expect(any(is_done_once(sale) for sale in sales), "a till never hears what its neighbour has done")
+
+
+@mark.fixed("screens-2")
+@mark.parametrize("is_void_first", [False, True])
+def test_a_cashiers_void_and_a_supervisors_refund_pay_once_with_no_uplink(is_void_first):
+    cluster = Cluster()
+    cashier, desk = (cluster.device(role, options=cluster.nearby) for role in ("cashier", "supervisor"))
+    desk.ask("watch_orders", day="fri")
+    meet(cashier, desk)
+    sale = cashier.sell(1, ENTRY)["sale"]
+    sync(cashier, desk)
+    if not CONTROL:
+        cluster.kill()
+    steps = [(cashier, "void"), (desk, "refund")]
+    (first, first_op), (second, second_op) = steps if is_void_first else reversed(steps)
+    first.ask(first_op, sale=sale)
+    time.sleep(10)  # Nothing but a second payment shows whether the hint has come.
+    expect("error" in second.attempt(second_op, sale=sale), "both pay")
+
+
 @mark.fixed("K19")
 def test_revoking_a_gate_keeps_the_entries_that_it_had_told_of():
     cluster = Cluster()

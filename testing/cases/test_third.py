@@ -125,7 +125,7 @@ def test_a_pending_sale_is_not_declined_for_a_unit_that_was_refunded_just_after_
     expect(answer == "confirmed", f"after a refund's receipt, a pending sale of its unit ends as {answer}")
 
 
-@mark.bug("third-6")
+@mark.fixed("third-6")
 @mark.needs("namespaces")
 def test_gates_meet_by_link_local_addresses_if_only_one_has_an_address_on_another_network():
     (one, other, ticket), wifi = gates_and_ticket(), Wifi()

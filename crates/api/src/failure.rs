@@ -135,7 +135,7 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::CustomerTooLarge
         | E::MatchesNobody
         | E::OtherSite(_) => Code::BadRequest,
-        E::InDoubt(..) => Code::Unavailable,
+        E::InDoubt(..) | E::UpgradeUnseen(_) => Code::Unavailable,
         E::NoSuchItem(..) | E::NoSuchSale(_) | E::Archived(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)
         | E::NamePending(_)

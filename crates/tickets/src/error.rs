@@ -22,7 +22,7 @@ pub enum Error {
     #[error("a sale needs 1 to {LINES_MAX} lines")]
     NoLines,
     #[error(
-        "a line cannot come to more than {}, and its price can be negative only if it has no stock limit and admits nobody",
+        "a line cannot come to more than {}, and its price can be negative only if it has no stock limit, admits nobody and is no upgrade",
         Money::LINE_MAX.0
     )]
     Price,
@@ -120,6 +120,11 @@ pub enum Error {
     LineInUse(Name),
     #[error("line {0} has already been refunded or upgraded")]
     LineEnded(Name),
+    #[error(
+        "a neighbour has upgraded sale {0}, and this till lacks the new line: name the `lines` to refund, or refund it at that \
+         till, or once both have synced"
+    )]
+    UpgradeUnseen(SaleName),
     #[error("those tickets are in several lines: transfer one `line` at a time")]
     TicketsOfSeveralLines,
     #[error("only a valid line that admits can be transferred")]

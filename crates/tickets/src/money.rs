@@ -26,9 +26,9 @@ impl Money {
         (-Self::LINE_MAX..=Self::LINE_MAX).contains(&self)
     }
 
-    /// The price at which `count` units cost this.
-    pub(crate) fn each_of(self, count: u64) -> Self {
-        Self(self.0 / i64::try_from(count.max(1)).unwrap_or(i64::MAX))
+    /// So many parts of a whole, rounded towards zero. It is never more than all.
+    pub(crate) fn part(self, parts: u64, whole: u64) -> Self {
+        Self((i128::from(self.0) * i128::from(parts.min(whole)) / i128::from(whole.max(1))) as i64)
     }
 }
 

@@ -7,19 +7,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use seamline_core::{Shape, Units};
 use seamline_device::{DetachedRows, Device, Entry, View};
+use tokio::time::timeout;
 
 use crate::archive::{is_marked, marker_of_day};
 use crate::books::hints::{end_as_hinted, with_hints};
-use crate::books::{Book, Slot, parse};
+use crate::books::{Book, EntriesSeen, Slot, parse};
 use crate::later_rows::LaterRows;
-use crate::order_of_calls::asking_in_turn;
+use crate::order_of_calls::{asking, asking_in_turn};
 use crate::void::{note_archived, note_shown};
-use crate::{Books, Error, GateList, Line, Name, Order, Purchase, SaleName, State};
+use crate::{Books, Error, GateList, Line, Name, Order, Purchase, SaleName, Scan, State, Verdict};
 
 /// How long a change to an order that the device watches waits for its server's news of that order.
 const NEWS_TIME: Duration = Duration::from_millis(500);
+/// How many of a sale's admissions an ending takes note of.
+const ENTRIES_SEEN_MAX: usize = 256;
 
 /// An order that [`crate::Till::open`] has found.
 #[derive(Debug)]
@@ -109,6 +113,29 @@ impl OpenOrder {
             Some(line) => Err(Error::LineEnded(line)),
             None => Ok(order),
         }
+    }
+
+    /// Who has come in on each of the order's gate lists, as far as the view, the neighbours or a prompt server can tell.
+    pub(crate) async fn entries_seen(&self) -> Vec<(GateList, EntriesSeen)> {
+        let lists =
+            self.device.peek(|view| self.read(view)).map(|order| order.gate_lists()).unwrap_or_default();
+        let of_list = async |list: &GateList| {
+            let shape @ Shape { scope, prefix } = &Book::Gate(list).shape(&self.sale);
+            let mut entries = self.device.peek(|view| scan(view, shape)).unwrap_or_default();
+            if self.device.may_have_server_soon() == Ok(true)
+                && let Ok(Ok(fetched)) =
+                    timeout(NEWS_TIME, self.device.fetch_unordered(*scope, &[], &[prefix])).await
+            {
+                entries.extend(fetched.entries);
+            }
+            let scans = Scan::read_all(&with_hints(list, &entries, &[], &self.device.hints(prefix)));
+            let admissions = scans.into_iter().filter(|scan| scan.verdict == Verdict::Admitted);
+            let seen = admissions
+                .take(ENTRIES_SEEN_MAX)
+                .map(|it| (it.stamped_id.device_tag().to_owned(), it.clock_ms));
+            (list.clone(), seen.collect())
+        };
+        asking(NEWS_TIME, join_all(lists.iter().map(of_list))).await
     }
 
     /// The order's rows as they stand now.

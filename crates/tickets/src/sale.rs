@@ -108,6 +108,8 @@ pub struct Receipt {
     pub sold: Vec<Line<Purchase>>,
     /// The lines that it ended, each with just the places and units that it did.
     pub ended: Vec<Line<Purchase>>,
+    /// What the discounts on those lines' places add to the total.
+    pub(crate) discounts: Money,
 }
 
 /// The end of a pending sale.
@@ -187,10 +189,10 @@ impl Sale {
 }
 
 impl Receipt {
-    /// What the customer pays, or if negative is paid.
+    /// What the customer pays, or if negative is paid. An ended line counts for its share of what the sale took, and not its price.
     pub fn total(&self) -> Money {
         let cost = |lines: &[Line<Purchase>]| lines.iter().map(|line| line.detail.cost()).sum::<Money>();
-        cost(&self.sold) - cost(&self.ended)
+        cost(&self.sold) - cost(&self.ended) + self.discounts
     }
 }
 

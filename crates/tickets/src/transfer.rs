@@ -49,6 +49,7 @@ impl Till {
         {
             return Err(error);
         }
+        let entries_seen = order.entries_seen().await;
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
             let date_ms = date_of_row(transaction, order.sale(), &order.entries(transaction)?)?;
@@ -67,8 +68,12 @@ impl Till {
                 gate: &order.gate,
                 drawer: &Drawer::default(),
             };
-            let receipt =
-                books.transfer(&order, (line, line.heir(id, &places)), (&transfer.to, date_ms), &stamp)?;
+            let receipt = books.transfer(
+                &order,
+                (line, line.heir(id, &places)),
+                (&transfer.to, date_ms),
+                (&stamp, &entries_seen),
+            )?;
             books.check_refundable(&order.lines, &receipt)?;
             tell_gates(&self.device, transaction, &order.sale, &order.gate_lists());
             also(transaction, &receipt)?;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::{Dot, HolderId};
+use seamline_core::{Dot, HolderId, Units};
 use seamline_device::{Bar, Device, Entry, Error as DeviceError, Lookout, Shape, Transaction, View};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,8 @@ use crate::order_of_calls::asking;
 use crate::till::{memo_name, write_refund};
 use crate::turns::Turn;
 use crate::{
-    Customer, Drawer, Error, GateList, Landmark, Line, News, OpenOrder, Order, Purchase, Receipt, Refund,
-    SaleName, State, Till,
+    Customer, Drawer, Error, GateList, Landmark, Line, Money, News, OpenOrder, Order, Purchase, Receipt,
+    Refund, SaleName, State, Till,
 };
 
 /// Has a till remember a change to its last sale, whichever part of its app was shown that.
@@ -85,7 +85,14 @@ impl Counterfoil {
 
     pub fn into_receipt(self) -> Receipt {
         let sold = Line::basket(self.basket.into_iter().map(|Nested(purchase)| (purchase.count(), purchase)));
-        Receipt { sale: self.sale, gate: self.gate, group: self.group, sold, ended: Vec::new() }
+        Receipt {
+            sale: self.sale,
+            gate: self.gate,
+            group: self.group,
+            sold,
+            ended: Vec::new(),
+            discounts: Money(0),
+        }
     }
 }
 
@@ -130,6 +137,7 @@ impl Till {
                 lines,
                 notes: BTreeMap::new(),
                 transfers: BTreeMap::new(),
+                refunded_at_price: Units::default(),
             };
             if !hinted_endings(&self.device, &order.sale, &order.gate_lists()).is_empty() {
                 return Err(Error::ChangedSinceSale(order.sale));

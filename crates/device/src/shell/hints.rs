@@ -104,6 +104,14 @@ impl Device {
         Ok(())
     }
 
+    /// Has the device get all the hints of a channel that it has joined, for this run, although it watches none of those rows.
+    /// Its role must read the prefix.
+    pub fn listen_to_channel(&self, prefix: &str) {
+        if let Some(nearby) = self.among_neighbours() {
+            nearby.neighbourhood.call(|mesh, _| mesh.listen(prefix));
+        }
+    }
+
     /// Tells the site's other devices of the registers that a transaction has so far written under `topic` in the home, once
     /// its group is saved. Call it inside the transaction. Nothing ever waits for it.
     ///

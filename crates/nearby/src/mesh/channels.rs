@@ -9,6 +9,13 @@ use std::collections::BTreeSet;
 use super::{CHANNELS_MAX, Mesh, may_read};
 
 impl Mesh {
+    /// Listens to a channel for the rest of this run, whatever the device watches.
+    pub fn listen(&mut self, channel: &str) {
+        if self.listened.insert(channel.to_owned()) {
+            self.review_terms();
+        }
+    }
+
     /// The joined channels, and then their branches, with those that the device watches first.
     pub(super) fn channels(&self) -> Vec<String> {
         let areas = self.topology.roles.history().flat_map(|(_, _, permissions)| &permissions.read);
@@ -37,6 +44,9 @@ impl Mesh {
     }
 
     fn watches(&self, channel: &str) -> bool {
-        self.watched.iter().any(|prefix| prefix.starts_with(channel) || channel.starts_with(prefix))
+        self.watched
+            .iter()
+            .chain(&self.listened)
+            .any(|prefix| prefix.starts_with(channel) || channel.starts_with(prefix))
     }
 }

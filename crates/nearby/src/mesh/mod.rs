@@ -69,6 +69,8 @@ pub struct Mesh {
     joined: BTreeSet<String>,
     /// The prefixes that the device watches in its home.
     watched: Vec<String>,
+    /// The channels that it listens to although it may watch none of their rows.
+    listened: BTreeSet<String>,
 
     pages: Pages,
     writer: Writer,
@@ -102,6 +104,7 @@ impl Mesh {
             addresses: Vec::new(),
             joined: BTreeSet::new(),
             watched: Vec::new(),
+            listened: BTreeSet::new(),
             last_link: LinkId(0),
             wants: Wants::default(),
             update_at: None,

@@ -3,8 +3,8 @@
 //! A neighbour can name any address. So a device calls only those that could be on its own network, and a thief cannot aim a
 //! site's handhelds at the internet, or at a service on the handheld itself.
 //!
-//! Every interface has a link-local address of IPv6. A device tells of those only if it has no other, since each would double
-//! its neighbours' calls. It always listens for such devices, and calls them.
+//! Every interface has a link-local address of IPv6. A device tells of one only if its interface has no other address, since
+//! each would double its neighbours' calls. It always listens for such devices, and calls them.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV6};
@@ -17,7 +17,7 @@ use ipnet::IpNet;
 pub(super) struct Interfaces {
     /// Those that it tells of.
     networks: Vec<IpNet>,
-    /// The link-local address of each of their interfaces, by its index.
+    /// The link-local address of each interface, by its index.
     link_local: BTreeMap<u32, Ipv6Addr>,
 }
 
@@ -25,7 +25,7 @@ impl Interfaces {
     /// Those of a socket that is bound to this address, as they are now. A mobile network or a tunnel has no neighbours.
     ///
     /// An interface with no link is left out, as mDNS leaves it out, so that its coming up is a change. A device tells of
-    /// only a few addresses, so those of IPv4 come first, and one stands for all that it has in a network of IPv6.
+    /// only a few addresses, so those of IPv4 come first and link-local ones last, and one stands for all that it has in a network of IPv6.
     pub fn of(bound: IpAddr) -> Self {
         if bound.is_loopback() {
             return Self { networks: vec![bound.into()], ..Self::default() };
@@ -37,13 +37,10 @@ impl Interfaces {
             IpAddr::V6(_) if bound.is_ipv4() => false,
             _ => !interface.is_loopback() && !interface.is_p2p(),
         });
-        let mut link_local = BTreeMap::from_iter(interfaces.iter().filter_map(as_link_local));
+        let link_local = BTreeMap::from_iter(interfaces.iter().filter_map(as_link_local));
         interfaces.retain(|interface| as_link_local(interface).is_none());
-        if interfaces.is_empty() {
-            let networks = link_local.values().map(|&address| IpAddr::V6(address).into()).collect();
-            return Self { networks, link_local };
-        }
-        link_local.retain(|&index, _| interfaces.iter().any(|interface| interface.index == Some(index)));
+        let mut alone = link_local.clone();
+        alone.retain(|&index, _| interfaces.iter().all(|interface| interface.index != Some(index)));
         let networks = interfaces.into_iter().filter_map(|interface| match interface.addr {
             IfAddr::V4(address) => IpNet::new(address.ip.into(), address.prefixlen).ok(),
             IfAddr::V6(address) => IpNet::new(address.ip.into(), address.prefixlen).ok(),
@@ -51,6 +48,7 @@ impl Interfaces {
         let mut networks = Vec::from_iter(networks);
         networks.sort_by_key(|network| network.addr().is_ipv6().then(|| network.trunc()));
         networks.dedup_by(|one, other| one.addr().is_ipv6() && one.trunc() == other.trunc());
+        networks.extend(alone.into_values().map(|address| IpNet::from(IpAddr::V6(address))));
         Self { networks, link_local }
     }
 

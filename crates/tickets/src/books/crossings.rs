@@ -37,7 +37,7 @@ fn as_written(scope: Scope, key: &str, value: &[u8]) -> Option<Vec<u8>> {
     endings_around(scope, key)?;
     let mut transfer = EndRowWithHeir::read(value);
     transfer.row.others.remove(transfer.heir.as_ref()?)?;
-    Some(row::encode(&(transfer, EndRowWithHeir::clock_ms(value))))
+    Some(row::encode(&(transfer, super::line::EndNote::read(value).clock_ms)))
 }
 
 /// By heir, the places that the rules end and none of one sale's endings does.

@@ -6,14 +6,15 @@
 //! that hint's author in its own row.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::successors;
+use std::iter::{empty, successors};
 
 use seamline_core::{DeviceId, Dot, Row, Scope, Version, WriterId};
 use seamline_device::{Device, Entry, Heard, Transaction};
 
 use super::line::EndRowWithHeir;
-use super::{Book, Ending, GateList, Landmark, Order, ScanRow, Slot, Verdict, parse, row};
-use crate::SaleName;
+use super::pages::Page;
+use super::{Admission, Book, Ending, GateList, Landmark, Order, ScanRow, Slot, Verdict, parse, row};
+use crate::{Name, SaleName};
 
 /// How many devices one scan names.
 pub(super) const HINTERS_MAX: usize = 64;
@@ -107,6 +108,21 @@ pub(crate) fn end_as_hinted(order: &mut Order, hinted: &[Entry], do_transfers_co
             line.end_places(&(&line.places & &places));
         }
     }
+}
+
+/// Whether neighbours have told of a valid line that refunding all of an order would miss. No hint has its price or its units.
+pub(crate) fn lacks_a_hinted_upgrade(device: &Device, order: &Order) -> bool {
+    let is_known = |id: &Name| order.lines.iter().any(|line| line.id == *id);
+    order.gate_lists().iter().any(|list| {
+        let hinted = with_hints(list, &[], &[], &device.hints(&Book::Gate(list).shape(&order.sale).prefix));
+        Page::collect(&hinted).values().any(|page| {
+            let parents = page.transfers().unwrap_or_default().parents;
+            // A refund ends a place in all the heirs of its line. Only a forger makes a cycle.
+            let is_reached =
+                |id| successors(Some(id), |id| parents.get(*id)).take(parents.len() + 1).any(is_known);
+            page.lines::<Admission>(empty()).iter().any(|line| !line.ended && !is_reached(&line.id))
+        })
+    })
 }
 
 /// The authors of the hints whose rows are not among these.

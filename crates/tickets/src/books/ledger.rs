@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use seamline_core::byline::Byline;
 use seamline_core::codec::Malformed;
-use seamline_core::{Dot, Scope, Units, Version};
+use seamline_core::{Dot, Scope, Version};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +47,7 @@ pub struct Payment {
     pub drawer: Drawer,
     /// The till's clock, since 1970.
     pub clock_ms: u64,
-    /// The full charge for the line that an upgrade added.
+    /// The charge for the line that an upgrade added, before the credit for the old one.
     pub added: BTreeMap<Name, Money>,
     /// The credit, a negative amount, for each line that it ended, and how much of the line that was for.
     pub ended: BTreeMap<Name, (Money, Ending)>,
@@ -244,32 +244,33 @@ impl Account {
         self.payments().map(|payment| payment.amount).sum()
     }
 
-    /// The full charge for each line that an upgrade added.
+    /// The charge for each line that an upgrade added, before the credit for the old one.
     pub fn added(&self) -> BTreeMap<Name, Money> {
         self.later.iter().flat_map(|payment| payment.added.clone()).collect()
     }
 
     /// The credit that is due for what has ended of each line, however many tills gave it.
     pub fn ended(&self) -> BTreeMap<Name, Money> {
-        // The credit is for the whole line if that has ended, and otherwise for each place.
         let mut due = BTreeMap::<Name, (Money, Endings)>::new();
         for (line, (credit, ending)) in self.later.iter().flat_map(|payment| &payment.ended) {
             let (due_credit, all) = due.entry(line.clone()).or_default();
-            all.add(ending);
             match ending.part() {
                 None => *due_credit = *credit,
                 Some(_) if all.is_whole() => {}
-                Some(part) => *due_credit = credit.each_of(part.len()),
+                Some(part) => *due_credit = *due_credit + credit.part(all.count_new(part), part.len()),
             }
+            all.add(ending);
         }
-        let total = |(credit, all): (Money, Endings)| credit.times(all.joined().part().map_or(1, Units::len));
-        due.into_iter().map(|(line, due)| (line, total(due))).collect()
+        due.into_iter().map(|(line, (credit, _))| (line, credit)).collect()
     }
 
-    /// What the customer was credited beyond that, because a place was ended twice.
+    /// What the customer was credited beyond that, because a place was ended twice. If it is more, what they were paid back
+    /// beyond all that the sale took, because an earlier release ignored its discount.
     pub fn overpaid(&self) -> Money {
         let credits = self.later.iter().flat_map(|payment| payment.ended.values());
-        self.ended().into_values().sum::<Money>() - credits.map(|(credit, _)| *credit).sum()
+        let twice = self.ended().into_values().sum::<Money>() - credits.map(|(credit, _)| *credit).sum();
+        let beyond_takings = self.sale.amount.min(Money(0)) - self.balance();
+        if beyond_takings.0 > 0 { twice.max(beyond_takings) } else { twice }
     }
 }
 

@@ -62,6 +62,32 @@ pub(super) struct EndRowWithHeir {
     pub heir: Option<Name>,
 }
 
+/// What follows an [`EndRowWithHeir`]. An earlier release left some of it out.
+///
+/// A transfer's has only the clock, since a server of format 35 may [restate](super::crossings) that row without the rest. Its
+/// entries seen follow its heir's row.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct EndNote {
+    /// Set in a gate list, if a transfer or an upgrade wrote it: the till's clock, since 1970.
+    pub clock_ms: Option<u64>,
+    pub deed: Deed,
+    /// With that clock, the entries that its till had seen in this list.
+    pub entries_seen: EntriesSeen,
+}
+
+/// By the tag of each gate, the clock of the last of its admissions of one sale.
+pub(crate) type EntriesSeen = BTreeMap<String, u64>;
+
+/// What wrote an `end/` row. One that says so has credited what its places are [worth](super::shares).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Deed {
+    /// Also a transfer, which its heir shows.
+    #[default]
+    Unsaid,
+    Refund,
+    Upgrade,
+}
+
 /// What several endings of one line have ended between them.
 ///
 /// A device can write any number of rows, so what is gathered from rows is kept in a tree. Adding to [`Units`] copies it.
@@ -165,12 +191,14 @@ impl EndRow {
     }
 }
 
-impl EndRowWithHeir {
-    /// What follows it in a gate list, from format 35 on, if a transfer or an upgrade wrote it: the till's clock, since 1970.
-    pub fn clock_ms(value: &[u8]) -> Option<u64> {
-        row::decode::<(Self, Option<u64>)>(value).ok()?.1
+impl EndNote {
+    /// From the whole row.
+    pub fn read(value: &[u8]) -> Self {
+        row::decode::<(EndRowWithHeir, Self)>(value).map(|(_, note)| note).unwrap_or_default()
     }
+}
 
+impl EndRowWithHeir {
     /// The row is read as format 33 reads it, whatever follows it.
     pub fn read(value: &[u8]) -> Self {
         row::decode(value).unwrap_or_else(|_| Self { row: EndRow::read(value), heir: None })
@@ -186,6 +214,12 @@ impl Ending {
             }
             _ => Vec::new(),
         }
+    }
+
+    /// Whether an `end/` row is of an earlier release, which credited prices whatever discount the sale had.
+    pub fn is_credited_at_price(entry: &Entry) -> bool {
+        let is_unsaid = |value| EndNote::read(value).deed == Deed::Unsaid;
+        entry.row.value().is_some_and(|value| is_unsaid(value) && EndRowWithHeir::read(value).heir.is_none())
     }
 
     pub(super) fn of<Detail>(line: &Line<Detail>, places: &Units) -> Self {
@@ -215,6 +249,12 @@ impl Endings {
 
     pub(super) fn is_whole(&self) -> bool {
         self.is_whole
+    }
+
+    /// How many of some places are not among the parts that have ended.
+    pub(super) fn count_new(&self, places: &Units) -> u64 {
+        let ended = places.ranges().flat_map(|run| self.part.overlapping(run).cloned());
+        (places - &ended.collect()).len()
     }
 
     /// All of them as one. There must have been some.

@@ -24,6 +24,7 @@ mod pages;
 mod parts;
 mod people;
 pub(crate) mod row;
+mod shares;
 mod transfers;
 pub(crate) mod write;
 
@@ -35,7 +36,7 @@ pub use key::{Books, GateList, Landmark, Sample};
 pub use ledger::{Account, Paid, Payment};
 pub(crate) use ledger::{PaymentRow, payment_of_day, writer_of};
 pub use line::{Ending, Endings, Line};
-pub(crate) use line::{heads_of, places_of_upgrade};
+pub(crate) use line::{EntriesSeen, heads_of, places_of_upgrade};
 pub use news::News;
 pub use newsreader::Newsreader;
 pub(crate) use order::{CUSTOMER_BYTES_MAX, Intent, OrderRow, Terms};

@@ -14,10 +14,13 @@ use serde::Serialize;
 
 use super::gate::WholeScanRow;
 use super::key::outside_payment;
-use super::line::{AddedRow, EndRow, EndRowWithHeir, Ending};
+use super::line::{AddedRow, Deed, EndNote, EndRow, EndRowWithHeir, Ending};
 use super::parts::StockRow;
 use super::row::{self, Nested};
-use super::{Admission, Book, GateList, Line, Order, OrderRow, PaymentRow, Purchase, Slot, Taken};
+use super::shares::Discounts;
+use super::{
+    Admission, Book, EntriesSeen, GateList, Line, Order, OrderRow, PaymentRow, Purchase, Slot, Taken,
+};
 use crate::{Customer, Drawer, Money, Name, Receipt, SaleName, State};
 
 /// A refund of more lines ends them all with one row in each book. A row for each line and each day would not fit in a group.
@@ -46,8 +49,8 @@ struct Ended<'a> {
     line: &'a Line<Purchase>,
     ending: Ending,
     heir: Option<&'a Name>,
-    /// Whether another line takes these places over.
-    is_replaced: bool,
+    deed: Deed,
+    entries_seen: &'a [(GateList, EntriesSeen)],
 }
 
 /// A refund or an upgrade.
@@ -60,6 +63,8 @@ pub struct Exchange<'a> {
     pub day: Option<&'a Name>,
     /// A fresh one.
     pub stamp: Name,
+    /// For an upgrade, who the till knows to have come in.
+    pub entries_seen: &'a [(GateList, EntriesSeen)],
 }
 
 impl Writer<'_, '_> {
@@ -87,12 +92,16 @@ impl Writer<'_, '_> {
     /// Ends some places, perhaps adds a line, and records the payment of the difference.
     pub fn exchange(
         &mut self,
-        Exchange { order, ended, sold, day, stamp }: Exchange<'_>,
+        Exchange { order, ended, sold, day, stamp, entries_seen }: Exchange<'_>,
     ) -> Result<Receipt, Error> {
         self.rest_on(ended.iter().map(|(line, _)| &line.id))?;
         let lists = self.lists(order, sold.as_ref());
         let parts = ended.iter().map(|(line, places)| line.part(places)).collect();
-        let receipt = self.receipt(Vec::from_iter(sold), parts);
+        let mut receipt = self.receipt(Vec::from_iter(sold), parts);
+        let discounts = Discounts::of(order);
+        let worth = |lines: &[Line<Purchase>]| lines.iter().map(|line| discounts.worth(line)).sum::<Money>();
+        receipt.discounts = worth(&receipt.sold) - worth(&receipt.ended) - receipt.total();
+        let deed = if receipt.sold.is_empty() { Deed::Refund } else { Deed::Upgrade };
         let mut payment = self.payment(receipt.total());
         let (mut endings, mut freed, mut credited) = (Vec::new(), Vec::new(), BTreeMap::<_, Units>::new());
         let origins = order.origins();
@@ -104,8 +113,8 @@ impl Writer<'_, '_> {
             let all = credited.entry(&origin.id).or_default();
             *all = &*all | places;
             let credit = payment.ended.entry(origin.id.clone()).or_default();
-            *credit = (credit.0 - part.detail.cost(), Ending::of(origin, all));
-            endings.push(Ended { line, ending, heir: None, is_replaced: !receipt.sold.is_empty() });
+            *credit = (credit.0 - discounts.worth(part), Ending::of(origin, all));
+            endings.push(Ended { line, ending, heir: None, deed, entries_seen });
         }
         let is_large = endings.len() > OWN_ROWS_LINES_MAX || endings.len() * lists.len() > OWN_LIST_ROWS_MAX;
         // However many tills do this, the units are freed once.
@@ -120,8 +129,8 @@ impl Writer<'_, '_> {
         }
         for line in &receipt.sold {
             let is_passed_on = ended.iter().any(|(old, _)| order.holder_of(old).is_some());
-            self.add_line(line, (&Customer::new(), 0), &lists, is_passed_on)?;
-            payment.added.insert(line.id.clone(), line.detail.cost());
+            self.add_line(line, (&Customer::new(), 0), &lists, (is_passed_on, &[]))?;
+            payment.added.insert(line.id.clone(), discounts.worth(line));
         }
         payment.day = day.filter(|day| **day != self.sale.day).cloned();
         self.put(Book::Ledger, &Slot::Payment(stamp.clone()), &payment)?;
@@ -152,14 +161,19 @@ impl Writer<'_, '_> {
         order: &Order,
         (line, heir): (&Line<Purchase>, Line<Purchase>),
         holder: (&Customer, u64),
-        stamp: &Name,
+        (stamp, entries_seen): (&Name, &[(GateList, EntriesSeen)]),
     ) -> Result<Receipt, Error> {
         self.rest_on([&line.id].into_iter())?;
         let lists = self.lists(order, None);
-        let ended =
-            Ended { line, ending: Ending::of(line, &heir.places), heir: Some(&heir.id), is_replaced: true };
+        let ended = Ended {
+            line,
+            ending: Ending::of(line, &heir.places),
+            heir: Some(&heir.id),
+            deed: Deed::Unsaid,
+            entries_seen: &[],
+        };
         self.end(&[ended], stamp, &lists, lists.len() > OWN_LIST_ROWS_MAX)?;
-        self.add_line(&heir, holder, &lists, false)?;
+        self.add_line(&heir, holder, &lists, (false, entries_seen))?;
         let part = line.part(&heir.places);
         Ok(self.receipt(vec![heir], vec![part]))
     }
@@ -204,6 +218,7 @@ impl Writer<'_, '_> {
             lines: [lines, &receipt.sold].concat(),
             notes: BTreeMap::new(),
             transfers: BTreeMap::new(),
+            refunded_at_price: Units::default(),
         };
         let left = |line: &Line<Purchase>| {
             let upgraded = receipt.ended.iter().filter(|ended| ended.id == line.id);
@@ -216,7 +231,9 @@ impl Writer<'_, '_> {
             let mut books = Writer { transaction, author, sale, gate, drawer };
             let (rows, padding) = (REFUND_MARGIN.0, "-".repeat(REFUND_MARGIN.1));
             (0..rows).try_for_each(|_| books.put(Book::Orders, &Slot::Note(stamp.clone()), &padding))?;
-            books.exchange(Exchange { order: &order, ended, sold: None, day: None, stamp }).map(drop)
+            books
+                .exchange(Exchange { order: &order, ended, sold: None, day: None, stamp, entries_seen: &[] })
+                .map(drop)
         });
         match rehearsal {
             Err(Error::InvalidGroup(
@@ -232,7 +249,7 @@ impl Writer<'_, '_> {
         line: &Line<Purchase>,
         (holder, date_ms): (&Customer, u64),
         lists: &[Listing],
-        is_passed_on: bool,
+        (is_passed_on, entries_seen): (bool, &[(GateList, EntriesSeen)]),
     ) -> Result<(), Error> {
         let Line { id, places, detail, .. } = line;
         let slot = Slot::Added(id.clone());
@@ -242,7 +259,7 @@ impl Writer<'_, '_> {
         for (list, basket_day) in lists.iter().filter(|listing| is_on(line, listing)) {
             if let Some(detail) = admission(detail, self.gate, list) {
                 let row = AddedRow { places: places.clone(), detail, basket_day: basket_day.clone() };
-                self.put(Book::Gate(list), &slot, &(row, is_passed_on))?;
+                self.put(Book::Gate(list), &slot, &(row, is_passed_on, seen_in(list, entries_seen)))?;
             }
         }
         self.put(
@@ -276,15 +293,20 @@ impl Writer<'_, '_> {
         stamp: &Name,
         basket_day: Option<Name>,
     ) -> Result<(), Error> {
-        let Some(Ended { line, ending, heir, is_replaced }) = endings.next() else { return Ok(()) };
+        let Some(Ended { line, ending, heir, deed, entries_seen }) = endings.next() else { return Ok(()) };
         let others = endings.map(|other| (other.line.id.clone(), other.ending.clone())).collect();
-        let is_timed = *is_replaced && matches!(book, Book::Gate(_));
+        let mut note = EndNote { deed: *deed, ..EndNote::default() };
+        if let Book::Gate(list) = book
+            && *deed != Deed::Refund
+        {
+            note.clock_ms = Some(self.transaction.clock_ms());
+            note.entries_seen = seen_in(list, entries_seen);
+        }
         let row = EndRowWithHeir {
             row: EndRow { ending: ending.clone(), basket_day, others },
             heir: heir.cloned(),
         };
-        let row = (row, is_timed.then(|| self.transaction.clock_ms()));
-        self.put(book, &Slot::Ended { line: line.id.clone(), stamp: stamp.clone() }, &row)
+        self.put(book, &Slot::Ended { line: line.id.clone(), stamp: stamp.clone() }, &(row, note))
     }
 
     fn receipt(&self, sold: Vec<Line<Purchase>>, ended: Vec<Line<Purchase>>) -> Receipt {
@@ -294,6 +316,7 @@ impl Writer<'_, '_> {
             group: self.transaction.dot(),
             sold,
             ended,
+            discounts: Money(0),
         }
     }
 
@@ -339,6 +362,10 @@ pub fn write_scan(
 
 pub fn stamp(author: DeviceId, transaction: &Transaction<'_>) -> Name {
     Name::stamp(author, transaction.dot().writer)
+}
+
+fn seen_in(list: &GateList, entries_seen: &[(GateList, EntriesSeen)]) -> EntriesSeen {
+    entries_seen.iter().find(|(its, _)| its == list).map(|(_, seen)| seen.clone()).unwrap_or_default()
 }
 
 /// Whether a line has an entry in one of its sale's lists.
