@@ -33,7 +33,7 @@
 - [K33: a code from on site undid a later `reinstate`](K33-reinstate-before-the-code-arrived.md)
 - [An exit on a transferred code did not count](K34-exit-on-the-old-code.md)
 - [Devices of 0.1.0 misjudge some transfers, exits and spellings](K35-devices-of-0.1.0.md)
-- [K38: an honest till that is offline raises *ticket without sale* (open)](K38-offline-till-raises-an-alarm.md)
+- [K38: an honest till that is offline raises *ticket without sale*](K38-offline-till-raises-an-alarm.md)
 - [K39: alarms past the first 50 were never listed](K39-acknowledged-alarms-keep-places.md)
 - [K41: a server's old key outlived its renewal](K41-old-key-outlived-its-renewal.md)
 - [K42: a shut-out server's key still poses to some devices (partly fixed)](K42-shut-out-key-poses-to-devices.md)
@@ -805,6 +805,7 @@
 - [tickets-19: the lab took units that were on their way back for leaked](tickets-19-leak-in-flight.md)
 - [tickets-20: a withdrawn seat was "taken" for ever](tickets-20-withdrawn-seat.md)
 - [till-1: the database's log stayed readable by other users after a restore](till-1-log-open-to-others.md)
+- [Tills, gates and alarms that answered from what they had not heard](tills-that-went-by-old-news.md)
 - [together-1: a thief cancelled other devices' future writes](together-1-planted-notes.md)
 - [trade-1: a basket was refused because one of its lines took another's seat](trade-1-lines-in-each-others-way.md)
 - [trade-2: a till would not sell together the neighbours that it held](trade-2-held-neighbours.md)
@@ -859,7 +860,7 @@
 - [unseen-1: a blind write replaced a value that its device had never shown](unseen-1-blind-write-replaces-unshown-value.md)
 - [unseen-2: three answers did not fit a disk that had yet to sync](unseen-2-answers-and-an-unsynced-disk.md)
 - [unseen-10: a party that comes in partly by name and partly by code can be refused (open)](unseen-10-party-by-name-and-by-code.md)
-- [unseen-11: a whole order's refund leaves an upgraded ticket valid (open)](unseen-11-refund-leaves-an-upgrade-valid.md)
+- [unseen-11: a whole order's refund leaves an upgraded ticket valid](unseen-11-refund-leaves-an-upgrade-valid.md)
 - [unseen-12: an entry that a revoked gate never uploaded stops counting (open)](unseen-12-revoked-gates-entries-forgotten.md)
 - [unseen-26: the console found no item by its title, and listed no unlimited one](unseen-26-console-misses-items.md)
 - [unseen-38: a flaw did not page within 15 minutes of another's settlement](unseen-38-second-flaw-pages-nobody.md)

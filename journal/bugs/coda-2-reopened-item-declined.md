@@ -10,6 +10,6 @@
 
 **Cost.** A sync reads the pending sales. It waits up to a second for the site of such a listing.
 
-**What is left.** A till that has neither synced nor been asked for the item since the reopening still goes by what it last heard.
+**What was left.** [Since fixed](tills-that-went-by-old-news.md). A till that has neither synced nor been asked for the item since the reopening still goes by what it last heard.
 
 **Test.** The case `coda-2`.

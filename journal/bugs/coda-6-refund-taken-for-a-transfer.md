@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Still open: `coda-6-upgraded`.** It is the same if the refunding desk once *upgraded* that place. An upgrade of format 34 has no clock and does not name its line, so its ending looks just like a refund's. Two ways were weighed, and neither was built. Pairing an ending with a line by their stamps fails, since the two are drawn apart from a counter that threads share. Counting a device's lines against its timed endings fails on a gate list that lacks a line for another day. Either could say `void` to a guest who may leave.
+**What was left: `coda-6-upgraded`.** [Since fixed](tills-that-went-by-old-news.md). It is the same if the refunding desk once *upgraded* that place. An upgrade of format 34 has no clock and does not name its line, so its ending looks just like a refund's. Two ways were weighed, and neither was built. Pairing an ending with a line by their stamps fails, since the two are drawn apart from a counter that threads share. Counting a device's lines against its timed endings fails on a gate list that lacks a line for another day. Either could say `void` to a guest who may leave.
 
-**Tests.** The case `coda-6`, and `coda-6-upgraded`, which is expected to fail.
+**Tests.** The case `coda-6`, and `coda-6-upgraded`.

@@ -8,8 +8,8 @@
 
 **Fix.** Ticketing gives the device a rule that reads the sale's other lines.
 
-**What is left.** A till goes by the catalogs that it watches, so it does not see another site's unlimited item close.
+**What was left.** [Since fixed](tills-that-went-by-old-news.md). A till goes by the catalogs that it watches, so it does not see another site's unlimited item close.
 
 Fetching that listing before the sale is settled was weighed, and not tried: a sale of this site's stock would then wait for the other site's hosts.
 
-**Tests.** The case `drawer-5`. The case `drawer-5-away` is expected to fail.
+**Tests.** The case `drawer-5`.

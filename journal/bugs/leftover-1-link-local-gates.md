@@ -10,6 +10,6 @@
 
 **Cost.** mDNS asks on IPv6 too, on a network of IPv4. No encoding changes. An earlier release calls no such address.
 
-**What is left.** Two devices that each have an address on some other network tell of no link-local one, and do not meet. Telling of them always, or for each interface that has no other, was not built: a laptop has several idle interfaces of that kind, and each would cost all its neighbours calls.
+**What was left.** [Since fixed](tills-that-went-by-old-news.md). Two devices that each have an address on some other network tell of no link-local one, and do not meet. Telling of them always, or for each interface that has no other, was not built: a laptop has several idle interfaces of that kind, and each would cost all its neighbours calls.
 
-**Tests.** The cases `unseen-20` and `leftover-1`. `leftover-2` is expected to fail.
+**Tests.** The cases `unseen-20` and `leftover-1`.

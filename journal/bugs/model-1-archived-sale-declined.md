@@ -8,6 +8,6 @@
 
 **Fix.** It reads the archive's marker with the row. An archive takes only what is settled. So if the marker is there, and the row is gone although the till has delivered it, the till drops its record, as it does for any sale that its lost future settled.
 
-**What is left.** A role that may read only some stalls, or no orders, cannot read the marker, and still declines. Its server would have to say that the row is gone. The case `model-1-stall` is expected to fail.
+**What was left.** [Since fixed](tills-that-went-by-old-news.md). A role that may read only some stalls, or no orders, cannot read the marker, and still declines. Its server would have to say that the row is gone.
 
 **Tests.** The case `model-1`. A second one checks that a pending sale which arrives after the archive is still declined. The model test no longer steers round this.

@@ -8,6 +8,6 @@
 
 **Fix.** It goes by saved listings too.
 
-**What is left.** An item that was listed after the till's copy, if its line does not say `unlimited`. To the till that is just like an unlisted item with a stock, whose sale must end by its deadline. So waiting would undo deadline-1 for every unlisted item. Release 0.2.0 refused such a line at its deadline too.
+**What was left.** [Since fixed](tills-that-went-by-old-news.md). An item that was listed after the till's copy, if its line does not say `unlimited`. To the till that is just like an unlisted item with a stock, whose sale must end by its deadline. So waiting would undo deadline-1 for every unlisted item. Release 0.2.0 refused such a line at its deadline too.
 
-**Tests.** The case `second-1`. The case `second-1-unheard` is expected to fail.
+**Tests.** The case `second-1`.

@@ -30,7 +30,7 @@ def test_a_second_exit_counts_although_its_gate_is_a_little_slow():
     expect(main.scan(ticket) == "admitted", "a guest who has come in twice and left twice is refused")
 
 
-@mark.bug("unseen-9")
+@mark.fixed("unseen-9")
 def test_an_entry_before_a_transfer_is_not_flagged_although_its_gate_is_fast():
     cluster = Cluster()
     desk, gate = cluster.device("supervisor"), cluster.gate(under=() if CONTROL else shifted_clock("+10m"))
@@ -56,7 +56,7 @@ def test_a_party_gets_in_partly_by_name_and_partly_by_code():
     expect(verdict == "admitted", f"one of two has come in, and the other is told {verdict}")
 
 
-@mark.bug("unseen-11")
+@mark.fixed("unseen-11")
 def test_a_whole_orders_refund_voids_an_upgrade_that_only_a_neighbour_has_told_of():
     cluster = Cluster()
     one, other = desks = [cluster.device("supervisor", name, options=cluster.nearby) for name in ("one", "other")]
@@ -104,7 +104,7 @@ def test_an_entry_that_a_revoked_gate_never_uploaded_still_counts_once_servers_h
     expect(not admits, "a ticket that a neighbour had admitted gets in again")
 
 
-@mark.bug("unseen-13")
+@mark.fixed("unseen-13")
 def test_an_offline_gate_admits_the_codes_of_a_role_that_was_widened_since_its_last_sync():
     kiosk = SHIPPED_ROLES[:SHIPPED_ROLES.index("[role.cashier]")].replace("role.till", "role.kiosk")
     cluster = Cluster(roles=kiosk.replace('sell = ["@home:", "@root:"]', 'sell = ["@home:beer"]'))
@@ -116,6 +116,20 @@ def test_an_offline_gate_admits_the_codes_of_a_role_that_was_widened_since_its_l
         gate.online().sync().offline()
     verdict = gate.scan(cluster.device("kiosk").offline().sell(1, ENTRY, codes=True))
     expect(verdict == "admitted", f"a genuine code is {verdict}")
+
+
+@mark.fixed("unseen-13-earlier")
+def test_a_gate_takes_no_word_of_an_earlier_till_that_its_role_was_widened_until_it_has_synced():
+    """A stolen till of the narrow role could sign the same code."""
+    kiosk = SHIPPED_ROLES[:SHIPPED_ROLES.index("[role.cashier]")].replace("role.till", "role.kiosk")
+    cluster = Cluster(roles=kiosk.replace('sell = ["@home:", "@root:"]', 'sell = ["@home:beer"]'))
+    till, gate = cluster.device("kiosk"), cluster.gate().offline()
+    Path("roles.toml").write_text(SHIPPED_ROLES + kiosk)
+    cluster.must("cluster", "set-roles", "roles.toml")
+    cluster.office().sync()
+    ticket = till.sync().offline().sell(1, ENTRY, codes=True)
+    expect((verdict := gate.scan(ticket)) == "refused", f"a code that nothing vouches for is {verdict}")
+    expect((verdict := gate.online().sync().scan(ticket)) == "admitted", f"a genuine code is {verdict}")
 
 
 @mark.fixed("unseen-20")

@@ -27,7 +27,7 @@ def test_a_till_that_is_upgraded_offline_sells_what_it_holds():
     if CONTROL:
         till.open().sync().close()
     cluster.kill()
-    answer = till.open().offer(2, line("cap"), wait_ms=1000)
+    answer = till.open().offer(2, line("cap", admits=False), wait_ms=1000)
     expect(result(answer) == "confirmed", str(answer))
 
 

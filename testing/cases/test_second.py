@@ -11,7 +11,7 @@ from pytest import mark, param
 from cases.rig import BEER, CONTROL, Cluster, Device, expect, result, run, sync, until
 
 
-@mark.parametrize("scope", [param("north", marks=mark.bug("second-1-unheard")), param("south", marks=mark.fixed("second-1"))])
+@mark.parametrize("scope", [param("north", marks=mark.fixed("second-1-unheard")), param("south", marks=mark.fixed("second-1"))])
 def test_a_restored_till_that_is_catching_up_only_delays_a_sale_with_no_stock_limit(scope):
     """The home's item is listed after the till's copy. The other site's is listed before, and the till has sold it.
 

@@ -12,7 +12,7 @@ def test_a_restored_till_does_not_decline_a_sale_that_was_confirmed_and_archived
     restore_after_an_archive(Cluster(), "till")
 
 
-@mark.bug("model-1-stall")
+@mark.fixed("model-1-stall")
 def test_nor_does_one_that_reads_only_its_stall():
     roles = '[role.stall]\nread = ["@home:order/fri/main/", "*:catalog/"]\nwrite = ["@home:"]\nsell = ["@home:"]\n'
     restore_after_an_archive(Cluster(roles=roles), "stall")

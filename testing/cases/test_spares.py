@@ -28,7 +28,7 @@ def test_a_late_sale_of_units_that_were_sold_again_takes_others_off_sale():
     expect(more == 2, f"{4 + more} of 6 shirts are sold")
 
 
-@mark.bug("drawer-5-away")
+@mark.fixed("drawer-5-away")
 def test_a_pending_sale_is_declined_if_another_site_has_closed_its_unlimited_item():
     cluster = Cluster(south=[1, 2, 3])
     cluster.load("scope,item,stock,price\nnorth,cap,10,45.00\nsouth,party,unlimited,45.00\n").must()

@@ -58,7 +58,7 @@ def test_damage_loses_no_sale_behind_a_large_backlog():
     expect_sale_to_outlive_the_database(cluster, van, van.sell(1, ENTRY)["sale"])
 
 
-@mark.bug("unseen-7")
+@mark.fixed("unseen-7")
 def test_a_pending_sale_is_declined_if_another_site_has_closed_its_unlimited_item():
     site = "north" if CONTROL else "south"
     cluster = Cluster(south=[1, 2, 3])
@@ -71,7 +71,7 @@ def test_a_pending_sale_is_declined_if_another_site_has_closed_its_unlimited_ite
     expect(result(settled) == "closed", f"a closed item is sold: {settled}")
 
 
-@mark.bug("unseen-15")
+@mark.fixed("unseen-15")
 def test_a_till_that_is_upgraded_offline_sells_no_pass_without_a_code():
     cluster = Cluster.for_old_apps()
     cluster.load("scope,item,stock,price,days\nnorth,pass,100,45.00,fri sat\n").must()

@@ -137,15 +137,18 @@ def test_renewing_a_servers_key_ends_the_old_one():
     expect(not eventually(lambda: cluster.serves(3), 10 if CONTROL else 90), "whoever has the old key is given every row")
 
 
-@mark.bug("K38")
-def test_the_ticket_of_an_honest_till_that_is_offline_raises_no_alarm():
+@mark.fixed("K38")
+def test_the_alarm_for_the_ticket_of_an_offline_till_states_only_the_fact_and_ends_when_it_syncs():
+    """A stolen till that never connects leaves the same rows, so there must be an alarm."""
     cluster = Cluster()
     till, gate = cluster.device("till"), cluster.gate()
     assert gate.scan(till.offline().sell(1, ENTRY, codes=True)) == "admitted"
-    if CONTROL:
-        till.online().sync()
     gate.sync()
-    expect(not cluster.alarm_names("ticket_without_sale"), "honest trade raises an alarm")
+    assert cluster.alarm_names("ticket_without_sale")
+    [detail] = [alarm["detail"] for alarm in cluster.alarms()]
+    expect("usual while a till is offline" in detail and "stolen" not in detail and "shut" not in detail, f"it accuses the till: {detail}")
+    till.online().sync()
+    expect(eventually(lambda: not cluster.alarms(), 30, 1), "the alarm outlasts the sale's arrival")
 
 
 @mark.fixed("K39")

@@ -111,6 +111,10 @@ async fn a_day_moves_to_its_file_and_late_news_of_it_is_kept() {
     assert!(list.contains("archived") && !list.contains("lost"), "{list}");
     assert_eq!(office.events_like(&json!({ "lost": [sale("refunded-late")] })), 0);
     check_stream(&shop, &token).await;
+    let unchecked = json!({ "alarms": [{ "kind": "unchecked_sale", "subject": "north/fri" }] });
+    crate::console::until_shown(&cluster, 1, "/api/attention", unchecked).await;
+    archive(&cluster, "fri.archive").await;
+    crate::console::until_shown(&cluster, 1, "/api/attention", json!({ "alarm_count": 0 })).await;
     assert_no_alarm(&cluster).await;
 
     let before = office.ask(takings()).await;

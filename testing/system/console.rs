@@ -3,6 +3,7 @@
 use reqwest::header::{ACCEPT, COOKIE, SET_COOKIE};
 use reqwest::{RequestBuilder, StatusCode};
 use seamline_core::ServerId;
+use seamline_core::protocol::{ToServer, Upload};
 use seamline_link::{Dialer, ServerIdentity};
 use seamline_server::Order;
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
@@ -243,6 +244,30 @@ async fn sell_a_retired_right(hand_back: Value, empty_rights: usize) {
     until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 1, "alarms": alarms })).await;
     // The seat was handed back, and is sold all the same.
     office.until_stock("north", "arena", json!({ "sold": 1 })).await;
+}
+
+#[tokio::test]
+async fn a_revoked_devices_stand_in_raises_no_alarm_until_an_edit_follows_it() {
+    let cluster = Cluster::start(3).await;
+    let salvaged = RawDevice::join(&cluster, north()).await;
+    let stolen = cluster.device("stolen", south()).await;
+    cluster.order("revoke raw").await;
+    eventually("the revocation", async || salvaged.greeted(&cluster, 1).await.1.is_some()).await;
+    salvaged.upload(&cluster, 1, Vec::new()).await.unwrap();
+    let listed = async || cluster.order("quarantine raw --json").await.lines().count() == 1;
+    eventually("the stand-in to be in quarantine", listed).await;
+
+    // This later alarm shows that the console has looked since.
+    cluster.order("revoke stolen").await;
+    eventually("the revocation", async || stolen.status().unwrap().barred.is_some()).await;
+    receipt(&bump(&stolen, south(), "sold").await).await;
+    let alarms = json!([{ "kind": "quarantined_upload", "subject": "stolen" }]);
+    until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 1, "alarms": alarms })).await;
+
+    let (mut session, _) = salvaged.greeted(&cluster, 1).await;
+    let groups = vec![Vec::new(), vec![add(north(), "sold")]];
+    session.sender.send(&ToServer::Upload(Upload { run: RUN, first: 1, groups })).await.unwrap();
+    until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 2 })).await;
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use crate::harness::*;
 #[tokio::test]
 async fn a_partition_blames_no_honest_till_and_hides_no_flaw_that_one_side_shows() {
     let cluster = Cluster::start(6).await;
-    let mut desk = Staff::open_shop(&cluster, "desk", north()).await;
+    let mut desk = Staff::open_shop_with(&cluster, "desk", north(), false).await;
     let mut careless = Staff::join(&cluster, "careless", north()).await;
     let mut gate = Staff::join(&cluster, "gate", south()).await;
     let pass = json!({ "scope": "tour", "item": "shirt", "admits": true, "price": 100 });

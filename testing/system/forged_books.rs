@@ -19,7 +19,7 @@ struct Festival {
 impl Festival {
     async fn start() -> Self {
         let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
-        let office = Staff::open_shop(&cluster, "office", north()).await;
+        let office = Staff::open_shop_with(&cluster, "office", north(), false).await;
         let real = sell(&cluster.device_as("honest", north(), "till").await, "real", "1A").await;
         Self { office, real, cluster }
     }

@@ -75,7 +75,6 @@ async fn a_host_that_is_cut_off_from_a_stock_does_not_let_its_item_become_unlimi
 }
 
 #[tokio::test]
-#[should_panic(expected = "3 were sold of a stock of 2")]
 async fn an_offline_till_refuses_an_unlimited_line_of_a_stocked_item_that_it_never_heard_of() {
     let (cluster, mut office, mut till) = shop().await;
     office.ask(create("north", "cap")).await;

@@ -96,7 +96,7 @@ async fn a_site_enrols_only_one_device_with_a_tag() {
 #[tokio::test]
 async fn twins_of_two_sites_keep_their_sales_and_neither_is_blamed() {
     let cluster = Cluster::start(6).await;
-    let mut desk = Staff::open_shop(&cluster, "desk", north()).await;
+    let mut desk = Staff::open_shop_with(&cluster, "desk", north(), false).await;
     let [first, twin] = part_with_twins(&cluster, "operator").await;
     let first = Staff::with_token(&cluster, "north-till", &first.to_string()).await;
     let twin = Staff::with_token(&cluster, "south-till", &twin.to_string()).await;

@@ -33,7 +33,7 @@ async fn until_raised(cluster: &Cluster, server: u16) {
 #[tokio::test]
 async fn one_server_counts_an_oversold_item_in_its_metrics_and_another_takes_over_when_it_dies() {
     let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
-    let _office = Staff::open_shop(&cluster, "office", north()).await;
+    let _office = Staff::open_shop_with(&cluster, "office", north(), false).await;
     let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
     till.sell_arena_as_unlimited("1", true).await;
     till.sync().await;

@@ -49,7 +49,7 @@ pub enum Op {
         pending: Option<String>,
     },
 
-    CreateItems(Items),
+    CreateItems(NewItems),
     AddStock(Items),
     Withdraw(KeyedUnits),
     Release(KeyedUnits),
@@ -299,6 +299,15 @@ pub struct Items {
     pub scope: Option<Scope>,
     pub items: Vec<Item>,
     pub key: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewItems {
+    pub scope: Option<Scope>,
+    pub items: Vec<Item>,
+    pub key: Option<String>,
+    pub listed: Option<bool>,
 }
 
 #[derive(Deserialize)]

@@ -17,6 +17,7 @@ use crate::{Catalog, Error, Listing};
 
 /// How long a seam may give no answer before the import is left for the operator to run again.
 const SILENCE_MAX: Duration = Duration::from_secs(120);
+const LISTED_AT_ONCE_MAX: usize = 2000;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A catalog in which the seams found no fault.
@@ -73,7 +74,16 @@ impl Checked<'_> {
             let commit = seamline_tickets::Catalog::new(device.clone()).set_all(scope, &terms).await?;
             timeout(SILENCE_MAX, commit.received()).await.map_err(|_| DeviceError::TimedOut)??;
         }
-        catalog.send(device, false, progress).await
+        catalog.send(device, false, progress).await?;
+        for (&scope, items) in &catalog.items {
+            let stocked = items.iter().filter(|(_, it)| it.supply.is_some()).map(|(item, _)| item.clone());
+            for part in Vec::from_iter(stocked).chunks(LISTED_AT_ONCE_MAX) {
+                let listings = seamline_tickets::Catalog::new(device.clone());
+                let listing = timeout(SILENCE_MAX, listings.list_as_limited(scope, part));
+                listing.await.map_err(|_| DeviceError::TimedOut)??;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -71,6 +71,7 @@ impl AlarmKind {
                 | Self::OrderWithoutPayment
                 | Self::EndedTwice
                 | Self::LostSale
+                | Self::UncheckedSale
                 | Self::TicketWithoutSale
                 | Self::SecondScan
         )

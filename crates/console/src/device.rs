@@ -7,7 +7,7 @@ use seamline_core::protocol::Read;
 use seamline_core::rights::Right;
 use seamline_core::{DeviceId, Dot, Group, Scope};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{DeviceAnswer, DeviceCall};
+use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, late_marker};
 use seamline_stock_report::RowSource;
 use serde::Serialize;
 
@@ -84,6 +84,22 @@ impl Console {
             }
         }
         Ok((runs.iter().map(|run| run.last + 1 - run.first).sum(), deeds))
+    }
+
+    /// Whether a run is known to have only the empty groups that a salvage puts in place of lost ones. Those need no ruling.
+    pub(crate) async fn has_only_stand_ins(&self, run: &QuarantinedRun) -> bool {
+        let (home, mut after) = (run.identity.home, Dot { writer: run.writer, sequence: run.first - 1 });
+        let is_stand_in = |group: &Group| group.edits.iter().all(|edit| *edit == late_marker(home));
+        for _ in 0..QUARANTINE_PAGES_MAX {
+            let mut groups = self.groups_after(home, after).await.unwrap_or_default();
+            groups.retain(|group| group.dot.sequence <= run.last);
+            match groups.last().filter(|_| groups.iter().all(is_stand_in)) {
+                Some(last) if last.dot.sequence == run.last => return true,
+                Some(last) => after = last.dot,
+                None => break,
+            }
+        }
+        false
     }
 
     async fn groups_after(&self, home: Scope, after: Dot) -> Result<Vec<Group>, Error> {

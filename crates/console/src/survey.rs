@@ -19,14 +19,14 @@ use seamline_core::{DeviceId, Scope, Shape, Units, codec};
 use seamline_device::{Entry, Need, PendingRow, PendingState};
 use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve};
 use seamline_stock_report::RowSource;
-use seamline_tickets::archive::marker_for;
-use seamline_tickets::{Account, Ending, Endings, Landmark, SaleName, Sample, Scan, Ticket, Verdict};
+use seamline_tickets::archive::{day_of_sales, marker_for, marker_of};
+use seamline_tickets::{Account, Ending, Endings, Landmark, Name, SaleName, Sample, Scan, Ticket, Verdict};
 use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::audit::{Audit, Schedule, Traces};
-use crate::late_endings::{ended_again, has_archived_endings};
+use crate::late_endings::LateEndings;
 use crate::lines::lock;
 use crate::patrol::{PASS_REST_MIN, Pace};
 use crate::second_scans::SecondScan;
@@ -70,6 +70,8 @@ pub(crate) struct Findings {
     /// By the till that signed them: the sales that were admitted on its word, and have not arrived.
     pub without_sale: BTreeMap<DeviceId, Examples<SaleName>>,
     pub ended_twice: Examples<(SaleName, Option<Account>)>,
+    /// By day, the sales that were ended after their day was archived, and may be in no archive.
+    pub unchecked: BTreeMap<Name, Examples<SaleName>>,
     pub double_spends: Examples<DoubleSpend>,
     /// By the start of its rights' keys: how many units each device has sold on rights that no server has.
     pub sold_on_trust: BTreeMap<String, u64>,
@@ -246,10 +248,12 @@ impl Surveyor<'_> {
         self.room += self.console.acknowledgements().await.len();
         let Suspects { second_scans, on_trust } = self.scans().await?;
         let (double_spends, sold_on_trust) = self.double_spends().await?;
+        let (mut ended_twice, days) = self.ended_twice().await?;
         Ok(Findings {
+            unchecked: self.check_late_endings(days, &mut ended_twice).await?,
             second_scans: second_scans.with_tickets(self.console).await?,
             without_sale: self.without_sale(&on_trust).await?,
-            ended_twice: self.ended_twice().await?,
+            ended_twice: self.with_accounts(ended_twice).await?,
             double_spends,
             sold_on_trust,
             out_twice: self.out_twice().await?,
@@ -328,26 +332,42 @@ impl Surveyor<'_> {
         Ok(found)
     }
 
-    /// The endings of one sale have neighbouring keys.
-    async fn ended_twice(&mut self) -> Result<Examples<(SaleName, Option<Account>)>, Error> {
+    /// Also returns the days that have any ending. The endings of one sale have neighbouring keys.
+    async fn ended_twice(&mut self) -> Result<(Examples<SaleName>, BTreeSet<Name>), Error> {
         let (scope, mut sales) = (self.scope, Examples::with_room(self.room));
-        let (mut last_sale, mut last_found) = (None, None);
-        let mut ended = BTreeMap::<_, Endings>::new();
+        let (mut last_sale, mut last_found, mut days) = (None, None, BTreeSet::new());
+        let (mut ended, mut credited_at_price) = (BTreeMap::<_, Endings>::new(), BTreeSet::new());
         self.walk_to(Landmark::Ending, |keyed| {
             let Some((sale, _)) = Landmark::Ending.at(scope, &keyed.0) else { return };
             if last_sale.replace(sale.clone()).as_ref() != Some(&sale) || ended.len() > ENDED_LINES_MAX {
                 ended.clear();
             }
             let (key, row) = Arc::unwrap_or_clone(keyed);
-            for (line, ending) in Ending::all_in(&Entry { scope, key, row }) {
+            let entry = Entry { scope, key, row };
+            days.insert(sale.day.clone());
+            if Ending::is_credited_at_price(&entry) {
+                credited_at_price.insert(sale.clone());
+            }
+            for (line, ending) in Ending::all_in(&entry) {
                 let is_again = ended.entry(line).or_default().add(&ending);
                 if is_again && last_found.replace(sale.clone()).as_ref() != Some(&sale) {
                     sales.add(sale.clone());
                 }
             }
+            if last_found.as_ref() == Some(&sale) {
+                credited_at_price.remove(&sale);
+            }
         })
         .await?;
-        self.add_ended_after_archive(&mut sales).await?;
+        self.add_overpaid(&Vec::from_iter(credited_at_price), &mut sales).await?;
+        Ok((sales, days))
+    }
+
+    async fn with_accounts(
+        &self,
+        sales: Examples<SaleName>,
+    ) -> Result<Examples<(SaleName, Option<Account>)>, Error> {
+        let scope = self.scope;
         let prefixes = sales.first.iter().map(|sale| Sample::sale(sale).ledger().prefix).collect();
         let rows = self.console.read_all(Read { scope, keys: Vec::new(), prefixes, after: None }).await?;
         let mut accounts: BTreeMap<_, _> = Account::read_all(&rows).collect();
@@ -362,22 +382,56 @@ impl Surveyor<'_> {
         })
     }
 
-    async fn add_ended_after_archive(&mut self, sales: &mut Examples<SaleName>) -> Result<(), Error> {
-        let (scope, prefix) = (self.scope, Landmark::Ending.book_prefix().to_owned());
-        if !has_archived_endings(self.console, scope).await? {
-            return Ok(());
-        }
-        let sieve = Sieve::KeyContains(Landmark::Ending.key_part().to_owned());
-        let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX });
-        while !walker.is_done() {
-            let endings = self.step(&mut walker).await?;
-            for sale in ended_again(self.console, scope, &endings).await? {
-                if !sales.first.contains(&sale) {
+    /// Only the ledger shows whether an earlier release has paid back more than a discounted sale took.
+    async fn add_overpaid(
+        &mut self,
+        suspects: &[SaleName],
+        sales: &mut Examples<SaleName>,
+    ) -> Result<(), Error> {
+        for suspects in suspects.chunks(STEP_TICKETS) {
+            let prefixes = suspects.iter().map(|sale| Sample::sale(sale).ledger().prefix).collect();
+            let read = Read { scope: self.scope, keys: Vec::new(), prefixes, after: None };
+            for (sale, account) in Account::read_all(&self.console.read_all(read).await?) {
+                if account.is_ok_and(|account| account.overpaid().0 > 0) {
                     sales.add(sale);
                 }
             }
+            self.steps += 1;
+            sleep(STEP_PAUSE).await;
         }
         Ok(())
+    }
+
+    /// Adds the sales that were ended again after their archive, and returns those that nothing has been checked against.
+    async fn check_late_endings(
+        &mut self,
+        days: BTreeSet<Name>,
+        sales: &mut Examples<SaleName>,
+    ) -> Result<BTreeMap<Name, Examples<SaleName>>, Error> {
+        let (scope, mut unchecked) = (self.scope, BTreeMap::<_, Examples<_>>::new());
+        for days in Vec::from_iter(days).chunks(STEP_TICKETS) {
+            let keys = days.iter().map(|day| marker_of(scope, day).prefix).collect();
+            let markers =
+                self.console.read_all(Read { scope, keys, prefixes: Vec::new(), after: None }).await?;
+            for (_, day) in markers.iter().filter_map(|marker| day_of_sales(scope, &marker.key)) {
+                let prefix = Sample::day(scope, day.clone()).orders().prefix;
+                let sieve = Sieve::KeyContains(Landmark::Ending.key_part().to_owned());
+                let mut walker =
+                    Walker::new(Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX });
+                while !walker.is_done() {
+                    let late = LateEndings::of(self.console, scope, &self.step(&mut walker).await?).await?;
+                    for sale in late.ended_again {
+                        if !sales.first.contains(&sale) {
+                            sales.add(sale);
+                        }
+                    }
+                    late.unchecked
+                        .into_iter()
+                        .for_each(|sale| unchecked.entry(day.clone()).or_default().add(sale));
+                }
+            }
+        }
+        Ok(unchecked)
     }
 
     /// Returns the sales on trust too, which their rights' rows cannot tell from those.

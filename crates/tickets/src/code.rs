@@ -205,8 +205,8 @@ fn judge_signer(
     let own_entry = Book::Gate(list).entry_by(&pass.sale, signer.device);
     let sellers: Vec<_> =
         permits.filter(|permit| permit.check_group(std::slice::from_ref(&own_entry)).is_ok()).collect();
-    // Nor may it know the role at all. The badge proves that the role is newer than all that the gate has heard.
-    let is_role_new = editions.is_empty() && signer.edition >= topology.next_edition();
+    // The badge may prove that the role was made or changed after all that the gate has heard.
+    let is_role_new = signer.edition >= topology.next_edition();
     if sellers.is_empty() && !is_role_new {
         return Err(BadCode::Forbidden);
     }

@@ -134,7 +134,7 @@ impl Till {
         Ok(true)
     }
 
-    /// Whether a sale ends at its deadline, in doubt. One with no stock limit may only be delayed. One from the till's own
+    /// Whether a sale ends at its deadline, in doubt. One that may have no stock limit is only delayed. One from the till's own
     /// rights waits out a silent link, since a till that is cut off must sell those.
     fn must_keep_deadline(&self, sale: &Sale) -> Result<bool, Error> {
         let holds = self.catalog().holds_limited(&sale.lines)?;

@@ -106,6 +106,8 @@ class Run:
         together([(client.wait_until_open,) for client in self.clients])
         self.sync()
         assert self.archive(300), "the last archive could not be finished"
+        for file in self.files:  # This checks the refunds that came after each archive.
+            self.cluster.command("archive", str(file), "--site", SITE, "--day", DAY, "--past", DAY)
         self.sync()
 
     def files_with_erased_names(self):

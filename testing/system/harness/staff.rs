@@ -77,12 +77,17 @@ impl Staff {
 
     /// Joins, and creates what the tests sell: eight seats in `arena` and ten of `tour`'s `shirt`.
     pub async fn open_shop(cluster: &Cluster, name: &str, home: Scope) -> Self {
+        Self::open_shop_with(cluster, name, home, true).await
+    }
+
+    /// Unless the items are `listed`, an offline till cannot know that they have stock.
+    pub async fn open_shop_with(cluster: &Cluster, name: &str, home: Scope, listed: bool) -> Self {
         let mut staff = Self::join(cluster, name, home).await;
         let arena = json!({ "item": "arena", "seats": [["1A", "1B", "1C", "1D"], ["2A", "2B", "2C", "2D"]] });
-        staff.until(json!({ "op": "create_items", "items": [arena] }), json!({})).await;
+        staff.until(json!({ "op": "create_items", "items": [arena], "listed": listed }), json!({})).await;
         staff
             .until(
-                json!({ "op": "create_items", "scope": "tour", "items": [{ "item": "shirt", "count": 10 }] }),
+                json!({ "op": "create_items", "scope": "tour", "items": [{ "item": "shirt", "count": 10 }], "listed": listed }),
                 json!({}),
             )
             .await;
@@ -178,7 +183,7 @@ impl Staff {
         self.until(request, json!({ "outcome": "confirmed" })).await
     }
 
-    /// Sells one of `arena` as if that had no stock limit. Only a till with no server to ask does that.
+    /// Sells one of `arena` as if that had no stock limit. Only a till with no server to ask, and no listing, does that.
     pub async fn sell_arena_as_unlimited(&mut self, id: &str, admits: bool) {
         self.ask(json!({ "op": "set_offline", "offline": true })).await;
         self.until(json!({ "op": "status" }), json!({ "server": null })).await;

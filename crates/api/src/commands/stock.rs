@@ -5,13 +5,31 @@ use std::time::Duration;
 use seamline_device::{Need, Scope, StockChange, StockChanges, Supply, Want};
 use seamline_tickets::Name;
 use serde_json::json;
+use tokio::time::Instant;
 
 use super::{Commands, Reply, done, within};
 use crate::failure::{Code, Failure};
-use crate::request::{Item, Items, KeyedUnits};
+use crate::request::{Item, Items, KeyedUnits, NewItems};
 use crate::show;
 
 impl Commands {
+    /// The listings come second, since only then are they true. A repeat writes any that a failure left out.
+    pub async fn create_items(
+        &self,
+        NewItems { scope, items, key, listed }: NewItems,
+        timeout: Duration,
+    ) -> Reply {
+        let (scope, changes) = (self.scope(scope), Item::changes(items, StockChange::Create)?);
+        let (names, began_at) =
+            (Vec::from_iter(changes.iter().map(|(item, _)| item.clone())), Instant::now());
+        let answer = self.change_stock(scope, key, changes, timeout).await?;
+        if listed != Some(false) {
+            let time_left = timeout.saturating_sub(began_at.elapsed());
+            within(time_left, self.till.catalog().list_as_limited(scope, &names)).await?;
+        }
+        Ok(answer)
+    }
+
     pub async fn supply(&self, items: Items, change: fn(Supply) -> StockChange, timeout: Duration) -> Reply {
         let Items { scope, items, key } = items;
         self.change_stock(self.scope(scope), key, Item::changes(items, change)?, timeout).await

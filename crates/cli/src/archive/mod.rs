@@ -9,13 +9,16 @@ mod gather;
 pub mod list;
 pub mod notes;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
-use seamline_tickets::archive::{Archive, Remover, Stage, Standing, is_ending, keep_endings, marker_of};
-use seamline_tickets::{Books, Money, Name, Roster};
+use seamline_tickets::archive::{
+    Archive, Remover, Stage, Standing, is_ending, keep_endings, keep_witnesses, marker_of,
+};
+use seamline_tickets::{Books, Money, Name, Roster, Sample};
 use time::Date;
 use tokio::time::timeout;
 
@@ -172,6 +175,7 @@ async fn remove(
     let repeat_erasures = async || blank::blank(path, &recorded(device).await?);
     if reached == Stage::Finished {
         println!("This archive was finished already. Sales that have come since need a new file.");
+        check_late_endings(device, path, archive).await?;
         return repeat_erasures().await;
     }
     let (mut reader, mut remover) = (Reader::open(path)?, Remover::new(archive.clone()));
@@ -189,6 +193,27 @@ async fn remove(
     }
     repeat_erasures().await?;
     send(device, |it| archive.reach(it, Stage::Finished, &name)).await
+}
+
+/// Shows the alarms what the file has of each sale that has been refunded, upgraded or transferred since it was archived.
+async fn check_late_endings(device: &Device, path: &Path, Archive { site, day, .. }: &Archive) -> Result<()> {
+    let (mut rows, mut late) = (Rows::new(device, Sample::day(*site, day.clone()).orders()), BTreeSet::new());
+    while let Some(page) = rows.next_page().await? {
+        late.extend(page.iter().filter(|entry| is_ending(entry)).filter_map(Books::sale_of));
+    }
+    let mut reader = Reader::open(path)?;
+    while let Some(mut lot) = reader.next_lot()? {
+        lot.retain(|entry| Books::sale_of(entry).is_some_and(|sale| late.contains(&sale)));
+        let mut sales = BTreeSet::from_iter(lot.iter().filter_map(Books::sale_of));
+        lot.retain(is_ending);
+        while !lot.is_empty() {
+            send(device, |it| keep_endings(it, &mut lot)).await?;
+        }
+        while !sales.is_empty() {
+            send(device, |it| keep_witnesses(it, &mut sales)).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Makes sure that the archive has the day to itself, and returns how far it has come.

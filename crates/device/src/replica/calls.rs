@@ -555,6 +555,14 @@ impl<S: Storage> Replica<S> {
         self.wallet.settle_by(rules);
     }
 
+    pub(crate) fn pending_rules(&self) -> crate::PendingRules {
+        self.wallet.rules()
+    }
+
+    pub(crate) fn note_listings_fetched(&mut self, asked_at: Option<Moment>, listings: &[Shape]) {
+        self.wallet.note_listings_fetched(asked_at, listings);
+    }
+
     /// Whether a right from the last shift may still arrive, or has arrived and is not yet handed back.
     pub fn is_ending_shift(&self) -> bool {
         self.wallet.is_cancelling()

@@ -110,7 +110,10 @@ impl Device {
         };
         Ok(match self.decide(reserve, finish).await? {
             Ok((committed, true)) => Outcome::Confirmed(self.sold(committed, tapped_at).await?),
-            Ok((committed, false)) => Outcome::Pending(self.saved(committed).await?),
+            Ok((committed, false)) => {
+                self.begin_following_pendings();
+                Outcome::Pending(self.saved(committed).await?)
+            }
             Err(refused) => Outcome::Refused(self.once_true(refused, tapped_at, basket.wait).await?),
         })
     }
@@ -211,6 +214,7 @@ impl Device {
         };
         // A device that has stopped settles nothing.
         self.shared().call(set).ok();
+        self.begin_following_pendings();
     }
 
     /// This device's transactions that are still pending, oldest first.

@@ -4,11 +4,14 @@
 //! catalog, and its own may be slow to arrive. So it saves such a listing as it asks for the rights, and again at each sync.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join_all;
 use seamline_core::limits::{KEY_BYTES_MAX, READ_TARGETS_MAX};
-use seamline_core::rights::{CATALOG_PREFIX, Switch, catalog_prefix_of};
-use seamline_core::{Row, Scope, Shape, codec};
+use seamline_core::rights::{CATALOG_PREFIX, catalog_prefix_of};
+use seamline_core::{Moment, Row, Scope, Shape, codec};
 
 use super::Device;
 use crate::{Entry, Error, Need, View};
@@ -19,8 +22,11 @@ const SAVED_MEMO_PREFIX: &str = "$listing/";
 const WANTED_MEMO_PREFIX: &str = "$listing-wanted/";
 /// How long a sync waits for another site's hosts.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Pending sales wait for their listings.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// Each turn of a pending sale waits for the next fetch of its listings.
+const PENDINGS_PAUSE: Duration = Duration::from_secs(1);
+/// How long a site that does not answer keeps the listings of newer pending sales from being fetched.
+const ROUND_TIME: Duration = Duration::from_secs(10);
 
 impl View<'_> {
     /// The rows of an item's listing as [`Device::fetch_listing`] last saved them.
@@ -28,12 +34,6 @@ impl View<'_> {
         let memo = self.memos(&memo_name(SAVED_MEMO_PREFIX, &listing_of(scope, item)), 1)?.pop();
         let rows = memo.map(|(_, rows)| codec::decode::<Vec<(String, Row)>>(&rows)).transpose()?;
         Ok(rows.map(|rows| rows.into_iter().map(|(key, row)| Entry { scope, key, row }).collect()))
-    }
-
-    /// Whether the device [wants](Device::want_listings) an item's listing, and has yet to get it.
-    pub fn awaits_listing(&self, scope: Scope, item: &str) -> Result<bool, Error> {
-        let listing = listing_of(scope, item);
-        Ok(!self.holds(scope, &listing.prefix) && self.has_memo(&memo_name(WANTED_MEMO_PREFIX, &listing))?)
     }
 }
 
@@ -63,7 +63,10 @@ impl Device {
     }
 
     /// Has the device save some items' listings once it has a server, also in a later run. It is for rights that are yet to come.
-    pub fn want_listings<'a>(&self, items: impl IntoIterator<Item = (Scope, &'a str)>) -> Result<(), Error> {
+    pub(super) fn want_listings<'a>(
+        &self,
+        items: impl IntoIterator<Item = (Scope, &'a str)>,
+    ) -> Result<(), Error> {
         for listing in
             self.lacked(items.into_iter().map(|(scope, item)| listing_of(scope, item)).collect())?
         {
@@ -79,39 +82,64 @@ impl Device {
         for (memo, listing) in self.peek(|view| view.memos(WANTED_MEMO_PREFIX, usize::MAX))? {
             match self.lacked([codec::decode(&listing)?].into())?.pop() {
                 Some(listing) => drop(listings.insert(listing)),
-                // No pending sale may wait for one that will never be fetched.
                 None => self.forget_memos_at_once(&memo)?,
             }
         }
-        listings.extend(self.closed_listings_of_pendings()?);
         let lacked = self.lacked(listings)?;
-        let mut fetches = Vec::new();
-        for of_scope in lacked.chunk_by(|one, other| one.scope == other.scope) {
-            for part in of_scope.chunks(READ_TARGETS_MAX) {
-                fetches.push(self.fetch_listings_in(part[0].scope, part));
-            }
-        }
-        futures::future::join_all(fetches).await.into_iter().try_for_each(|fetched| fetched.map(drop))
+        let fetches = reads_of(&lacked).map(|part| self.fetch_listings_in(part[0].scope, part));
+        join_all(fetches).await.into_iter().try_for_each(|fetched| fetched.map(drop))
     }
 
-    /// The saved listings that would have a pending sale declined. Their items may have been reopened.
-    fn closed_listings_of_pendings(&self) -> Result<Vec<Shape>, Error> {
-        let needs = self.pendings()?.into_iter().flat_map(|pending| pending.needs);
-        let mut closed = Vec::new();
-        for (scope, item) in BTreeSet::from_iter(needs.map(|need| (need.scope, need.item))) {
-            let saved = self.peek(|view| view.saved_listing(scope, &item))?.unwrap_or_default();
-            if saved.iter().any(|entry| entry.key == Switch::Closed.key(&item) && Switch::is_on(&entry.row)) {
-                closed.push(listing_of(scope, &item));
-            }
+    /// Has the device fetch the listings that its pending transactions wait for, again and again until none is left.
+    pub(super) fn begin_following_pendings(&self) {
+        self.begin_chore("pendings", PENDINGS_PAUSE, |device| Box::pin(device.fetch_listings_of_pendings()));
+    }
+
+    async fn fetch_listings_of_pendings(&self) -> Result<(), Error> {
+        self.all_saved().await?;
+        let rules = self.shared().look(|replica| Ok::<_, Error>(replica.pending_rules()))?;
+        let mut listings = BTreeSet::from_iter(self.pendings()?.iter().flat_map(rules.listings));
+        if listings.is_empty() {
+            return Ok(());
         }
-        Ok(closed)
+        let lacked = self.lacked(listings.clone())?;
+        // Nothing waits for a listing that the role may not read, or that the view has.
+        listings.retain(|listing| lacked.binary_search(listing).is_err());
+        self.note_fetched(Some(self.shared().now()), &Vec::from_iter(listings))?;
+        // While one site is slow to answer, the others' answers must not grow old.
+        let unanswered = AtomicUsize::new(reads_of(&lacked).count());
+        let fetch = async |part: &[Shape]| {
+            if self.fetch_listings_in(part[0].scope, part).await.is_err() {
+                self.note_fetched(None, part).ok();
+            }
+        };
+        let follow = async |part: &[Shape]| {
+            fetch(part).await;
+            unanswered.fetch_sub(1, Ordering::Relaxed);
+            while unanswered.load(Ordering::Relaxed) > 0 {
+                self.pause(PENDINGS_PAUSE).await;
+                fetch(part).await;
+            }
+        };
+        let round = join_all(Vec::from_iter(reads_of(&lacked).map(follow)));
+        self.succeeds_within(ROUND_TIME, round.map(Ok)).await;
+        Err(Error::Busy)
+    }
+
+    fn note_fetched(&self, asked_at: Option<Moment>, listings: &[Shape]) -> Result<(), Error> {
+        self.shared().call(|replica, _| {
+            replica.note_listings_fetched(asked_at, listings);
+            Ok(())
+        })
     }
 
     async fn fetch_listings_in(&self, scope: Scope, listings: &[Shape]) -> Result<Vec<Entry>, Error> {
         let prefixes = Vec::from_iter(listings.iter().map(|listing| listing.prefix.as_str()));
+        let asked_at = self.shared().now();
         let entries = self.fetch_unordered(scope, &[], &prefixes).await?.entries;
         // Reads go on if the disk fails.
-        listings.iter().try_for_each(|listing| self.save_listing(listing, &entries)).ok();
+        let saving = listings.iter().try_for_each(|listing| self.save_listing(listing, &entries));
+        saving.and_then(|()| self.note_fetched(Some(asked_at), listings)).ok();
         Ok(entries)
     }
 
@@ -147,6 +175,13 @@ impl Device {
             () = self.pause(time) => false,
         }
     }
+}
+
+/// Sorted listings, as the parts that one read each can ask for.
+fn reads_of(listings: &[Shape]) -> impl Iterator<Item = &[Shape]> {
+    listings
+        .chunk_by(|one, other| one.scope == other.scope)
+        .flat_map(|of_scope| of_scope.chunks(READ_TARGETS_MAX))
 }
 
 fn listing_of(scope: Scope, item: &str) -> Shape {

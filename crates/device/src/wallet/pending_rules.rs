@@ -1,13 +1,15 @@
 //! What a library knows of its pending transactions, beyond their needs.
 
+use seamline_core::Shape;
+
 use super::Pending;
 use crate::{Error, View};
 
 /// Functions that a device calls, while it is locked, before a pending transaction gets its answer.
 #[derive(Debug, Clone, Copy)]
 pub struct PendingRules {
-    /// Whether it may be claimed for yet.
-    pub is_ready: fn(&View<'_>, &Pending) -> Result<bool, Error>,
+    /// The listings that it goes by. It is not claimed for until each is watched, or has been fetched for that turn.
+    pub listings: fn(&Pending) -> Vec<Shape>,
     /// The index of a need that is closed, although no watched catalog says so. It is 0 for something that needs no rights.
     pub closed_need: fn(&View<'_>, &Pending) -> Result<Option<usize>, Error>,
     /// The same transaction without the need at an index, whose item no seam has, if it can do without that.
@@ -19,7 +21,7 @@ pub struct PendingRules {
 impl Default for PendingRules {
     fn default() -> Self {
         Self {
-            is_ready: |_, _| Ok(true),
+            listings: |_| Vec::new(),
             closed_need: |_, _| Ok(None),
             without_need: |_, _, _| Ok(None),
             archive_marker: |_| None,

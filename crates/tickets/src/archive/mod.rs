@@ -11,6 +11,7 @@
 //! | `order/<day>/~/archiving/<archive>` | the archive's [`Stage`] |
 //! | `~archived/gate/<day>` | nothing that is read. Earlier releases wrote it for gates of format 33 |
 //! | `~archived/<the key of an ending>` | a [copy](keep_endings) of that ending, from an earlier group. Since format 35 |
+//! | `~archived/<the key of an order>` | a [witness](keep_witnesses) that a sale which was ended late is in an archive |
 //!
 //! A lot's group depends only on the archive's file, and the greatest value of each row wins. So any number of runs may
 //! send the same lot, in any order, and no payment counts twice. Two different files must not share a sale, and their
@@ -22,7 +23,7 @@ mod stage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use endings::{ENDINGS_PREFIX, is_ending, keep_endings};
+pub use endings::{ENDINGS_PREFIX, is_ending, keep_endings, keep_witnesses};
 pub use lot::{Lot, Stays, Whole};
 use seamline_core::byline::Byline;
 use seamline_core::rights::Spend;

@@ -67,6 +67,11 @@ impl Listing {
         }
     }
 
+    /// None if it does not say.
+    pub(super) fn is_unlimited(&self) -> Option<bool> {
+        self.unlimited.or((self.title.is_some() || self.price.is_some()).then_some(false))
+    }
+
     /// Replaces the fields that a change has.
     pub(super) fn take_in(&mut self, change: Self) {
         let Self { title, price, admits, days, unlimited, closed, on_demand } = change;
@@ -94,7 +99,7 @@ impl Listing {
         role_has: impl Fn(&str) -> Result<bool, Error>,
     ) -> Result<(), Error> {
         let item = &offer.need.item;
-        let unlimited = self.unlimited.or((self.title.is_some() || self.price.is_some()).then_some(false));
+        let unlimited = self.is_unlimited();
         let days = self.days.as_deref().unwrap_or_default();
         let admits = self.admits.or((!days.is_empty()).then_some(true));
         let has_other_days = BTreeSet::from_iter(days) != BTreeSet::from_iter(&offer.days);

@@ -2,8 +2,7 @@
 //!
 //! An item that the catalog does not list sells by what its line says. A listing that the device could not get is *unknown*, which
 //! is another matter: the item may be a pass. A counted line must then say whether it admits, so that nobody pays for a ticket
-//! that has no code. A till saves the listings of what it holds. Only rights from an earlier release, which it sells offline
-//! all the same, go by their lines.
+//! that has no code. A till saves the listings of what it holds.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -71,13 +70,17 @@ impl Catalog {
         Ok(Ok(are_listed))
     }
 
-    /// Of each offer that may have a stock limit, whether the till holds some of its item. It asks no server.
+    /// Of each offer that is known to have a stock limit, whether the till holds some of its item. It asks no server.
     pub(crate) fn holds_limited(&self, offers: &[Offer]) -> Result<Vec<bool>, Error> {
         let mut holds = Vec::new();
         for Offer { need, .. } in offers.iter().filter(|offer| !offer.is_unlimited) {
-            // An item that was ever listed as unlimited stays so.
-            if self.device.peek(|view| last_known(view, need.scope, &need.item))?.unlimited != Some(true) {
-                holds.push(self.holds_some(need)?);
+            let unlimited = self.device.peek(|view| last_known(view, need.scope, &need.item))?.is_unlimited();
+            let is_held = self.holds_some(need)?;
+            let has_stock = is_held
+                || !matches!(need.want, Want::Count(_))
+                || self.device.peek(|view| view.has_memo(&stocked_memo(need.scope, &need.item)))?;
+            if !unlimited.unwrap_or(!has_stock) {
+                holds.push(is_held);
             }
         }
         Ok(holds)
@@ -93,12 +96,11 @@ impl Catalog {
         let mut listing = match self.listing_for(offer, began_at, wait).await? {
             Lookup::Known(listing) if listing.closed == Some(true) => return Ok(Err(Refusal::Closed)),
             Lookup::Known(listing) => listing,
-            Lookup::Unknown(_) if says_its_kind(offer) || self.holds_some(&offer.need)? => {
-                self.do_without_listing(offer, wait_for_seams)?
-            }
+            Lookup::Unknown(_) if says_its_kind(offer) => self.do_without_listing(offer, wait_for_seams)?,
             // The sale may be saved as pending. It is then completed as it is settled.
             Lookup::Unknown(Refusal::Offline)
-                if self.watch().iter().any(|it| it.scope == offer.need.scope) =>
+                if self.watch().iter().any(|it| it.scope == offer.need.scope)
+                    && !self.holds_some(&offer.need)? =>
             {
                 self.do_without_listing(offer, wait_for_seams)?
             }
@@ -157,8 +159,6 @@ impl Catalog {
     ) -> Result<Listing, Error> {
         let need @ Need { scope, item, .. } = &offer.need;
         if !offer.is_unlimited {
-            // The sale may be left pending.
-            self.device.want_listings([(*scope, item.as_str())])?;
             let may_be_pass = offer.admits != Some(false) && offer.days.is_empty();
             let was_ever_known = self.device.peek(|view| view.saved_listing(*scope, item))?.is_some();
             if may_be_pass && !was_ever_known && !self.holds_some(need)? {

@@ -1,7 +1,7 @@
 //! Holding a sale that has waited to what the catalog has come to say since it was rung up.
 
-use seamline_core::Scope;
 use seamline_core::rights::catalog_prefix_of;
+use seamline_core::{Scope, Shape};
 use seamline_device::{Error, Pending, PendingRules, Spends, View, Want};
 
 use super::{Listing, held};
@@ -11,7 +11,7 @@ use crate::books::{Book, Intent, Slot, Unlimited};
 use crate::{Name, Offer};
 
 pub(super) const RULES: PendingRules =
-    PendingRules { is_ready, closed_need, without_need, archive_marker: marker_for };
+    PendingRules { listings, closed_need, without_need, archive_marker: marker_for };
 
 /// None if the transaction is not a sale.
 pub(crate) fn intent_of(pending: &Pending) -> Option<Intent> {
@@ -46,27 +46,22 @@ pub(crate) fn complete_offer(view: &View<'_>, offer: &mut Offer) -> Result<(), E
     Ok(())
 }
 
-fn is_ready(view: &View<'_>, pending: &Pending) -> Result<bool, Error> {
-    for need in &pending.needs {
-        if view.awaits_listing(need.scope, &need.item)? {
-            return Ok(intent_of(pending).is_none());
-        }
-    }
-    Ok(true)
+/// The scope and the name of the item of each line: first those of the needs, in order.
+fn items(pending: &Pending) -> Vec<(Scope, String)> {
+    let Some(Intent { lines, .. }) = intent_of(pending) else { return Vec::new() };
+    let unlimited = lines.into_iter().filter_map(|terms| terms.0.unlimited).map(|it| (it.scope, it.item));
+    pending.needs.iter().map(|need| (need.scope, need.item.clone())).chain(unlimited).collect()
 }
 
+fn listings(pending: &Pending) -> Vec<Shape> {
+    items(pending).into_iter().map(|(scope, item)| Shape::new(scope, catalog_prefix_of(&item))).collect()
+}
+
+/// No seam is asked for units that the till holds, or for a line with no stock limit.
 fn closed_need(view: &View<'_>, pending: &Pending) -> Result<Option<usize>, Error> {
-    let Some(Intent { lines, .. }) = intent_of(pending) else { return Ok(None) };
-    // No seam is asked for units that the till holds. Each need's listing was saved as the sale was rung up, or since.
-    for (index, need) in pending.needs.iter().enumerate() {
-        if last_known(view, need.scope, &need.item)?.closed == Some(true) {
-            return Ok(Some(index));
-        }
-    }
-    for Unlimited { scope, item, .. } in lines.into_iter().filter_map(|terms| terms.0.unlimited) {
-        let listings = held(view, scope, &catalog_prefix_of(&item))?.unwrap_or_default();
-        if listings.values().any(|listing| listing.closed == Some(true)) {
-            return Ok(Some(0));
+    for (index, (scope, item)) in items(pending).into_iter().enumerate() {
+        if last_known(view, scope, &item)?.closed == Some(true) {
+            return Ok(Some(if index < pending.needs.len() { index } else { 0 }));
         }
     }
     Ok(None)

@@ -145,7 +145,15 @@ async fn create_items(venue: &Venue, office: &DeviceHandle, owner: Owner, exist:
         let items: Vec<_> = batch.iter().map(supply).collect();
         let request =
             json!({"op": "create_items", "scope": scope, "items": items, "timeout_ms": PATIENCE.as_millis()});
-        office.call_unrecorded(request).await.map(drop)
+        // Each line of the workload gives its own terms. An earlier release lists nothing, and refuses the field.
+        let mut unlisted = request.clone();
+        unlisted["listed"] = false.into();
+        match office.call_unrecorded(unlisted).await {
+            Err(error) if format!("{error:#}").contains("`listed`") => {
+                office.call_unrecorded(request).await.map(drop)
+            }
+            answer => answer.map(drop),
+        }
     };
     stream::iter(catalog.batches(owner))
         .map(create)
