@@ -9,7 +9,9 @@
 Once the changes that a device lacks fill a quarter of their room, they are staged, and count as delivered. In a pass, that is those to the keys that it has passed. The same goes for a shape that waits for another's pass, or that small pieces do not keep up with.
 Such changes never take the window's last place twice running, so hot rows cannot stop a pass.
 
-A server may be told to keep next to nothing. A shape whose pass is spoilt by that gets twice the room for the next, up to 1 MiB.
+A server may be told to keep next to nothing. A shape whose pass is spoilt by that gets 1 MiB for the next.
+
+At first it got only twice the room. Under the outside check's tiny tuning, gates that watched whole sites then ended no `sync` for 150 s. The guess was a shape that changes faster than it can be sent. A log of the passes showed otherwise: they did end, each after 10 to 30 s under the device's budget, with their changes gone and their tombstones too, and so began again from scratch. `a_gate_needs_no_third_pass_at_a_server_that_keeps_too_few_changes` tells that story. The room is forgotten with the shape's last watcher, so each new host may still spoil one pass.
 
 Keeping only the changed keys would have moved the limit by a factor. A snapshot would have sent rows as they were, which a device that changes hosts must never get.
 

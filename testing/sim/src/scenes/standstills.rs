@@ -146,6 +146,29 @@ pub(crate) fn a_first_sync_ends_at_a_server_that_is_to_keep_no_changes() -> Verd
     })
 }
 
+/// The link can carry the changes, but far more come in a round trip than the server is set to keep. That spoils a pass, and the
+/// tombstones have gone too, so the next is from scratch. Each takes most of a minute.
+#[test]
+fn a_gate_needs_no_third_pass_at_a_server_that_keeps_too_few_changes() -> Verdict {
+    let mut plan = one_site(1, 2);
+    plan.tuning.page_bytes = 4096;
+    plan.tuning.recent_bytes = 3000;
+    plan.tuning.tombstones = 3;
+    let mut world = stage(plan, 0)?;
+    for first in (0..3000).step_by(500) {
+        write(&mut world, WRITER, (first..first + 500).map(|row| format!("list/{row:05}")), 60)?;
+    }
+    world.run_for(ms(5000))?;
+    world.plan.device_delay = ms(300);
+    watch(&mut world, "list/")?;
+    require_cuts(&mut world, 155, ms(150_000), |world, turn| {
+        // New keys come before old ones, so the pass does not chase them.
+        let key = |turn: usize| format!("list/open/{}", 99_999 - turn);
+        write(world, WRITER, [key(turn + 100)].into_iter(), 1000)?;
+        commit(world, WRITER, |transaction| transaction.remove(scope("north"), &key(turn)))
+    })
+}
+
 /// Each shape's changes would overflow during the other's pass, and so would the tombstones.
 /// Every state that the gate is shown must be one that the writer was in.
 #[test]
