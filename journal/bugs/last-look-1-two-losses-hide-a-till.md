@@ -1,4 +1,4 @@
-# last-look-1: after two losses of history, a late device hides a lost till (open)
+# last-look-1: after two losses of history, a late device hides a lost till
 
 **Found by** the test pass over the last fixes.
 
@@ -9,3 +9,5 @@
 **Fix.** None tried. It was found when no time was left to test a change.
 
 **Test.** The case `last-look-1` is expected to fail.
+
+**Since closed:** [only an operator ends a doubt](../decisions/ending-lost-history.md).

@@ -1,4 +1,4 @@
-# last-look-5: an upgraded device hides a lost till of the same second (open)
+# last-look-5: an upgraded device hides a lost till of the same second
 
 **Found by** the test pass over the last fixes.
 
@@ -9,3 +9,5 @@
 **Fix.** None tried. It was found when no time was left to test a change.
 
 **Test.** The case `last-look-5` is expected to fail.
+
+**Since closed:** [only an operator ends a doubt](../decisions/ending-lost-history.md).

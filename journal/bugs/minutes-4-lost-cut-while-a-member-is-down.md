@@ -14,4 +14,4 @@ Beginning the doubt itself would have been shorter. But that lasts until every t
 
 **Cost.** If one disk is wiped while the only other with some cut is away, no stock is granted until that one is back, or is replaced and the doubt has ended. Each host reads one more prefix at each tick.
 
-**Tests.** The cases `minutes-4`. `minutes-4-writer` is expected to fail.
+**Tests.** The cases `minutes-4`. `minutes-4-writer` has since been closed too: a cut is on two disks, so [one absent member explains nothing](../decisions/ending-lost-history.md).

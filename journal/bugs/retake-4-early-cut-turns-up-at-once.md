@@ -1,4 +1,4 @@
-# retake-4-early: a seat sells twice if a missed cut turns up just after it was noted (open)
+# retake-4-early: a seat sells twice if a missed cut turns up just after it was noted
 
 **Found by** `scripts/test`, in which the set-up of the case `retake-4` failed once.
 
@@ -9,3 +9,5 @@
 **Fix.** None tried, for lack of time. It takes three of four disks going back at once.
 
 **Test.** The case `retake-4-early` is expected to fail, and shows it in about one run of twenty. The cases `retake-1`, `retake-4` and `minutes-4` now let every host hear before they go on. Their last checks are the same. A second reading found them looser by that wait: no case now requires that nothing is granted from the moment when `cluster recovery` lists the cut, which does not hold.
+
+**Since closed:** [fork-1](fork-1-two-decisions-with-one-number.md) has the cause and the fix.

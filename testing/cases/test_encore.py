@@ -86,6 +86,7 @@ def test_a_gateway_confirms_no_withdrawal_that_lost_history_took():
         shutil.rmtree(server.data)
         shutil.move(f"{server.data}.old", server.data)
     cluster.restart()
+    cluster.end_doubt(office)
     assert office.syncs()
     until(gateway.is_ready)
     until(lambda: withdraw("note-18" if CONTROL else "note-17") == 200, 1)

@@ -48,7 +48,7 @@ def test_a_till_whose_sale_an_earlier_release_accepted_after_the_backup_is_on_th
     expect_no_refund_alone(cluster, desk, sale)
 
 
-@mark.bug("minutes-4-writer", race=True)
+@mark.fixed("minutes-4-writer")
 def test_a_till_that_calls_with_a_lost_cut_stops_grants_although_its_own_server_is_down():
     """That server has most likely written the cut. The control leaves it up."""
     cluster = Cluster()

@@ -29,9 +29,10 @@ def put_disks_back(cluster):
 
 @mark.fixed("minutes-1")
 def test_stock_stays_in_doubt_for_a_till_that_enrolled_in_the_lost_history():
-    till, other = expect_doubt_to_await_a_lost_till(has_newcomer=False)
-    assert till.open().syncs()
+    cluster, till, other = expect_doubt_to_await_a_lost_till(has_newcomer=False)
+    cluster.end_doubt(till.open())
     expect(eventually(lambda: result(other.offer(3, seat("14A"))) == "confirmed", 20, 1), "all are back, and no stock is granted")
+    expect(result(other.offer(4, seat("14C"))) != "confirmed", "14C is sold twice after its till was back")
 
 
 @mark.fixed("minutes-6")
@@ -50,13 +51,15 @@ def expect_doubt_to_await_a_lost_till(has_newcomer):
     till.sync().sell(1, seat("14C"))
     sync(till, other)
     till.close()
+    other.close()
     put_disks_back(cluster)
     if has_newcomer:
         cluster.device("till", "newcomer").sync()
-    assert other.syncs() and cluster.alarm_names("lost_history")
+    until(other.open().is_withheld)
+    assert cluster.alarm_names("lost_history")
     sold = eventually(lambda: result(other.offer(2, seat("14C"))) == "confirmed", 15, 1)
     expect(not sold, f"with no flag, 14C is sold twice after a device proved the loss: {cluster.recovery()}")
-    return till, other
+    return cluster, till, other
 
 
 @mark.fixed("minutes-2")
@@ -71,11 +74,10 @@ def test_a_doubt_about_stock_refuses_no_unlimited_sale(role, scope):
     sync(bar, away)
     away.close()
     put_disks_back(cluster)
-    assert bar.syncs()
+    until(bar.is_withheld)
     until(lambda: cluster.recovery()["unheard"] == ["away"])
     answers = [] if CONTROL else [bar.offer(2, beer)]
-    assert away.open().syncs()
-    until(lambda: not cluster.recovery()["unheard"])
+    cluster.end_doubt(away.open())
     answers.append(bar.close().open().sync().offer(3, beer))
     expect(all(result(it) == "confirmed" for it in answers), f"during the doubt, and after its end and a restart: {answers}")
 
@@ -122,24 +124,22 @@ def test_a_till_that_calls_with_a_lost_cut_stops_grants_although_a_spare_is_down
 
 
 @mark.fixed("minutes-5")
-def test_a_till_that_was_refused_during_a_doubt_is_told_to_offer_again():
-    """In the control, it is refused since the absent till holds every shirt."""
-    cluster = Cluster()
-    cluster.office(shirt=5)
-    till, away = cluster.device("till"), cluster.device("till", "away")
-    copy_disks(cluster)
-    till.sync().sell(1, BEER)
+def test_a_till_that_was_refused_while_a_cut_was_missed_is_told_to_offer_again():
+    """A missed cut stops grants alone. In the control, it is refused since an absent till holds every shirt."""
+    cluster = Cluster(spares=[4])
     if CONTROL:
+        cluster.office(shirt=5)
+        till, away = cluster.device("till"), cluster.device("till", "away")
         away.sync().hold("shirt", count=5)
-    sync(till, away)
-    away.close()
-    if not CONTROL:
-        put_disks_back(cluster)
-        assert till.syncs()
-        until(lambda: cluster.recovery()["unheard"] == ["away"])
+        away.sync().close()
+    else:
+        _, _, till = miss_a_cut(cluster, shirt=5)
     assert result(till.offer(2, line("shirt"))) == "none_now"
-    away.open().sync().ask("hand_back")
-    away.sync()
+    if CONTROL:
+        away.open().sync().ask("hand_back")
+        away.sync()
+    else:
+        cluster.start(4)
     until(lambda: not cluster.recovery()["unheard"])
     is_told = eventually(lambda: till.heard("offer_again", item="shirt"), 25, 1)
     shortages = till.ask("shortages")["shortages"]
@@ -147,14 +147,9 @@ def test_a_till_that_was_refused_during_a_doubt_is_told_to_offer_again():
     expect(is_told, f"25 s after the shirts came back on sale, the till still does not offer {shortages}")
 
 
-def let_every_host_hear():
-    """`cluster recovery` may ask the server that has just noted a missed cut. The others stop granting about 0.1 s later."""
-    time.sleep(2)
-
-
-def miss_a_cut(cluster):
+def miss_a_cut(cluster, **items):
     """Server 4 is down, and the others' disks go back to before a sale."""
-    office = cluster.office(arena=ARENA).close()
+    office = cluster.office(arena=ARENA, **items).close()
     till, other = cluster.device("till"), cluster.device("till", "other").sync().close()
     copy_disks(cluster)
     till.sync().sell(1, seat("14C"))
@@ -168,7 +163,6 @@ def miss_a_cut(cluster):
     until(lambda: cluster.serves(1, 2, 3))
     till.open()
     expect(eventually(lambda: cluster.recovery()["unheard"] == ["till"], 40, 1), "nothing says that the till's cut is missed")
-    let_every_host_hear()
     assert cluster.alarm_names("recovering")
     return office, till, other.open().sync()
 
@@ -184,7 +178,8 @@ def test_grants_that_a_missed_cut_has_stopped_go_on(ending):
     else:
         if ending == "its disk is empty":
             shutil.rmtree(cluster.servers[4].data)
-            office.open()  # A doubt follows, which waits for every till.
         cluster.start(4)
+        if ending == "its disk is empty":
+            cluster.end_doubt(till, office.open())
         assert till.syncs(60)
     expect(eventually(lambda: result(other.offer(3, seat("14A"))) == "confirmed", 30, 1), f"no stock is granted: {cluster.recovery()}")

@@ -27,7 +27,7 @@ def test_a_sale_with_a_receipt_has_a_copy_off_its_site():
     expect(not till.delivers() or eventually(is_off_site, 60 if CONTROL else 5), "a fire on site would lose a sale that has its receipt")
 
 
-@mark.bug("unseen-17")
+@mark.fixed("unseen-17")
 def test_a_refund_never_shows_without_its_sale_after_lost_history():
     cluster = Cluster()
     office, till, desk = cluster.office(), cluster.device("till"), cluster.device("supervisor")
@@ -46,6 +46,9 @@ def test_a_refund_never_shows_without_its_sale_after_lost_history():
 
     keys = eventually(shown, 120, 0.5)
     expect(not keys or order in keys, f"the refund shows without its sale: {keys}")
+    cluster.end_doubt(desk, till if CONTROL else till.open())
+    keys = until(shown)
+    expect(order in keys and len(keys) > 1, f"after the operator's step, the sale and its refund show as {keys}")
 
 
 def expect_a_lost_sale_to_keep_its_seat(cluster):
@@ -58,7 +61,7 @@ def expect_a_lost_sale_to_keep_its_seat(cluster):
     sync(till, gate)
     till.close()
     put_disks_back(cluster)
-    assert gate.syncs() and cluster.alarm_names("lost_history")
+    until(lambda: cluster.alarm_names("lost_history"))
     time.sleep(5)
     expect(result(other.open().offer(2, seat("14C"))) != "confirmed", "the servers know that history is lost, and sell 14C again")
 
@@ -75,7 +78,7 @@ def test_lost_history_stops_grants_after_a_raise():
     expect_a_lost_sale_to_keep_its_seat(upgraded())
 
 
-@mark.bug("unseen-19")
+@mark.fixed("unseen-19")
 def test_lost_history_stops_grants_although_a_server_was_once_shut_out():
     cluster = Cluster(spares=[] if CONTROL else [4])
     if not CONTROL:

@@ -9,8 +9,8 @@ from cases.rig.processes import shifted_clock
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
 
 
-@mark.bug("coda-1-renewed")
-def test_a_doubt_ends_once_a_lost_till_with_a_renewed_certificate_is_back():
+@mark.fixed("coda-1-renewed")
+def test_an_operator_ends_a_doubt_once_a_lost_till_with_a_renewed_certificate_is_back():
     """It enrolled in the lost history too. In the control no time passes, so nothing is renewed."""
     cluster = Cluster()
     office = cluster.office(arena=ARENA).close()
@@ -28,6 +28,7 @@ def test_a_doubt_ends_once_a_lost_till_with_a_renewed_certificate_is_back():
     till.sell(1, seat("14C"))
     sync(till, other)
     put_disks_back(cluster)
+    cluster.end_doubt(other, till)
     assert other.syncs() and till.syncs()
     sold = eventually(lambda: result(other.offer(2, seat("14A"))) == "confirmed", 30, 1)
     expect(sold, f"every till has synced, and no stock is granted: {cluster.recovery()}")

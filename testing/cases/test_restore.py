@@ -247,7 +247,9 @@ def test_servers_that_know_their_disks_went_back_sell_no_seat_again():
     cluster.restart()
     gate.syncs(40)
     time.sleep(5)
-    expect(result(cluster.device("till", "other").offer(2, seat("14C"))) != "confirmed", "14C is sold twice")
+    other = Device("other").open("--token", cluster.token("other", "till"))
+    assert other.delivers()
+    expect(not eventually(lambda: result(other.offer(2, seat("14C"))) == "confirmed", 5, 1), "14C is sold twice")
 
 
 @mark.fixed("record-2")

@@ -8,7 +8,7 @@ from pytest import mark
 from cases.rig import BEER, CONTROL, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.disks import noise
 from cases.test_forces import force_without_the_far_side, restock, two_offices
-from cases.test_minutes import ARENA, copy_disks, let_every_host_hear, put_disks_back
+from cases.test_minutes import ARENA, copy_disks, put_disks_back
 
 
 @mark.fixed("retake-1")
@@ -25,13 +25,12 @@ def test_stock_stays_in_doubt_when_the_member_that_is_away_is_replaced():
     cluster.kill(4)
     till.open()
     until(lambda: cluster.recovery()["unheard"] == ["till"], 1)
-    let_every_host_hear()
     assert result(other.open().sync().offer(2, seat("14B"))) == "none_now"
     if CONTROL:
         cluster.start(4)
     else:
         cluster.must("cluster", "replace", 4)
-    assert till.syncs()
+    until(till.is_withheld)
     sold = eventually(lambda: result(other.offer(2, seat("14B"))) == "confirmed", 10, 1)
     expect(not sold, f"with no flag, 14B is sold twice while its first till is away: {cluster.recovery()}")
 
@@ -89,7 +88,7 @@ def test_grants_wait_until_the_leader_has_a_missed_cut_that_has_turned_up():
     expect_a_found_cut_to_count(is_early=False)
 
 
-@mark.bug("retake-4-early", race=True)
+@mark.fixed("retake-4-early")
 def test_a_missed_cut_counts_although_it_turns_up_just_after_it_was_noted():
     expect_a_found_cut_to_count(is_early=not CONTROL)
 
@@ -114,13 +113,11 @@ def expect_a_found_cut_to_count(is_early):
     until(lambda: cluster.serves(1, 2, 3))
     till.open()
     until(lambda: cluster.recovery()["unheard"] == ["till"], 1)
-    if not is_early:
-        let_every_host_hear()
     leader = until(lambda: cluster.leaders(1, 2, 3).get("north"))
     cluster.network.allow(lambda caller, server: caller != "other" or server == leader % 3 + 1)
     other.open().sync()
     if is_early:
-        until(lambda: result(other.offer(0, seat("A1", "no-such-item"))) == "none_now")
+        assert result(other.offer(0, seat("A1", "no-such-item"))) == "none_now"
     assert result(other.offer(1, line("cap"))) == "none_now"
     if not CONTROL:
         cluster.network.throttle(lambda _, receiver: receiver == leader, 400_000)

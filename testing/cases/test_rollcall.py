@@ -183,7 +183,7 @@ def test_updating_a_till_of_the_first_release_that_was_put_back_does_not_make_it
     expect_no_refund_alone(cluster, desk, sale)
 
 
-@mark.bug("rollcall-7")
+@mark.fixed("rollcall-7")
 def test_a_doubt_about_stock_does_not_wait_for_a_till_that_was_revoked_before():
     cluster = Cluster()
     office, till, retired = cluster.office(shirt=5), cluster.device("till"), cluster.device("gate" if CONTROL else "till", "retired")
@@ -200,6 +200,9 @@ def test_a_doubt_about_stock_does_not_wait_for_a_till_that_was_revoked_before():
         shutil.rmtree(server.data)
         shutil.move(f"{server.data}.old", server.data)
     cluster.restart()
+    cluster.until_history_is("lost")
+    expect(eventually(lambda: not cluster.recovery()["unheard"], 30, 1), "the operator is told to wait for a till that was revoked")
+    cluster.end_doubt(till, office)
     sync(till, office)
     sells = eventually(lambda: result(till.offer(2, line("shirt"), wait_ms=3000)) == "confirmed", 20, 1)
     expect(sells, f"every device in use is back, and all stock waits for {cluster.recovery()['unheard']}")

@@ -68,6 +68,7 @@ def test_a_gateways_replacement_confirms_no_withdrawal_that_lost_history_took():
     until(lambda: withdraw() == 200, 1)
     office.sync()
     put_servers_back(cluster)
+    cluster.end_doubt(office)
     until(lambda: office.syncs() and "note-17" in str(office.attempt("fetch", prefixes=["gateway/"])), 1)
     gateway.stop()
     if CONTROL:

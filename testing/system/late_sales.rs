@@ -4,7 +4,7 @@ use seamline_core::protocol::{Cut, Hello, ToDevice, ToServer};
 use serde_json::{Value, json};
 
 use crate::harness::*;
-use crate::lost_disks::copy_all_disks;
+use crate::lost_disks::{copy_all_disks, until_withheld};
 use crate::recovery::accept_losing;
 use crate::restoring::{back_up, found, restore_with};
 
@@ -100,21 +100,19 @@ async fn with_a_lost_grant() -> (Cluster, Staff, Staff) {
     copy_all_disks(&mut cluster, "old", "data").await;
 
     eventually("the alarm", async || cluster.alarms().await.contains("Lost History: office")).await;
-    office.sync().await;
+    until_withheld(&mut office).await;
     let request = json!({ "op": "sell", "sale": sale("again"), "lines": [line("1A", 10)] });
-    eventually("a definite answer", async || {
-        let answer = office.ask(request.clone()).await;
-        assert_eq!(answer["outcome"], "refused", "the seat is sold again");
-        answer["reason"] == "none_now"
-    })
-    .await;
+    let answer = office.ask(request).await;
+    assert_eq!((&answer["outcome"], &answer["reason"]), (&json!("refused"), &json!("offline")), "{answer}");
     (cluster, office, till)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_unit_of_a_lost_grant_is_sold_again_once_the_servers_have_heard_that_history_is_lost() {
     let (cluster, mut office, mut till) = with_a_lost_grant().await;
-    till.go_online(&cluster, &[1, 2, 3]).await;
+    cluster.let_name_reach("till", &[1, 2, 3]);
+    until_withheld(&mut till).await;
+    cluster.order("recovery --accept-selling-twice").await;
     office.hold("1C").await;
     let again = json!({ "op": "sell", "sale": sale("again"), "lines": [line("1A", 10)] });
     assert_eq!(office.ask(again).await["outcome"], "refused");

@@ -20,6 +20,12 @@ pub async fn copy_all_disks(cluster: &mut Cluster, from: &str, to: &str) {
     cluster.until_all_serve().await;
 }
 
+/// Waits until a device has delivered all that it has to a cluster that shows it nothing.
+pub async fn until_withheld(device: &mut Staff) {
+    let waiting = json!({ "unreceived_groups": 0, "waiting_for": "the cluster's recovery from a restore" });
+    device.until(json!({ "op": "status" }), waiting).await;
+}
+
 #[tokio::test]
 async fn a_till_brings_its_lost_sales_back_and_an_alarm_names_the_seat_that_was_sold_again() {
     let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
@@ -36,7 +42,9 @@ async fn a_till_brings_its_lost_sales_back_and_an_alarm_names_the_seat_that_was_
 
     office.go_online(&cluster, &[1]).await;
     office.sell("again", &[line("1B", 100)]).await;
-    till.go_online(&cluster, &[1]).await;
+    cluster.let_name_reach("till", &[1]);
+    until_withheld(&mut till).await;
+    cluster.order("recovery --accept-selling-twice").await;
     till.sync().await;
     office.until(json!({ "op": "order", "sale": sale("lost") }), json!({})).await;
     office.until_stock("tour", "shirt", json!({ "sold": 1, "alarms": [] })).await;

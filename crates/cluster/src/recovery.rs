@@ -31,7 +31,7 @@ use seamline_store::{Frontier, State};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Current;
+use crate::{Current, Doubt};
 
 /// What a restore began from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -242,7 +242,7 @@ impl Reason {
 impl Current<'_> {
     /// Whether the latest cut may lack the causes of some of its groups, so that nobody may be shown it.
     pub fn is_recovering(&self) -> Result<bool> {
-        Ok(self.recovery_stage()? == Some(RecoveryStage::Open))
+        Ok(self.recovery_stage()? == Some(RecoveryStage::Open) || Doubt::load_count(self)?.is_open())
     }
 
     pub fn recovery_stage(&self) -> Result<Option<RecoveryStage>> {

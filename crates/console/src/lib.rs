@@ -110,7 +110,7 @@ pub enum Error {
     #[error("the role {0} is not for ticketing alone, so what it spends need not have an order")]
     NoTicketSeller(Role),
     #[error(
-        "the cluster shows nothing until it has recovered from its restore: see `seamline cluster recovery`"
+        "the cluster shows nothing until it has recovered from its restore or its lost history: see `seamline cluster recovery`"
     )]
     Recovering,
 }

@@ -1,4 +1,4 @@
-//! The alarms of a restored cluster: what its recovery waits for, and what an operator has given up. And that of stock in doubt.
+//! The alarms of a restored cluster: what its recovery waits for, and what an operator has given up. And that of lost history.
 
 use seamline_server::{Doubt, Missing, RecoveryStage};
 use seamline_stock_report::RowSource;
@@ -9,26 +9,38 @@ use crate::{Alarm, AlarmKind, Console};
 const NAMED_MAX: usize = 20;
 const ADVICE: &str = "It was restored, and shows no edit and grants no stock until nothing is missing. Let every device sync. \
     `seamline cluster recovery` lists what is missing, and with `--accept-losing-edits` gives that up.";
-const IN_DOUBT: &str = "Servers' disks have gone back, so units that look free may be sold. None is granted until every till \
-    has synced. `seamline cluster recovery` lists those that have not, and with `--accept-selling-twice` goes on without them.";
+const MISSED: &str = "A device was shown history that no server in reach has, so units that look free may be sold. None is granted. \
+    Start or replace the servers that are away. `seamline cluster recovery --accept-selling-twice` goes on without that history.";
+const IN_DOUBT: &str = "Servers' disks have gone back, so the cluster shows no edit and grants no stock. Let every device sync, \
+    and then run `seamline cluster recovery --accept-selling-twice`. Without the flag, it lists the tills that it knows to be away.";
+const FORKED: &str = "Servers' disks went back, a seam went on deciding, and its lost decisions have turned up. Its books are \
+    wrong, so the cluster shows no edit and grants no stock. Run `seamline backup`, and `seamline restore` that file.";
 pub(crate) const GIVEN_UP: &str = "A recovery from a restore has ended without all of its edits.";
 
 impl Console {
-    pub(crate) async fn doubt_alarm(&self) -> Option<Alarm> {
+    /// Whether the cluster is recovering, and the alarms for all that is missing. A root that cannot be read has an alarm of its own.
+    pub(crate) async fn recovery_alarms(&self) -> (bool, Vec<Alarm>) {
         let (scope, incarnation) = (self.lines.topology().root, self.lines.topology().incarnation);
-        let entries = self.read_all(Doubt::read(scope, incarnation)).await.ok()?;
-        let (doubt, missed) =
-            Doubt::list(incarnation, entries.iter().map(|entry| (entry.key.as_str(), &entry.row)));
-        (doubt.is_open() || !missed.is_empty()).then(|| Alarm {
+        let entries = self.read_all(Doubt::read(scope, incarnation)).await.unwrap_or_default();
+        let doubt = Doubt::of_rows(incarnation, entries.iter().map(|entry| (entry.key.as_str(), &entry.row)));
+        let detail = if doubt.is_forked {
+            FORKED
+        } else if doubt.is_open() {
+            IN_DOUBT
+        } else {
+            MISSED
+        };
+        let (is_open, mut alarms) = self.alarms_of_restore().await;
+        alarms.extend(doubt.stops_grants().then(|| Alarm {
             kind: AlarmKind::Recovering,
             subject: "all stock".into(),
             device: None,
-            detail: IN_DOUBT.into(),
-        })
+            detail: detail.into(),
+        }));
+        (is_open || doubt.stops_cuts(), alarms)
     }
 
-    /// Whether the cluster is recovering, and the alarms for all that is missing. A root that cannot be read has an alarm of its own.
-    pub(crate) async fn recovery_alarms(&self) -> (bool, Vec<Alarm>) {
+    async fn alarms_of_restore(&self) -> (bool, Vec<Alarm>) {
         let topology = self.lines.topology();
         if !topology.incarnation.is_restored() {
             return (false, Vec::new());

@@ -33,10 +33,17 @@ pub struct Report {
 pub struct Enrolments {
     /// How many there are.
     pub count: i64,
-    /// None of them enrolled after this time, by the clock of the server that it asked.
+    /// None of them enrolled after this time. Only servers of an earlier build read it.
     pub latest_unix_s: u64,
-    /// A hash of those that enrolled in that very second, unless they are many.
+    /// Their hash of those that enrolled in that very second.
     pub latest_hash: Option<WriterId>,
+}
+
+impl Enrolments {
+    /// So many, whenever they enrolled.
+    pub fn of_count(count: i64) -> Self {
+        Self { count, latest_unix_s: u64::MAX, latest_hash: None }
+    }
 }
 
 /// The parts of a device's past that it can neither bring back nor list, although its files are sound.

@@ -223,6 +223,15 @@ class Cluster:
         until(lambda: all(it["reason"] != "absent" or it["subject"] in away for it in self.recovery()["missing"]))
         self.recovery("--accept-losing-edits")
 
+    def until_history_is(self, stage: str) -> None:
+        until(lambda: self.recovery().get("history") == stage, 0.2)
+
+    def end_doubt(self, *back: Device) -> None:
+        """The operator's step after lost history, once these devices have delivered all that they have."""
+        self.until_history_is("lost")
+        until(lambda: all(device.is_withheld() for device in back))
+        assert self.recovery("--accept-selling-twice")["history"] == "accepted"
+
     def token(self, name: str, role: str, home: str = "north") -> str:
         return str(make_token(self.binary, self.folder, home, name, role))
 

@@ -135,6 +135,10 @@ class Device:
         """Whether all that it has saved gets a receipt. That need not be shown yet."""
         return eventually(lambda: bool(self.status("server")) and not self.status("unreceived_groups"), limit_s)
 
+    def is_withheld(self) -> bool:
+        """Whether all that it has is received by a cluster that shows it nothing."""
+        return "recovery" in str(self.status("waiting_for"))
+
     def put(self, key: str, value: str = "x") -> str:
         return str(self.ask("commit", edits=[{"set": key, "value": value}])["group"])
 

@@ -171,6 +171,8 @@ fn require_no_false_alarm(world: &mut World) -> Verdict {
     Rule::Soundness.require(is_true, || "a group was quarantined although its role allows it".into())?;
     let is_true = world.plan.theme == Theme::Forgery || world.coverage.times(DEVICE_NAMED) == 0;
     Rule::Soundness.require(is_true, || "an honest device was named for a forgery or a lost cut".into())?;
+    // No seed loses two disks at once, so none may need an operator's step, let alone a restore.
+    Rule::Soundness.require(!world.has_doubted(), || "the cluster has stopped for lost history".into())?;
     // Hosts mend a difference by themselves, which must not hide one that no forger made.
     let is_excused = world.plan.theme == Theme::Forgery || world.coverage.times(HOSTS_DIFFERED) == 0;
     Rule::Convergence.require(is_excused, || "hosts merged the same groups into different rows".into())

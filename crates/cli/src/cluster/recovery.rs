@@ -1,6 +1,7 @@
 //! `seamline cluster recovery`: lists what a cluster lacks after a restore or lost history, and gives that up on the operator's word.
 
 mod admissions;
+mod lost_history;
 
 use std::time::Duration;
 
@@ -8,14 +9,14 @@ use anyhow::Result;
 use futures::future::join_all;
 use seamline_core::protocol::Read;
 use seamline_core::receipts::Whose;
-use seamline_core::{Identity, ServerId, ServerInfo, Topology};
+use seamline_core::{ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{DeviceAnswer, DeviceCall, Doubt, Finding, Inquiry, Missing, Progress, RecoveryStage};
+use seamline_server::{DeviceAnswer, DeviceCall, Finding, Inquiry, Missing, Progress, RecoveryStage};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use self::admissions::LostAdmissions;
-use super::devices::roster_of;
+use self::lost_history::LostHistory;
 use super::operator::{Operator, POLL_INTERVAL};
 use crate::terminal::printable;
 
@@ -26,14 +27,13 @@ Let every device sync. If the rest will not come back, add --accept-losing-edits
 its sale, and a seat may have two tickets.";
 const ACCEPTED: &str = "The recovery has ended, and whatever is missing was given up. A device that returns still delivers its edits.
 Revoke those that will not, and unused tokens, by their ids, or the next restore will wait for them again.";
-const IN_DOUBT: &str = "No stock is granted until they have. If they stay away, withdraw what they sold, and add --accept-selling-twice.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// End the recovery now, although edits may then show without the missing ones that they rest on
     #[arg(long)]
     pub accept_losing_edits: bool,
-    /// After lost history, grant stock again now, although a till that is still away may have sold some of it
+    /// After lost history, show edits and grant stock again now, although a till that is still away may have sold some of it
     #[arg(long)]
     pub accept_selling_twice: bool,
     /// For programs
@@ -48,7 +48,10 @@ pub async fn run(
     if let Err(doubt) = operator.hear_all_receipts(Whose::Anyone).await? {
         eprintln!("Some devices may have delivered to servers that are out of touch: {doubt}");
     }
-    let unheard = unheard_tills(operator, accept_selling_twice).await?;
+    let mut history = LostHistory::find(operator).await?;
+    if accept_selling_twice {
+        history.give_up(operator).await?;
+    }
     let (mut stage, mut missing) = read(operator).await?;
     if stage == Some(RecoveryStage::Open) {
         let admissions = LostAdmissions::find(operator).await?;
@@ -75,17 +78,17 @@ pub async fn run(
             let (device, name) = (device.map(|it| it.to_string()), <&str>::from(reason));
             json!({ "subject": subject, "device": device, "reason": name, "detail": reason.to_string(), "incarnation": incarnation })
         };
-        let (missing, unheard) =
-            (Vec::from_iter(missing.iter().map(entry)), Vec::from_iter(unheard.iter().map(|it| &it.name)));
-        println!("{}", json!({ "stage": stage, "missing": missing, "unheard": unheard }));
+        let (missing, unheard) = (
+            Vec::from_iter(missing.iter().map(entry)),
+            Vec::from_iter(history.unheard.iter().map(|it| &it.name)),
+        );
+        println!(
+            "{}",
+            json!({ "stage": stage, "missing": missing, "unheard": unheard, "history": history.stage })
+        );
         return Ok(());
     }
-    for Identity { device, name, .. } in &unheard {
-        println!("{} ({device}): It has not synced since servers' disks went back.", printable(name));
-    }
-    if !unheard.is_empty() {
-        println!("{}", if accept_selling_twice { "Stock is granted again without them." } else { IN_DOUBT });
-    }
+    history.print();
     for Missing { incarnation, device, subject, reason } in &missing {
         let device = device.map(|device| format!(" ({device})")).unwrap_or_default();
         let is_earlier = *incarnation != operator.overview().placement.topology.incarnation;
@@ -102,33 +105,6 @@ pub async fn run(
         }
     );
     Ok(())
-}
-
-/// Those that a doubt about stock waits for. It then ends that doubt, if the operator has said so.
-async fn unheard_tills(operator: &mut Operator<'_>, is_accepted: bool) -> Result<Vec<Identity>> {
-    let Topology { root, incarnation, .. } = operator.overview().placement.topology;
-    let rows = operator.read_all(Doubt::read(root, incarnation)).await?;
-    let (doubt, mut unheard) = Doubt::list(incarnation, rows.iter().map(|it| (it.key.as_str(), &it.row)));
-    if doubt.is_open() {
-        (unheard, _) = roster_of(operator, DeviceCall::Unheard).await?;
-    } else if unheard.is_empty() {
-        return Ok(unheard);
-    } else {
-        eprintln!(
-            "A device was shown history that no server in reach has. Start or replace the servers that are away."
-        );
-    }
-    if unheard.is_empty() && !is_accepted {
-        eprintln!(
-            "Devices that enrolled in the lost history may not have synced, and no list names them. {IN_DOUBT}"
-        );
-    }
-    if is_accepted {
-        operator
-            .until_answered(root, &DeviceCall::EndDoubt, &DeviceAnswer::EndDoubt(Progress::Agreed))
-            .await?;
-    }
-    Ok(unheard)
 }
 
 async fn read(operator: &mut Operator<'_>) -> Result<(Option<RecoveryStage>, Vec<Missing>)> {

@@ -7,7 +7,8 @@
 //! The sale's till may never come back, and the refund must still reach the gates. So a device that has neither found nor
 //! delivered anything more for [`PATIENCE`] uploads all that it has.
 //!
-//! This is only for history that was lost with no restore. After a restore, the cluster's recovery awaits every cause.
+//! This is only for a device whose loss stops no server: it has no proof, or an operator has gone on without it. A cluster that is
+//! recovering shows nothing, so it may be sent groups in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -135,7 +136,7 @@ impl<S: Storage> Replica<S> {
         if std::mem::replace(&mut self.causes.received, self.outbox.received()) < self.outbox.received() {
             self.causes.give_up_at = None;
         }
-        if *self.causes.give_up_at.get_or_insert(now + PATIENCE) <= now {
+        if *self.causes.give_up_at.get_or_insert(now + PATIENCE) <= now || self.uplink.is_recovering() {
             self.causes.give_up();
         }
         if self.causes.request.is_none()

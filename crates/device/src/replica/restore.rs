@@ -76,7 +76,7 @@ impl<S: Storage> Replica<S> {
         Ok(self.io.storage().get(&Table::Gap.key())?.is_some())
     }
 
-    /// Whether its server has said that the cluster is recovering from a restore. It then counts as offline.
+    /// Whether its server has said that the cluster is recovering from a restore, or from lost history. It then counts as offline.
     pub fn is_recovering(&self) -> bool {
         self.uplink.is_recovering()
     }

@@ -57,7 +57,7 @@ pub enum WaitingFor {
     CatchUp,
     /// A cut that includes its received groups.
     Cut,
-    /// The end of its cluster's recovery from a restore: the other devices, or an operator.
+    /// The end of its cluster's recovery from a restore or from lost history: the other devices, or an operator.
     Recovery,
     /// A host of the home that it has moved from, to take the edits that it made there.
     FormerHome,

@@ -34,10 +34,10 @@ pub(super) struct Feed {
     pub marks: BTreeMap<WriterId, u64>,
     pub late: LateGroups,
     has_told_marks: bool,
-    /// Whether the cluster is recovering from a restore.
+    /// Whether the cluster is recovering from a restore, or from lost history.
     pub is_withheld: bool,
-    /// The count of enrolments that the device was last told. None if its link cannot carry one.
-    pub enrolments: Option<Enrolments>,
+    /// The count of enrolments that the device was last told.
+    enrolments: i64,
     /// Answers that must follow the next cut.
     pub after_cut: Vec<ToDevice>,
     /// Whether a cut is owed even if it is empty.
@@ -86,7 +86,7 @@ impl Feed {
             late,
             has_told_marks: false,
             is_withheld: false,
-            enrolments: None,
+            enrolments: 0,
             after_cut: Vec::new(),
             is_owed: true,
             window: Window::default(),
@@ -146,10 +146,9 @@ impl Feed {
             || !(self.late.are_all_merged() || awaits_answer || fail_point!("cut-before-late-groups"))
     }
 
-    pub fn tell_enrolments(&mut self, enrolments: Enrolments, outbox: &mut Outbox) {
-        if let Some(told) = self.enrolments.as_mut().filter(|told| **told != enrolments) {
-            *told = enrolments;
-            outbox.tell_device(self.session, ToDevice::Enrolments(enrolments));
+    pub fn tell_enrolments(&mut self, count: i64, outbox: &mut Outbox) {
+        if std::mem::replace(&mut self.enrolments, count) != count {
+            outbox.tell_device(self.session, ToDevice::Enrolments(Enrolments::of_count(count)));
         }
     }
 

@@ -6,7 +6,7 @@
 //!
 //! | this server lacks the group, and the device | so |
 //! | --- | --- |
-//! | keeps it | the device starts over, as after a [lost cut](super::lost_cuts), and offers it again |
+//! | keeps it | the device starts over, as after a [lost cut](super::lost_history), and offers it again |
 //! | has dropped it | there is a gap that nobody can fill, which raises the same alarm |
 
 use seamline_cluster::{Action, Current, SessionId};
@@ -103,14 +103,14 @@ impl Sessions {
     }
 
     pub(super) fn raise_lost_history(&mut self, id: SessionId, current: &Current) {
-        let is_news = self.lost_cuts.list(&self.sessions[&id].identity, current.now);
+        let is_news = self.lost_history.cuts.list(&self.sessions[&id].identity, current.now);
         self.outbox.counts.lost_cuts += u64::from(is_news);
     }
 
     /// Raises the alarm, and has a waiting device start over if that alarm is on the disk. Call it until the session ends.
     pub(super) fn start_over(&mut self, id: SessionId, current: &Current) {
         self.raise_lost_history(id, current);
-        if self.lost_cuts.is_on_disk(self.sessions[&id].identity.device) {
+        if self.lost_history.cuts.is_on_disk(self.sessions[&id].identity.device) {
             self.close_with(id, ToDevice::StartOver(current.topology.clone()));
         }
     }

@@ -14,7 +14,7 @@ use seamline_cluster::{
 };
 use seamline_core::protocol::{Goodbye, Hello, ReadError, ToDevice, ToServer};
 use seamline_core::roll::{Memory, Report};
-use seamline_core::{Dot, Edit, Format, Group, Identity, Op, codec, fail_point};
+use seamline_core::{Dot, Edit, Group, Identity, Op, codec, fail_point};
 use seamline_store::disk::Result;
 
 use super::past::{Verdict, last_of_runs};
@@ -44,30 +44,20 @@ impl RollCall {
 }
 
 impl Sessions {
-    /// Counts a device, with the time of its enrolment. It is mute if it is counted again and reports no count of its own.
-    pub fn count_enrolment(
-        &mut self,
-        identity: &Identity,
-        unix_s: u64,
-        is_mute: bool,
-        current: &Current,
-    ) -> Result<()> {
-        if current.format() >= Format::V35 && !identity.is_errand() {
-            for group in current.count_of_enrolment(identity.device, unix_s, is_mute)? {
-                self.uploads.clerk.submit(group);
-            }
+    pub fn count_enrolment(&mut self, identity: &Identity, current: &Current) -> Result<()> {
+        if identity.is_errand() {
+            return Ok(());
         }
-        Ok(())
+        self.submit_once(current.count_of_enrolment(identity.device), current)
     }
 
     /// Takes a greeting as its device's answer to the latest roll.
     pub(super) fn take_answer(&mut self, id: SessionId, verdict: Verdict, current: &Current) -> Result<()> {
         self.roll_call.due.remove(&id);
         self.note_move(id, current)?;
-        self.note_lost_enrolments(id, current)?;
         let Some(stage) = current.recovery_stage()? else { return Ok(()) };
         let Some(recovery) = Recovery::load(current.state, current.topology.root)? else { return Ok(()) };
-        let Session { identity, entitlement, link, past, report, .. } = &self.sessions[&id];
+        let Session { identity, entitlement, report, .. } = &self.sessions[&id];
         let has_row = |key: &str| current.state.row(current.topology.root, key).map(|row| row.is_written());
         let key = missing(&recovery, identity, Reason::Absent).key();
         let is_absent = has_row(&key)?;
@@ -82,20 +72,13 @@ impl Sessions {
         let mut reasons = Vec::from_iter(is_unlisted.then_some(Reason::Unlisted));
         // A second copy of a device may call after the first is back.
         if has_past && (is_absent || (stage == RecoveryStage::Open && entitlement.bar.is_none())) {
-            // A later library's next report says whether it had anything to give up.
-            let gives_up = goes_back
-                && link.agreed < Format::V35
-                && past.requeued_from.is_some_and(|it| recovery.is_about(it));
-            let has_gap = matches!(verdict, Verdict::Gap)
-                || (is_absent && gives_up)
-                || lacks_undone_group(identity, report, &recovery, current)?;
+            let has_gap =
+                matches!(verdict, Verdict::Gap) || lacks_undone_group(identity, report, &recovery, current)?;
             reasons.extend(has_gap.then_some(Reason::Gap));
             reasons.extend(losses(report, &recovery, current)?);
         }
         if is_absent && entitlement.bar.is_some() {
             reasons.push(Reason::Barred);
-        } else if is_absent && has_past && link.agreed < Format::V35 {
-            reasons.push(Reason::OldLibrary);
         } else if is_absent && !goes_back && entitlement.enrolled_in() < recovery.incarnation {
             // One that has enrolled since cannot answer for whoever had its token before.
             let op = Op::Remove { replaces: current.state.row(current.topology.root, &key)?.dots() };
@@ -150,19 +133,6 @@ impl Sessions {
         self.submit_once(Recovery::group(current.topology, edits.into()), current)
     }
 
-    /// Takes the word of a device that has started over, and had been told of enrolments that the root lacks.
-    fn note_lost_enrolments(&mut self, id: SessionId, current: &Current) -> Result<()> {
-        let Session { identity, entitlement, report, .. } = &self.sessions[&id];
-        let (told_in, told) = report.enrolments;
-        if told_in == current.topology.incarnation
-            && entitlement.bar.is_none()
-            && current.lacks_enrolments(told)?
-        {
-            self.await_enrolments(identity.device, told, current)?;
-        }
-        Ok(())
-    }
-
     /// None if the greeting names no late group, or may have left some out.
     fn last_late_group(&self, id: SessionId) -> Option<Dot> {
         let (Identity { device, .. }, hello) = self.greeting(id);
@@ -170,23 +140,20 @@ impl Sessions {
         last.map(|group| group.dot(*device))
     }
 
-    pub(super) fn greeting(&self, id: SessionId) -> (&Identity, &Hello) {
+    fn greeting(&self, id: SessionId) -> (&Identity, &Hello) {
         let Session { identity, phase: Phase::Waiting(hello), .. } = &self.sessions[&id] else {
             unreachable!("the session is waiting")
         };
         (identity, hello)
     }
 
-    /// Readies a feed that has just opened for the next recovery, and keeps cuts from it during this one.
+    /// Keeps cuts from a feed that has just opened, during a recovery or after lost history.
     pub(super) fn prepare_feed(&mut self, id: SessionId, current: &Current) -> Result<()> {
-        let knows_recoveries = self.sessions[&id].link.agreed >= Format::V35;
-        if knows_recoveries {
-            self.cuts.tell_enrolments(id);
-        }
-        if current.is_recovering()? && !fail_point!("cut-during-recovery") {
+        let is_recovering = current.recovery_stage()? == Some(RecoveryStage::Open);
+        if (is_recovering && !fail_point!("cut-during-recovery")) || self.lost_history.stops_cuts() {
             self.roll_call.withheld.insert(id);
             self.cuts.set_withheld(id, true, current.now);
-            self.answer(id, knows_recoveries.then_some(ToDevice::Recovering));
+            self.answer(id, [ToDevice::Recovering]);
         }
         Ok(())
     }
@@ -217,7 +184,7 @@ impl Sessions {
         if !current.state.hosts(current.topology.root) {
             return Ok(());
         }
-        if current.is_recovering()? && self.is_nothing_missing(current)? {
+        if current.recovery_stage()? == Some(RecoveryStage::Open) && self.is_nothing_missing(current)? {
             self.uploads.clerk.submit(current.end_of_recovery(RecoveryStage::Whole)?);
         }
         self.follow_recovery(current)
@@ -229,7 +196,8 @@ impl Sessions {
             return Ok(());
         }
         let stage = current.recovery_stage()?;
-        if stage > Some(RecoveryStage::Open) {
+        let is_over = current.state.hosts(current.topology.root) && stage != Some(RecoveryStage::Open);
+        if is_over && !self.lost_history.stops_cuts() {
             for id in std::mem::take(&mut self.roll_call.withheld) {
                 self.cuts.set_withheld(id, false, current.now);
             }
@@ -291,10 +259,7 @@ impl Sessions {
     }
 
     pub(super) fn submit_once(&mut self, group: Group, current: &Current) -> Result<()> {
-        if current.format() >= Format::V35 && !current.state.is_merged(group.home, group.dot)? {
-            self.uploads.clerk.submit(group);
-        }
-        Ok(())
+        self.uploads.clerk.submit_once(group, current)
     }
 }
 

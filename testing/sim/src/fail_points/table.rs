@@ -135,6 +135,15 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("lost-grant-stays-on-sale", lost_cuts::a_seat_that_an_outbox_sold_on_a_lost_grant_is_not_sold_again, &[NoOversell]),
     Guard::scene("salvage-drops-covered-groups", lost_cuts::nor_is_it_if_its_till_has_been_salvaged, &[NoOversell]),
     Guard::scene("salvaged-sale-stays-on-sale", lost_cuts::nor_is_it_if_its_till_has_been_salvaged, &[NoOversell]),
+    // A doubt stops cuts, and no device starts over until it has done so at every member.
+    Guard::scene("cut-during-doubt", lost_cuts::nothing_is_shown_until_an_operator_ends_a_doubt, &[Causality]),
+    Guard::scene("start-over-before-all-have-stopped", lost_cuts::nothing_is_shown_until_an_operator_ends_a_doubt, &[Causality]),
+    // A host that meets two decisions with one number stops the cluster.
+    Guard::scene("fork-goes-unnoticed", lost_cuts::a_forked_seam_sells_nothing_whatever_the_flag, &[NoOversell]),
+    // One absent member explains no missed cut, even if it wrote that.
+    Guard::scene("absent-writer-explains-a-cut", lost_cuts::grants_wait_for_a_missed_cut_and_go_on_unaided, &[NoOversell]),
+    // A leader lends nothing until its own cut says that the doubt has ended.
+    Guard::scene("leader-lends-during-doubt", lost_cuts::a_leader_that_lags_lends_nothing_that_was_sold_in_lost_history, &[NoOversell]),
     // That sale is no double spend.
     Guard::scene("use-of-lost-right-is-a-double-spend", lost_cuts::a_till_that_sold_once_on_a_lost_grant_is_not_accused, &[Alarm]),
 

@@ -56,8 +56,29 @@ pub(crate) fn a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again() -> Verdict 
 #[cfg_attr(test, test)]
 pub(crate) fn nor_is_it_if_its_till_has_been_salvaged() -> Verdict {
     let script = include_str!("../../traces/claims/lost-grant.txt").replace("route till\n", "");
+    let script = script.replace("await s1 heard till\naccept_selling_twice s1\n", "");
     // The sync of a later edit keeps the power cut from putting the sale back.
     let salvage =
         "till synced\nroute till\nput till later\nawait till saved\ncrash till\nsalvage till\nstart till";
     play(&script.replace("till saved", salvage), Rule::NoOversell)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn nothing_is_shown_until_an_operator_ends_a_doubt() -> Verdict {
+    play(include_str!("../../traces/replication/doubt-shows-nothing.txt"), Rule::Causality)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_forked_seam_sells_nothing_whatever_the_flag() -> Verdict {
+    play(include_str!("../../traces/claims/forked-seam.txt"), Rule::NoOversell)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn grants_wait_for_a_missed_cut_and_go_on_unaided() -> Verdict {
+    play(include_str!("../../traces/claims/missed-cut-turns-up.txt"), Rule::NoOversell)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_leader_that_lags_lends_nothing_that_was_sold_in_lost_history() -> Verdict {
+    play(include_str!("../../traces/claims/leader-lags-after-a-doubt.txt"), Rule::NoOversell)
 }

@@ -141,6 +141,22 @@ impl Cluster {
         Ok(())
     }
 
+    /// The operator's step after lost history. Like the command, it gives up if a seam has forked.
+    pub fn accept_selling_twice(&mut self, server: ServerId) -> Result {
+        let (root, end) = (self.network.topology.root, self.network.now + AWAIT_TIME_MAX);
+        while self.network.now < end {
+            let now = self.network.now;
+            if self.host(server)?.end_doubt(root, now)? {
+                return Ok(());
+            }
+            self.run_for(Duration::from_millis(100))?;
+            if Condition::parse(&format!("s{server} forked")).holds(self)? {
+                return Ok(());
+            }
+        }
+        Err("the doubt does not end".into())
+    }
+
     pub fn add_rule(&mut self, rule: Rule) -> Result {
         self.network.rules.push(rule);
         Ok(())
@@ -177,10 +193,14 @@ impl Cluster {
     pub fn check_alarms(&self) -> Result {
         for status in self.hosts.values().filter_map(|host| host.status(self.network.now)) {
             let counters = &status.counters;
-            let alarms = [("double_spend", counters.double_spends), ("lost_history", counters.lost_cuts)];
+            let alarms = [
+                ("forked", counters.digests_differed),
+                ("double_spend", counters.double_spends),
+                ("lost_history", counters.lost_cuts),
+            ];
             let is_expected =
                 |alarm: &str| self.expected.contains(&[format!("s{}", status.id), alarm.into()]);
-            if counters.digests_differed + counters.forged_groups > 0
+            if counters.forged_groups > 0
                 || alarms.iter().any(|&(alarm, count)| count > 0 && !is_expected(alarm))
             {
                 return Err(format!("s{} raised an alarm: {:?}", status.id, status.counters).into());

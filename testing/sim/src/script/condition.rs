@@ -80,6 +80,21 @@ fn of_sale(sale: &Sale, words: &[&str]) -> Result<bool> {
 
 fn of_server(server: ServerId, words: &[&str], cluster: &mut Cluster) -> Result<bool> {
     let now = cluster.network.now;
+    if let ["heard", name] = words {
+        let (device, topology) = (cluster.handheld(name)?.identity.device, cluster.network.topology.clone());
+        let host = cluster.host(server)?;
+        let key = host.doubt(&topology, now)?.key_of_device(device);
+        return host.has_row(topology.root, &key, now);
+    }
+    if let [word @ ("misses_a_cut" | "in_doubt" | "forked")] = words {
+        let topology = cluster.network.topology.clone();
+        let doubt = cluster.host(server)?.doubt(&topology, now)?;
+        return Ok(match *word {
+            "misses_a_cut" => !doubt.missed.is_empty(),
+            "in_doubt" => doubt.is_open(),
+            _ => doubt.is_forked,
+        });
+    }
     let host = cluster.host(server)?;
     let status = host.status(now);
     match words {

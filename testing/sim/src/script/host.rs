@@ -1,8 +1,11 @@
 //! One server's machine: its disk, and the process if it is running.
 
 use seamline_core::protocol::{Goodbye, Read, ToDevice};
-use seamline_core::{Format, Identity, LaneId, Moment, Scope, ServerId};
-use seamline_server::{Action, Event, Finding, Inquiry, Server, Settings, Status, Tuning};
+use seamline_core::{Format, Identity, LaneId, Moment, Scope, ServerId, Topology};
+use seamline_server::{
+    Action, DeviceAnswer, DeviceCall, Doubt, Event, Finding, Inquiry, Progress, Server, Settings, Status,
+    Tuning,
+};
 
 use super::Result;
 use super::network::{Arrival, Network, Node};
@@ -99,6 +102,22 @@ impl Host {
         let Some(server) = &mut self.server else { return Ok(false) };
         let read = Read { scope, keys: vec![key.to_owned()], prefixes: Vec::new(), after: None };
         Ok(matches!(server.inquire(&Inquiry::Read(read), now)?, Finding::Page(page) if !page.rows.is_empty()))
+    }
+
+    /// What its root says of lost history. Nothing, if it cannot be read.
+    pub fn doubt(&mut self, topology: &Topology, now: Moment) -> Result<Doubt> {
+        let Some(server) = &mut self.server else { return Ok(Doubt::default()) };
+        let read = Inquiry::Read(Doubt::read(topology.root, topology.incarnation));
+        let Finding::Page(page) = server.inquire(&read, now)? else { return Ok(Doubt::default()) };
+        Ok(Doubt::of_rows(topology.incarnation, page.rows.iter().map(|it| (it.0.as_str(), &it.1))))
+    }
+
+    /// Makes the call that ends a doubt, and returns whether it has ended.
+    pub fn end_doubt(&mut self, root: Scope, now: Moment) -> Result<bool> {
+        let answer =
+            self.server.as_mut().ok_or("that server is down")?.devices(root, DeviceCall::EndDoubt, now)?;
+        self.wake_at = Some(now);
+        Ok(answer == DeviceAnswer::EndDoubt(Progress::Agreed))
     }
 
     /// `caller` is the device at the other end, if the arrival came on a connection.

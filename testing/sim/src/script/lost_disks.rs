@@ -86,8 +86,23 @@ impl Play {
         })
     }
 
+    /// Once history may be lost, the operator ends any doubt that keeps it waiting for five seconds, whoever is still away.
     fn wait(&mut self, condition: &str) -> Result {
-        self.cluster.run_until(&Condition::parse(condition))
+        for tick in 1..=1200 {
+            if self.losses == 0 || self.holds(condition)? {
+                break;
+            }
+            self.cluster.run_for(Duration::from_millis(100))?;
+            if tick % 50 == 0 && self.holds("s1 in_doubt and s2 in_doubt and s3 in_doubt")? {
+                self.cluster.accept_selling_twice(ServerId(1))?;
+            }
+        }
+        let condition = Condition::parse(condition);
+        if self.losses == 0 {
+            self.cluster.run_until(&condition)
+        } else {
+            condition.require(&mut self.cluster)
+        }
     }
 
     fn holds(&mut self, condition: &str) -> Result<bool> {
@@ -299,6 +314,8 @@ impl Play {
             servers.iter().try_for_each(|&server| self.cluster.start(&Node::Server(server)))?;
             self.wait("s1 whole and s2 whole and s3 whole")?;
         }
+        // A device may have seen a batch that is now bad in every log.
+        self.losses += 1;
         self.cluster.route("judge", servers)?;
         self.wait("judge synced")?;
         let mut has_sold = false;

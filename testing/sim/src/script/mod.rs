@@ -71,6 +71,7 @@ pub enum Command {
     Restore(String),
     Swap(String),
     Salvage(String),
+    AcceptSellingTwice(String),
 
     Trace(#[arg(optional)] Vec<String>),
     Advance(String),
@@ -157,6 +158,7 @@ fn carry_out(command: &Command, cluster: &mut Cluster) -> Result {
         Command::Wipe(name) => cluster.host(parse_server(name)?)?.wipe(),
         Command::Swap(name) => cluster.host(parse_server(name)?)?.swap(),
         Command::Salvage(device) => cluster.handheld(device)?.salvage(&[handheld::LAST_CUT_KEY]),
+        Command::AcceptSellingTwice(name) => cluster.accept_selling_twice(parse_server(name)?),
         Command::BackUp(name) => match cluster.node(name)? {
             Node::Server(server) => cluster.host(server)?.back_up(),
             Node::Device(device) => cluster.handheld(&device)?.back_up(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seamline_core::{EditionId, Incarnation, Issuance, ServerId};
 use seamline_server::{
-    DeviceCall, Inquiry, Missing, NotedChange, OperatorChange, Reason, Records, RecoveryStage,
+    DeviceCall, Doubt, Inquiry, Missing, NotedChange, OperatorChange, Reason, Records, RecoveryStage,
 };
 
 use super::inspector::read_whole;
@@ -38,6 +38,20 @@ impl World {
         let server = self.host(id).server.as_mut()?;
         let rows = read_whole(Missing::read(root), |read| server.inquire(&Inquiry::Read(read), now).ok())?;
         Some(Missing::list(rows.iter().map(|keyed| (keyed.0.as_str(), &keyed.1))))
+    }
+
+    /// Whether any server has begun a doubt, or has taken a seam for forked.
+    pub fn has_doubted(&mut self) -> bool {
+        let (root, incarnation) = (self.plan.topology.root, self.plan.topology.incarnation);
+        self.servers().into_iter().any(|id| {
+            let now = self.hosts[&id].machine.clock.read(self.now);
+            let Some(server) = self.host(id).server.as_mut() else { return false };
+            let rows = read_whole(Doubt::read(root, incarnation), |read| {
+                server.inquire(&Inquiry::Read(read), now).ok()
+            });
+            let doubt = Doubt::of_rows(incarnation, rows.iter().flatten().map(|it| (it.0.as_str(), &it.1)));
+            doubt.count > 0 || doubt.is_forked
+        })
     }
 
     /// Gives up the devices that a server names, and no other.

@@ -3,7 +3,7 @@
 //! A cut is on two disks, so it takes the loss of both: servers that die while cut off, disks that are rolled back, or a
 //! batch that is damaged in every log. The device would wait for ever, and its outbox with it. So it is told to start
 //! over, as after a restore, and that raises an alarm. The device then has no trace of its loss, so the alarm is on the disk first.
-//! From format 35 on the root records it too, since that disk may be lost.
+//! The root records it too, since that disk may be lost.
 //!
 //! A cut counts as lost only while every member serves, none has it, and whoever writes its lane has lately said so. A server that is merely
 //! away therefore keeps the device waiting, until an operator removes it. If that server brings the cut after all, the
@@ -16,32 +16,27 @@ use std::time::Duration;
 
 use seamline_cluster::{BEREFT_PREFIX, Current};
 use seamline_core::protocol::Hello;
-use seamline_core::{
-    DeviceId, Dot, Edit, Format, Group, Identity, LaneId, Moment, Op, Position, WriterId, codec,
-};
+use seamline_core::{DeviceId, Dot, Edit, Group, Identity, LaneId, Moment, Op, Position, WriterId, codec};
 use seamline_log::Census;
 use seamline_store::disk::Result;
 
-use super::{Phase, Session, Sessions};
+use super::Sessions;
+use crate::access::Clerk;
 
 /// For how many timeouts a cut must be nowhere. Gossip is old, and a log that was damaged takes three to go on.
-pub(super) const TIMEOUTS: u32 = 5;
+const TIMEOUTS: u32 = 5;
 /// The same if a server that is no longer a member may have it. When a partition ends, its devices may come first.
 const TIMEOUTS_FOR_REMOVED: u32 = 15;
 /// A device tries each host in turn, so its wait is remembered between its calls.
-pub(super) const REMEMBERED_TIME: Duration = Duration::from_secs(600);
+const REMEMBERED_TIME: Duration = Duration::from_secs(600);
 /// How many devices a status lists. The log has them all.
 const LISTED_MAX: usize = 100;
 /// A restart ends a device's alarm only once a server has shown it for so long on end.
 const SHOWN_TIME_MIN: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
-pub(super) struct LostCuts {
+pub(crate) struct LostCuts {
     waits: BTreeMap<DeviceId, Wait>,
-    /// For each device, a [missed](super::missed_cuts) cut, and since when.
-    pub missed: BTreeMap<DeviceId, (Position, Moment)>,
-    /// Since when every member has been back while the root records a missed cut.
-    pub reunited_at: Option<Moment>,
     /// For each lane, the latest cut that a device has had to wait for here, with the device's name and when.
     awaited: BTreeMap<LaneId, (u64, String, Moment)>,
     /// The devices that have lost a cut, or say so.
@@ -89,7 +84,7 @@ impl Awaited {
 }
 
 /// The cuts that a device has seen, staged rows too.
-pub(super) fn seen(hello: &Hello) -> impl Iterator<Item = Position> {
+pub(crate) fn seen(hello: &Hello) -> impl Iterator<Item = Position> {
     let staged = hello.shapes.iter().filter_map(|watched| Some(watched.staged.as_ref()?.latest));
     hello.shown.iter().map(|shown| shown.position).chain(staged)
 }
@@ -97,53 +92,54 @@ pub(super) fn seen(hello: &Hello) -> impl Iterator<Item = Position> {
 impl Sessions {
     /// The cuts that devices have lately waited for, with their names. An operator's vouch must account for those that no server has.
     pub fn awaited_cuts(&self, now: Moment) -> impl Iterator<Item = (&str, Position)> {
-        let recent = self.lost_cuts.awaited.iter().filter(move |(_, (.., at))| now - *at < REMEMBERED_TIME);
+        let recent =
+            self.lost_history.cuts.awaited.iter().filter(move |(_, (.., at))| now - *at < REMEMBERED_TIME);
         recent.map(|(&lane, (number, name, _))| (name.as_str(), Position { lane, number: *number }))
     }
+}
 
+/// For how long a cut, or else a topology, must be nowhere.
+pub(super) fn patience_for(cut: Option<Position>, census: &Census, current: &Current) -> Duration {
+    let is_members = cut.is_some_and(|cut| current.topology.servers.contains_key(&cut.lane.server));
+    census.timeout * if is_members { TIMEOUTS } else { TIMEOUTS_FOR_REMOVED }
+}
+
+impl LostCuts {
     /// Has the root record each device that has raised the alarm. Every server makes the same group of that, so it is merged once.
-    pub(super) fn record_lost_history(&mut self, current: &Current) -> Result<()> {
+    pub fn record(&mut self, clerk: &mut Clerk, current: &Current) -> Result<()> {
         let (root, incarnation) = (current.topology.root, current.topology.incarnation);
-        if current.format() < Format::V35 || !current.state.hosts(root) {
-            return Ok(());
-        }
-        while let Some((device, identity)) = self.lost_cuts.unrecorded.pop_first() {
+        while let Some((device, identity)) = self.unrecorded.pop_first() {
             let key = format!("{BEREFT_PREFIX}{device}/{incarnation}");
             let op = Op::Write { replaces: Vec::new(), value: codec::encode(&identity).into() };
             let edit = Edit { scope: root, key, op };
             let writer = WriterId::of_seam(root).derive("bereft", &codec::encode(&edit));
-            let dot = Dot { writer, sequence: 1 };
-            if !current.state.is_merged(root, dot)? {
-                self.uploads.clerk.accepted.push_back(Group { dot, home: root, edits: vec![edit] });
-            }
+            clerk.submit_once(
+                Group { dot: Dot { writer, sequence: 1 }, home: root, edits: vec![edit] },
+                current,
+            )?;
         }
         Ok(())
     }
 
-    pub(super) fn note_awaited_cuts(&mut self, current: &Current) {
-        let awaited = &mut self.lost_cuts.awaited;
-        let is_lacking = |cut: &Position| !current.state.frontier().includes(*cut);
-        awaited.retain(|&lane, &mut (number, _, at)| {
-            current.now - at < REMEMBERED_TIME && is_lacking(&Position { lane, number })
-        });
-        for id in &self.waiting {
-            let Session { identity, phase: Phase::Waiting(hello), .. } = &self.sessions[id] else { continue };
-            for Position { lane, number } in seen(hello).filter(is_lacking) {
-                if awaited.get(&lane).map_or(awaited.len() < LISTED_MAX, |(known, ..)| *known <= number) {
-                    awaited.insert(lane, (number, identity.name.clone(), current.now));
-                }
+    pub fn note_awaited(&mut self, identity: &Identity, hello: &Hello, current: &Current) {
+        let awaited = &mut self.awaited;
+        for Position { lane, number } in seen(hello).filter(|&cut| !current.state.frontier().includes(cut)) {
+            if awaited.get(&lane).map_or(awaited.len() < LISTED_MAX, |(known, ..)| *known <= number) {
+                awaited.insert(lane, (number, identity.name.clone(), current.now));
             }
         }
     }
-}
 
-impl LostCuts {
     pub fn is_idle(&self) -> bool {
-        self.waits.is_empty() && self.missed.is_empty() && self.reunited_at.is_none()
+        self.waits.is_empty()
     }
 
     /// Ends the waits for what may yet come. Call it at every tick, unless it is idle.
     pub fn tick(&mut self, census: Option<&Census>, current: &Current) {
+        self.awaited.retain(|&lane, &mut (number, _, at)| {
+            current.now - at < REMEMBERED_TIME
+                && !current.state.frontier().includes(Position { lane, number })
+        });
         self.waits.retain(|_, wait| {
             current.now - wait.asked_at < REMEMBERED_TIME
                 && census.is_some_and(|census| wait.awaited.is_nowhere(census, current))
@@ -161,15 +157,8 @@ impl LostCuts {
             *wait = fresh();
         }
         wait.asked_at = now;
-        let is_members =
-            matches!(awaited, Awaited::Cut(it) if current.topology.servers.contains_key(&it.lane.server));
-        let timeouts = if is_members { TIMEOUTS } else { TIMEOUTS_FOR_REMOVED };
-        census.is_complete && now - wait.since >= timeouts * census.timeout
-    }
-
-    /// Whether it was this cut that a device was last [judged](Self::judge) by.
-    pub fn has_lost(&self, device: DeviceId, cut: Position) -> bool {
-        self.waits.get(&device).is_some_and(|wait| wait.awaited == Awaited::Cut(cut))
+        let cut = if let Awaited::Cut(cut) = awaited { Some(cut) } else { None };
+        census.is_complete && now - wait.since >= patience_for(cut, census, current)
     }
 
     /// Raises the alarm. Returns whether it is news.

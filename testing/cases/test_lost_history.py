@@ -1,0 +1,204 @@
+"""What only an operator's step ends after servers' disks have gone back, what needs no step, and what no step can end."""
+
+import shutil
+import time
+
+from pytest import mark
+
+from cases.rig import CONTROL, NEW, V35, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig.device import Device
+from cases.rig.processes import shifted_clock
+from cases.test_minutes import ARENA, copy_disks, put_disks_back
+
+
+def sells(till: Device, id: int, label: str, limit_s: int = 10) -> bool:
+    return bool(eventually(lambda: result(till.offer(id, seat(label), wait_ms=2000)) == "confirmed", limit_s, 1))
+
+
+def fork_a_seam(has_witness: bool, has_early_grant: bool) -> tuple[Cluster, Device, Device]:
+    """Three of four disks go back to before a sale of 14C. The seam may grant a cap. Then the fourth server brings the history."""
+    cluster = Cluster(spares=[4])
+    cluster.office(arena=ARENA, cap=100).close()
+    till, other = cluster.device("till"), cluster.device("till", "other").sync().close()
+    copy_disks(cluster)
+    till.sync().sell(1, seat("14C"))
+    till.sync().close()
+    time.sleep(2)  # Server 4 gets the last batches.
+    cluster.kill()
+    for number in 1, 2, 3:
+        shutil.rmtree(data := cluster.servers[number].data)
+        shutil.move(f"{data}.old", data)
+    cluster.start(1, 2, 3)
+    until(lambda: cluster.serves(1, 2, 3))
+    other.open()
+    if has_early_grant:
+        until(lambda: result(other.offer(0, line("cap"))) == "confirmed", 1)
+        assert other.syncs()
+    if has_witness:
+        till.open()
+        until(lambda: cluster.recovery()["unheard"] == ["till"], 1)
+    cluster.start(4)
+    cluster.wait_until_well()
+    return cluster, till, other
+
+
+@mark.fixed("fork-1")
+@mark.parametrize("has_witness", [True, False])
+def test_a_forked_seam_sells_no_seat_twice_with_the_flag_or_without(has_witness: bool) -> None:
+    """In the control the seam decides nothing while its history is away."""
+    cluster, _, other = fork_a_seam(has_witness, has_early_grant=not CONTROL)
+    expect(not sells(other, 2, "14C"), "with no flag, 14C is sold twice")
+    step = cluster.command("cluster", "recovery", "--accept-selling-twice")
+    cluster.restart()
+    expect(not sells(other, 2, "14C"), "after the flag and a restart, 14C is sold twice")
+    expect(CONTROL or (not step.worked and "seamline restore" in step.said), f"the flag is not refused: {step.said}")
+    expect(CONTROL or cluster.alarm_names("seamline restore"), "no alarm says what to do")
+
+
+@mark.fixed("fork-2")
+def test_a_restore_ends_a_fork_and_its_stocktake_goes_by_the_orders() -> None:
+    cluster, till, other = fork_a_seam(has_witness=True, has_early_grant=True)
+    eventually(lambda: cluster.recovery().get("history") == "forked", 20, 1)
+    cluster.restore(cluster.backup())
+    cluster.accept_losses("office")
+    sync(till, other)
+    assert len(cluster.confirmed()) == 2
+    cluster.must("release-frozen", "--accept-selling-twice")
+    expect(sells(other, 3, "14A"), "nothing sells after the restore")
+    expect(not sells(other, 2, "14C", 5), "14C is released and sold twice, although the cluster has its order")
+
+
+@mark.fixed("retake-4")
+def test_grants_go_on_unaided_if_a_missed_cut_turns_up_and_no_seam_has_forked() -> None:
+    cluster, till, other = fork_a_seam(has_witness=True, has_early_grant=False)
+    expect(till.syncs() and sells(other, 3, "14A", 60), f"no stock is granted: {cluster.recovery()}")
+    expect(result(other.offer(2, seat("14C"))) != "confirmed", "14C is sold twice")
+
+
+@mark.fixed("minutes-4-writer")
+def test_one_wiped_disk_needs_no_step_although_the_other_holder_of_a_cut_was_down() -> None:
+    cluster = Cluster()
+    cluster.office(arena=ARENA).close()
+    till, other = cluster.device("till"), cluster.device("till", "other").sync().close()
+    writer = till.sync().status("server")
+    wiped, third = (number for number in (1, 2, 3) if number != writer)
+    cluster.kill(third)
+    until(lambda: sells(till, 1, "14C"))
+    assert till.syncs()
+    till.close()
+    cluster.kill(writer)
+    cluster.empty_disk(wiped)
+    cluster.start(third)
+    till.open()
+    until(lambda: cluster.recovery()["unheard"] == ["till"], 1)
+    cluster.start(writer)
+    expect(till.syncs() and sells(other.open(), 3, "14A", 60), f"no stock is granted: {cluster.recovery()}")
+    expect(result(other.offer(2, seat("14C"))) != "confirmed", "14C is sold twice")
+
+
+def lose_a_sale(cluster: Cluster) -> tuple[Device, Device, Device]:
+    """Two tills have seen the sale of 14C, and a third has not. All are off, and the office is gone."""
+    office = cluster.office(arena=ARENA).close()
+    cluster.must("cluster", "revoke", office.id)
+    till, witness, other = cluster.device("till"), cluster.device("till", "witness"), cluster.device("till", "other")
+    other.sync().close()
+    copy_disks(cluster)
+    till.sync().sell(1, seat("14C"))
+    sync(till, witness)
+    till.close()
+    witness.close()
+    put_disks_back(cluster)
+    return till, witness, other
+
+
+@mark.fixed("doubt-1")
+def test_a_doubt_outlasts_every_tills_return_and_a_restart_and_operators_can_work_meanwhile() -> None:
+    cluster = Cluster()
+    till, witness, other = lose_a_sale(cluster)
+    for device in witness, till, other:
+        assert device.open().delivers()
+    until(lambda: cluster.alarm_names("lost_history"))
+    expect(not sells(other, 2, "14A"), "stock is granted with no step")
+    cluster.restart()
+    expect(not sells(other, 2, "14A", 5) and not other.syncs(5), "a restart ends the doubt")
+    cluster.must("cluster", "revoke", witness.id)
+    cluster.backup()
+    assert "cluster recovery" in cluster.command("export", "north", "--orders", "orders.jsonl").said
+    cluster.end_doubt(till, other)
+    expect(sells(other, 2, "14A") and not sells(other, 3, "14C", 3), "after the step, 14A must sell and 14C must not")
+
+
+@mark.fixed("doubt-2")
+def test_a_revoked_devices_proof_stops_nothing() -> None:
+    cluster = Cluster()
+    _, witness, other = lose_a_sale(cluster)
+    cluster.must("cluster", "revoke", witness.id)
+    sync(other.open())  # Every host now knows.
+    witness.open()
+    until(lambda: cluster.alarm_names("lost_history"))
+    expect(sells(other, 2, "14A"), f"a revoked device has stopped the cluster: {cluster.recovery()}")
+
+
+@mark.fixed("doubt-3")
+def test_one_step_does_for_every_witness_although_a_doubt_had_ended_in_the_lost_history() -> None:
+    cluster = Cluster()
+    cluster.office(arena=ARENA).close()
+    till, late = cluster.device("till"), cluster.device("till", "late")
+    copy_disks(cluster)
+    for server in cluster.servers.values():
+        shutil.copytree(f"{server.data}.old", f"{server.data}.older")
+    for id in 1, 2:
+        till.sync().sell(id, seat(ARENA[id]))
+        sync(till, late)
+        late.close()
+        put_disks_back(cluster)
+        cluster.end_doubt(till)
+        assert late.open().syncs()
+        expect(cluster.recovery()["history"] is None, "a second witness of one loss needs a second step")
+        for server in cluster.servers.values() if id == 1 else []:
+            shutil.move(f"{server.data}.older", f"{server.data}.old")
+
+
+@mark.fixed("doubt-4")
+def test_a_new_device_at_a_slow_clock_ends_no_doubt() -> None:
+    cluster = Cluster()
+    office, other = cluster.office(arena=ARENA), cluster.device("till", "other")
+    copy_disks(cluster)
+    till = cluster.device("till")
+    till.sync().sell(1, seat("14C"))
+    sync(till, other)
+    for device in till, other, office:
+        device.close()
+    clock = shifted_clock("-1h")
+    for server in cluster.servers.values():
+        server.command[:0] = clock
+    put_disks_back(cluster)
+    cluster.device("till", "newcomer", under=clock).sync()
+    assert office.open().delivers() and other.open().delivers()
+    until(lambda: cluster.alarm_names("lost_history"))
+    expect(not sells(other, 2, "14C", 20), "with no flag, 14C is sold twice after a device proved the loss")
+
+
+@mark.fixed("doubt-5")
+@mark.parametrize("upgraded", [[1], [1, 2, 3]], ids=["mixed", "stored"])
+def test_a_doubt_that_the_earlier_build_began_ends_only_by_the_step(upgraded: list[int]) -> None:
+    """That build would end it once every till is back."""
+    cluster = Cluster(binary=V35)
+    office = cluster.office(arena=ARENA).close()
+    till, witness = cluster.device("till"), cluster.device("till", "witness")
+    copy_disks(cluster)
+    till.sync().sell(1, seat("14C"))
+    sync(till, witness)
+    till.close()
+    put_disks_back(cluster)
+    until(lambda: "till" in cluster.recovery()["unheard"], 1)
+    cluster.binary = NEW
+    for number in upgraded:
+        cluster.servers[number].command[0] = NEW
+        cluster.restart(number)
+    office.open()
+    till.open()
+    until(lambda: not cluster.recovery()["unheard"], 1)
+    expect(not sells(witness, 2, "14A"), "stock is granted with no step")
+    cluster.recovery("--accept-selling-twice")
+    expect(sells(witness, 2, "14A", 30) and not sells(witness, 3, "14C", 3), "after the step, 14A must sell and 14C must not")
