@@ -130,7 +130,7 @@
 - [coda-2: a pending sale was declined as closed after its item was reopened](coda-2-reopened-item-declined.md)
 - [coda-3: a gateway's replacement takes 10 s to repeat an answer while its seam is silent](coda-3-replacement-waits-for-a-silent-seam.md)
 - [coda-4: `status stock` failed during a recovery if an item had ever been deleted](coda-4-stock-unlisted-in-recovery.md)
-- [coda-5: a recovery named an earlier release's command from before its backup (partly open)](coda-5-old-command-before-the-backup.md)
+- [coda-5: a recovery named an earlier release's command from before its backup](coda-5-old-command-before-the-backup.md)
 - [coda-6: an exit said `left` of a refunded code whose desk had once transferred its place](coda-6-refund-taken-for-a-transfer.md)
 - [coda-7: a till that was catching up answered a sale a second late](coda-7-sale-late-behind-the-catalog.md)
 - [coda-8: `import` refused prices that were shown in full, and took some that were shown as another fraction](coda-8-prices-shown-in-full-refused.md)
@@ -266,8 +266,9 @@
 - [foreign-4: a very long read never ended while its rows changed](foreign-4-read-outlasts-its-cut.md)
 - [foreign-5: a move gave up on a large group that was on its way](foreign-5-move-on-a-thin-link.md)
 - [fork-1: one edit by a forked child erased its parent's confirmed sale](fork-1-child-erases-a-sale.md)
+- [fork-1: a seam gave one number to two decisions, and a seat sold twice](fork-1-two-decisions-with-one-number.md)
 - [former-1: an older backup lost a moved device's earlier edits](former-1-older-backup-and-a-moved-device.md)
-- [former-4: a fifth move deletes what an older backup needs (open)](former-4-fifth-move-deletes-edits.md)
+- [former-4: a fifth move deletes what an older backup needs](former-4-fifth-move-deletes-edits.md)
 - [fresh-1: under steady writes, a host that had restarted kept a forged row](fresh-1-restarted-host-keeps-a-forgery.md)
 - [fresh-2: a sold seat of an item that was lost with a cut went on sale again, with no alarm](fresh-2-word-stops-at-the-root.md)
 - [fresh-3: a late refusal stopped a claim from counting against its role's limit](fresh-3-late-refusal-ends-the-count.md)
@@ -282,6 +283,7 @@
 - [guards-4: the tests passed a store that said "sold out" falsely](guards-4-false-sold-out.md)
 - [guards-5: the seeds can turn sound work away](guards-5-seeds-that-turn-work-away.md)
 - [guards-6: the test of the scrub could wait for damage that it had not done](guards-6-missed-flip.md)
+- [Guessed identities](guessed-identities.md)
 - [Ending a watch took the till's catalog (handheld-1)](handheld-1-unwatch-drops-catalog.md)
 - [handheld-3 and handheld-2: requests take effect out of order](handheld-3-requests-out-of-order.md)
 - [handheld-4: a device could not replace its own `greatest` write after a restart](handheld-4-greatest-outlives-own-removal.md)
@@ -347,10 +349,10 @@
 - [lanes-4: one server's start spoilt another's vouch](lanes-4-notes-of-other-namespaces.md)
 - [last-1: a forger can make hosts differ while their digests agree](last-1-digests-made-equal.md)
 - [last-2: two copies of a device scatter a right until servers refuse an outbox](last-2-scattered-by-twins.md)
-- [last-look-1: after two losses of history, a late device hides a lost till (open)](last-look-1-two-losses-hide-a-till.md)
+- [last-look-1: after two losses of history, a late device hides a lost till](last-look-1-two-losses-hide-a-till.md)
 - [last-look-2: a second restore of one backup needs a needless flag](last-look-2-second-restore-forgets-a-tag.md)
 - [last-look-3, last-look-4: `import` misjudges two looks of an ods price](last-look-3-two-looks-of-an-ods-price.md)
-- [last-look-5: an upgraded device hides a lost till of the same second (open)](last-look-5-upgraded-device-hides-a-till.md)
+- [last-look-5: an upgraded device hides a lost till of the same second](last-look-5-upgraded-device-hides-a-till.md)
 - [late-1: a postponed sale that could never be booked froze its seat, and nothing showed why](late-1-postponed-sale-freezes-a-seat.md)
 - [late-2: each small made-up sale could have 64 MB of postponed ones read again](late-2-large-sales-read-again.md)
 - [late-3: just after an election, a seat whose sale is postponed can be put on sale](late-3-postponed-sale-after-an-election.md)
@@ -548,7 +550,7 @@
 - [retake-1: replacing the absent member let grants go on with no doubt](retake-1-missed-cut-and-a-shut-out.md)
 - [retake-2: a recovery's flag repeated an `accept` that had been undone](retake-2-accept-undone-by-going-back.md)
 - [retake-3: an `accept` was never repeated if its site was down at the flag](retake-3-accept-at-a-site-that-is-down.md)
-- [retake-4-early: a seat sells twice if a missed cut turns up just after it was noted (open)](retake-4-early-cut-turns-up-at-once.md)
+- [retake-4-early: a seat sells twice if a missed cut turns up just after it was noted](retake-4-early-cut-turns-up-at-once.md)
 - [retake-4: when a missed cut turned up, grants went on before the leader had it](retake-4-missed-cut-and-a-lagging-leader.md)
 - [retake-5: a lost device of 0.2.0 hid another lost till](retake-5-old-device-hides-a-lost-till.md)
 - [retake-6: a seam that was forced on the smaller side said "sold out" of what the old voters restocked](retake-6-forced-side-says-sold-out.md)
@@ -564,7 +566,7 @@
 - [rollcall-4: a move just before the backup needed the flag](rollcall-4-move-before-the-backup.md)
 - [rollcall-5: keyed retries hid a lost change to stock](rollcall-5-retries-hid-a-lost-change.md)
 - [rollcall-6, rollcall-8: a new library vouched for what the old one never recorded](rollcall-6-new-library-vouched-for-the-old.md)
-- [rollcall-7: a doubt about stock waits for a till that was revoked long before (open)](rollcall-7-doubt-waits-for-a-revoked-till.md)
+- [rollcall-7: a doubt about stock waits for a till that was revoked long before](rollcall-7-doubt-waits-for-a-revoked-till.md)
 - [rollcall-9: an import that changed nothing needed the flag](rollcall-9-import-that-changed-nothing.md)
 - [rollcall-11: of two lost changes that began alike, one was named](rollcall-11-changes-that-begin-alike.md)
 - [rollcall-12: a recovery waits for a token that enrolled nobody (open)](rollcall-12-token-that-enrolled-nobody.md)
@@ -777,7 +779,7 @@
 - [thin-3: a server was never rebuilt over a link on which a page took 30 s (partly fixed)](thin-3-page-between-servers.md)
 - [third-1: a recovery did not wait for a copy that was connected when its original moved](third-1-copy-that-called-before-the-move.md)
 - [third-1: a starting voter copied a proposal that its leader could still forget](third-1-told-before-its-sync.md)
-- [third-2: a till that 0.2.0 reinstated and revoked again is excused from the roll (open)](third-2-reinstated-and-revoked-again.md)
+- [third-2: a till that 0.2.0 reinstated and revoked again was excused from the roll](third-2-reinstated-and-revoked-again.md)
 - [third-2: a pending sale never got past a slow site's slice](third-2-stuck-at-a-slow-slice.md)
 - [third-3: an earlier release's `import` into a finalized cluster was lost unnamed](third-3-earlier-import-after-finalize.md)
 - [third-3: after a force, a refunded unit could stay off sale for good](third-3-refund-lost-to-a-hand-back.md)

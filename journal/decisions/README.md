@@ -2,6 +2,7 @@
 
 `scripts/journal-index` writes this list.
 
+- [A birthmark where files have no creation times](a-birthmark.md)
 - [A busy server, and how it stayed busy](a-busy-server.md)
 - [The witness's marker is synced with each sale](a-durable-marker.md)
 - [A hot site: the cost of each sale](a-hot-site.md)
@@ -46,6 +47,7 @@
 - [Telling a restart from a restore](device-witness.md)
 - [After a disk error, start afresh in the same process](disk-errors.md)
 - [Faults in pairs: three planted bugs that the lab missed](double-faults.md)
+- [Lost history ends only by an operator's step](ending-lost-history.md)
 - [Every pending sale must be able to end](ending-pending-sales.md)
 - [Erasures that bind later rows](erasures-that-bind.md)
 - [Knowing that one has every receipt](every-receipt.md)
@@ -69,6 +71,7 @@
 - [Identity: who may connect, and as whom](identity.md)
 - [Idle sockets, and who leaves a full lobby](idle-sockets.md)
 - [Judging a record](judging-a-record.md)
+- [Keeping edits by room](keeping-edits-by-room.md)
 - [The lab's network, and many hosts](lab-network.md)
 - [Rows that devices make large](large-rows.md)
 - [The last units, traced one by one](last-units.md)
@@ -85,11 +88,13 @@
 - [New keys for servers, devices and the root](new-keys.md)
 - [A crowd does not wait to hear "sold out"](no-check-for-a-crowd.md)
 - [No going back](no-going-back.md)
+- [No live programs of formats 33 and 34](no-live-old-programs.md)
 - [Gates of 0.1.0, and an archived day](old-gates-and-archives.md)
 - [One allowance for each device](one-allowance.md)
 - [One audit, and few ways to start a cluster](one-audit.md)
 - [One beat, and no waiting for far batches](one-beat.md)
 - [One floor, by a majority of all members](one-floor.md)
+- [One gateway for each key](one-gateway-for-each-key.md)
 - [One sync for a sale](one-sync-for-a-sale.md)
 - [One way to start over](one-way-to-start-over.md)
 - [One way to write a file](one-way-to-write-a-file.md)

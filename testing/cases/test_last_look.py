@@ -1,10 +1,9 @@
 """Tills that hide others after lost history, a backup that is restored twice, and prices in ods files."""
 
-import time
 
-from pytest import mark, skip
+from pytest import mark
 
-from cases.rig import CONTROL, NEW, V34, Cluster, Device, eventually, expect, result, seat, sync, until
+from cases.rig import CONTROL, Cluster, Device, eventually, expect, result, seat, sync, until
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
 from cases.test_second import import_price
 

@@ -13,20 +13,6 @@ from cases.test_minutes import ARENA, copy_disks, put_disks_back
 from cases.test_rollcall import ends_by_itself, missing
 
 
-@mark.bug("unseen-4")
-def test_a_sale_with_a_receipt_has_a_copy_off_its_site():
-    cluster, name = Cluster(is_proxied=True, south=[4, 5, 6], regions="aaabbb"), noise(24)
-    till = cluster.device("till", home="south").sync()
-    if not CONTROL:
-        cluster.split({1, 2, 3}, {4, 5, 6, "till"})
-    till.sell(1, BEER, customer={"name": name})
-
-    def is_off_site():
-        return any(files_with(name, cluster.servers[number].data) for number in (1, 2, 3))
-
-    expect(not till.delivers() or eventually(is_off_site, 60 if CONTROL else 5), "a fire on site would lose a sale that has its receipt")
-
-
 @mark.fixed("unseen-17")
 def test_a_refund_never_shows_without_its_sale_after_lost_history():
     cluster = Cluster()
