@@ -34,7 +34,7 @@ fn book(scope: Scope, sequence: u64) -> Book {
 }
 
 /// With the stock scope, if there is one.
-struct Cut<'a>(MemoryCut<'a>, Incarnation, Option<Scope>, Format);
+struct Cut<'a>(MemoryCut<'a>, Incarnation, Option<Scope>);
 
 impl Rows for Cut<'_> {
     fn row(&self, key: &str) -> Row {
@@ -65,10 +65,6 @@ impl Rows for Cut<'_> {
         self.1
     }
 
-    fn format(&self) -> Format {
-        self.3
-    }
-
     fn keepers(&self) -> Vec<Scope> {
         self.2.filter(|_| self.0.scope == root()).into_iter().collect()
     }
@@ -90,7 +86,6 @@ struct Side {
     counter: u64,
     now: Moment,
     incarnation: Incarnation,
-    format: Format,
     stock_scope: Option<Scope>,
     /// What its returns have cost of a leader's budget for heavy ones.
     read_bytes: usize,
@@ -111,7 +106,6 @@ impl Side {
             home: scopes()[1],
             counter: 0,
             now: Moment::default(),
-            format: Format::LATEST,
             incarnation: Incarnation::FIRST,
             stock_scope,
             read_bytes: 0,
@@ -150,6 +144,14 @@ impl Side {
         }
     }
 
+    /// Leaves the rows as format 34 would have, which wrote none with this prefix.
+    fn forget(&mut self, prefix: &str) {
+        for (&scope, rows) in &mut self.rows {
+            rows.retain(|key, _| !key.starts_with(prefix));
+            self.books.insert(scope, book(scope, self.books[&scope].sequence()));
+        }
+    }
+
     fn merge(&mut self, group: Group) {
         let is_in_books =
             |edit: &Edit| [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX].iter().any(|it| edit.key.starts_with(it));
@@ -164,7 +166,7 @@ impl Side {
 
     fn decide<T>(&mut self, scope: Scope, requests: impl FnOnce(&mut Draft<'_>) -> T) -> T {
         let cut = MemoryCut { scopes: &self.rows, scope, root_and_sites: &scopes(), may_be_forged: false };
-        let cut = Cut(cut, self.incarnation, self.stock_scope, self.format);
+        let cut = Cut(cut, self.incarnation, self.stock_scope);
         let book = self.books.get_mut(&scope).unwrap();
         let mut draft = book.draft(&cut);
         for (key, _) in [NOTICE_PREFIX, RETURN_PREFIX].into_iter().flat_map(|prefix| cut.scan(prefix)) {

@@ -16,7 +16,7 @@
 //! No later word books those again, also not after their refund.
 
 use seamline_core::rights::{Grant, Loan, Return, Terms};
-use seamline_core::{DeviceId, Format, Units, codec};
+use seamline_core::{DeviceId, Units, codec};
 
 use super::Draft;
 
@@ -27,11 +27,6 @@ pub(super) fn known_sales(loan: &Loan) -> &Units {
 }
 
 impl Draft<'_> {
-    /// Whether every server that may lead this seam knows of debts, and of the other rows that came with them.
-    pub(super) fn keeps_debts(&self) -> bool {
-        self.cut.format() >= Format::V35
-    }
-
     /// Books a sale whose right may be lost, and then the refunds that have waited for it.
     pub(super) fn take_word_of_sale(&mut self, word: &Return) {
         if word.is_unproven() && self.is_overdrawn(&word.grant) {
@@ -109,7 +104,7 @@ impl Draft<'_> {
         let spare = item.map_or(0, |item| (&item.free - &loan.places(&taken)).len());
         let lacking = if item.is_none() && needs_own_seats { sale.clone() } else { lacking };
 
-        let may_owe = self.keeps_debts() && !needs_own_seats;
+        let may_owe = !needs_own_seats;
         // Moving a sale frees its unit's number for another. Only an operator's release has given that number up.
         let moves_doubled = may_owe && grant.is_stand_in();
         if passes_on && may_owe {
@@ -124,7 +119,7 @@ impl Draft<'_> {
         let is_rest_settled = may_owe && (is_of_slice || !passes_on);
         let now_counted = if is_rest_settled {
             &counted | &sale.sold
-        } else if self.keeps_debts() && grant.lender != self.scope() {
+        } else if grant.lender != self.scope() {
             // Its word comes here both straight and by way of its lender.
             &counted | &booked
         } else {

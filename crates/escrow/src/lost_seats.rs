@@ -129,7 +129,7 @@ impl Draft<'_> {
         let seating = Seating::new(self.seat_map(name).unwrap_or_default());
         let (keeper, mut places) = (item.keeper.unwrap_or(self.scope()), Vec::new());
         let is_in_stock = |print| seating.place(print).is_some_and(|place| !item.withdrawn.contains(place));
-        let takes_any_unit = !item.seated && self.keeps_debts();
+        let takes_any_unit = !item.seated;
         let is_due = |print| item.keeper.is_some() || takes_any_unit || is_in_stock(print);
         for (grant, mut seats) in self.take_waiting_sales(name, is_due) {
             self.keep_bookable(&grant, &mut seats);

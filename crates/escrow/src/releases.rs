@@ -24,13 +24,11 @@ impl Draft<'_> {
             self.write(Right::unretired_key(&release.grant.right_key()), &true);
         }
         if let Some((home, freed)) = self.take_return(release) {
-            if self.keeps_debts() {
-                self.put(
-                    home,
-                    Right::bookable_key(&release.grant.right_key()),
-                    Some(codec::encode(&true).into()),
-                );
-            }
+            self.put(
+                home,
+                Right::bookable_key(&release.grant.right_key()),
+                Some(codec::encode(&true).into()),
+            );
             self.tell_home(home, Right::released_key(&release.grant.right_key()), &freed);
         }
     }
@@ -45,7 +43,7 @@ impl Draft<'_> {
         let sold = row.usage.as_ref().map(|usage| &usage.spent - &unbookable.handed_back);
         let word = sold.and_then(|sold| Return::sale_of_returned(&row, &sold));
         // Each sale on a right from before a restore has had its word.
-        let is_due = |word: &Return| self.keeps_debts() && !self.is_from_before_a_restore(&word.grant);
+        let is_due = |word: &Return| !self.is_from_before_a_restore(&word.grant);
         let Some(word) = word.filter(is_due) else { return };
         if word.grant.lender == self.scope() {
             self.take_return(&word);
@@ -57,8 +55,7 @@ impl Draft<'_> {
 
     /// Whether this seam has lent a grant, and sales of it are or may yet be booked under its stand-in.
     pub(super) fn may_have_stand_in(&mut self, grant: &Grant) -> bool {
-        self.keeps_debts()
-            && grant.lender == self.scope()
+        grant.lender == self.scope()
             && !grant.is_stand_in()
             && (self.value(&Right::unretired_key(&grant.right_key())).is_some()
                 || self.loan(&grant.stand_in()).is_some()

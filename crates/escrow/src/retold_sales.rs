@@ -57,7 +57,7 @@ impl Draft<'_> {
     pub(super) fn note_addition(&mut self, name: &str, changed: &Item) {
         let next_unit = self.item_or_listing(name).map_or(0, |item| item.next_unit);
         let adds_count = !changed.seated && changed.next_unit > next_unit;
-        if adds_count && self.keeps_debts() && next_unit < self.first_unit_since_restore(name) {
+        if adds_count && next_unit < self.first_unit_since_restore(name) {
             let item = Slice::parse_name(name).map_or(name, |(_, item)| item);
             self.write(self.unreplaced_key(item), &next_unit);
         }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use seamline_core::rights::{Item, StockOutcome, StockRequest};
-use seamline_core::{DeviceId, Format, Units, WriterId, codec};
+use seamline_core::{DeviceId, Units, WriterId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Booked, Draft};
@@ -59,7 +59,7 @@ impl Draft<'_> {
 
     /// The numbers to skip before the next addition, which are none after the first. None if the item can have no rival's.
     fn next_gap(&mut self, name: &str) -> Option<(Skipped, Range<u64>)> {
-        if !self.was_forced() || self.cut.format() < Format::V35 {
+        if !self.was_forced() {
             return None;
         }
         let next_unit = self.item(name).filter(|item| !item.seated)?.next_unit;

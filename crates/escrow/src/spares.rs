@@ -41,7 +41,7 @@ impl Draft<'_> {
 
     /// Must follow the booking of a late sale on so many units that were out already.
     pub(super) fn owe_spares(&mut self, name: &str, count: u64) {
-        if self.keeps_debts() && self.item(name).is_some_and(|item| !item.seated && item.slice.is_none()) {
+        if self.item(name).is_some_and(|item| !item.seated && item.slice.is_none()) {
             let spares = self.spares(name);
             self.set_spares(name, &Spares { owed: spares.owed.saturating_add(count), ..spares });
         }

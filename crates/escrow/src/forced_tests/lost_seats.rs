@@ -182,7 +182,7 @@ fn a_small_sale_does_not_read_all_the_large_ones_that_are_postponed_beside_it() 
     side.merge(Group { dot, home: side.home, edits: vec![small] });
     let scopes = scopes();
     let cut = MemoryCut { scopes: &side.rows, scope: root(), root_and_sites: &scopes, may_be_forged: false };
-    let cut = Cut(cut, side.incarnation, None, side.format);
+    let cut = Cut(cut, side.incarnation, None);
     let bytes = side.books.get_mut(&root()).unwrap().draft(&cut).take_returns(&key);
     assert!(bytes < 1 << 20, "it reads {bytes} bytes, which every heavy grant must wait for");
 }
@@ -222,8 +222,7 @@ fn a_sale_reaches_its_keeper_although_the_roots_cut_lacks_the_items_creation() {
         let request = StockRequest { id: RequestId(1), scope: root(), changes, dry_run: false, key: None };
         let cut =
             MemoryCut { scopes: &side.rows, scope: root(), root_and_sites: &scopes, may_be_forged: false };
-        let (cut, book) =
-            (Cut(cut, side.incarnation, Some(depot), side.format), side.books.get_mut(&root()).unwrap());
+        let (cut, book) = (Cut(cut, side.incarnation, Some(depot)), side.books.get_mut(&root()).unwrap());
         let mut draft = book.draft(&cut);
         draft.change_stock(DeviceId(0), &request).unwrap();
         let creation = draft.finish().unwrap();

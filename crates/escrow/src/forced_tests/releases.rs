@@ -56,11 +56,11 @@ fn its_refund_may_come_first() {
 
 #[test]
 fn one_that_was_refunded_at_format_34_is_not_booked_afterwards() {
-    let mut side = Side { format: Format::V34, ..Side::with(row("A")) };
+    let mut side = Side::with(row("A"));
     let right = side.claim(root(), Want::Count(1)).unwrap();
+    // Its refund left no trace.
     release_and_sell(&mut side, &right);
-    side.refund(&right.grant, right.units.clone());
-    side.format = Format::V35;
+    side.forget("$bookable/");
     look_at(&mut side, &right);
     assert!(sells(&mut side, "A"));
 }
@@ -84,10 +84,10 @@ fn one_that_was_sold_at_format_34_is_frozen_once_whoever_lent_it() {
         (Supply::Count(100), scopes()[1], 100),
     ];
     for (supply, lender, stock) in lendings {
-        let mut side = Side { format: Format::V34, ..Side::with(supply) };
+        let mut side = Side::with(supply);
         let right = side.claim(lender, Want::Count(1)).unwrap();
         release_and_sell(&mut side, &right);
-        side.format = Format::V35;
+        side.forget("$bookable/");
         backfill(&mut side);
         assert_eq!((free(&mut side), side.item(root()).frozen.len()), (stock - 1, 1), "{lender}");
         assert!(side.change(StockChange::ReleaseAll));
