@@ -78,4 +78,4 @@ A small world shows the cost at its worst: 48 devices, 12 items that all run out
 | customers turned away | 3,983 | 6,275 |
 | told `sold_out` | 621 | 456 |
 
-The second build also [waits for stuck refunds](../bugs/refunds-that-the-seam-had-not-heard-of.md), which starved servers have more of. We did not measure the two apart.
+The second build also [waits for stuck refunds](../bugs/refunds-that-the-seam-had-not-heard-of.md), which starved servers have more of. We did not measure the two apart. `smoke.toml` went from 0.5% to 1.2%, in one run each on a busy machine.

@@ -4,7 +4,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig import CONTROL, Cluster, Device, eventually, expect, line, result, seat, sync, until
 
 
 def two_offices():
@@ -77,6 +77,14 @@ def test_the_forced_side_denies_nothing_that_the_old_voters_restock():
     expect(answer == "confirmed", f"ten caps were on sale, and a pending sale ends as {answer}")
 
 
+def add_seat(office: Device, label: str) -> None:
+    until(lambda: "error" not in office.attempt("add_stock", items=[{"item": "arena", "seats": [[label]]}], key=label), 1)
+
+
+def is_called_unknown(office: Device, label: str) -> bool:
+    return bool(eventually(lambda: result(office.offer(1, seat(label))) == "unknown_seat", 5, 1))
+
+
 @mark.fixed("K29-seats")
 def test_neither_side_calls_a_seat_unknown_that_the_other_has_added():
     cluster, near, far = two_offices()
@@ -84,9 +92,9 @@ def test_neither_side_calls_a_seat_unknown_that_the_other_has_added():
     sync(near, far)
     force_without_the_far_side(cluster)
     for office, label in (near, "B1"), (far, "C1"):
-        until(lambda: "error" not in office.attempt("add_stock", items=[{"item": "arena", "seats": [[label]]}], key=label), 1)
+        add_seat(office, label)
     for office, label in (near, "C1"), (far, "B1"):
-        expect(not eventually(lambda: result(office.offer(1, seat(label))) == "unknown_seat", 5, 1), f"{label} is on sale")
+        expect(not is_called_unknown(office, label), f"{label} is on sale")
 
 
 @mark.fixed("force-loses-order")
@@ -100,6 +108,10 @@ def test_the_roots_voters_take_no_order_that_a_force_by_the_other_members_would_
     until(lambda: cluster.command(*order).worked, 1)
 
 
+def can_force(cluster: Cluster, scope: str) -> bool:
+    return bool(eventually(lambda: cluster.command("cluster", "force-seam", scope, "--accept-selling-twice").worked, 30, 1))
+
+
 def sell_out_and_kill(*dead):
     """If the seam has lost two hosts it is forced, and one of them is replaced: two silent voters could still be deciding."""
     cluster = Cluster(spares=[4, 5])
@@ -111,8 +123,7 @@ def sell_out_and_kill(*dead):
         time.sleep(8)  # The others give them up.
         if 2 in dead:
             for scope in "tour", "north":
-                force = ["cluster", "force-seam", scope, "--accept-selling-twice"]
-                expect(eventually(lambda: cluster.command(*force).worked, 30, 1), f"{scope} cannot be forced")
+                expect(can_force(cluster, scope), f"{scope} cannot be forced")
             cluster.must("cluster", "replace", 2)
     expect(eventually(lambda: result(office.offer(2, line("cap"))) == "sold_out", 30, 1), "nobody hears `sold_out`")
 

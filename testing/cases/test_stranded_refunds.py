@@ -4,12 +4,12 @@ import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, eventually, expect, line, result, sync, until
+from cases.rig import CONTROL, Cluster, Device, eventually, expect, line, result, sync, until
 
 CAP = line("cap", scope="tour")
 
 
-def refunded_behind_a_cut():
+def refunded_behind_a_cut() -> tuple[Cluster, Device]:
     """The north has sold the tour's one cap, and refunds it out of the others' hearing."""
     cluster = Cluster(is_proxied=True, tour=[1, 2, 3], north=[4, 5, 6], south=[1, 2, 3])
     office, desk = cluster.device("operator", "office", "south"), cluster.device("operator", "desk", "north")
@@ -27,7 +27,7 @@ def refunded_behind_a_cut():
 
 
 @mark.fixed("silent-refund")
-def test_an_item_is_not_sold_out_while_a_silent_site_may_have_refunded_it():
+def test_an_item_is_not_sold_out_while_a_silent_site_may_have_refunded_it() -> None:
     _, office = refunded_behind_a_cut()
     time.sleep(3)  # The others miss the site.
     expect(not eventually(lambda: result(office.offer(2, CAP)) == "sold_out", 5, 0.5), "a refunded cap is sold out")
@@ -36,7 +36,7 @@ def test_an_item_is_not_sold_out_while_a_silent_site_may_have_refunded_it():
 
 
 @mark.fixed("silent-refund")
-def test_a_pending_sale_waits_for_that_refund():
+def test_a_pending_sale_waits_for_that_refund() -> None:
     cluster, office = refunded_behind_a_cut()
     pending = office.offline().pend(2, CAP)
     office.online()

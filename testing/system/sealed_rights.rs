@@ -227,7 +227,8 @@ async fn a_seal_from_a_cut_that_the_servers_have_takes_no_more_off_sale_than_the
         .unwrap();
     eventually("the alarm", async || cluster.alarms().await.contains("Double Spend: raw.")).await;
     // An old copy of an honest till makes just that sale. It has used up the allowance.
-    raw.upload_at(&cluster, 1, 3, vec![sale_of(&made_up(&raw, "cup", 1), 5000..5001, &[])]).await.unwrap();
+    let another = sale_of(&made_up(&raw, "cup", 1), 5000..5001, &[]);
+    raw.upload_from_runs(&cluster, RUN.0 + 1..RUN.0 + 2, |_| vec![another.clone()]).await;
     until_quarantined(&cluster, "raw", 1).await;
     until_booked(&cluster, &mut office).await;
     assert_stock(&mut office, "cup", json!({ "free": CUPS - 5000 })).await;

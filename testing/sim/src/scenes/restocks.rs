@@ -58,7 +58,13 @@ pub(crate) fn nobody_hears_sold_out_from_a_leader_that_has_been_replaced() -> Ve
 
 /// The leader goes on after 8 s.
 fn ask_a_replaced_leader(asked_after: Duration) -> Verdict {
-    let (mut world, old) = (sold_out(&[1, 4, 5])?, ServerId(1));
+    // A site that is mostly silent would end "sold out" by itself.
+    let mut plan = Plan::calm(2);
+    plan.topology.scopes.insert(scope("south"), ids(&[6, 2, 3]));
+    let (mut world, old) = (sold_out_in(plan, &[1, 4, 5])?, ServerId(1));
+    world.handhelds[1].confined_to = Some(ServerId(6));
+    world.take_offline(1, world.now);
+    world.run_for(ms(3000))?;
     catch_moment(&mut world, "the north has the lead", |world| {
         show(world, old).leader(scope("root")) == Some(old)
     })?;
