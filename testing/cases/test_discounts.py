@@ -24,7 +24,9 @@ def test_two_offline_tills_pay_back_just_what_a_discounted_order_took() -> None:
         desk.ask("watch_orders", day="fri")
     sale = one.sell(1, SHIRT | {"count": 3}, line("cap", price=1000, unlimited=True), discount(4250))["sale"]
     sync(one, other)
-    parts: list[tuple[Device, Json]] = [(one, {"places": [1]}), (other, {"places": [2, 3]}), (other, {"lines": ["2"]}), (one, {"lines": ["3"]})]
+    parts: list[tuple[Device, Json]] = [
+        (one, {"places": [1]}), (other, {"places": [2, 3]}), (other, {"lines": ["2"]}), (one, {"lines": ["3"]}),
+    ]
     paid = [desk.offline().ask("refund", sale=sale, **part)["total"] for desk, part in parts]
     expect(paid == [1250, 2500, 500, 0], f"an order that took 4250 pays back {paid}")
 
@@ -43,7 +45,8 @@ def test_a_ticket_keeps_its_discount_through_transfers_and_upgrades() -> None:
     desk = Cluster().device("supervisor")
     sale = desk.sell(1, ENTRY | {"count": 2}, discount(4000))["sale"]
     desk.ask("transfer", sale=sale, places=[1], to={"name": "Bo"})
-    totals = [desk.ask("upgrade", sale=sale, places=[place], to=ENTRY | {"price": price})["total"] for place, price in ((1, 6000), (2, 1000))]
+    prices = {1: 6000, 2: 1000}
+    totals = [desk.ask("upgrade", sale=sale, places=[place], to=ENTRY | {"price": price})["total"] for place, price in prices.items()]
     expect(totals == [1500, -2500], f"an upgrade and a downgrade come to {totals}")
     refused = desk.attempt("upgrade", sale=sale, line="2", to=discount(9000))
     expect("error" in refused, f"an upgrade pays out more than was taken: {refused}")
