@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from ..rig.cluster import Cluster
 from ..rig.drivers import Driver
 from ..rig.hardware import Disk, replace_contents
-from ..rig.threads import wait_until
 from ..store.run import HOSTS, SMALL
 from .box_office import SITE, BoxOffice
 from .crossings import check_crossings

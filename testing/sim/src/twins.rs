@@ -30,8 +30,10 @@ pub(crate) fn copy_devices(world: &mut World, trading_time: Duration) -> Verdict
 
 /// Has every device drop its covered groups, as if they filled its disk.
 pub(crate) fn run_out_of_room(world: &mut World) -> Verdict {
-    for handheld in &world.handhelds {
-        handheld.memory.disk.borrow_mut().rewrite(KEPT_GROUPS_KEY, |record| {
+    for device in world.running_devices() {
+        // A running device reads its own copy of the records.
+        world.stop_device(device, Duration::from_millis(1));
+        world.handhelds[device].memory.disk.borrow_mut().rewrite(KEPT_GROUPS_KEY, |record| {
             let (numbers, _): ([u64; 3], u64) = codec::decode(record).expect("the record is sound");
             codec::encode(&(numbers, u64::MAX))
         });

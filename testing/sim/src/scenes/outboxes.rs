@@ -393,8 +393,8 @@ mod tests {
         rule(&mut world, Ruling::Reinstated(0))?;
         heal(&mut world)?;
         world.take_offline(TILL, FOR_GOOD);
-        crate::twins::run_out_of_room(&mut world)?;
         sell(&mut world, 5..6, 20)?;
+        crate::twins::run_out_of_room(&mut world)?;
         restore(&mut world)?;
         rule(&mut world, Ruling::Reinstated(0))?;
         heal(&mut world)?;

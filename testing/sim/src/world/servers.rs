@@ -213,7 +213,10 @@ impl World {
         self.coverage.add("change: overruled decisions turned up", status.counters.overruled_decisions);
         self.coverage.add("server: met a group too late to check it", status.counters.unchecked_groups);
         self.coverage.add(HOSTS_DIFFERED, status.counters.digests_differed);
-        self.coverage.add(DEVICE_NAMED, status.counters.forged_groups + status.counters.lost_cuts);
+        // Twins have dropped groups that the restore lost, so that alarm is true of them.
+        let has_true_gaps = self.is_restored && self.plan.theme == crate::theme::Theme::Twins;
+        let false_gaps = if has_true_gaps { 0 } else { status.counters.lost_cuts };
+        self.coverage.add(DEVICE_NAMED, status.counters.forged_groups + false_gaps);
         let removed = std::mem::take(&mut self.hosts[&id].volumes.lanes.borrow_mut().removed);
         self.coverage.add("server: lane log files deleted", removed);
     }
