@@ -31,4 +31,4 @@ That wait does not count as a slow grant, so what was known of slow grants faded
 
 No general fix was tried. A sale insists so as to keep its other lines through a recall, and ending its turn would give those up. The likely fix is to replace the claim within the turn, once a cut covers the hand-back. That must allow for a late grant to the old claim, and for the role's limit, which counts both.
 
-**Test.** `a_pending_sale_does_not_repeat_a_claim_that_its_own_hand_back_has_outdated`, in `testing/sim/tests/seeds.rs`, is expected to fail. A change of timing can make that seed pass with no fix.
+**Test.** `a_pending_sale_does_not_repeat_a_claim_that_its_own_hand_back_has_outdated`, in `crates/device/tests/scripted/own_units.rs`, is expected to fail. It was first that seed, which passed with no fix once other changes had altered its run.

@@ -52,12 +52,6 @@ fn assert_theme(theme: Theme, seeds: u64, paths: &[&str]) {
 }
 
 #[test]
-#[should_panic(expected = "device 4 gets nothing done in a famine")]
-fn a_pending_sale_does_not_repeat_a_claim_that_its_own_hand_back_has_outdated() {
-    assert_clean(vec![940_901_864]);
-}
-
-#[test]
 fn the_first_seeds_are_clean_and_reach_the_rare_paths() {
     assert_theme(Theme::General, 300, RARE_PATHS);
 }

@@ -75,6 +75,35 @@ fn a_pending_sale_is_declined_only_by_a_claim_that_followed_its_tills_refund() {
     }
 }
 
+/// In the known issues. No refusal of that claim can decline the sale, so the rest of its turn is wasted.
+#[test]
+#[should_panic(expected = "the outdated claim is sent again")]
+fn a_pending_sale_does_not_repeat_a_claim_that_its_own_hand_back_has_outdated() {
+    let mut bench = Bench::online();
+    bench.stock_up("cap", 0..1);
+    bench.replica.hand_back(bench.now, home(), "cap").unwrap();
+    defer(&mut bench, vec![caps(1)]);
+    let (hand_back, _) = bench.uploads().pop().unwrap();
+    bench.receive(ToDevice::Receipt(hand_back));
+    let refuse_and_await_next = |bench: &mut Bench, claim: &Claim| {
+        refuse(bench, claim, Refusal::NoneNow);
+        let next = (0..100).find_map(|_| {
+            bench.idle_ms(100);
+            bench.claims().pop()
+        });
+        next.expect("the sale asks again")
+    };
+    // The hand-back may explain each refusal. After so many turns the sale insists.
+    let mut claim = bench.claim();
+    for _ in 0..24 {
+        claim = refuse_and_await_next(&mut bench, &claim);
+    }
+    assert_eq!(refuse_and_await_next(&mut bench, &claim).id, claim.id, "the sale insists");
+
+    bench.cut(&[hand_back], Vec::new());
+    assert!(refuse_and_await_next(&mut bench, &claim).id != claim.id, "the outdated claim is sent again");
+}
+
 #[test]
 fn a_basket_that_waits_gets_the_units_that_its_till_lets_go() {
     let mut bench = with_reserved_cap();

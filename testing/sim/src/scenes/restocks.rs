@@ -217,3 +217,28 @@ fn but_not_while_the_dead_are_a_site_that_may_have_a_refund() {
     let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), &[1, 2, 3], false).unwrap();
     assert_eq!(answer, Err(Refusal::NoneNow));
 }
+
+/// In the known issues. Server 6 changes sides while its last report still counts for the force.
+#[test]
+#[should_panic(expected = "TrueRefusal")]
+fn old_voters_do_not_say_sold_out_if_a_force_loses_its_majority_at_once() {
+    let (mut plan, north) = (Plan::calm(2), scope("north"));
+    plan.stock = vec![Stock::new(0, north, false, 1)];
+    let mut world = stage(plan, 0).unwrap();
+    world.run_for(ms(10_000)).unwrap();
+    assert_eq!(ask(&mut world).unwrap(), Ok(()));
+    come_to_rest(&mut world).unwrap();
+    for (device, server) in [(0, 1), (1, 4)] {
+        world.handhelds[device].confined_to = Some(ServerId(server));
+        world.take_offline(device, world.now);
+    }
+    world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5, 6]), false, FOR_GOOD);
+    world.run_for(ms(10_000)).unwrap();
+
+    world.links.rejoin();
+    world.links.divide(&ids(&[1, 2, 6]), &ids(&[3, 4, 5]), false, FOR_GOOD);
+    crate::usurping::force(&mut world, north, ServerId(3)).unwrap();
+    world.run_for(ms(10_000)).unwrap();
+    restock(&mut world).unwrap();
+    assert_eq!(ask(&mut world).unwrap(), Err(Refusal::NoneNow), "TrueRefusal");
+}
