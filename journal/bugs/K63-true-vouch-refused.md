@@ -13,4 +13,4 @@
 **Left.** The first start on a new directory may still be repaired and end unheard: `a_witness_may_miss_the_first_start_on_a_new_directory` is expected to fail.
 Once, the case failed because the note in `/dev/shm` was gone. By reading, a server in another mount namespace sweeps the notes of directories that it cannot see.
 
-**Tests.** The case `K63`, and the tests in `cli/src/cluster/disks.rs`.
+**Tests.** The case `K63`, and the tests in `operator/src/cluster/disks.rs`.

@@ -18,7 +18,7 @@ in a fleet of 18,000. That would only have made the test pass, and was not built
 
 **Cost.** `token`, `import`, and an `export` that is given no token must be able to write in the directory, and sync one file. It grows by 7 bytes for each token.
 
-**Tests.** `no_two_devices_share_a_tag`, in `crates/cli/src/tags.rs`, draws 1,200,000 ids from four threads. It replaces a test of that name which asserted that two chosen ids have different tags, which no tag of six characters can promise.
+**Tests.** `no_two_devices_share_a_tag`, in `crates/operator/src/tags.rs`, draws 1,200,000 ids from four threads. It replaces a test of that name which asserted that two chosen ids have different tags, which no tag of six characters can promise.
 `identity::a_directory_lists_the_tags_that_it_has_given_out_and_so_does_a_restored_one`, on processes. `no_two_devices_share_a_tag_although_two_copies_of_a_directory_make_them` is expected to fail.
 
 **Ending.** Two enrolled devices with one tag raise the alarm `SharedTag`, which names both, until one is revoked. Tags stay at six characters. A device of format 33 may enrol with any token and connect for ever, and writes six.

@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use seamline_operator::{ClusterDirectory, DEFAULT_DIRECTORY};
 use seamline_server::shell::Secrets;
-
-use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use seamline_console::{Console, start_patrol};
 use seamline_link::{AddressBook, Dialer, Proxy, ServerIdentity};
+use seamline_operator::{Config, HAS_PEERS_NOTE};
 use seamline_server::FOUNDING_VERSION;
 use seamline_server::shell::{self, Addresses, Admin, Options};
 
-use crate::config::{Config, HAS_PEERS_NOTE};
 use crate::open_files::allow_many_connections;
 use crate::signals::{input_closed, stop_signal};
 

@@ -37,7 +37,7 @@ pub struct Arguments {
 pub struct Opening {
     /// The device's own directory, made when it first enrols
     #[arg(long, value_name = "DIR")]
-    pub data: PathBuf,
+    data: PathBuf,
     /// The file that tells a restart from a restore. Only on another disk does it notice a snapshot of the whole disk [default: DIR/witness]
     #[arg(long, value_name = "FILE")]
     witness: Option<PathBuf>,
@@ -57,10 +57,6 @@ impl Opening {
         let Self { data, witness, token, proxy, nearby } = self;
         Options { witness, token, proxy, nearby, ..Options::new(data) }
     }
-
-    pub async fn open(self) -> Result<Device> {
-        Ok(Device::open(self.options()).await?)
-    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -78,11 +74,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn serve(Arguments { opening, json, post }: Arguments) -> Result<()> {
-    let device = opening.open().await?;
+    let device = Device::open(opening.options()).await?;
     let (output, writing) = stdio::open_output(json);
     let mut writing = spawn_local(writing);
     let dialogue = Dialogue::start(device.clone(), output.clone()).await?;
-    dialogue.importer.set(Some(crate::import::answer));
+    dialogue.importer.set(Some(seamline_operator::import::answer));
     let reading = async {
         if json {
             json_lines::serve(&dialogue, Input::open()).await

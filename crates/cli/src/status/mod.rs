@@ -2,24 +2,20 @@
 
 mod text;
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use seamline_console::{AlarmKind, Attention, Cluster, Console, DeviceFilter, Headcount, ItemFilter};
+use seamline_console::{Attention, Cluster, Console, DeviceFilter, Headcount, ItemFilter};
 use seamline_core::Scope;
 use seamline_link::Proxy;
+use seamline_operator::cluster::search_alarms;
+use seamline_operator::{ClusterDirectory, DEFAULT_DIRECTORY};
 use serde::Serialize;
-
-use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
-use crate::progress;
 
 /// How long the summary waits for the search for alarms. It then says which scopes are left out.
 const SUMMARY_PATIENCE: Duration = Duration::from_secs(2);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -86,7 +82,7 @@ pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<
     match view {
         None => {
             let started = Instant::now();
-            let attention = search(&console, |_| started.elapsed() > SUMMARY_PATIENCE).await?;
+            let attention = search_alarms(&console, |_| started.elapsed() > SUMMARY_PATIENCE).await?;
             let fleet = console.devices(&DeviceFilter::default()).await?.fleet;
             print(&Summary { cluster: console.cluster().await?, fleet, attention }, json, text::summary)
         }
@@ -98,38 +94,8 @@ pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<
             print(&console.items(&ItemFilter { scope, search, after }).await?, json, text::items)
         }
         Some(View::Item { scope, item }) => print(&console.item(scope, &item).await?, json, text::item),
-        Some(View::Alarms) => print(&search(&console, |_| false).await?, json, text::attention),
+        Some(View::Alarms) => print(&search_alarms(&console, |_| false).await?, json, text::attention),
     }
-}
-
-/// The kinds of the alarms, by id, searched for until these are among them.
-pub async fn find_alarms(
-    console: &Arc<Console>,
-    ids: &[String],
-) -> Result<BTreeMap<String, (AlarmKind, String)>> {
-    let kinds = |Attention { alarms, warnings, acknowledged, .. }: &Attention| {
-        let raised = alarms.iter().chain(warnings).map(|alarm| (alarm, ""));
-        let all = raised.chain(acknowledged.iter().map(|it| (&it.alarm, &*it.acknowledgement.note)));
-        BTreeMap::from_iter(all.map(|(alarm, note)| (alarm.id(), (alarm.kind, note.to_owned()))))
-    };
-    let has_all = |attention: &Attention| {
-        let found = kinds(attention);
-        ids.iter().all(|id| found.contains_key(id))
-    };
-    Ok(kinds(&search(console, has_all).await?))
-}
-
-async fn search(console: &Arc<Console>, will_do: impl Fn(&Attention) -> bool) -> Result<Attention> {
-    let searching = async {
-        loop {
-            let attention = console.attention().await?;
-            if attention.coverage.searching.is_empty() || will_do(&attention) {
-                return Ok(attention);
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    };
-    progress::during(searching, "Searching for alarms: {human_pos} rows", || console.rows_walked()).await
 }
 
 fn print<T: Serialize>(view: &T, json: bool, in_words: impl FnOnce(&T) -> Vec<String>) -> Result<()> {

@@ -12,10 +12,10 @@ use seamline_console::{
 };
 use seamline_core::Format;
 use seamline_device::{Need, Want};
+use seamline_operator::printable;
 use seamline_server::Formats;
 
 use super::Summary;
-use crate::terminal::printable;
 
 pub fn summary(Summary { cluster, fleet, attention: found }: &Summary) -> Vec<String> {
     let server = |it: &ServerRow| {

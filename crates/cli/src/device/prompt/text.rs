@@ -1,9 +1,8 @@
 //! Answers and events, for a person to read.
 
 use seamline_device::Refusal;
+use seamline_operator::printable;
 use serde_json::Value;
-
-use crate::terminal::printable;
 
 pub fn format(message: &Value, bytes: &mut Vec<u8>) {
     let lines = match (message["event"].as_str(), message.get("error")) {

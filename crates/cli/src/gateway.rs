@@ -1,0 +1,53 @@
+//! `seamline gateway`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use seamline_gateway::{KEY_BYTES_MAX, Options};
+use seamline_tickets::Name;
+
+use crate::device::Opening;
+use crate::open_files::allow_many_connections;
+use crate::signals::stop_signal;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    opening: Opening,
+    /// Where to serve plain HTTP. Beyond this machine, put a proxy that speaks TLS in front
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8080")]
+    listen: SocketAddr,
+    /// The bearer tokens that callers may use, one a line. Made if it is missing [default: DIR/bearer-tokens]
+    #[arg(long, value_name = "FILE")]
+    bearer_tokens: Option<PathBuf>,
+    /// The days whose sales are in the stream of changes [default: all]
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    days: Vec<Name>,
+    /// Another prefix of the home scope to have in the stream of changes. May be repeated
+    #[arg(long, value_name = "PREFIX")]
+    follow: Vec<String>,
+    /// A prefix of the home scope under which callers may write rows. It is followed too. May be repeated
+    #[arg(long, value_name = "PREFIX")]
+    write: Vec<String>,
+    /// Take only the new idempotency keys that begin with this. Each of a site's gateways needs its own, and the longest
+    /// that fits a key wins
+    #[arg(long, value_name = "PREFIX", default_value = "", hide_default_value = true, value_parser = key_prefix)]
+    keys: String,
+}
+
+fn key_prefix(text: &str) -> Result<String, &'static str> {
+    let is_of_a_key = text.len() <= KEY_BYTES_MAX && text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+    if is_of_a_key { Ok(text.to_owned()) } else { Err("a key has at most 255 ASCII characters") }
+}
+
+#[tokio::main]
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { opening, listen, bearer_tokens, days, follow, write, keys } = arguments;
+    allow_many_connections();
+    let options = Options { device: opening.options(), listen, bearer_tokens, days, follow, write, keys };
+    seamline_gateway::run(options, stop_signal, |address, tokens| {
+        println!("Serving http://{address} to the tokens in {}", tokens.display())
+    })
+    .await
+}

@@ -1,0 +1,258 @@
+//! The `seamline cluster` commands that are about devices: roles, revocation and quarantine.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail};
+use seamline_console::{Standing, Terms};
+use seamline_core::receipts::Whose;
+use seamline_core::{DeviceId, Identity, Permissions, Role};
+use seamline_link::unix_seconds;
+use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
+use serde_json::json;
+
+use super::{erasure, on_site, quarantine, release, revocation};
+use crate::config::parse_roles;
+use crate::operator::{Homes, Operator};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the enrolled devices, with what bars each and when it expires. Other commands take a device by its id, as SITE/NAME, or by a name that no other has
+    Devices {
+        /// For programs
+        #[arg(long)]
+        json: bool,
+    },
+    /// Define or change the roles in a file's [role.NAME] tables. Other roles stay as they are
+    SetRoles { file: PathBuf },
+    /// Stop a device from reading and claiming, and quarantine whatever it uploads. It works in an outage too
+    Revoke {
+        device: String,
+        /// Reach no server, and print a code to give to any of its site's devices that run with --nearby
+        #[arg(long)]
+        on_site: bool,
+        /// Revoke the id that a device had before a move, although gates then refuse the tickets that it had reprinted
+        #[arg(long)]
+        accept_refusing_tickets: bool,
+    },
+    /// Let a revoked, expired or unlisted device in again. Its outbox is then merged, quarantined or not
+    Reinstate {
+        device: String,
+        /// Undo a discard too, although units of its sales may have been released since
+        #[arg(long)]
+        accept_selling_twice: bool,
+    },
+    /// List what revoked devices have uploaded, or show one device's groups
+    Quarantine {
+        device: Option<String>,
+        /// For programs
+        #[arg(long)]
+        json: bool,
+    },
+    /// Merge what a revoked device has in quarantine. It stays revoked
+    Accept {
+        device: String,
+        /// The last group to merge, as `quarantine DEVICE` names it. Without it, all that have arrived
+        #[arg(long, value_name = "GROUP")]
+        through: Option<String>,
+    },
+    /// Never merge what a revoked device has in quarantine, and shut it out. Its units stay off sale
+    Discard {
+        device: String,
+        /// Go ahead, although its quarantine may have honest sales or scans
+        #[arg(long)]
+        accept_losing_edits: bool,
+    },
+    /// Put all that a revoked device holds back on sale. Without the flag, only list it
+    Release {
+        device: String,
+        /// Go ahead, although the device may have sold some of it offline
+        #[arg(long)]
+        accept_selling_twice: bool,
+        /// Also what a discarded device has spent that no order names, as the alarm `Stock Without Order` reports
+        #[arg(long)]
+        unordered: bool,
+    },
+    /// Set how long a device may stay away before its certificate expires. At first, 548 days
+    CertificateLife {
+        #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+        seconds: u64,
+    },
+}
+
+/// Carries out a command, or returns the order that does.
+pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<Option<Order>> {
+    let order = match command {
+        Command::Devices { json } => return list(operator, json).await.map(|()| None),
+        Command::Quarantine { device: None, json } => {
+            return quarantine::list(operator, json).await.map(|()| None);
+        }
+        Command::Quarantine { device: Some(name), json } => {
+            let (device, homes) = find(operator, &name).await?;
+            return quarantine::show(operator, device, &homes, json).await.map(|()| None);
+        }
+        Command::Accept { device, through } => {
+            let (device, homes) = find(operator, &device).await?;
+            return quarantine::accept(operator, device, &homes, through.as_deref()).await.map(|()| None);
+        }
+        Command::Release { device, accept_selling_twice, unordered } => {
+            let (device, homes) = find(operator, &device).await?;
+            return release::run(operator, device, &homes, accept_selling_twice, unordered)
+                .await
+                .map(|()| None);
+        }
+        Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
+        Command::Revoke { device, accept_refusing_tickets, .. } => {
+            let device = match find(operator, &device).await {
+                Ok((device, _)) => device,
+                Err(error) => {
+                    let found = revocation::find_at_its_hosts(operator, &device).await.ok_or(error)?;
+                    operator.directory().ensure_no_namesake(&device, found)?;
+                    found
+                }
+            };
+            if !accept_refusing_tickets {
+                revocation::ensure_unmoved(operator, device).await?;
+            }
+            let Some(order) = revocation::run(operator, device).await? else { return Ok(None) };
+            order
+        }
+        Command::Discard { device, accept_losing_edits } => {
+            let (device, homes) = find(operator, &device).await?;
+            erasure::check_discard(operator, device, &homes, accept_losing_edits).await?;
+            AccessOrder::Rule(device, Ruling::Discarded)
+        }
+        Command::Reinstate { device, accept_selling_twice } => {
+            let (device, homes) = find(operator, &device).await?;
+            quarantine::tell_what_stays(operator, device, &homes).await?;
+            on_site::deliver_codes(operator, device).await?;
+            let now = unix_seconds(SystemTime::now());
+            let is_discarded = operator.overview().placement.rulings.on(device) == Some(Ruling::Discarded);
+            if is_discarded && accept_selling_twice {
+                AccessOrder::UndoDiscard(device, now)
+            } else {
+                AccessOrder::Rule(device, Ruling::Reinstated(now))
+            }
+        }
+        Command::CertificateLife { seconds } => AccessOrder::CertificateLife(Duration::from_secs(seconds)),
+    };
+    operator.turn_to_host_of(operator.overview().placement.topology.root);
+    Ok(Some(Order::Access(order)))
+}
+
+fn read_roles(path: &Path) -> Result<Vec<(Role, Permissions)>> {
+    let read = || anyhow::Ok(parse_roles(&fs::read_to_string(path)?)?);
+    Ok(read().with_context(|| format!("cannot use the roles in {}", path.display()))?.into_iter().collect())
+}
+
+pub async fn roster(operator: &mut Operator<'_>) -> Result<(Vec<Identity>, Homes)> {
+    roster_of(operator, DeviceCall::Roster).await
+}
+
+pub async fn roster_of(operator: &mut Operator<'_>, call: DeviceCall) -> Result<(Vec<Identity>, Homes)> {
+    let (answers, homes) = operator.ask_every_home(call).await?;
+    let mut all = Vec::new();
+    for answer in answers {
+        let DeviceAnswer::Roster(identities) = answer else { bail!("a server did not list its devices") };
+        all.extend(identities);
+    }
+    all.sort_by(|one, other| (one.home, &one.name).cmp(&(other.home, &other.name)));
+    Ok((all, homes))
+}
+
+/// An id needs no enrolment, so that a token can be revoked before it is used, or a device while its home is down.
+///
+/// Also returns where its home may be. A restore can lose an enrolment, and the home is then found by what it has of the device.
+async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Homes)> {
+    let is_id = name.parse::<DeviceId>().is_ok_and(|device| device.to_string() == name);
+    let is_exact =
+        |it: &&Identity| it.device.to_string() == name || format!("{}/{}", it.home, it.name) == name;
+    let (mut all, mut homes) = roster(operator).await?;
+    let mut completeness = Ok(());
+    // The revocation of a device that is known here waits for nobody.
+    if !is_id && !all.iter().any(|it| is_exact(&it) || it.name == name) {
+        completeness = operator.hear_all_receipts(Whose::Anyone).await?;
+        (all, homes) = roster(operator).await?;
+    }
+    let found = Vec::from_iter(all.iter().filter(|it| is_exact(it) || it.name == name));
+    match (&found[..], name.parse::<DeviceId>()) {
+        ([identity @ Identity { device, home, .. }], _) => {
+            // A site enrols with no uplink, and any copy of the directory can make its tokens.
+            if let Some(unheard) = homes.unserved.first().filter(|_| !is_exact(identity)) {
+                bail!(
+                    "{unheard} may have a device named {name:?} too. If you mean {home}/{name}, say that or give its id, \
+                     {device}, and run this again"
+                );
+            }
+            if device.to_string() != name {
+                operator.directory().ensure_no_namesake(name, *device)?;
+            }
+            Ok((*device, Homes { served: vec![*home], unserved: Vec::new() }))
+        }
+        ([], Ok(device)) if is_id => {
+            if homes.unserved.is_empty() {
+                eprintln!(
+                    "No device is known to have enrolled as {device}. Check the id, unless it is a token's."
+                );
+            }
+            Ok((device, homes))
+        }
+        ([], _) if !homes.unserved.is_empty() => {
+            bail!(
+                "no device is named {name:?} at the sites in reach: give its id, or run this again when its site is served"
+            )
+        }
+        ([], _) => {
+            completeness.with_context(|| format!("the servers in reach know no device named {name:?}"))?;
+            bail!("no device is named {name:?}: see `seamline cluster devices`")
+        }
+        _ => bail!(
+            "{} devices are named {name:?}: give SITE/NAME, or an id from `seamline cluster devices`",
+            found.len()
+        ),
+    }
+}
+
+async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
+    if !is_json {
+        println!("{:<17} {:<24} {:<12} {:<12} standing", "device", "name", "home", "role");
+    }
+    let identities = roster(operator).await?.0;
+    let mut terms = operator.console().terms().await?;
+    for Identity { device, name, home, role } in identities {
+        // Its home has stopped serving since the roster, or it has only just enrolled.
+        let ruled = || (standing(operator, device).to_owned(), None);
+        let known = |terms: Terms| (terms.standing.to_string(), terms.expires_unix_s);
+        let (standing, expires_unix_s) = terms.remove(&device).map_or_else(ruled, known);
+        let device = device.to_string();
+        if is_json {
+            let line = json!({
+                "device": device, "name": name, "home": home, "role": role, "standing": standing,
+                "expires_unix_s": expires_unix_s,
+            });
+            println!("{line}");
+        } else {
+            println!("{device:<17} {name:<24} {home:<12} {role:<12} {standing}");
+        }
+    }
+    for (device, Terms { standing, .. }) in
+        terms.into_iter().filter(|(_, it)| it.standing == Standing::Unproven)
+    {
+        if is_json {
+            println!("{}", json!({ "device": device.to_string(), "standing": standing }));
+        } else {
+            println!("{:<17} {:<24} {:<12} {:<12} {standing}", device.to_string(), "?", "?", "?");
+        }
+    }
+    Ok(())
+}
+
+pub fn standing(operator: &Operator<'_>, device: DeviceId) -> &'static str {
+    match operator.overview().placement.rulings.on(device) {
+        None => "enrolled",
+        Some(Ruling::Reinstated(_)) => "reinstated",
+        Some(Ruling::Revoked) => "revoked",
+        Some(Ruling::Discarded) => "discarded",
+    }
+}

@@ -1,0 +1,157 @@
+//! What shows that a server has lost writes. That rules out a vouch for it, and shutting a silent server out.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use futures::future::join_all;
+use seamline_core::{Position, ServerId};
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
+use seamline_server::{DeviceAhead, Start, Testimony};
+
+use crate::config::read_list;
+use crate::operator::{Operator, POLL_INTERVAL};
+
+/// In the cluster's directory. Each line has a server's id, and when it was added, in milliseconds since 1970.
+const NEWCOMERS_FILE: &str = "newcomers";
+/// A member is not repaired while a seam that was just handed over finds its feet.
+const REJOINING_TIME: Duration = Duration::from_secs(5);
+
+/// What the members in reach say of their own disks, of each other's, and of what devices have seen.
+pub struct Evidence(BTreeMap<ServerId, Testimony>);
+
+impl Evidence {
+    pub async fn gather(operator: &Operator<'_>) -> Self {
+        let answers = ask_present_members(operator, &OperatorCall::Provenance).await;
+        let testimony = |(server, answer)| match answer {
+            OperatorAnswer::Provenance(testimony) => Some((server, testimony)),
+            _ => None,
+        };
+        Self(answers.into_iter().filter_map(testimony).collect())
+    }
+
+    /// What shows that a server's disk is an old one.
+    pub fn against(&self, server: ServerId) -> Option<String> {
+        let all = &self.0;
+        let own = all.get(&server)?;
+        let starts = own.starts.get(&server).map_or(&[][..], Vec::as_slice);
+        let has_heard_another = |testimony: &Testimony| {
+            testimony.starts.get(&server).is_some_and(|heard| has_stranger_since_repair(heard, starts))
+        };
+        if let Some((witness, _)) = all.iter().find(|(_, testimony)| has_heard_another(testimony)) {
+            return Some(format!("server {witness} has since heard it run on another data directory"));
+        }
+        let is_lost =
+            |cut: &Position| own.found.iter().any(|it| it.lane == cut.lane && it.number < cut.number);
+        let (witness, _) = all.iter().find(|(_, testimony)| testimony.announced.iter().any(is_lost))?;
+        Some(format!("it started without writes which it had told server {witness} were on its disk"))
+    }
+
+    /// What shows that one of the servers in reach has an old disk, although nothing says which.
+    ///
+    /// All that a device is shown is on two disks. If two members are out of reach, those may be the two.
+    pub fn against_all(&self, member_count: usize) -> Option<String> {
+        let all = Some(&self.0).filter(|all| all.len() + 2 > member_count)?;
+        let DeviceAhead { name, cut } = all.values().find_map(|it| it.device_ahead.as_ref())?;
+        Some(format!(
+            "device {name:?} was shown cut {cut}, which was on two disks, and no server in reach has it"
+        ))
+    }
+}
+
+/// Whether a witness has `heard` a start that is not among a directory's `own`, and that may have come after its last repair.
+///
+/// The repaired start may have ended before the witness noted it. Whatever came before an earlier one is older still.
+fn has_stranger_since_repair(heard: &[Start], own: &[Start]) -> bool {
+    let covered = own.iter().rposition(|start| *start == own[0]).map_or(own, |repaired| &own[..=repaired]);
+    heard.iter().rev().take_while(|start| !covered.contains(start)).any(|start| !own.contains(start))
+}
+
+/// The other members' starts, if each member has all that it ever received from `leaver`.
+///
+/// Ask before the removal. After it, a member that has lost its disk is repaired without hearing from the leaver.
+pub async fn starts_that_kept_all(
+    operator: &Operator<'_>,
+    leaver: ServerId,
+) -> Option<BTreeMap<ServerId, Start>> {
+    let overview = operator.overview();
+    if !overview.placement.topology.servers.contains_key(&leaver) {
+        return None;
+    }
+    let silence = overview.absent.get(&leaver).copied().unwrap_or_default();
+    let began_at = Instant::now();
+    loop {
+        let health = ask_present_members(operator, &OperatorCall::Health).await;
+        let start_of = |&member: &ServerId| {
+            let Some(OperatorAnswer::Health(status, _)) = health.get(&member) else { return None };
+            let is_newcomer = time_since_added(operator, member).is_some_and(|time| time < silence);
+            (status.repaired || is_newcomer).then(|| (member, overview.present[&member].start))
+        };
+        let members = overview.placement.topology.servers.keys().filter(|&&member| member != leaver);
+        let starts: Option<_> = members.map(start_of).collect();
+        if starts.is_some() || began_at.elapsed() > REJOINING_TIME {
+            return starts;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Notes that a server is being added now, so that its empty disk is not taken for a lost one.
+pub fn note_newcomer(operator: &Operator<'_>, server: ServerId) -> Result<()> {
+    if !operator.overview().placement.topology.servers.contains_key(&server) {
+        let path = operator.directory().0.join(NEWCOMERS_FILE);
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis();
+        writeln!(File::options().append(true).create(true).open(path)?, "{server} {now_ms}")?;
+    }
+    Ok(())
+}
+
+fn time_since_added(operator: &Operator<'_>, server: ServerId) -> Option<Duration> {
+    let list = read_list(&operator.directory().0.join(NEWCOMERS_FILE)).ok()??;
+    let added_ms = list.lines().rev().find_map(|line| line.strip_prefix(&format!("{server} ")))?;
+    SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(Duration::from_millis(added_ms.parse().ok()?))
+}
+
+async fn ask_present_members(
+    operator: &Operator<'_>,
+    call: &OperatorCall,
+) -> BTreeMap<ServerId, OperatorAnswer> {
+    let overview = operator.overview();
+    let members =
+        overview.placement.topology.servers.iter().filter(|(id, _)| overview.present.contains_key(id));
+    let calls = members.map(|(&member, info)| async move {
+        Some((member, operator.ask_once(member, &info.address, call).await.ok()?))
+    });
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Start 9 ran on another directory.
+    fn is_doubted(heard: &[u64], own: &[u64]) -> bool {
+        let starts = |numbers: &[u64]| Vec::from_iter(numbers.iter().copied().map(Start));
+        has_stranger_since_repair(&starts(heard), &starts(own))
+    }
+
+    #[test]
+    fn a_witness_may_miss_the_start_that_was_repaired() {
+        assert!(!is_doubted(&[9, 1, 3], &[2, 1, 2, 3]));
+    }
+
+    #[test]
+    fn a_start_on_another_directory_counts_until_a_repair() {
+        assert!(is_doubted(&[1, 9, 3], &[2, 1, 2, 3]));
+        assert!(is_doubted(&[2, 9, 3, 4], &[2, 1, 2, 3, 4]));
+        assert!(is_doubted(&[2, 9, 3], &[2, 3]), "as format 34's release lists them");
+    }
+
+    #[test]
+    #[should_panic(expected = "a true vouch is refused")]
+    fn a_witness_may_miss_the_first_start_on_a_new_directory() {
+        assert!(!is_doubted(&[9, 2], &[1, 1, 2]), "a true vouch is refused");
+    }
+}

@@ -1,0 +1,127 @@
+//! `seamline cluster recovery`: lists what a cluster lacks after a restore or lost history, and gives that up on the operator's word.
+
+mod admissions;
+mod lost_history;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use seamline_core::protocol::Read;
+use seamline_core::receipts::Whose;
+use seamline_core::{ServerId, ServerInfo};
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
+use seamline_server::{DeviceAnswer, DeviceCall, Finding, Inquiry, Missing, Progress, RecoveryStage};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use self::admissions::LostAdmissions;
+use self::lost_history::LostHistory;
+use crate::operator::{Operator, POLL_INTERVAL};
+use crate::terminal::printable;
+
+/// How long the command waits for the other servers to hear of the end. They do so without it too.
+const SPREADING_TIME: Duration = Duration::from_secs(5);
+const OPEN: &str = "The cluster is recovering from a restore. It shows no edit and grants no stock until nothing is missing.
+Let every device sync. If the rest will not come back, add --accept-losing-edits. A refund may then show without
+its sale, and a seat may have two tickets.";
+const ACCEPTED: &str = "The recovery has ended, and whatever is missing was given up. A device that returns still delivers its edits.
+Revoke those that will not, and unused tokens, by their ids, or the next restore will wait for them again.";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// End the recovery now, although edits may then show without the missing ones that they rest on
+    #[arg(long)]
+    pub accept_losing_edits: bool,
+    /// After lost history, show edits and grant stock again now, although a till that is still away may have sold some of it
+    #[arg(long)]
+    pub accept_selling_twice: bool,
+    /// For programs
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(
+    operator: &mut Operator<'_>,
+    Arguments { accept_losing_edits, accept_selling_twice, json }: Arguments,
+) -> Result<()> {
+    if let Err(doubt) = operator.hear_all_receipts(Whose::Anyone).await? {
+        eprintln!("Some devices may have delivered to servers that are out of touch: {doubt}");
+    }
+    let mut history = LostHistory::find(operator).await?;
+    if accept_selling_twice {
+        history.give_up(operator).await?;
+    }
+    let (mut stage, mut missing) = read(operator).await?;
+    if stage == Some(RecoveryStage::Open) {
+        let admissions = LostAdmissions::find(operator).await?;
+        if accept_losing_edits {
+            admissions.repeat(operator).await?;
+        }
+        admissions.explain(&mut missing, operator);
+    }
+    let has_loss =
+        stage == Some(RecoveryStage::Open) || (stage == Some(RecoveryStage::Whole) && !missing.is_empty());
+    if accept_losing_edits && has_loss {
+        let root = operator.overview().placement.topology.root;
+        operator
+            .until_answered(root, &DeviceCall::AcceptLosses, &DeviceAnswer::AcceptLosses(Progress::Agreed))
+            .await?;
+        let overview = operator.overview();
+        let present =
+            overview.placement.topology.servers.iter().filter(|(id, _)| overview.serves(**id, root));
+        timeout(SPREADING_TIME, join_all(present.map(|server| until_heard(operator, server)))).await.ok();
+        (stage, missing) = read(operator).await?;
+    }
+    if json {
+        let entry = |Missing { incarnation, device, subject, reason }: &Missing| {
+            let (device, name) = (device.map(|it| it.to_string()), <&str>::from(reason));
+            json!({ "subject": subject, "device": device, "reason": name, "detail": reason.to_string(), "incarnation": incarnation })
+        };
+        let (missing, unheard) = (
+            Vec::from_iter(missing.iter().map(entry)),
+            Vec::from_iter(history.unheard.iter().map(|it| &it.name)),
+        );
+        println!(
+            "{}",
+            json!({ "stage": stage, "missing": missing, "unheard": unheard, "history": history.stage })
+        );
+        return Ok(());
+    }
+    history.print();
+    for Missing { incarnation, device, subject, reason } in &missing {
+        let device = device.map(|device| format!(" ({device})")).unwrap_or_default();
+        let is_earlier = *incarnation != operator.overview().placement.topology.incarnation;
+        let when = if is_earlier { ", given up after an earlier restore" } else { "" };
+        println!("{}", printable(&format!("{subject}{device}{when}: {reason}")));
+    }
+    println!(
+        "{}",
+        match stage {
+            None => "No restore has opened a recovery.",
+            Some(RecoveryStage::Open) => OPEN,
+            Some(RecoveryStage::Whole) => "The recovery has ended, with every device on its roll back.",
+            Some(RecoveryStage::Accepted) => ACCEPTED,
+        }
+    );
+    Ok(())
+}
+
+async fn read(operator: &mut Operator<'_>) -> Result<(Option<RecoveryStage>, Vec<Missing>)> {
+    let rows = operator.read_all(Missing::read(operator.overview().placement.topology.root)).await?;
+    Ok(Missing::list(rows.iter().map(|it| (it.key.as_str(), &it.row))))
+}
+
+async fn until_heard(
+    operator: &Operator<'_>,
+    (&server, ServerInfo { address, .. }): (&ServerId, &ServerInfo),
+) {
+    let read = Read { prefixes: Vec::new(), ..Missing::read(operator.overview().placement.topology.root) };
+    let call = OperatorCall::Inquiry(Inquiry::Read(read));
+    while let Ok(OperatorAnswer::Inquiry(Finding::Page(page))) =
+        operator.ask_once(server, address, &call).await
+        && page.rows.iter().all(|keyed| RecoveryStage::of_row(&keyed.1) != Some(RecoveryStage::Accepted))
+    {
+        sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,194 @@
+//! `seamline export`: one cut of a scope, as CSV or JSON lines.
+//!
+//! A detached read will not do, since its cut is held for only so long. A device's view is always one
+//! cut, however large, and it is on disk. So this enrols a device for the purpose, lets it catch up, and then writes
+//! every file inside a single read of its view, a page at a time.
+
+mod destination;
+mod ledger;
+mod sheet;
+mod source;
+mod table;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use clap::ArgGroup;
+use seamline_core::{DeviceId, Identity};
+use seamline_device::{Device, Proxy, Role, Scope, Shape, Token};
+use seamline_output::OutputFile;
+use seamline_tickets::{Books, Name, Roster};
+
+use self::sheet::{Format, Sheet};
+use self::source::Source;
+use self::table::Table;
+use crate::archive::file::Reader;
+use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY, is_read_only};
+use crate::{errand, progress};
+
+/// What to do.
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("files").required(true).multiple(true)))]
+pub struct Arguments {
+    /// The scope to export
+    scope: Scope,
+    /// Write its rows, undecoded, to this file. `-` is standard output
+    #[arg(long, value_name = "FILE", group = "files")]
+    rows: Option<PathBuf>,
+    /// Write its orders to this file
+    #[arg(long, value_name = "FILE", group = "files")]
+    orders: Option<PathBuf>,
+    /// Write the payments that its tills made to this file. They add up to its takings
+    #[arg(long, value_name = "FILE", group = "files")]
+    ledger: Option<PathBuf>,
+    /// Write the payments for its orders to this file, wherever and whenever they were made. They agree with --orders
+    #[arg(long, value_name = "FILE", group = "files")]
+    accounts: Option<PathBuf>,
+    /// Only the rows whose keys start with this
+    #[arg(long, requires = "rows")]
+    prefix: Option<String>,
+    /// Only the ledger of this trading day, and the orders and accounts of the sales that were made on it
+    #[arg(long)]
+    day: Option<Name>,
+    /// [default: csv for a file named *.csv, or else jsonl]
+    #[arg(long)]
+    format: Option<Format>,
+    /// The directory that `seamline init` or `seamline up` made
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
+    cluster: PathBuf,
+    /// Instead of --cluster: a token from `seamline token`, whose home is the scope
+    #[arg(long, conflicts_with = "cluster")]
+    token: Option<Token>,
+    /// Instead of a cluster: a file that `seamline archive` wrote of the scope
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["token", "proxy"])]
+    archive: Option<PathBuf>,
+    /// Connect through socks5://USER:PASS@HOST:PORT
+    #[arg(long, value_name = "URL")]
+    proxy: Option<Proxy>,
+    /// Go ahead although silent servers may have the only copies of some sales. The files may then lack any amount of what
+    /// was received
+    #[arg(long, conflicts_with = "archive")]
+    accept_missing_edits: bool,
+}
+
+/// One file to write.
+struct Job {
+    table: Table,
+    shape: Shape,
+    sheet: Sheet,
+}
+
+/// Writes all the files, or none.
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let mut jobs = jobs(&arguments)?;
+    if let Some(path) = &arguments.archive {
+        let label = Reader::open(path)?.label;
+        ensure!(
+            label.archive.site == arguments.scope,
+            "{} is an archive of {}",
+            path.display(),
+            label.archive.site
+        );
+        for job in &mut jobs {
+            // An archived sale may have been refunded on a later day.
+            if let Table::Ledger { day } = &mut job.table {
+                day.get_or_insert_with(|| label.archive.day.clone());
+            }
+        }
+        write(Source::Archive(path), &label.roster(), &mut jobs)?;
+    } else {
+        let work = async |device: &Device, directory: &Path| {
+            if let Err(doubt) = errand::hear_all_receipts(device).await? {
+                ensure!(
+                    arguments.accept_missing_edits,
+                    "nothing was written, since {doubt}. To export what is in reach, add --accept-missing-edits"
+                );
+                eprintln!("The export may lack sales that have receipts, since {doubt}.");
+            }
+            export(device, directory, &mut jobs).await
+        };
+        errand::run_with_directory(
+            token(&arguments)?,
+            arguments.proxy,
+            "stopped, and no file was written",
+            work,
+        )
+        .await?;
+    }
+    let files = jobs.into_iter().filter_map(|job| job.sheet.close().transpose());
+    let files = files.collect::<Result<_>>().context("no file was written")?;
+    OutputFile::finish_together(files).context("cannot write the files")
+}
+
+async fn export(device: &Device, directory: &Path, jobs: &mut [Job]) -> Result<()> {
+    for Job { shape, .. } in jobs.iter() {
+        device.watch(shape.scope, &shape.prefix)?;
+    }
+    for Job { shape, .. } in jobs.iter() {
+        let fetching = device.held(shape.scope, &shape.prefix);
+        progress::during(fetching, "Fetching: {decimal_bytes} on this disk", || bytes_in(directory)).await?;
+    }
+    let roster = match jobs.iter().find(|job| matches!(job.table, Table::Ledger { .. } | Table::Accounts)) {
+        Some(ledger) => Roster::fetch(device, ledger.shape.scope).await?,
+        None => Roster::default(),
+    };
+    device.read(|view| write(Source::View(view), &roster, jobs))
+}
+
+fn write(source: Source<'_>, roster: &Roster, jobs: &mut [Job]) -> Result<()> {
+    jobs.iter_mut().try_for_each(|Job { table, shape, sheet }| {
+        if sheet.is_file() {
+            sheet.progress = progress::counter("Writing: {human_pos} records");
+        }
+        table.write(source, shape, roster, sheet).inspect(|()| sheet.progress.finish_and_clear())
+    })
+}
+
+fn bytes_in(directory: &Path) -> u64 {
+    let files = fs::read_dir(directory).into_iter().flatten();
+    files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
+}
+
+fn jobs(
+    Arguments { scope, rows, orders, ledger, accounts, prefix, day, format, .. }: &Arguments,
+) -> Result<Vec<Job>> {
+    ensure!(
+        day.is_none() || orders.is_some() || ledger.is_some() || accounts.is_some(),
+        "--day is for --orders, --ledger and --accounts: narrow --rows with --prefix"
+    );
+    let books = Books { site: *scope, day: day.clone() };
+    let choices = [
+        (rows, Table::Rows, Shape::new(*scope, prefix.clone().unwrap_or_default())),
+        (orders, Table::Orders, books.orders()),
+        (ledger, Table::Ledger { day: day.clone() }, books.ledger()),
+        (accounts, Table::Accounts, books.ledger()),
+    ];
+    let (mut jobs, mut paths) = (Vec::new(), Vec::new());
+    for (path, table, shape) in choices {
+        let Some(path) = path else { continue };
+        ensure!(!paths.contains(&path), "{} is named twice: give each its own file", path.display());
+        paths.push(path);
+        jobs.push(Job { sheet: Sheet::create(path, *format, table.columns())?, table, shape });
+    }
+    Ok(jobs)
+}
+
+fn token(Arguments { scope, cluster, token, .. }: &Arguments) -> Result<Token> {
+    if let Some(token) = token {
+        return Ok(token.clone());
+    }
+    let directory = ClusterDirectory(cluster);
+    match errand::token(&directory, "exporter", *scope, Role::Member) {
+        // It writes nothing under its tag, so it can do without the directory's list of those.
+        Err(error) if is_read_only(&error) => {
+            let device = DeviceId(rand::random());
+            let identity = Identity { device, name: "exporter".into(), home: *scope, role: Role::Member };
+            let expires = SystemTime::now() + errand::TOKEN_LIFETIME;
+            Ok(directory.authority()?.token_for(&directory.topology()?, identity, expires)?)
+        }
+        token => token,
+    }
+}

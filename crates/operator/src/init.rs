@@ -1,0 +1,117 @@
+//! `seamline init`: makes a new cluster's secrets from its configuration.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use seamline_core::{Permissions, Role, Scope, ServerId};
+
+use crate::config::{ClusterDirectory, Config, ScopeEntry, ServerEntry, parse_roles};
+
+const SITES_DEFAULT: [&str; 2] = ["north", "south"];
+const ROOT: &str = "tour";
+/// The servers are all in one region, so one is enough.
+const STOCK_SCOPE: &str = "tour-stock";
+const HOSTS_PER_SCOPE: usize = 3;
+/// Below the ports that the system gives to outgoing connections, so they are still free on the next run.
+const PORTS: Range<u16> = 10_000..30_000;
+
+/// Why a cluster of one server is refused.
+pub const ONE_DISK_WARNING: &str = "that cluster would have one server, so a receipt would mean one disk: lose it, and all that \
+came after the last backup is gone. Give it three servers, or add --accept-one-disk";
+
+/// What to do.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where to write the configuration, the authority and the servers' identities
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The TOML file that lists the servers and the scopes. Any roles in it are added to the shipped ones, or replace them
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Allow a single server, although edits that have had receipts are then lost with its disk
+    #[arg(long)]
+    accept_one_disk: bool,
+}
+
+/// The roles that every new cluster has, unless its configuration gives their names to others.
+fn shipped_roles() -> Result<BTreeMap<Role, Permissions>> {
+    parse_roles(include_str!("../../../docs/roles.toml"))
+}
+
+/// Makes the directory.
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let cluster = ClusterDirectory(&arguments.directory);
+    let mut config = Config::read(&arguments.config)?;
+    config.roles = shipped_roles()?.into_iter().chain(config.roles).collect();
+    ensure!(config.topology()?.servers.len() > 1 || arguments.accept_one_disk, ONE_DISK_WARNING);
+    cluster.create(&config)?;
+    println!(
+        "Made a cluster in {directory}.
+
+Keep {authority} to yourself: it makes tokens, and no server needs it.
+Give each server cluster.toml and its own server-N.pem, and start it with:
+
+  seamline server --config cluster.toml --identity server-N.pem --data DIR --found
+
+Leave out --found on every start after the first. With --admin ADDR a server also serves the console,
+whose password is in {password}.",
+        password = cluster.password_path().display(),
+        directory = arguments.directory.display(),
+        authority = cluster.authority_path().display(),
+    );
+    Ok(())
+}
+
+/// The configuration of a cluster on this machine. It deals the scopes out to the servers in turn.
+pub fn local_config(server_count: u16, sites: &[Scope]) -> Result<Config> {
+    let root: Scope = ROOT.parse()?;
+    let mut names: BTreeSet<Scope> = sites.iter().copied().collect();
+    if names.is_empty() {
+        names = SITES_DEFAULT.iter().map(|name| name.parse()).collect::<Result<_, _>>()?;
+    }
+    let stock: Scope = STOCK_SCOPE.parse()?;
+    ensure!(names.insert(stock), "{stock} is the stock scope's name: call the site something else");
+    names.insert(root);
+
+    let ids = (1..=server_count).map(ServerId);
+    let mut turns = ids.clone().cycle();
+    let host_count = HOSTS_PER_SCOPE.min(server_count.into());
+    let scopes = names.into_iter().map(|name| ScopeEntry {
+        name,
+        hosts: turns.by_ref().take(host_count).collect(),
+        stock: name == stock,
+    });
+    let servers = ids.zip(free_addresses(server_count.into())?);
+    let servers =
+        servers.map(|(id, address)| ServerEntry { id, address: address.to_string(), region: String::new() });
+    Ok(Config {
+        roles: shipped_roles()?,
+        incarnation: None,
+        version: None,
+        revoked: Vec::new(),
+        roll: Vec::new(),
+        bindings: Vec::new(),
+        bound_in: None,
+        shut_out: Vec::new(),
+        discarded: Vec::new(),
+        revocations: Default::default(),
+        editions: Vec::new(),
+        logins: None,
+        tuning: toml::Table::new(),
+        root,
+        servers: servers.collect(),
+        scopes: scopes.collect(),
+    })
+}
+
+fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
+    let first = rand::random_range(PORTS);
+    let ports = (first..PORTS.end).chain(PORTS.start..first);
+    let addresses = ports.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    let free: Vec<_> = addresses.filter(|address| TcpListener::bind(address).is_ok()).take(count).collect();
+    ensure!(free.len() == count, "cannot find {count} free ports on this machine");
+    Ok(free)
+}

@@ -1,0 +1,55 @@
+//! The lists in the cluster's directory by which erasing outlives a restore.
+
+use std::collections::BTreeSet;
+use std::marker::PhantomData;
+
+use anyhow::{Context, Result};
+use seamline_core::codec;
+use seamline_core::erasure::{Erasure, RECORD_PREFIX};
+use seamline_device::{Device, Shape};
+use seamline_output::Readers;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::config::{ClusterDirectory, read_list};
+use crate::errand::{self, Rows};
+
+/// It has keys and offsets, and nothing that was erased.
+pub const ERASURES: List<Erasure> = List::named("erasures");
+
+/// A file that only grows, with one encoded item a line.
+pub struct List<Item> {
+    name: &'static str,
+    item: PhantomData<Item>,
+}
+
+impl<Item: Serialize + DeserializeOwned> List<Item> {
+    pub const fn named(name: &'static str) -> Self {
+        Self { name, item: PhantomData }
+    }
+
+    pub fn read(&self, directory: &ClusterDirectory<'_>) -> Result<Vec<Item>> {
+        let path = directory.0.join(self.name);
+        let parse = |(line, number): (&str, u64)| {
+            let item = hex::decode(line).ok().and_then(|bytes| codec::decode(&bytes).ok());
+            item.with_context(|| format!("line {number} of {} is damaged: delete it", path.display()))
+        };
+        read_list(&path)?.unwrap_or_default().lines().zip(1..).map(parse).collect()
+    }
+
+    pub fn add(&self, directory: &ClusterDirectory<'_>, items: &[Item]) -> Result<()> {
+        let line = |item: &Item| hex::encode(codec::encode(item)) + "\n";
+        let mut lines = BTreeSet::from_iter(self.read(directory)?.iter().map(line));
+        if items.iter().filter(|item| lines.insert(line(item))).count() == 0 {
+            return Ok(());
+        }
+        Ok(seamline_output::write(&directory.0.join(self.name), &String::from_iter(lines), Readers::Owner)?)
+    }
+}
+
+/// All the erasures that the cluster has recorded, with this device's own.
+pub async fn recorded(device: &Device) -> Result<Vec<Erasure>> {
+    errand::sync(device).await?;
+    let records = Rows::new(device, Shape::new(device.root(), RECORD_PREFIX)).all().await?;
+    Ok(records.iter().filter_map(|record| Erasure::of_record(&record.row)).collect())
+}

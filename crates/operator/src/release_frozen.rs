@@ -1,0 +1,154 @@
+//! `seamline release-frozen`: puts what a restore froze back on sale, in bulk.
+
+mod stocktake;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_device::{Device, ItemReport, Scope, StockChange};
+use tokio::time::{Instant, sleep};
+
+use self::stocktake::Stocktake;
+use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::import::open_operator;
+use crate::{errand, progress};
+
+const WARNING: &str = "nothing was released. Any of these units may have been sold after the backup, and the restore \
+lost those sales. Releasing such a unit lets it be SOLD TWICE, with no alarm. Let every device sync, \
+take stock, leave out what did sell with --except, and then add --accept-selling-twice";
+/// How long a host may take to show a release that its seam has answered.
+const SHOWING_TIME: Duration = Duration::from_secs(10);
+/// Each request waits for a census, and those that are under way together share one.
+const SEATED_REQUESTS_MAX: usize = 16;
+const REREAD_PAUSE: Duration = Duration::from_millis(200);
+
+/// What to do.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Only this scope's items. It may be given several times
+    #[arg(long)]
+    scope: Vec<Scope>,
+    /// Only the items whose names start with this
+    #[arg(long, default_value = "")]
+    prefix: String,
+    /// Leave this item frozen. It may be given several times
+    #[arg(long, value_name = "ITEM")]
+    except: Vec<String>,
+    /// Go ahead, although the units may have been sold after the backup. Without it, they are only counted
+    #[arg(long)]
+    accept_selling_twice: bool,
+    /// The directory that `seamline restore` made
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
+    cluster: PathBuf,
+}
+
+/// Counts the frozen units, and releases them if the risk is accepted.
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: &Arguments) -> Result<()> {
+    let mut scopes = arguments.scope.clone();
+    if scopes.is_empty() {
+        scopes.extend(ClusterDirectory(&arguments.cluster).topology()?.scopes.keys());
+    }
+    let device = open_operator(&arguments.cluster).await?;
+    let outcome = release(&device, scopes, arguments).await;
+    device.close().await;
+    outcome
+}
+
+async fn release(device: &Device, scopes: Vec<Scope>, arguments: &Arguments) -> Result<()> {
+    let Arguments { prefix, except, accept_selling_twice, .. } = arguments;
+    let (mut total, mut left, mut reports) = (0, 0, Vec::new());
+    errand::hear_all_receipts(device).await?.context("nothing was released")?;
+    for scope in scopes {
+        let (reading, done) = (device.stock_report(scope, true), reports.len() as u64);
+        reports.push((
+            scope,
+            progress::during(reading, "Reading the stock: {human_pos} scopes done", || done).await?,
+        ));
+    }
+    let is_known = |name: &&String| reports.iter().flat_map(|(_, items)| items).any(|it| it.item == **name);
+    if let Some(name) = except.iter().find(|name| *accept_selling_twice && !is_known(name)) {
+        bail!(
+            "nothing was released: --except names {name:?}, and no item of that name has units that are frozen or sold"
+        );
+    }
+    for (_, items) in &mut reports {
+        items.retain(|it| it.frozen > 0 && it.item.starts_with(prefix) && !except.contains(&it.item));
+    }
+    if *accept_selling_twice {
+        // The servers judge each request. A rehearsal keeps one item's refusal from coming after another's release.
+        for (scope, items) in &reports {
+            release_items(device, *scope, items, true).await.context("nothing was released")?;
+        }
+    }
+    let stocktake = Stocktake::take(device).await.context("nothing was released")?;
+    for (scope, all_items) in reports {
+        let (items, unsold) = stocktake.release(device, all_items, *accept_selling_twice).await?;
+        total += unsold;
+        let units: u64 = items.iter().map(|it| it.frozen).sum();
+        println!("{scope}: {units} frozen units of {} items", items.len());
+        total += units;
+        if *accept_selling_twice && units > 0 {
+            release_items(device, scope, &items, false).await?;
+            for (report, units) in still_frozen(device, scope, &items).await? {
+                if report.seated || report.alarms.is_empty() {
+                    left += units;
+                } else {
+                    println!(
+                        "{scope}: {units} of {} stay frozen, to make up for units that were sold twice",
+                        report.item
+                    );
+                    total -= units;
+                }
+            }
+        }
+    }
+    if total > 0 && !accept_selling_twice {
+        bail!(WARNING);
+    } else if left > 0 {
+        bail!(
+            "{left} of those units are still frozen, since late sales were waiting that might name them: run this again"
+        );
+    }
+    println!("Released {total} units.");
+    Ok(())
+}
+
+async fn release_items(device: &Device, scope: Scope, items: &[ItemReport], is_dry_run: bool) -> Result<()> {
+    let change = |report: &ItemReport| (report.item.clone(), StockChange::ReleaseAll);
+    let (seated, counted): (Vec<_>, Vec<_>) = items.iter().partition(|report| report.seated);
+    let line = progress::counter(if is_dry_run {
+        "Checking: {human_pos} items"
+    } else {
+        "Releasing: {human_pos} items"
+    });
+    let show = |done| line.set_position(done as u64);
+    device.change_stock_in_bulk(scope, counted.into_iter().map(change), is_dry_run, show).await?;
+    // A request may touch only a few large seat maps.
+    let send = |report| device.change_stock_in_bulk(scope, [change(report)], is_dry_run, |_| line.inc(1));
+    stream::iter(seated).map(send).buffer_unordered(SEATED_REQUESTS_MAX).try_collect::<()>().await?;
+    Ok(())
+}
+
+/// The items of which units were to be released and are not, with how many. A seam passes over those that a postponed sale
+/// may name, and over one counted unit for each that was sold twice.
+async fn still_frozen(device: &Device, scope: Scope, items: &[ItemReport]) -> Result<Vec<(ItemReport, u64)>> {
+    let asked = BTreeMap::from_iter(items.iter().map(|it| (&it.item, &it.frozen_units)));
+    let deadline = Instant::now() + SHOWING_TIME;
+    loop {
+        let is_last = Instant::now() >= deadline;
+        let reports = device.stock_report(scope, true).await?;
+        let with_left = |report: ItemReport| {
+            let units = (*asked.get(&report.item)? & &report.frozen_units).len();
+            (units > 0).then_some((report, units))
+        };
+        let left = Vec::from_iter(reports.into_iter().filter_map(with_left));
+        if left.is_empty() || is_last {
+            return Ok(left);
+        }
+        sleep(REREAD_PAUSE).await;
+    }
+}

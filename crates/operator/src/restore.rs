@@ -1,0 +1,320 @@
+//! `seamline restore`: makes a new incarnation of a cluster from a backup, ready to be founded.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use seamline_core::{DeviceId, Distrust, Incarnation, Permissions, Topology};
+use seamline_link::Authority;
+use seamline_server::shell::{Scratch, Secrets, reserve};
+use seamline_server::{Backup, Heritage, Ruling, Stage, has_quarantine};
+use tempfile::TempDir;
+
+use crate::archive::list::ARCHIVES;
+use crate::config::{ClusterDirectory, Config, DEFAULT_DIRECTORY, EditionEntry};
+use crate::init::ONE_DISK_WARNING;
+use crate::lists::ERASURES;
+use crate::terminal::Bar;
+
+const UNREADABLE_ORDERS: &str =
+    "the old cluster.toml may have the only record of revocations and roles since the backup: mend it";
+const NO_GOING_BACK: &str = "--go-back has been removed, since it revoked confirmed sales. After a rehearsal, found a new \
+cluster. To undo what one device did, `revoke` and `discard` it, and then restore without the flag";
+const RECOVERY: &str = "LET EVERY DEVICE SYNC. Each brings back the edits that it still keeps. Until all have, the cluster shows nobody's
+edits and grants no stock. `seamline cluster recovery` lists what is missing. If that will not come back, give it up
+with `seamline cluster recovery --accept-losing-edits`.";
+
+/// What to do.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The file that `seamline backup` wrote. Beside a partial backup, name one or more that have the scopes which it lacks
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    /// The directory of the cluster that was backed up. It is only read
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
+    cluster: PathBuf,
+    /// A new directory, for the restored cluster's configuration, identities and data
+    #[arg(long, value_name = "DIR")]
+    into: PathBuf,
+    /// The servers and scopes to restore onto, if not those of the cluster's cluster.toml
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Allow a single server, although edits that have had receipts are then lost with its disk
+    #[arg(long)]
+    accept_one_disk: bool,
+    /// Allow the backup of a cluster with another authority.pem, as when its own is lost. None of its devices can connect
+    #[arg(long)]
+    accept_another_cluster: bool,
+    /// Refused, with word of what to do instead
+    #[arg(long, hide = true)]
+    go_back: bool,
+}
+
+/// Makes the new directory, with data for each server.
+pub fn run(
+    Arguments { files, cluster, into, config, accept_one_disk, accept_another_cluster, go_back }: Arguments,
+) -> Result<()> {
+    ensure!(!go_back, NO_GOING_BACK);
+    let (old, new) = (ClusterDirectory(&cluster), ClusterDirectory(&into));
+    let (authority, mut config) =
+        (old.authority()?, Config::read(&config.unwrap_or_else(|| old.config_path()))?);
+    let last = read_if_there(&old.config_path()).context(UNREADABLE_ORDERS)?;
+    // A restore is no time for the monitors to be locked out.
+    let has_secrets = old.password_path().try_exists()? || old.monitor_token_path().try_exists()?;
+    let secrets = if has_secrets { old.secrets()? } else { Secrets::generate() };
+    create_empty(&into)?;
+
+    let scratch = TempDir::new_in(&into)?;
+    let bar = Bar::default();
+    let show = |stage, done, all| bar.show(name_of(stage), done, all);
+    let mut loaded = Scratch::load(&files, authority.fingerprint_key(), scratch.path(), &show)
+        .context("cannot restore")?;
+    let backup = &mut loaded.backup;
+    ensure!(
+        backup.label().cluster == authority.cluster_name() || accept_another_cluster,
+        "{} is the backup of another cluster than that in {}: check both. If its own authority.pem is lost, add \
+        --accept-another-cluster, and enrol every device afresh",
+        files[0].display(),
+        cluster.display()
+    );
+    let is_accepted = accept_one_disk || backup.label().topology.servers.len() == 1;
+    ensure!(config.topology()?.servers.len() > 1 || is_accepted, ONE_DISK_WARNING);
+    let (cut, backed_up) = (backup.label().cut, backup.label().topology.incarnation);
+    let latest = [config.incarnation, last.as_ref().and_then(|old| old.incarnation)];
+    let incarnation =
+        latest.into_iter().flatten().fold(backed_up, Ord::max).next(SystemTime::UNIX_EPOCH.elapsed()?);
+    let inherited = heritage_of(backed_up, &old, last.as_ref());
+    let lost = lost_orders(&old, &config, backup)?;
+    let distrust = all_distrust(backup, last.iter().chain(&lost).chain([&config]))?;
+    config.set_distrust(&distrust);
+    backup.later_distrust = distrust;
+    backup.records = old.records(backup)?;
+    backup.later_erasures = ERASURES.read(&old)?;
+    let doubted = last.as_ref().map_or(Ok(Vec::new()), |last| repeat_reinstatements(last, backup))?;
+    keep_access(&mut config, last, &backup.label().topology)?;
+    if let Some(lost) = lost {
+        add_lost_orders(&mut config, lost, &backup.label().topology);
+    }
+    add_unlisted_roles(&mut config, &backup.label().topology);
+    let mut undecided = repeat_rulings(&config, backup)?;
+    (config.incarnation, config.version) = (Some(incarnation), None);
+    let topology = sealed_topology(&config, &authority, &backup.label().topology)?;
+    // The next restore may be of an earlier backup, and come before any command has brought this file up to date.
+    let placement = backup.placement(&topology)?;
+    let Config { revoked, editions, .. } = Config::from(&placement.topology);
+    (config.revoked, config.editions) = (revoked, editions);
+    config.discarded = placement.rulings.discarded().map(|device| device.to_string()).collect();
+    let data_of = |server| into.join(format!("data-{server}"));
+    // First, so that a restore which is interrupted leaves no data without an owner either.
+    for &server in topology.servers.keys() {
+        reserve(&data_of(server), &authority.server_identity(server, incarnation).to_string())?;
+    }
+    new.set_heritage(&backup.label().heritage(inherited))?;
+    let items = loaded.restore(&topology, data_of, &show)?;
+    drop(bar);
+    new.inherit_tags(&old)?;
+    ERASURES.add(&new, &ERASURES.read(&old)?)?;
+    ARCHIVES.add(&new, &ARCHIVES.read(&old)?)?;
+    new.found(&config, &authority, &secrets)?;
+    let into = into.display();
+    println!("Restored cut {cut} as incarnation {incarnation}, in {into}. Use that directory from now on.");
+    print_next_steps(items);
+    if !has_secrets {
+        println!("\nThe old directory had no console.password or monitor.token, so both are new.");
+    }
+    undecided.retain(|&it| placement.rulings.on(it) == Some(Ruling::Revoked));
+    print_rulings_to_repeat(&doubted, &undecided);
+    Ok(())
+}
+
+fn create_empty(path: &Path) -> Result<()> {
+    let directory = path.display();
+    fs::create_dir_all(path).with_context(|| format!("cannot create {directory}"))?;
+    ensure!(fs::read_dir(path)?.next().is_none(), "{directory} is not empty: name a new directory");
+    Ok(())
+}
+
+/// What an incarnation began with, if the directory is its own. Without that, `backup` only refuses to replace more files.
+fn heritage_of(incarnation: Incarnation, directory: &ClusterDirectory, config: Option<&Config>) -> Heritage {
+    let is_its_own = config.is_some_and(|config| config.incarnation == Some(incarnation));
+    directory.heritage().ok().filter(|_| is_its_own).unwrap_or_default()
+}
+
+/// The servers that the backup, or any of these files, has shut out.
+fn all_distrust<'a>(backup: &Backup, files: impl Iterator<Item = &'a Config>) -> Result<Distrust> {
+    let mut distrust = Distrust::clone(&backup.label().topology.distrust);
+    for file in files {
+        distrust.take_in(&file.distrust()?);
+    }
+    Ok(distrust)
+}
+
+/// The configuration's topology, with seals on its roles and on the scopes that the backup lacks.
+fn sealed_topology(config: &Config, authority: &Authority, backed_up: &Topology) -> Result<Topology> {
+    let mut roles = config.roles_with_editions()?;
+    for (role, id, permissions) in roles.clone().history() {
+        roles.add_seal(authority.seal(role, id, permissions));
+    }
+    let mut topology = Topology { roles, ..config.topology()? };
+    for entry in config.scopes.iter().filter(|it| !backed_up.scopes.contains_key(&it.name)) {
+        topology.add_seal(authority.seal_scope(entry.name, entry.stock));
+    }
+    Ok(topology)
+}
+
+fn name_of(stage: Stage) -> &'static str {
+    match stage {
+        Stage::Reading => "reading",
+        Stage::Freezing => "freezing",
+        Stage::Copying => "copying",
+    }
+}
+
+fn print_rulings_to_repeat(doubted: &[DeviceId], undecided: &[DeviceId]) {
+    for device in doubted {
+        println!(
+            "\nDevice {device} is revoked in the backup, and not in your cluster.toml. It is now revoked, so its sales will wait in
+quarantine. REINSTATE it again if you had."
+        );
+    }
+    for device in undecided {
+        println!(
+            "\nDevice {device} was discarded after the backup, which has groups of it in quarantine. It is now only revoked.
+ACCEPT again whatever you had accepted of those, and then discard it again."
+        );
+    }
+}
+
+fn print_next_steps(items: u64) {
+    println!(
+        "
+Stop any of the old servers that still run. Give each server cluster.toml, its own server-N.pem and its
+own data-N, and start it with:
+
+  seamline server --config cluster.toml --identity server-N.pem --data data-N --found
+
+{RECOVERY}
+
+Erasures up to the last `cluster`, `backup` or `erase` command were repeated. A later one comes back only with the device
+that made it, or with the till that made the sale.
+The unsold stock of all {items} items is frozen, since it may have been sold after the backup.
+Let the devices sync, take stock, and then put back on sale what is really left, with `seamline release-frozen`."
+    );
+}
+
+/// A file that cannot be read is an error, even a link to nowhere.
+fn read_if_there(path: &Path) -> Result<Option<Config>> {
+    match path.symlink_metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        _ => Config::read(path).map(Some),
+    }
+}
+
+/// The old directory's file with orders that the old cluster had lost, and that no command has repeated yet.
+fn lost_orders(old: &ClusterDirectory, own: &Config, backup: &Backup) -> Result<Option<Config>> {
+    if let Some(lost) = read_if_there(&old.lost_orders_path())? {
+        return Ok(Some(lost));
+    }
+    let Some(mut last) = read_if_there(&old.config_path())? else { return Ok(None) };
+    let backed_up = &backup.label().topology;
+    // Otherwise one of those files has the latest word anyway.
+    if last.topology()?.supersedes(backed_up) || own.topology()?.supersedes(backed_up) {
+        return Ok(None);
+    }
+    let placement = backup.placement(backed_up)?;
+    last.forget_reinstated(&placement);
+    Ok(last.has_orders_lost_by(&placement)?.then_some(last))
+}
+
+fn add_lost_orders(config: &mut Config, lost: Config, backed_up: &Topology) {
+    config.revoked.extend(lost.revoked);
+    config.discarded.retain(|it| !lost.discarded.contains(it));
+    config.discarded.extend(lost.discarded);
+    for edition in lost.editions.into_iter().filter(|it| backed_up.roles.lacks(it.role, it.id)) {
+        let EditionEntry { role, id, permissions } = &edition;
+        if config.editions.iter().any(|it| it.role == *role && it.id >= *id) {
+            continue;
+        }
+        // As in `keep_access`, the operator's own edit stands.
+        let is_known = |current: &Permissions| {
+            backed_up.roles.editions(*role).contains(current)
+                || config.editions.iter().any(|it| it.role == *role && it.permissions == *current)
+        };
+        if config.roles.get(role).is_none_or(is_known) {
+            config.roles.insert(*role, permissions.clone());
+        }
+        config.editions.push(edition);
+    }
+}
+
+/// A file that only names other servers need list no roles. They stay as they last were.
+fn add_unlisted_roles(config: &mut Config, backed_up: &Topology) {
+    let later = config.editions.iter().rev().filter(|it| it.id > backed_up.roles.edition(it.role));
+    for (role, permissions) in later.map(|it| (it.role, &it.permissions)).chain(backed_up.roles.defined()) {
+        config.roles.entry(role).or_insert_with(|| permissions.clone());
+    }
+}
+
+/// Has the restore lift those of the backup's rulings that the old directory's later file no longer has.
+///
+/// A file of another incarnation may never have had them. Such a device stays revoked, but is not discarded, so that its sales
+/// show in quarantine. Returns those devices.
+fn repeat_reinstatements(last: &Config, backup: &mut Backup) -> Result<Vec<DeviceId>> {
+    let (later, backed_up) = (last.topology()?, backup.label().topology.clone());
+    let mut doubted = Vec::new();
+    if !later.supersedes(&backed_up) {
+        return Ok(doubted);
+    }
+    let (earlier, listed) = (backup.placement(&backed_up)?.rulings, BTreeMap::from_iter(last.rulings()?));
+    for device in earlier.revoked() {
+        let is_revoked = match (earlier.on(device), listed.get(&device)) {
+            (Some(Ruling::Discarded), Some(Ruling::Revoked)) => true,
+            (_, Some(_)) => continue,
+            (_, None) if later.incarnation == backed_up.incarnation => false,
+            (_, None) => {
+                doubted.push(device);
+                true
+            }
+        };
+        backup.later_reinstated.push(device);
+        backup.later_rulings.extend(is_revoked.then_some((device, Ruling::Revoked)));
+    }
+    Ok(doubted)
+}
+
+/// Has the restore apply a configuration's rulings. Returns the devices that it only revokes, although they were discarded.
+fn repeat_rulings(config: &Config, backup: &mut Backup) -> Result<Vec<DeviceId>> {
+    let mut undecided = Vec::new();
+    for (device, ruling) in config.rulings()? {
+        // Some of those groups may have been accepted first. The restore loses that, and a discard would keep it from being repeated.
+        let is_undecided = ruling == Ruling::Discarded && has_quarantine(backup.state(), device)?;
+        undecided.extend(is_undecided.then_some(device));
+        backup.later_rulings.push((device, if is_undecided { Ruling::Revoked } else { ruling }));
+    }
+    Ok(undecided)
+}
+
+/// Gives the new cluster's configuration the latest word on devices: its own, the old directory's, or the backup's.
+///
+/// An older file must neither undo a change of role, nor revoke a device that has since been reinstated.
+fn keep_access(config: &mut Config, last: Option<Config>, backed_up: &Topology) -> Result<()> {
+    let own = config.topology()?;
+    let last = last.and_then(|last| Some((last.topology().ok()?, last)));
+    let last = last.filter(|(topology, _)| topology.supersedes(backed_up) && topology.supersedes(&own));
+    if last.is_none() && own.supersedes(backed_up) {
+        return Ok(());
+    }
+    let latest = last.as_ref().map_or(backed_up, |(topology, _)| topology);
+    // A role that the backup has never heard of in that form is the operator's edit for this restore.
+    for (&role, permissions) in &mut config.roles {
+        if backed_up.roles.editions(role).contains(permissions) && !latest.roles.editions(role).is_empty() {
+            *permissions = latest.roles.current(role).clone();
+        }
+    }
+    (config.revoked, config.discarded, config.editions) =
+        last.map(|(_, last)| (last.revoked, last.discarded, last.editions)).unwrap_or_default();
+    Ok(())
+}
