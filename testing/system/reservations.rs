@@ -46,7 +46,7 @@ async fn a_reserved_seat_goes_to_nobody_else_and_is_confirmed_once_despite_kills
     office.ask(json!({ "op": "set_item", "item": "arena", "price": 99, "closed": true })).await;
     fs::write(cluster.path("roles.toml"), "[role.till]\nread = [\"*:catalog/\"]").unwrap();
     cluster.order("set-roles roles.toml").await;
-    till.until(json!({ "op": "catalog" }), json!({ "items": [{ "closed": true }] })).await;
+    till.until(json!({ "op": "catalog", "scope": "north" }), json!({ "items": [{ "closed": true }] })).await;
     eventually("the narrow role", async || till.error(about("order", "1")).await == "rejected").await;
     till.go_offline(&cluster).await;
     let confirm = merged(about("confirm", "1"), json!({ "tender": "card", "customer": { "name": "Ada" } }));
@@ -166,6 +166,7 @@ async fn a_restored_till_never_says_that_a_sale_which_stands_has_ended() {
     let back_up = || assert!(Command::new("cp").arg("-r").args([&data, &copy]).status().unwrap().success());
     let mut till = till.restart(&cluster, back_up).await;
     reserve(&mut till, "2", "1B").await;
+    let confirm_unsold = json!({ "op": "confirm", "sale": reserve(&mut till, "3", "1C").await["sale"] });
     for id in ["1", "2"] {
         till.ask(about("confirm", id)).await;
     }
@@ -190,7 +191,9 @@ async fn a_restored_till_never_says_that_a_sale_which_stands_has_ended() {
         for request in &requests {
             assert_eq!(till.whole_error(request.clone()).await["state"], "confirmed");
         }
-        assert_eq!(till.whole_error(about("confirm", "3")).await["state"], state_of_unsold);
+        assert_eq!(till.whole_error(confirm_unsold.clone()).await["state"], state_of_unsold);
+        // Its role cannot tell whether it has a namesake, whose reservation this may be.
+        assert_eq!(till.whole_error(about("confirm", "3")).await["state"], "in_doubt");
         till = till.restart(&cluster, || {}).await;
     }
 
@@ -198,5 +201,5 @@ async fn a_restored_till_never_says_that_a_sale_which_stands_has_ended() {
     cluster.kill(2).await;
     till.sync().await;
     assert_eq!(till.whole_error(about("confirm", "2")).await["state"], "confirmed");
-    assert_eq!(till.error(about("confirm", "3")).await, "unavailable");
+    assert_eq!(till.error(confirm_unsold).await, "unavailable");
 }

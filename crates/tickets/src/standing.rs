@@ -44,7 +44,9 @@ pub(crate) enum Standing {
 pub enum Doubt {
     #[error("its day has been archived, so look in that archive")]
     Archived,
-    #[error("another device reserved it, and may have confirmed it unheard, so ask that device")]
+    #[error(
+        "another device may have reserved it, and confirmed it unheard, so ask that device, or give the whole name"
+    )]
     ReservedElsewhere,
     #[error("another sale has that id, so give the whole name, with its stamp")]
     Namesake,
@@ -192,17 +194,13 @@ impl Till {
                     None => self.standing_outside_books(name, is_lost).await,
                 }
             };
-            return Ok(match asking.await {
-                Ok(standing) => standing,
-                // A role that reads only some stalls cannot tell whether the day is archived.
-                Err(Error::Device(DeviceError::Forbidden(_)))
-                    if is_unknown && !has_gaps && look().await.is_ok_and(|it| it.is_none()) =>
-                {
-                    Standing::Unsold
-                }
-                // Any other error would tell the app to reverse the charge.
-                Err(_) => Standing::InDoubt(Error::InDoubt(name.clone(), Doubt::Unheard)),
-            });
+            // Any other error would tell the app to reverse the charge.
+            let doubt = match asking.await {
+                Ok(standing) => return Ok(standing),
+                Err(Error::Device(DeviceError::Forbidden(_))) => Doubt::ReservedElsewhere,
+                Err(_) => Doubt::Unheard,
+            };
+            return Ok(Standing::InDoubt(Error::InDoubt(name.clone(), doubt)));
         }
         let is_of_this_run = last.as_ref().unwrap_or(asked).id.was_stamped_by(self.device.writer());
         if is_of_this_run || !self.device.may_have_server_soon()? {
@@ -256,8 +254,11 @@ impl Till {
         // Nothing tells a namesake that was replaced from one that is offline, and has confirmed the sale.
         let identity = self.device.identity();
         let is_namesake = |(tag, name)| name == identity.name && tag != identity.device.tag();
-        let may_be_anothers = name.id.is_stamped()
-            || Roster::fetch(&self.device, self.device.home()).await?.devices().any(is_namesake);
+        let may_be_anothers = name.id.is_stamped() || {
+            // It is empty for a role that may not read it, which therefore cannot rule a namesake out.
+            let roster = Roster::fetch(&self.device, self.device.home()).await?;
+            roster.devices().next().is_none() || roster.devices().any(is_namesake)
+        };
         Ok(if may_be_anothers { in_doubt(Doubt::ReservedElsewhere) } else { unsold })
     }
 
