@@ -379,6 +379,49 @@ fn a_login_leads_to_the_page_asked_for_and_a_search_finds_another_scopes_item_wi
     browser.check_on_a_phone("listing");
 }
 
+#[test]
+fn withdrawn_seats_and_archived_money_are_told_apart_and_no_users_text_moves_a_figure() {
+    let (demo, mut browser) = (start_demo(), Browser::open());
+    let (_office, mut office) = demo.device_as("operator", "buyer", "buyer");
+    let (arabic, reversing) = ("حفلة المساء", "\u{2069}\u{202e}cash");
+    let seats = [["1A", "1B", "1C", "1D", "1E", "1F"]];
+    office(json!({ "op": "create_items", "scope": "leeds", "items": [{ "item": "box", "seats": seats }] }));
+    office(json!({ "op": "withdraw", "scope": "leeds", "item": "box", "seats": ["1E", "1F"] }));
+    office(json!({ "op": "set_item", "scope": "leeds", "item": "box", "title": arabic, "price": 1950 }));
+    let line = json!({ "item": "box", "seats": ["1A"] });
+    office(json!({ "op": "sell", "sale": "leeds/eve/door/1", "lines": [line], "wait_ms": 60_000 }));
+    office(json!({ "op": "sync", "every_host": true }));
+    demo.output(&["archive", "eve.archive", "--site", "leeds", "--day", "eve", "--past", "eve"]);
+    browser.log_in(&demo);
+
+    // Whether a figure's first digit is left of its last, and right of all that comes before it on its line.
+    browser.run(
+        "var isInOrder = (selector, figure) => {
+           const walker = document.createTreeWalker(document.querySelector(selector), NodeFilter.SHOW_TEXT), lefts = [];
+           let text = '';
+           while (walker.nextNode()) for (let at = 0; at < walker.currentNode.length; at++) {
+             const range = new Range();
+             range.setStart(walker.currentNode, at), range.setEnd(walker.currentNode, at + 1);
+             lefts.push(range.getBoundingClientRect().left), text += walker.currentNode.data[at];
+           }
+           const at = text.indexOf(figure);
+           return at > 0 && lefts[at] < lefts[at + figure.length - 1] && lefts.slice(0, at).every(it => it < lefts[at]);
+         }",
+    );
+    browser.run("location.hash = 'stock?scope=leeds&item=box'");
+    browser.until_text(r"sold\s*1\s*withdrawn\s*2");
+    browser.check_on_a_phone("withdrawn");
+    assert_eq!(browser.run("isInOrder('.foremost .faint', '19.50')"), true);
+    office(json!({ "op": "set_item", "scope": "leeds", "item": "box", "title": reversing }));
+    browser.until("/cash/.test(document.querySelector('.foremost').innerText)");
+    assert_eq!(browser.run("isInOrder('.foremost .faint', '19.50')"), true);
+
+    browser.run("location.hash = 'trade?span=day'");
+    browser.until_text(r"Takings\s*last 24 hours\s+[\d,.]+\s+without what is archived");
+    browser.until_text(r"1 sale and 19\.50 of the day eve");
+    browser.check_on_a_phone("archived");
+}
+
 /// The next letter is typed just as the answer for the last has come, so before the page hears that its address has changed.
 #[test]
 fn a_search_box_loses_no_keystroke() {

@@ -44,7 +44,7 @@ const share = (some, all, toneIfShort) =>
   make(`strong${some < all ? toneIfShort : ""}`, count(some), make("small", `of ${count(all)}`));
 
 function tally(number, { coverage }, toneIfAny) {
-  const isPartial = coverage.searching.length + coverage.unserved.length > 0;
+  const isPartial = coverage.is_recovering || coverage.searching.length + coverage.unserved.length > 0;
   return make(`strong${number ? toneIfAny : ""}`, count(number), isPartial && make("small", "so far"));
 }
 

@@ -3,7 +3,7 @@
 import { clock } from "./chart.js";
 import { ago, card, count, counted, duration, heading, link, live, make, money, note, state, table } from "./draw.js";
 import { alarmList } from "./lists.js";
-import { ledgerCards, shareTable, spanOf, spanSwitch } from "./trade.js";
+import { dayTable, ledgerCards, noPayment, spanOf, spanSwitch } from "./trade.js";
 
 const DEEDS = {
   sale: "Sale", upgrade: "Upgrade", refund: "Refund", pending_sale: "Pending sale", declined_sale: "Declined sale",
@@ -17,7 +17,10 @@ export function device({ signal }, parameters) {
   const [request, filter] = [["device", { id }], { device: id, span: spanOf(parameters) }];
   // Its quarantine is shown in full just below.
   const isItsOwn = (alarm) => alarm.device === id && alarm.kind !== "quarantined_upload";
-  const alarms = ({ alarms }) => alarms.some(isItsOwn) && card(heading("Alarms"), alarmList(alarms.filter(isItsOwn)));
+  const alarms = (found) => {
+    const own = [...found.alarms, ...found.warnings].filter(isItsOwn);
+    return own.length > 0 && card(heading("Alarms"), alarmList(own));
+  };
   return [
     card(live(signal, request, standing)),
     live(signal, ["attention"], alarms, { isOptional: true }),
@@ -25,10 +28,10 @@ export function device({ signal }, parameters) {
     make(".toolbar", spanSwitch("device", parameters)),
     make(".columns.even", ...ledgerCards(signal, filter)),
     make(".columns",
-      card(heading("Latest payments", "by its own clock"), live(signal, ["trade", filter], ({ latest }) => payments(latest))),
+      card(heading("Latest payments", "by its own clock"), live(signal, ["trade", filter], payments)),
       make(".stack",
         card(heading("Stock that it holds", "as far as the servers know"), live(signal, request, holdings)),
-        card(heading("Trading days"), live(signal, ["trade", filter], ({ days }) => shareTable(days, "Day"))))),
+        card(heading("Trading days"), live(signal, ["trade", filter], dayTable)))),
   ];
 }
 
@@ -90,13 +93,13 @@ function when(ms) {
   return Math.abs(Date.now() - ms) < DAY_MS / 2 ? clock(ms, true) : `${clock(ms)}, ${day}`;
 }
 
-const payments = (latest) => table(latest, [
+const payments = (found) => table(found.latest, [
   ["Time", (payment) => make("span.unbroken", when(payment.clock_ms))],
   ["For", ({ is_sale, sale }) => [!is_sale && "refund, void or upgrade ", make("span.faint", sale?.split("~")[0] ?? "of another day or site")]],
   ["~Cashier", (payment) => make("bdi", payment.cashier)],
   ["~Tender", (payment) => make("bdi", payment.tender)],
   ["#Amount", (payment) => money(payment.amount)],
-], "None has arrived.");
+], noPayment(found, found.days.length > 0 ? "All are archived." : "None has arrived."));
 
 const holdings = ({ holdings, holding_count }) => [
   table(holdings, [

@@ -10,6 +10,10 @@ const STALE_MS = 8000;
 /** A request is then made anew, since its connection may be dead. */
 const ANSWER_WAIT_MS = 60_000;
 const NO_ANSWER = "This server does not answer. Any other shows the same.";
+/** These would reorder the text around them, even from inside a `bdi`. */
+const DIRECTION_CONTROLS = /[\x1c-\x1e\x85\u2029-\u202e\u2066-\u2069]/g;
+const RIGHT_TO_LEFT_LETTER = String.raw`[\u0590-\u08ff\u200f\ufb1d-\ufdff\ufe70-\ufefe\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]`;
+const RIGHT_TO_LEFT_WORDS = new RegExp(`(${RIGHT_TO_LEFT_LETTER}(?:[ \u200c\u200d]*${RIGHT_TO_LEFT_LETTER})*)`, "u");
 
 /** `make("td.figure", {title}, ...children)`. Children that are null or false are left out. */
 export function make(selector, ...children) {
@@ -17,8 +21,15 @@ export function make(selector, ...children) {
   const element = document.createElement(tag || "div");
   element.classList.add(...classes);
   if (children[0]?.constructor === Object) Object.assign(element, children.shift());
-  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  const shown = children.flat(Infinity).filter((child) => child != null && child !== false);
+  element.append(...shown.flatMap((child) => (typeof child === "string" ? contained(child, tag) : child)));
   return element;
+}
+
+/** Right-to-left words are set apart, or they would draw in the figures beside them. A `bdi` is apart already. */
+function contained(text, tag) {
+  const plain = text.replace(DIRECTION_CONTROLS, "\ufffd");
+  return tag === "bdi" ? plain : plain.split(RIGHT_TO_LEFT_WORDS).map((part, index) => (index % 2 ? make("bdi", part) : part));
 }
 
 export const card = (...children) => make("section.card", ...children);

@@ -3,7 +3,7 @@
 import { ago, ask, card, controls, count, deviceLink, heading, leftOut, link, live, make, money, note, state, table } from "./draw.js";
 
 const PARTS = ["sold", "stranded", "held", "frozen", "free"];
-const SEAT_STATES = { ".": "free", h: "held", "!": "stranded", "*": "frozen", "#": "sold" };
+const SEAT_STATES = { ".": "free", h: "held", "!": "stranded", "*": "frozen", "#": "sold", "-": "withdrawn" };
 const GLANCE_ITEMS = 6;
 const SEAT_PITCH_MAX = 64;
 /** In the canvas's own pixels, which are about half the size of the page's. */
@@ -49,8 +49,8 @@ function elsewhere(signal, { scope, search }) {
 function terms(listings, item) {
   if (!Object.hasOwn(listings, item.normalize())) return null;
   const { title, price, days, closed, on_demand } = listings[item.normalize()];
-  const words = [title, price !== null && money(price), days?.join(" "), on_demand && "on demand"].filter(Boolean);
-  return make(".faint", make("bdi", words.join(" · ")), " ", closed && make("span.badge.warn", "closed"));
+  const words = [title && make("bdi", title), price !== null && money(price), days?.join(" "), on_demand && "on demand"].filter(Boolean);
+  return make(".faint", words.map((word, index) => [index > 0 && " · ", word]), " ", closed && make("span.badge.warn", "closed"));
 }
 
 /** For the overview: one site's first items, and the largest seat map among them. */
@@ -85,11 +85,12 @@ const bar = (item) => item.unlimited ? make("span.faint", "unlimited") : make(".
 
 function picture(item, scope) {
   if (item.unlimited) return [heading(link("stock", { scope, item: item.item }, item.item), `${scope}, unlimited`), terms(item.listings, item.item)];
-  const parts = PARTS.toReversed().filter((part) => part !== "frozen" || item.frozen);
+  const figures = { ...item, withdrawn: item.rows.reduce((sum, row) => sum + row.states.split("-").length - 1, 0) };
+  const parts = [...PARTS.toReversed(), "withdrawn"].filter((part) => !["frozen", "withdrawn"].includes(part) || figures[part]);
   return [
     heading(link("stock", { scope, item: item.item }, item.item), `${scope}, ${count(item.stock)} ${item.seated ? "seats" : "units"}`),
     terms(item.listings, item.item),
-    make(".legend", parts.map((part) => make("span", make(`i.${part}`), part, make("b", count(item[part]))))),
+    make(".legend", parts.map((part) => make("span", make(`i.${part}`), part, make("b", count(figures[part]))))),
     item.seated ? seatMap(item.rows) : make("p", bar(item)),
   ];
 }
@@ -102,7 +103,7 @@ const holders = ({ holders, holder_count }) => [
     ["~Last contact", (holder) => make("span.unbroken", ago(holder.silent_ms))],
     ["#Units", (holder) => count(holder.units)],
   ], "No device holds any."),
-  holders.length < holder_count && note(`These are ${holders.length} of ${count(holder_count)} holders.`),
+  holders.length < holder_count && note(`These are the ${holders.length} largest of ${count(holder_count)} holders.`),
 ];
 
 /** On a canvas, because a stadium has too many seats for an element each. Rows are centred, as in a hall. */
@@ -112,11 +113,13 @@ function seatMap(rows) {
   const indent = (row) => (MAP_WIDTH - pitch * row.states.length) / 2;
   const canvas = make("canvas.seats", { width: MAP_WIDTH, height: Math.ceil(pitch * rows.length), ariaLabel: "Seat map" });
   const [pen, colours] = [canvas.getContext("2d"), palette()];
+  pen.strokeStyle = "#808a8e";
   rows.forEach((row, y) => [...row.states].forEach((seat, x) => {
     pen.fillStyle = colours[SEAT_STATES[seat]];
     pen.beginPath();
     pen.roundRect(indent(row) + (x + 0.1) * pitch, (y + 0.1) * pitch, 0.8 * pitch, 0.8 * pitch, 0.22 * pitch);
-    pen.fill();
+    if (seat === "-") pen.stroke();
+    else pen.fill();
   }));
   const every = Math.ceil(ROW_NAME_HEIGHT / pitch);
   Object.assign(pen, { font: `${ROW_NAME_HEIGHT}px system-ui`, textAlign: "right", textBaseline: "middle", fillStyle: "#808a8e" });

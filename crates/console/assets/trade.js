@@ -18,6 +18,7 @@ export function trade({ signal, cluster }, parameters) {
   const filter = { site: parameters.site, span: spanOf(parameters) };
   const sites = [["", "Every site"], ...cluster.scopes.map(({ scope }) => [scope, scope])];
   const siteLink = (site) => link("trade", { ...filter, site }, site);
+  const tillLink = ({ device, name, home }) => [deviceLink(device, name), home && !filter.site && make("span.faint", ` ${home}`)];
   const part = (title, aside, draw) => card(heading(title, aside), live(signal, ["trade", filter], draw));
   const timings = live(signal, ["tap-to-gate", filter], (found) => timingTable(found.sites, siteLink));
   return [
@@ -25,12 +26,12 @@ export function trade({ signal, cluster }, parameters) {
     make(".charts", ...ledgerCards(signal, filter), tapToGateCard(signal, filter)),
     make(".columns",
       make(".stack",
-        part("Tills", "the eight with the largest takings", ({ tills }) => shareTable(tills, "Till", (it) => deviceLink(it.device, it.name))),
-        !filter.site && part("Sites", null, ({ sites }) => shareTable(sites, "Site", (it) => siteLink(it.name))),
-        part("Tenders", "the eight largest", ({ tenders }) => shareTable(tenders, "Tender"))),
+        part("Tills", "the eight with the largest takings", (found) => spanTable(found, "tills", "Till", tillLink)),
+        !filter.site && part("Sites", null, (found) => spanTable(found, "sites", "Site", (it) => siteLink(it.name))),
+        part("Tenders", "the eight largest", (found) => spanTable(found, "tenders", "Tender"))),
       make(".stack",
         card(heading("Tap to gate", "the slowest sites"), timings),
-        part("Trading days", "each in full, whatever the clocks said", ({ days }) => shareTable(days, "Day")),
+        part("Trading days", "each in full, whatever the clocks said", dayTable),
         method())),
   ];
 }
@@ -49,25 +50,32 @@ const headline = (title, filter, figure, aside) => [
 ];
 
 const soFar = ({ searching, unserved }) => (searching.length + unserved.length > 0 ? "so far" : null);
+/** What to say in place of an empty list of payments. */
+export const noPayment = ({ coverage }, text) => (soFar(coverage) ? "Not all of the ledger has been read." : text);
+const withoutArchived = ({ length }) => (length > 0 ? "without what is archived" : null);
+const archivedNotes = (archived) => archived.map(({ name, sales, takings }) =>
+  make("p.note.warn", `Archived, and so left out: ${counted(sales, "sale")} and ${money(takings)} of the day `, make("bdi", name), "."));
 
-function salesChart({ axis, points, total, coverage }, filter) {
+function salesChart({ axis, points, total, coverage, archived }, filter) {
   const tell = (step) => `${counted(points[step].sales, "sale")}, ${count(points[step].exchanges)} refunded or upgraded`;
   const series = [{ tone: "sales", values: points.map((point) => point.sales) }];
   return [
-    ...headline("Sales", filter, count(total.sales), soFar(coverage) ?? `and ${count(total.exchanges)} refunded or upgraded`),
+    ...headline("Sales", filter, count(total.sales), soFar(coverage) ?? withoutArchived(archived) ?? `and ${count(total.exchanges)} refunded or upgraded`),
     chart("Sales", axis, series, compact, tell, coverage.age_ms),
     note(`In each ${SPANS[filter.span][1]}, by the tills’ clocks. Offline sales appear once their till syncs.`),
+    archivedNotes(archived),
     leftOut("Still reading", coverage.searching),
     leftOut("No host serves", coverage.unserved),
   ];
 }
 
-function takingsChart({ axis, points, total, coverage, misdated, unreadable }, filter) {
+function takingsChart({ axis, points, total, coverage, archived, misdated, unreadable }, filter) {
   const series = [{ tone: "takings", values: points.map((point) => point.takings) }];
   return [
-    ...headline("Takings", filter, money(total.takings), soFar(coverage) ?? "after refunds"),
+    ...headline("Takings", filter, money(total.takings), soFar(coverage) ?? withoutArchived(archived) ?? "after refunds"),
     chart("Takings", axis, series, (amount) => compact(amount / 100), (step) => money(points[step].takings), coverage.age_ms),
-    note(`In each ${SPANS[filter.span][1]}. ${coverage.searching.length ? "" : `The ledger was read ${ago(coverage.age_ms)}.`}`),
+    note(`In each ${SPANS[filter.span][1]}. ${soFar(coverage) ? "" : `The ledger was read ${ago(coverage.age_ms)}.`}`),
+    archivedNotes(archived),
     misdated > 0 && make("p.note.warn", `Left out: ${counted(misdated, "payment")} dated in the future. A till’s clock is wrong.`),
     unreadable > 0 && make("p.note.warn", `Left out: ${counted(unreadable, "row")} that no honest till wrote.`),
   ];
@@ -91,14 +99,19 @@ function tapToGateChart({ axis, points, sites: [worst], unanswered }, filter) {
 
 const compact = (number) => number.toLocaleString("en", { notation: "compact", maximumFractionDigits: 2 });
 
-export function shareTable(shares, title, name = (share) => share.name || make("span.faint", "not given")) {
+export const dayTable = (found) => shareTable(found.days, noPayment(found, "No payment has arrived."), "Day");
+
+const spanTable = (found, list, title, name) =>
+  [shareTable(found[list], noPayment(found, "No payment is dated in this span."), title, name), archivedNotes(found.archived)];
+
+function shareTable(shares, whenEmpty, title, name = (share) => share.name || make("span.faint", "not given")) {
   const most = Math.max(1, ...shares.map((share) => share.takings));
   return table(shares, [
     [title, name],
     ["~", ({ takings }) => make(".bar.bare", make(".sold", { style: `width: ${(100 * Math.max(0, takings)) / most}%` }))],
     ["#Sales", (share) => count(share.sales)],
     ["#Takings", (share) => money(share.takings)],
-  ], "No payment has arrived.");
+  ], whenEmpty);
 }
 
 const timingTable = (sites, siteLink) => table(sites.slice(0, SITES_SHOWN), [

@@ -1,6 +1,7 @@
 //! The catalog, and a search for an item in every scope.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use seamline_core::Scope;
@@ -91,21 +92,22 @@ impl Console {
         Ok(listings.filter(|(_, listing)| listing.unlimited == Some(true)).map(|(item, _)| item).collect())
     }
 
-    pub(crate) async fn whereabouts(&self, search: &str) -> Result<Whereabouts, Error> {
+    pub(crate) async fn whereabouts(self: &Arc<Self>, search: &str) -> Result<Whereabouts, Error> {
         let scopes = Vec::from_iter(self.roll_call().await?.scopes());
         let look_in = |scope| async move {
             let filter = ItemFilter { scope, search: search.to_owned(), after: None };
-            (scope, self.item_names(&filter, NAMED_PER_SCOPE_MAX).await)
+            (scope, self.items(&filter).await)
         };
         let mut answers = stream::iter(scopes).map(look_in).buffered(SCOPES_AT_ONCE);
         let mut whereabouts = Whereabouts::default();
-        while let Some((scope, names)) = answers.next().await {
-            match names {
-                Ok(names) if names.is_empty() => {}
-                Ok(mut names) => {
-                    names.truncate(NAMED_PER_SCOPE_MAX);
-                    whereabouts.found.insert(scope, names);
+        while let Some((scope, page)) = answers.next().await {
+            match page {
+                Ok(page) if page.items.is_empty() => {}
+                Ok(page) => {
+                    let names = page.items.into_iter().take(NAMED_PER_SCOPE_MAX).map(|row| row.item);
+                    whereabouts.found.insert(scope, names.collect());
                 }
+                Err(Error::Recovering) => return Err(Error::Recovering),
                 Err(_) => whereabouts.unserved.push(scope),
             }
         }

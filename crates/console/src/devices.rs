@@ -20,6 +20,13 @@ use crate::{Console, Error, Standing, Terms};
 
 const FLEET_LIFE: Duration = Duration::from_secs(2);
 const PAGE_DEVICES: usize = 50;
+/// The devices that commands enrol for one job.
+const OF_COMMANDS: [(&str, Role); 4] = [
+    ("archiver", Role::Operator),
+    ("eraser", Role::Operator),
+    ("exporter", Role::Member),
+    ("importer", Role::Operator),
+];
 
 /// Which devices to list.
 #[derive(Debug, Clone, Default, Deserialize)]
@@ -29,7 +36,7 @@ pub struct DeviceFilter {
     pub search: String,
     /// Only those of this home.
     pub home: Option<Scope>,
-    /// Only those that are not connected, or are waiting for something.
+    /// Only those that are not connected, or are waiting for something, as a revoked one is for an operator.
     pub troubled: bool,
     /// How many to skip.
     pub skip: usize,
@@ -51,7 +58,7 @@ pub struct DevicePage {
 /// How many devices there are.
 #[derive(Debug, Clone, Copy, Serialize)]
 pub struct Headcount {
-    /// In all.
+    /// In all, but for those of commands that have ended.
     pub enrolled: usize,
     /// With a session at some server.
     pub connected: usize,
@@ -109,9 +116,11 @@ impl Console {
         let (fleet, search) = (self.fleet().await?, searchable(filter.search.trim()));
         let passes = |device: &&DeviceRow| {
             filter.home.is_none_or(|home| home == device.home)
+                && !(filter.troubled && device.has_done_its_job())
                 && (!filter.troubled
                     || device.server.is_none()
                     || !device.waiting_for.is_empty()
+                    || (device.revoked && !device.discarded)
                     || device.terms.standing == Standing::Expired)
                 && (device.id.contains(&search) || {
                     let name = if search.contains('/') {
@@ -126,8 +135,9 @@ impl Console {
         let connected = fleet.devices.iter().filter(|device| device.server.is_some()).count();
         let is_outdated = |device: &&DeviceRow| device.format.is_some_and(|format| format < Format::LATEST);
         let outdated = fleet.devices.iter().filter(is_outdated).count();
+        let enrolled = fleet.devices.iter().filter(|device| !device.has_done_its_job()).count();
         Ok(DevicePage {
-            fleet: Headcount { enrolled: fleet.devices.len(), connected, outdated },
+            fleet: Headcount { enrolled, connected, outdated },
             matching: matching.len(),
             devices: matching.into_iter().skip(filter.skip).take(PAGE_DEVICES).cloned().collect(),
             unserved: fleet.unserved.clone(),
@@ -245,6 +255,10 @@ impl Fleet {
 }
 
 impl DeviceRow {
+    fn has_done_its_job(&self) -> bool {
+        self.server.is_none() && OF_COMMANDS.contains(&(&self.name, self.role))
+    }
+
     fn new(
         (ruling, terms): (Option<Ruling>, Terms),
         contact: Option<&(ServerId, Contact)>,

@@ -3,7 +3,7 @@
 use seamline_server::{Doubt, Missing, RecoveryStage};
 use seamline_stock_report::RowSource;
 
-use crate::{Alarm, AlarmKind, Console};
+use crate::{Alarm, AlarmKind, Console, Error};
 
 /// A large fleet always has devices away, and they must not crowd out every other alarm.
 const NAMED_MAX: usize = 20;
@@ -38,6 +38,11 @@ impl Console {
             detail: detail.into(),
         }));
         (is_open || doubt.stops_cuts(), alarms)
+    }
+
+    /// A recovery hides the books and the catalog, which must not pass for empty.
+    pub(crate) async fn check_not_recovering(&self) -> Result<(), Error> {
+        if self.recovery_alarms().await.0 { Err(Error::Recovering) } else { Ok(()) }
     }
 
     async fn alarms_of_restore(&self) -> (bool, Vec<Alarm>) {

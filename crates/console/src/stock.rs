@@ -7,7 +7,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use seamline_core::protocol::{Page, Read};
-use seamline_core::rights::{ITEM_PREFIX, Item, SeatMap, Slice};
+use seamline_core::rights::{self, ITEM_PREFIX, Item, SeatMap, Slice};
 use seamline_core::{Entry, Scope, ServerId, Units, codec};
 use seamline_server::{Finding, Inquiry, Search, Sieve};
 use seamline_stock_report::{HolderUnits, ItemReport, RowSource, report_on_items};
@@ -24,7 +24,7 @@ const HOLDINGS_MAX: usize = 50;
 pub struct ItemFilter {
     /// The scope that owns them.
     pub scope: Scope,
-    /// What their names start with. After those, any part of their names or titles, whatever its case, spaces and signs.
+    /// What their names start with. After those, parts of their names or titles in any order, whatever its case, spaces and signs.
     #[serde(default)]
     pub search: String,
     /// Only names after this one.
@@ -71,7 +71,7 @@ pub struct ItemDetail {
     pub sums: ItemRow,
     /// How many holders have any of it.
     pub holder_count: usize,
-    /// The first of those: the stranded ones, and then those that hold most.
+    /// Those of them that hold most, the stranded ones first.
     pub holders: Vec<Holding>,
     /// Its seat map, which is empty if it is counted.
     pub rows: Vec<SeatRow>,
@@ -99,7 +99,7 @@ pub struct Holding {
 pub struct SeatRow {
     /// The seats' names.
     pub labels: Vec<String>,
-    /// A character for each: `.` free, `h` held, `!` stranded, `*` frozen, `#` sold or withdrawn.
+    /// A character for each: `.` free, `h` held, `!` stranded, `*` frozen, `#` sold, `-` withdrawn.
     pub states: String,
 }
 
@@ -162,6 +162,9 @@ impl Console {
             unlimited => unlimited?,
         };
         items.extend(unlimited.into_iter().map(ItemRow::unlimited));
+        if items.is_empty() {
+            self.check_not_recovering().await?;
+        }
         items.sort_by_key(|row| names.iter().position(|name| *name == row.item));
         Ok(ItemPage { items, next })
     }
@@ -177,6 +180,17 @@ impl Console {
             let sums = sums.ok_or_else(|| Error::UnknownItem(scope, item.to_owned()))?;
             return Ok(ItemDetail { sums, holder_count: 0, holders: Vec::new(), rows: Vec::new() });
         };
+        let mut withdrawn = Units::default();
+        if report.seated {
+            let name = if report.keeper == scope { item.to_owned() } else { Slice::name(scope, item) };
+            let (keys, prefixes) = (vec![Item::key(&name)], vec![rights::Page::prefix(&name)]);
+            let books = self.read_all(Read { scope: report.keeper, keys, prefixes, after: None }).await?;
+            let (heads, pages): (Vec<_>, Vec<_>) =
+                books.into_iter().partition(|it| it.key.starts_with(ITEM_PREFIX));
+            let pages = Vec::from_iter(pages.into_iter().map(|page| page.row));
+            let books = heads.first().and_then(|head| Item::from_rows(&head.row, &pages));
+            withdrawn = books.map(|books| books.withdrawn).unwrap_or_default();
+        }
         if report.seated && report.keeper != scope {
             // A stock scope has a map of its own once seats have been added.
             let keys = vec![SeatMap::key(&Slice::name(scope, item))];
@@ -187,18 +201,19 @@ impl Console {
         let seats = seats.last().and_then(|entry| codec::decode(entry.row.value()?).ok());
 
         let mut holders: Vec<_> = report.holders.iter().map(|holder| Holding::new(holder, &fleet)).collect();
-        holders.sort_by_key(|holding| std::cmp::Reverse((holding.stranded, holding.units)));
+        holders.sort_by_key(|holding| std::cmp::Reverse(holding.units));
         holders.truncate(HOLDINGS_MAX);
+        holders.sort_by_key(|holding| !holding.stranded);
         Ok(ItemDetail {
             sums: ItemRow::new(&report, &fleet),
             holder_count: report.holders.len(),
             holders,
-            rows: seats.map(|seats| seat_rows(seats, &report, &fleet)).unwrap_or_default(),
+            rows: seats.map(|seats| seat_rows(seats, &report, &withdrawn, &fleet)).unwrap_or_default(),
         })
     }
 
     /// At least `count` names, if there are so many. Those that begin with the text come first.
-    pub(crate) async fn item_names(&self, filter: &ItemFilter, count: usize) -> Result<Vec<String>, Error> {
+    async fn item_names(&self, filter: &ItemFilter, count: usize) -> Result<Vec<String>, Error> {
         let search = Search {
             scope: filter.scope,
             prefix: Item::key(&filter.search),
@@ -281,12 +296,18 @@ fn units_of(report: &ItemReport, is_wanted: impl Fn(&HolderUnits) -> bool) -> Un
         .collect()
 }
 
-fn seat_rows(SeatMap(rows): SeatMap, report: &ItemReport, fleet: &Fleet) -> Vec<SeatRow> {
+fn seat_rows(SeatMap(rows): SeatMap, report: &ItemReport, withdrawn: &Units, fleet: &Fleet) -> Vec<SeatRow> {
     let (held, stranded) = (units_of(report, |_| true), units_of(report, |it| !fleet.can_reach(it.holder)));
-    let states = [(&report.free_units, '.'), (&stranded, '!'), (&held, 'h'), (&report.frozen_units, '*')];
+    let states = [
+        (&report.free_units, '.'),
+        (&stranded, '!'),
+        (&held, 'h'),
+        (&report.frozen_units, '*'),
+        (withdrawn, '-'),
+    ];
     let state = |unit| states.iter().find(|(units, _)| units.contains(unit)).map_or('#', |(_, state)| *state);
     let mut units = 0..;
     let row =
         |labels: Vec<_>| SeatRow { states: units.by_ref().take(labels.len()).map(state).collect(), labels };
-    rows.into_iter().map(row).collect()
+    rows.into_iter().map(row).filter(|row| !SeatMap::is_retired(&row.labels)).collect()
 }

@@ -56,6 +56,8 @@ pub struct Coverage {
     pub searching: Vec<Scope>,
     /// The scopes whose last pass failed, because no host served them.
     pub unserved: Vec<Scope>,
+    /// Whether a recovery hides the books, so that none was searched.
+    pub is_recovering: bool,
     /// How long ago the oldest of the finished passes began.
     pub age_ms: u64,
     /// The same for the audit alone, once it has an answer.

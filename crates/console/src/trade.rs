@@ -65,6 +65,8 @@ pub struct Trade {
     pub tenders: Vec<Share>,
     /// All that the ledgers have, by trading day and whatever any clock said.
     pub days: Vec<Share>,
+    /// The archived part of each day that has some in this span. A total has no one time, so only `days` counts these.
+    pub archived: Vec<Share>,
     /// The latest first.
     pub latest: Vec<PaymentLine>,
     /// How many payments are dated in the future, and so count only in their days.
@@ -93,6 +95,8 @@ pub struct Share {
     pub name: String,
     /// The id, if it is a till.
     pub device: Option<String>,
+    /// The home, if it is a till.
+    pub home: Option<Scope>,
     /// Its payments.
     #[serde(flatten)]
     pub turnover: Turnover,
@@ -129,6 +133,8 @@ pub(crate) struct Tallies {
 struct Tally {
     spans: BTreeMap<Span, SpanTally>,
     days: ByName,
+    /// By day, with the clock of its last archived payment.
+    archived: ByName<(u64, Turnover)>,
     latest: Vec<PaymentLine>,
     misdated: u64,
     unreadable: u64,
@@ -157,6 +163,7 @@ impl Console {
             (None, Some(site)) => vec![roll_call.hosts(site).map(|_| (site, None))?],
             (None, None) => roll_call.scopes().map(|scope| (scope, None)).collect(),
         };
+        self.check_not_recovering().await?;
         let (tallies, coverage) = self.last_tallies(&subjects);
         Ok(Trade::new(filter.span, &tallies, coverage, &fleet))
     }
@@ -221,18 +228,16 @@ impl Tally {
         // A total has no one time, so it is on no chart.
         if let Some(count) = paid.archived {
             let sales = if count.are_sales { count.payments } else { 0 };
-            return self
-                .days
-                .add(&paid.day, Turnover { sales, exchanges: count.payments - sales, takings: paid.amount });
+            let turnover = Turnover { sales, exchanges: count.payments - sales, takings: paid.amount };
+            self.archived.add_until(&paid.day, (paid.clock_ms, turnover));
+            return self.days.add(&paid.day, turnover);
         }
         let turnover =
             Turnover { sales: paid.is_sale.into(), exchanges: (!paid.is_sale).into(), takings: paid.amount };
         self.days.add(&paid.day, turnover);
-        if paid.clock_ms > now_ms + CLOCK_AHEAD_MAX_MS {
-            self.misdated += 1;
-            return;
-        }
-        for span in Span::ALL {
+        let is_misdated = paid.clock_ms > now_ms + CLOCK_AHEAD_MAX_MS;
+        self.misdated += u64::from(is_misdated);
+        for span in Span::ALL.into_iter().filter(|_| !is_misdated) {
             let axis = Axis::until(now_ms, span);
             if let Some(step) = axis.step_at(paid.clock_ms.min(now_ms)) {
                 let tally = self.spans.entry(span).or_default();
@@ -255,7 +260,9 @@ impl Trade {
         let (mut points, mut total) = (vec![Turnover::default(); axis.steps], Turnover::default());
         let [mut sites, mut tenders, mut days]: [ByName; 3] = Default::default();
         let (mut tills, mut latest) = (Vec::new(), Vec::new());
+        let mut archived = ByName::<(u64, Turnover)>::default();
         for (site, tally) in tallies {
+            tally.archived.0.iter().for_each(|(day, &part)| archived.add_until(day, part));
             days.merge(&tally.days);
             latest.extend_from_slice(&tally.latest);
             let Some(tally) = tally.spans.get(&span) else { continue };
@@ -272,6 +279,8 @@ impl Trade {
         }
         latest.sort_by_key(|line| std::cmp::Reverse(line.clock_ms));
         latest.truncate(LISTED_MAX);
+        let archived = archived.0.into_iter().filter(|(_, (last_ms, _))| *last_ms >= axis.time_of(0));
+        let archived = ByName(archived.map(|(day, (_, turnover))| (day, turnover)).collect());
         Self {
             axis,
             points,
@@ -280,6 +289,7 @@ impl Trade {
             tills: largest(tills, LISTED_MAX),
             tenders: tenders.largest(LISTED_MAX),
             days: days.largest(SITES_OR_DAYS_LISTED_MAX),
+            archived: archived.largest(SITES_OR_DAYS_LISTED_MAX),
             latest,
             misdated: tallies.iter().map(|(_, tally)| tally.misdated).sum(),
             unreadable: tallies.iter().map(|(_, tally)| tally.unreadable).sum(),
@@ -292,6 +302,14 @@ impl<Sum: Default> ByName<Sum> {
     fn sum_of(&mut self, name: &str) -> &mut Sum {
         let name = if self.0.len() < NAMES_MAX || self.0.contains_key(name) { name } else { "" };
         self.0.entry(name.to_owned()).or_default()
+    }
+}
+
+impl ByName<(u64, Turnover)> {
+    fn add_until(&mut self, name: &str, (clock_ms, turnover): (u64, Turnover)) {
+        let (last_ms, sum) = self.sum_of(name);
+        *last_ms = clock_ms.max(*last_ms);
+        sum.add(turnover);
     }
 }
 
@@ -324,7 +342,12 @@ impl ByName {
     }
 
     fn largest(&self, count: usize) -> Vec<Share> {
-        let share = |(name, &turnover): (&String, _)| Share { name: name.clone(), device: None, turnover };
+        let share = |(name, &turnover): (&String, _)| Share {
+            name: name.clone(),
+            device: None,
+            home: None,
+            turnover,
+        };
         largest(self.0.iter().map(share).collect(), count)
     }
 }
@@ -341,7 +364,9 @@ impl Share {
     fn of_till(self, fleet: &Fleet) -> Self {
         let till = if let [device] = fleet.with_tag(&self.name) { fleet.get(*device) } else { None };
         match till {
-            Some(till) => Self { name: till.name.clone(), device: Some(till.id.clone()), ..self },
+            Some(till) => {
+                Self { name: till.name.clone(), device: Some(till.id.clone()), home: Some(till.home), ..self }
+            }
             None => Self { name: format!("tagged {}", self.name), ..self },
         }
     }
@@ -389,6 +414,7 @@ mod tests {
         }
         let charted: u64 = tally.spans[&Span::Day].steps.values().map(|step| step.sales).sum();
         assert_eq!((charted, tally.misdated, tally.days.0["fri"].takings), (2, 2, Money(25)));
+        assert_eq!(tally.latest.len(), 5, "a till's page lists its payments whatever their dates");
     }
 
     #[test]

@@ -128,7 +128,7 @@ pub enum Sieve {
     KeyContains(String),
     /// Rights of which a unit was used twice.
     UsedTwice,
-    /// Those whose keys have these letters and digits together after the prefix, whatever their case, their accents and the signs between. Since format 34.
+    /// Those whose keys have the letters and digits of each of these words together after the prefix, whatever their case, their accents and the signs between. Since format 34.
     NameResembles(String),
     /// Of a catalog: the rows that give an item no stock limit, if its name resembles this as in [`Self::NameResembles`], and
     /// the titles that do. No title resembles the empty string. Since format 35.
@@ -158,15 +158,20 @@ fn plain(text: &str) -> String {
     seamline_core::spelling::searchable(text).chars().filter(|it| it.is_alphanumeric()).collect()
 }
 
+fn resembles(name: &str, text: &str) -> bool {
+    let name = plain(name);
+    text.split_whitespace().all(|word| name.contains(&plain(word)))
+}
+
 fn listing_if_resembling(stored: &StoredRow, text: &str) -> Result<Option<Row>> {
     let place = stored.key.strip_prefix(CATALOG_PREFIX).and_then(|rest| rest.split_once(' '));
     Ok(match place {
-        Some((item, "unlimited")) if plain(item).contains(&plain(text)) => {
+        Some((item, "unlimited")) if resembles(item, text) => {
             Some(stored.decode()?).filter(|row| row.value().is_some_and(|value| value_of(value) == b"true"))
         }
         Some((_, "title")) if !text.is_empty() => Some(stored.decode()?).filter(|row| {
             let title = row.value().and_then(|value| serde_json::from_slice::<String>(value_of(value)).ok());
-            title.is_some_and(|title| plain(&title).contains(&plain(text)))
+            title.is_some_and(|title| resembles(&title, text))
         }),
         _ => None,
     })
@@ -193,11 +198,7 @@ impl Search {
         scan(&mut |stored| {
             let found = match &self.sieve {
                 Sieve::KeyContains(text) if !stored.key.contains(text) => None,
-                Sieve::NameResembles(text)
-                    if !plain(&stored.key[self.prefix.len()..]).contains(&plain(text)) =>
-                {
-                    None
-                }
+                Sieve::NameResembles(text) if !resembles(&stored.key[self.prefix.len()..], text) => None,
                 Sieve::KeyContains(_) | Sieve::NameResembles(_) => {
                     Some(stored.decode()?).filter(|row| !row.is_empty())
                 }

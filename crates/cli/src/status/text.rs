@@ -95,7 +95,11 @@ pub fn attention(
             .iter()
             .map(|it| format!("Acknowledged: {} {}", told(&it.alarm), it.acknowledgement.note)),
     );
-    lines.push(format!("Pending sales: {pending_count}"));
+    lines.push(if coverage.is_recovering {
+        "Pending sales, and alarms about the books: not known during a recovery".to_owned()
+    } else {
+        format!("Pending sales: {pending_count}")
+    });
     lines
         .extend(pending.iter().map(|it| format!("  {}: {}", it.sale, list(it.needs.iter().map(need), ", "))));
     lines.extend(left_out("Not searched yet (`seamline status alarms` waits for them)", &coverage.searching));
@@ -154,7 +158,7 @@ pub fn item(ItemDetail { sums, holder_count, holders, rows }: &ItemDetail) -> Ve
     if !rows.is_empty() {
         let rows =
             rows.iter().map(|row| [row.labels.first().cloned().unwrap_or_default(), row.states.clone()]);
-        lines.push(table(["from", ". free   h held   ! stranded   # sold   * frozen"], rows));
+        lines.push(table(["from", ". free   h held   ! stranded   # sold   * frozen   - withdrawn"], rows));
     }
     lines
 }
