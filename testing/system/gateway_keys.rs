@@ -322,6 +322,11 @@ async fn a_gateway_that_has_recovered_from_a_rollback_or_a_lost_disk_starts_agai
 #[tokio::test]
 async fn a_gateway_with_a_new_name_starts_while_one_server_of_three_is_dead() {
     let mut cluster = Cluster::start(3).await;
+    // A server that has not heard from the dead one since it started may have lost data, which is a second fault.
+    for server in [1, 2] {
+        eventually("a repair", async || cluster.report(server).await.is_some_and(|it| it.status.repaired))
+            .await;
+    }
     cluster.kill(3).await;
     let (_gateway, shop) = Gateway::start(&cluster).await;
     assert_eq!(sell_beer_for_a_receipt(&shop).await.status, 200);

@@ -79,6 +79,7 @@ impl Once {
     }
 
     /// Asks for the gateway's share of new keys, and waits until it has that, or only other gateways can give it.
+    /// One that was serving before an upgrade does not wait for servers either, since only its new keys need those.
     pub async fn take_keys(&self) -> Result<(), Error> {
         let began_at = Instant::now();
         self.owners.bid()?;
@@ -92,7 +93,10 @@ impl Once {
                 Ok(false) => {}
                 Err(error) if Failure::from(error.clone()).code != Code::Unavailable => return Err(error),
                 Err(error) => {
-                    tracing::warn!(%error, "not serving until it has heard of the site's other gateways")
+                    tracing::warn!(%error, "taking no new key until it has heard of the site's other gateways");
+                    if began_at.elapsed() > HEEDING_TIME && self.owners.is_just_upgraded()? {
+                        return Ok(());
+                    }
                 }
             }
             sleep(NOTICE_INTERVAL).await;

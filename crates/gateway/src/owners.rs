@@ -124,13 +124,11 @@ impl Owners {
     pub fn bid(&self) -> Result<(), Error> {
         let (gateways, name) = (self.read()?, self.device.identity().name.clone());
         let mut prefix = Some(self.wanted_prefix.clone());
-        if let Some((id, holder)) =
-            gateways.owner_of(&self.wanted_prefix).filter(|it| it.1.bid.prefix == prefix)
-        {
+        if let Some((id, holder)) = self.holder(&gateways)? {
             if *id == self.id {
                 return Ok(());
             }
-            if holder.bid.name != name && !self.revoked()?.contains(id) {
+            if holder.bid.name != name {
                 tracing::warn!(
                     "the gateway {} has these keys: to take new ones, give this one other --keys",
                     holder.bid.name
@@ -143,13 +141,23 @@ impl Owners {
         self.write(&Notice { bid: Bid { name, prefix, rank }, is_in_force: false, heeded })
     }
 
+    /// The gateway that has the wanted prefix, unless it is another that is revoked.
+    fn holder<'a>(&self, gateways: &'a Gateways) -> Result<Option<(&'a String, &'a Notice)>, Error> {
+        let wanted = &self.wanted_prefix;
+        match gateways.owner_of(wanted).filter(|(_, notice)| notice.bid.prefix.as_ref() == Some(wanted)) {
+            Some((id, _)) if *id != self.id && self.revoked()?.contains(id) => Ok(None),
+            holder => Ok(holder),
+        }
+    }
+
     /// Heeds the others' bids, and puts its own in force if it can. Returns whether that leaves nothing to wait for.
     ///
     /// `requests_ended` must wait for the requests that are under way when it is first polled.
     pub async fn advance(&self, requests_ended: impl Future<Output = ()>) -> Result<bool, Error> {
         let gateways = self.adopt()?;
-        let Some(mut own) = gateways.notices.get(&self.id).cloned() else {
-            // A restore has taken it.
+        let (Some(mut own), Some(_)) = (gateways.notices.get(&self.id).cloned(), self.holder(&gateways)?)
+        else {
+            // A restore has taken its notice, or the gateway that had its prefix has left that.
             requests_ended.await;
             return self.bid().map(|()| false);
         };
@@ -186,7 +194,7 @@ impl Owners {
     async fn unheeding(&self, bid: &Bid) -> Result<BTreeMap<String, String>, Error> {
         let (gateways, mut others) = (self.read()?, BTreeMap::new());
         let has_notice = |name: &String| gateways.notices.values().any(|it| escaped(&it.bid.name) == *name);
-        if self.device.peek(|view| view.has_memo(NOT_UPGRADED_MEMO))? {
+        if !self.is_just_upgraded()? {
             let entries = match self.device.fetch(self.device.home(), &[], &[Enrolment::PREFIX]).await {
                 Err(Error::Forbidden(_)) if gateways.names.iter().all(has_notice) => Vec::new(),
                 fetched => fetched?.entries,
@@ -204,6 +212,11 @@ impl Owners {
             .filter(|(id, _)| **id != self.id && !has_heeded(*id))
             .map(|(id, name)| (id.clone(), name.clone()))
             .collect())
+    }
+
+    /// Whether its disk is from an earlier release, and has taken no key since.
+    pub fn is_just_upgraded(&self) -> Result<bool, Error> {
+        Ok(!self.device.peek(|view| view.has_memo(NOT_UPGRADED_MEMO))?)
     }
 
     /// Has requests go by the gateways as they now are.
