@@ -88,10 +88,16 @@ def test_old_data_is_refused_unchanged_until_the_flag_raises_it_once_and_for_all
 
     cluster.raise_format()
     cluster.restart()
+    backup = cluster.backup()
     cluster.kill(1)
+    before = contents(server.data)
     cluster.install(release)
     cluster.start(1)
     expect(server.process.wait(120), "the old release opens raised data")
+    expect(contents(server.data) == before, "the old release has changed raised data")
+    restored = cluster.command("restore", backup, "--into", "restored")
+    expect(not restored.worked and "has format 35" in restored.said, f"the old release restores a later backup: {restored.said}")
+    expect(not cluster.command("backup", "mislabelled.backup").worked, "the old release backs up a raised cluster")
     cluster.update()
     expect_to_trade_on(cluster, till, sales)
 

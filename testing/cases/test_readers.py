@@ -130,6 +130,26 @@ def test_a_stale_copy_of_the_configuration_takes_the_address_that_was_agreed_sin
     expect(cluster.address(13) in config.read_text(), "the copy keeps a dead address")
 
 
+@mark.fixed("operator-8")
+def test_finalize_names_silent_removed_servers_and_both_of_its_remedies_work():
+    cluster = Cluster(spares=[4, 5])
+    own_config = shutil.copy(cluster.folder / "cluster.toml", "own.toml")
+    if not CONTROL:
+        cluster.kill(4, 5)
+    for number in (4, 5):
+        cluster.must("cluster", "replace", number)
+    if not CONTROL:
+        worked, said = cluster.command("cluster", "finalize")
+        expect(not worked and "remove-server 4" in said and "shut-out 5" in said, said)
+        cluster.must("cluster", "shut-out", 5)
+        # The operator's file no longer has its address.
+        command = cluster.servers[4].command
+        command[command.index("--config") + 1] = own_config
+        cluster.start(4)
+        until(lambda: "is shut out" in cluster.must("cluster", "remove-server", 4), 1)
+    expect(*cluster.command("cluster", "finalize"))
+
+
 @mark.fixed("design-14")
 @mark.needs("namespaces")
 def test_a_disk_that_fills_again_is_not_covered_by_an_earlier_acknowledgement():

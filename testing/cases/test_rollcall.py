@@ -21,11 +21,19 @@ def ends_by_itself(cluster):
     return eventually(lambda: cluster.recovery()["stage"] == "whole", 20, 1)
 
 
+def expect_to_wait_for(cluster, name):
+    """A backup from an earlier release always has an entry of its own, so that the recovery waits proves nothing."""
+    listed = missing(cluster)
+    expect(any(subject in (name, f"north/{name}") for subject, _ in listed), f"the recovery waits, but for {listed}")
+
+
 def expect_no_refund_alone(cluster, desk, sale):
-    """The sale must be back, or the recovery must wait for the operator."""
+    """The sale must be back, or the recovery must name its till."""
     if ends_by_itself(cluster):
         order = desk.sync().books()[sale]["order"]
         expect("broken" not in order, f"with no flag, a refund shows without its sale. Missing: {missing(cluster)}")
+    else:
+        expect_to_wait_for(cluster, "till")
 
 
 @mark.fixed("rollcall-1")
@@ -225,6 +233,8 @@ def test_updating_an_office_during_the_recovery_hides_no_lost_item():
     if ends_by_itself(cluster):
         answer = office.sync().attempt("stock", item="camping")
         expect(answer.get("items"), f"with no flag, the item is gone: {answer}. Alarms: {cluster.alarms()}")
+    else:
+        expect_to_wait_for(cluster, "office")
 
 
 @mark.fixed("rollcall-9")
