@@ -49,6 +49,8 @@ struct Play {
     has_salvages: bool,
     damage: Damage,
     losses: usize,
+    /// Until disks have gone back or rotted, no doubt is true, and no operator steps in.
+    may_have_lost_history: bool,
 }
 
 impl Play {
@@ -83,13 +85,17 @@ impl Play {
             has_salvages: false,
             damage: Damage::Never,
             losses: 0,
+            may_have_lost_history: false,
         })
     }
 
     /// Once history may be lost, the operator ends any doubt that keeps it waiting for five seconds, whoever is still away.
     fn wait(&mut self, condition: &str) -> Result {
+        if !self.may_have_lost_history {
+            return self.cluster.run_until(&Condition::parse(condition));
+        }
         for tick in 1..=1200 {
-            if self.losses == 0 || self.holds(condition)? {
+            if self.holds(condition)? {
                 break;
             }
             self.cluster.run_for(Duration::from_millis(100))?;
@@ -97,12 +103,7 @@ impl Play {
                 self.cluster.accept_selling_twice(ServerId(1))?;
             }
         }
-        let condition = Condition::parse(condition);
-        if self.losses == 0 {
-            self.cluster.run_until(&condition)
-        } else {
-            condition.require(&mut self.cluster)
-        }
+        Condition::parse(condition).require(&mut self.cluster)
     }
 
     fn holds(&mut self, condition: &str) -> Result<bool> {
@@ -284,6 +285,7 @@ impl Play {
         TILLS.into_iter().try_for_each(|till| self.connect(till, false))?;
         (self.owing, self.servers) = (TILLS.into(), all.clone());
         self.restart(pair, true)?;
+        self.may_have_lost_history = true;
         for till in self.dice.shuffled(TILLS) {
             self.trade(if self.may_wait_for_every_host() { 0 } else { 4 })?;
             self.owing.remove(till);
@@ -315,7 +317,7 @@ impl Play {
             self.wait("s1 whole and s2 whole and s3 whole")?;
         }
         // A device may have seen a batch that is now bad in every log.
-        self.losses += 1;
+        self.may_have_lost_history = true;
         self.cluster.route("judge", servers)?;
         self.wait("judge synced")?;
         let mut has_sold = false;
