@@ -76,8 +76,8 @@ def forget_own_sales_at_a_restart(record):
 
 @breaks("a view never goes back, even over a kill")
 def restart_with_an_older_view(record):
-    for entry in entries(record, "view", reset=True, who="east-gate1"):
-        entry["keys"] = entry["keys"] if entry["at"] % 2 < 1 else []
+    for entry in entries(record, "view", reset=True):
+        entry["keys"] = [key for key in entry["keys"] if entry["who"] in key]
 
 
 @breaks("what was received is never lost")
@@ -232,6 +232,12 @@ def count_that_oversell_as_a_double_spend(record):
 @breaks("no server raises a false alarm")
 def count_more_double_spends_than_lost_refunds(record):
     entries(record, "counters")[-1]["counters"]["double_spends"] += 100
+
+
+@breaks("a restore leaves nothing free")
+def thaw_a_unit_of_the_backup(record):
+    report = next(report for entry in entries(record, "backup stock") for report in entry["items"] if report["frozen"])
+    report["frozen"], report["free"] = report["frozen"] - 1, report["free"] + 1
 
 
 @breaks("frozen stock does not sell")

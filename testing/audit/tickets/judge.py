@@ -32,7 +32,7 @@ class Judge(Verdict):
         self.views, self.causes, self.last_seen, self.last_saved = {}, {}, {}, {}
         self.orders, self.digests, self.reports, self.verdicts, self.scans = {}, {}, [], {}, {}
         self.bulk_heads, self.room_at, self.started_at, self.ready_at, self.asked_at, self.refunded = {}, {}, {}, {}, {}, {}
-        self.payments, self.places = {}, {}
+        self.payments, self.places, self.backup_orders = {}, {}, {}
         # For each sale, the notes on it whose writers had not seen it.
         self.blind_notes = collections.defaultdict(set)
         self.own = collections.defaultdict(list)
@@ -165,7 +165,14 @@ class Judge(Verdict):
             self.expect(UNBROKEN, order.get("broken") == (ONLY_NOTES if is_excused else None), entry["at"], order)
         return view, orders
 
-    on_backup_export = on_export
+    def on_backup_export(self, entry):
+        self.backup_orders |= self.on_export(entry)[1]
+
+    def on_backup_stock(self, entry):
+        """No device has come back yet, so no unit has two tickets."""
+        limits.judge_reports(self.history, entry["items"], self.backup_orders, self.expect, is_restored=False)
+        for report in entry["items"]:
+            self.expect("a restore leaves nothing free", report["free"] == 0, report)
 
     def on_digest(self, entry):
         self.digests[entry["who"]] = entry["digest"]

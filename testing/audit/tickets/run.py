@@ -17,6 +17,7 @@ SMALL_LOGS = {"segment_bytes": 1 << 18, "log_bytes_min": 1 << 19, "log_bytes_max
 FAULTS = ["kill", "kill_three", "pause", "cut_off", "cut_from_peers", "empty_disk", "old_disk", "full_disk", "move", "replace"]
 SHORT = ["--seconds", "22", "--few-handhelds", "--allow-late-backup"]
 SITES = SCOPES[1:]
+SETTLING_S = 15
 # Name, interface, and whether its disk can fill. The others are on the machine's real disk.
 HANDHELDS = [("till1", "json", True), ("till2", "json", False), ("till3", "python", True), ("till4", "python", False),
              ("till5", "kotlin", True), ("gate1", "json", False)]
@@ -125,6 +126,10 @@ class Run:
             jobs += [(buy, client, scarce[n::len(buyers)]) for n, client in enumerate(buyers)]
         together(jobs)
 
+    def report_stock(self, what):
+        for scope in SCOPES:
+            self.note(scope, what, items=self.operators.get(scope, self.operators["east"]).call("stock", scope=scope)["items"])
+
     def take_stock(self):
         """Nothing is being written. Replicas get a minute to agree, and the streams' readers time to come back."""
         self.settle()
@@ -132,13 +137,12 @@ class Run:
             local = [client for client in self.handhelds if client.home == site]
             with contextlib.suppress(AssertionError):
                 wait_until(lambda: len({client.digest() for client in local}) == 1, "they agree", limit_s=60)
-        time.sleep(15)
+        time.sleep(SETTLING_S)
         for client in self.handhelds:
             client.note("digest", digest=client.digest())
         for site in SITES:
             assert self.export(site, "final export")
-        for scope in SCOPES:
-            self.note(scope, "stock", items=self.operators.get(scope, self.operators["east"]).call("stock", scope=scope)["items"])
+        self.report_stock("stock")
         for server in self.cluster.servers.values():
             self.note(f"server{server.number}", "counters", counters=server.status()["counters"])
 
@@ -158,6 +162,8 @@ class Run:
             self.cluster.command("cluster", "recovery", "--accept-losing-edits")
             for site in SITES:
                 assert self.export(site, "backup export")
+            time.sleep(SETTLING_S)
+            self.report_stock("backup stock")
             self.cluster.stop()
             self.cluster.restore(self.last_backup)
             self.cluster.command("cluster", "recovery", "--accept-losing-edits")
