@@ -9,6 +9,7 @@ use nix::sys::signal::Signal;
 use seamline_core::ServerId;
 use seamline_device::{Device, Options};
 use serde_json::{Value, json};
+use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::harness::*;
@@ -137,6 +138,13 @@ async fn assert_one_answer(
 
 /// Leaves a sale on server 1 and on server 4, which is no host. Both stay cut off from the rest, and server 1 is dead.
 async fn sell_behind_a_partition(cluster: &mut Cluster, taken: Taken) -> (Gateway, Shop, Snapshot, Answer) {
+    let (gateway, shop, snapshot) = cut_off_1_and_4(cluster, taken).await;
+    let sold = sell_beer_for_a_receipt(&shop).await;
+    cluster.kill(1).await;
+    (gateway, shop, snapshot, sold)
+}
+
+async fn cut_off_1_and_4(cluster: &mut Cluster, taken: Taken) -> (Gateway, Shop, Snapshot) {
     cluster.let_name_reach("web", &[1]);
     let (gateway, shop) = Gateway::start(cluster).await;
     let is_restored = matches!(taken, Taken::AtRestBeforeRestore);
@@ -157,9 +165,7 @@ async fn sell_behind_a_partition(cluster: &mut Cluster, taken: Taken) -> (Gatewa
     helper.sync_with_every_host().await.unwrap();
     helper.close().await;
     cluster.set_linked(&[1, 4], &[2, 3, 5], false);
-    let sold = sell_beer_for_a_receipt(&shop).await;
-    cluster.kill(1).await;
-    (gateway, shop, snapshot, sold)
+    (gateway, shop, snapshot)
 }
 
 /// A gateway that knows of its rollback waits for every member, so the dead one must go.
@@ -242,8 +248,7 @@ async fn a_gateway_with_old_files_or_none_keeps_a_key_while_one_server_with_it_i
 }
 
 /// Leaves the sale only on server 4, which stays cut off.
-async fn give_server_1_an_empty_disk(cluster: &mut Cluster) {
-    fs::remove_dir_all(cluster.path("data-1")).unwrap();
+async fn start_server_1_without_the_sale(cluster: &mut Cluster) {
     cluster.set_linked(&[1], &[4], false);
     cluster.set_linked(&[1], &[2, 3, 5], true);
     cluster.let_name_reach("web", &[]);
@@ -256,23 +261,37 @@ async fn give_server_1_an_empty_disk(cluster: &mut Cluster) {
 async fn retry_after_server_1_has_lost_its_disk(taken: Taken) {
     let mut cluster = Cluster::start(5).await;
     let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, taken).await;
-    give_server_1_an_empty_disk(&mut cluster).await;
+    fs::remove_dir_all(cluster.path("data-1")).unwrap();
+    start_server_1_without_the_sale(&mut cluster).await;
     let mend = async || cluster.set_linked(&[4], &[1, 2, 3, 5], true);
     assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
 }
 
+/// A known bug, what is left of K25. A server knows that its disk was emptied, so the gateway could wait.
+#[tokio::test]
+#[should_panic(expected = "it sold again")]
+async fn a_key_keeps_its_answer_through_a_snapshot_of_the_running_gateway_an_emptied_disk_and_a_silent_server()
+ {
+    retry_after_server_1_has_lost_its_disk(Taken::Running).await;
+}
+
 /// A limit. Nothing that the gateway can reach differs from a restart with one server dead.
 #[tokio::test]
-async fn a_second_answer_after_a_snapshot_of_the_running_gateway_a_lost_disk_and_a_silent_server_is_an_alarm()
+async fn a_second_answer_after_a_snapshot_of_the_running_gateway_an_old_disk_and_a_silent_server_is_an_alarm()
 {
     let mut cluster = Cluster::start(5).await;
-    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, Taken::Running).await;
-    give_server_1_an_empty_disk(&mut cluster).await;
+    let (gateway, shop, snapshot) = cut_off_1_and_4(&mut cluster, Taken::Running).await;
+    cluster.signal(1, Signal::SIGSTOP);
+    output_of(Command::new("cp").arg("-r").args(["data-1", "old-1"].map(|it| cluster.path(it)))).await;
+    cluster.signal(1, Signal::SIGCONT);
+    let sold = sell_beer_for_a_receipt(&shop).await;
+    cluster.kill(1).await;
+    fs::remove_dir_all(cluster.path("data-1")).unwrap();
+    fs::rename(cluster.path("old-1"), cluster.path("data-1")).unwrap();
+    start_server_1_without_the_sale(&mut cluster).await;
     let _gateway = gateway.restart(&cluster, Signal::SIGKILL, async { snapshot.roll_back(&cluster) }).await;
     let again = shop.post("/v1/sales", "key", &beer()).await;
-    if again.is_replay && again.body == sold.body {
-        return;
-    }
+    assert!(!again.is_replay && again.body != sold.body, "the first answer was in reach: {again:?}");
     cluster.set_linked(&[4], &[1, 2, 3, 5], true);
     let alarm = "two answers under 1 idempotency key, such as gateway/web/key,";
     eventually("the alarm", async || cluster.alarms().await.contains(alarm)).await;
