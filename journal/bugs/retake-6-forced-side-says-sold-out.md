@@ -12,4 +12,4 @@
 
 **Left.** A forced side that hears half of the members still says `sold_out` of what the old voters restock, as it always has. It looks no different from two dead servers.
 
-**Test.** The case `retake-6`.
+**Test.** The cases `K29-minority` and `K29-forced-side`, since the smaller side can no longer force.

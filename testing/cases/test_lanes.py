@@ -1,5 +1,6 @@
 """Blank sectors at the ends of logs, and the gateway's large answers and slow followers."""
 
+import re
 import secrets
 import time
 from pathlib import Path
@@ -22,11 +23,14 @@ def test_a_key_with_two_large_answers_raises_the_alarm():
     gateway.stop()
     cluster.start()
     cluster.wait_until_well()
+    [first_id] = re.findall(r"\b[0-9a-f]{16}\b", cluster.must("cluster", "devices"))
+    cluster.must("cluster", "revoke", first_id)
     gateway.folder = first_disk.with_name("second-disk")
     gateway.start("--token", cluster.token("web", "gateway"))
     status, second = gateway.call("/v1/sales", basket, "key")
     assert status == 200 and second["sale"] != first["sale"], second
     gateway.stop()
+    cluster.must("cluster", "reinstate", first_id)
     gateway.folder = first_disk
     gateway.start()
     until(lambda: cluster.confirmed() == {first["sale"], second["sale"]}, 1)

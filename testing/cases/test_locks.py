@@ -72,11 +72,12 @@ def test_an_item_of_the_old_release_can_be_given_its_price():
 @mark.parametrize("way", ["enrols before the restart", "renewed before finalize", "site is cut off"])
 def test_a_renewal_costs_an_honest_till_nothing_at_a_restore(way):
     is_early, is_cut = way == "renewed before finalize", way == "site is cut off"
-    cluster = Cluster(is_proxied=is_cut, binary=V34 if is_early else NEW, north=[4, 5, 6] if is_cut else [1, 2, 3])
+    cluster = Cluster(is_proxied=is_cut, binary=V34 if is_early else NEW, north=[4, 5, 6] if is_cut else [1, 2, 3],
+                      spares=[7] if is_cut else [])  # An order needs a majority.
     hosts, backup = cluster.hosts["north"], cluster.backup()
 
     def renew():
-        cluster.network.split({"operator", 1, 2, 3}, {4, 5, 6})
+        cluster.network.split({"operator", 1, 2, 3, 7}, {4, 5, 6})
         for number in () if CONTROL else hosts:
             cluster.must("cluster", "renew-server", number, *(cluster.network.proxy("operator") if is_cut else []))
         cluster.heal()

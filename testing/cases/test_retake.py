@@ -5,9 +5,8 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig import BEER, CONTROL, Cluster, eventually, expect, line, result, seat, until
 from cases.rig.disks import noise
-from cases.test_forces import force_without_the_far_side, restock, two_offices
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
 
 
@@ -125,13 +124,3 @@ def expect_a_found_cut_to_count(is_early):
     until(lambda: result(other.offer(1, line("cap"), wait_ms=300)) == "confirmed", 0.01)
     answer = other.offer(2, seat("14C"), wait_ms=5000)
     expect(result(answer) != "confirmed", "with no flag, 14C is sold twice, although the till's own host has its first sale")
-
-
-@mark.fixed("retake-6")
-def test_a_seam_that_was_forced_on_the_smaller_side_calls_no_restocked_item_sold_out():
-    cluster, near, far = two_offices()
-    far.sell(1, line("cap"))
-    sync(far, near)
-    force_without_the_far_side(cluster, near=(1, 3))
-    restock(far)
-    expect(not eventually(lambda: result(near.offer(2, line("cap"))) == "sold_out", 15, 1), "ten caps are on sale")

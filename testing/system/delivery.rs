@@ -662,7 +662,7 @@ async fn no_cut_has_an_unmarked_late_group_of_a_copy_that_has_not_started_over()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_role_that_may_only_write_a_row_learns_whether_it_is_a_settlement_and_nothing_else() {
+async fn a_role_that_may_only_write_a_row_learns_whether_it_is_a_settlement_or_gone_and_nothing_else() {
     let cluster = Cluster::start_with(3, "[role.clerk]\nwrite = [\"@home:sale/\"]\n").await;
     let clerk = RawDevice::join_as(&cluster, north(), "clerk").await;
     let row = |state, intent: &'static str| {
@@ -685,10 +685,11 @@ async fn a_role_that_may_only_write_a_row_learns_whether_it_is_a_settlement_and_
         let ToDevice::Read(_, page) = session.ask(read, |it| matches!(it, ToDevice::Read(..))).await else {
             unreachable!()
         };
-        page.ok().map(|page| Vec::from_iter(page.rows.iter().map(|it| it.1.value().unwrap().to_vec())))
+        page.ok().map(|page| Vec::from_iter(page.rows.iter().map(|it| it.1.value().map(|it| it.to_vec()))))
     };
-    assert_eq!(ask("sale/1").await, Some(vec![confirmed]));
-    for key in ["sale/2", "sale/3", "sale/4"] {
+    assert_eq!(ask("sale/1").await, Some(vec![Some(confirmed)]));
+    assert_eq!(ask("sale/4").await, Some(vec![None]));
+    for key in ["sale/2", "sale/3"] {
         assert_eq!(ask(key).await, Some(Vec::new()));
     }
     assert_eq!((ask("other").await, ask("$item/cap").await), (None, None));
