@@ -15,6 +15,8 @@ use super::golden;
 const PART_SEPARATOR: &str = "\n    ";
 /// The listings have every type that is encoded. This one never left a device's own disk, and nothing reads its record.
 const UNREAD: &str = "Progress: struct\n    backed_up : u64\n    checkpoint : Option < (u64 , Position) >";
+/// A router's cache is only in memory. The listings have its entries since they share their name with the Raft log's.
+const NAMESAKE: &str = "Entry: struct\n    availability : Availability";
 
 #[derive(Default)]
 struct Listing(Vec<String>);
@@ -113,7 +115,7 @@ fn every_shared_type_of_a_released_format_is_unchanged() {
         let changed: Vec<_> = released
             .trim_end()
             .split("\n\n")
-            .filter(|entry| *entry != UNREAD && !current.has(entry))
+            .filter(|entry| *entry != UNREAD && !entry.starts_with(NAMESAKE) && !current.has(entry))
             .collect();
         assert!(
             changed.is_empty(),
