@@ -22,7 +22,8 @@ async fn its_sale_is_found_admitted_counted_and_refunded() {
         .await;
 
     let growing = newer.transact(|tx| {
-        let rows = tx.scan(north(), "")?;
+        let mut rows = tx.scan(north(), "")?;
+        rows.retain(|row| !row.key.starts_with("catalog/"));
         assert_eq!(rows.len(), 4, "one in each book");
         for row in rows {
             tx.put_greatest(north(), &row.key, [row.value().unwrap(), LATER_FIELDS].concat())?;
