@@ -5,7 +5,7 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, NEW, V35, Cluster, Gateway, eventually, expect, until
+from cases.rig import BEER, CONTROL, NEW, V35, Cluster, Gateway, eventually, expect, until
 
 
 class Shop(Gateway):
@@ -92,3 +92,18 @@ def test_a_gateway_that_is_upgraded_while_servers_are_out_of_touch_repeats_its_a
     cluster.start(3)
     expect(eventually(lambda: shop.status_of("new") == 200, 60), "it still waits")
     expect(len(cluster.confirmed()) == 2, "a key has sold twice")
+
+
+@mark.bug("owners-4")
+def test_the_prefix_of_a_revoked_gateway_goes_back_to_the_one_with_a_shorter_prefix() -> None:
+    cluster = Cluster()
+    first = Shop(cluster, 1)
+    [first_id] = gateway_ids(cluster)
+    if not CONTROL:
+        second = Shop(cluster, 2, "--keys", "b")
+        until(lambda: second.status_of("b1") == 200)
+        second.stop()
+        cluster.must("cluster", "revoke", *gateway_ids(cluster) - {first_id})
+    first.stop()
+    first.start()
+    expect(eventually(lambda: first.status_of("b2") == 200, 15), "the only gateway sends new keys to a revoked one")
