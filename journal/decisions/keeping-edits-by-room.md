@@ -47,6 +47,8 @@ The ballast is taken again once 64 MiB are free. Until then a second filling can
 | Closed, and opened after a restore | They would miss erasures, and their certificates would expire. |
 | **The latest four stay open, and the others are visited one at a time** | Chosen. |
 
+A visit first ended once its tally of erasures was *at least* the successor's. A tally is a sum of hashes, so six of eight erasures left their buyer in a closed folder. The two must be equal.
+
 A folder is deleted only when the later edits alone fill the room, which is when one ring of them all would have dropped it.
 
 We first meant `sync` to wait for every former id after a restore. One whose old site is out of reach would then have stalled it for good, which the word of a backup used to prevent. Now the root's `$moved/` row does, which any device may read by a whole id.

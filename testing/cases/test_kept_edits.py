@@ -54,6 +54,17 @@ def test_no_sale_fails_for_the_room_of_old_edits_when_another_program_fills_the_
         expect(result(van.offer(1, BEER)) == "confirmed", "the sale fails")
 
 
+@mark.bug("no-ballast")
+@mark.needs("namespaces")
+def test_no_sale_fails_for_the_room_of_a_few_megabytes_of_old_edits() -> None:
+    cluster, disk = Cluster(), small_disk(256)
+    van = cluster.device("member", disk=disk)
+    put_photos(van, 8)
+    with full(disk):
+        outcomes = {result(van.offer(id, BEER, customer={"name": noise(2000)})) for id in range(1000)}
+        expect(outcomes == {"confirmed"}, f"2 MB of sales end as {outcomes}, although it could drop 4 MB")
+
+
 @mark.fixed("user-2")
 @mark.needs("namespaces")
 def test_what_was_dropped_for_lack_of_room_is_a_gap_that_raises_an_alarm() -> None:
@@ -93,6 +104,19 @@ def test_restores_and_erasures_reach_every_former_id_and_few_are_open_at_once() 
         return run("ls", "-l", f"/proc/{till.process.pid}/fd").said.count("/device.journal-0") - 1
 
     expect(eventually(lambda: open_folders() == 4, 60, 1), f"{open_folders()} former devices stay open")
+
+
+@mark.fixed("former-tally")
+def test_each_erasure_reaches_a_former_id_that_is_not_always_open() -> None:
+    cluster, names = Cluster(), [noise(24) for _ in range(6)]
+    till = cluster.device("till")
+    sales = [till.sell(id, BEER, customer={"name": name})["sale"] for id, name in enumerate(names)]
+    for _ in range(1 if CONTROL else 5):
+        move_on(cluster, till)
+    for sale, name in zip(sales, names, strict=True):
+        assert files_with(name, till.folder)
+        cluster.must("erase", sale)
+        expect(eventually(lambda name=name: not files_with(name, till.folder), 90, 1), f"the buyer is in {files_with(name, till.folder)}")
 
 
 @mark.fixed("former-4")

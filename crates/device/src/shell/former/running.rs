@@ -273,7 +273,9 @@ impl Keeper {
 /// Whether a visit that has taken so long has succeeded, or none if it goes on.
 fn outcome(former: &Device, news: News, time: Duration) -> Result<Option<bool>, Error> {
     let has_delivered = !is_delivering(former, news.incarnation)?;
-    let is_cleared = former.shared().look(|replica| replica.cleared_erasures())? >= news.erasures;
+    let cleared = former.shared().look(|replica| replica.cleared_erasures())?;
+    // A tally is a sum of hashes, so a later one need not be greater.
+    let is_cleared = news.erasures.is_none() || cleared == news.erasures;
     let status = former.status()?;
     let advanced_at = former.shared().look(|replica| Ok::<_, Error>(replica.advanced_at()))?;
     Ok(match status.waiting_for {
