@@ -83,3 +83,17 @@ def test_refunds_that_an_earlier_release_made_at_full_price_are_allowed_for() ->
     expect(ledger(later, overpaid)["overpaid"] == due, "the ledger does not show what was overpaid")
     named = [] if CONTROL else [overpaid]
     expect(eventually(lambda: [it["subject"] for it in cluster.alarms() if it["kind"] == "ended_twice"] == named, 30, 1), "no alarm")
+
+
+@mark.bug("discount-3")
+def test_a_downgrade_by_an_earlier_release_is_allowed_for_in_an_order_that_paid_out() -> None:
+    cluster = Cluster()
+    desk = cluster.device("supervisor", "desk")
+    earlier = desk if CONTROL else cluster.device("supervisor", "earlier", binary=V35)
+    sale = desk.sell(1, line("water", price=300, unlimited=True), line("cup", price=-200, count=3, unlimited=True))["sale"]
+    desk.sync()
+    earlier.sync().ask("upgrade", sale=sale, line="1", to=line("tap-water", price=100, unlimited=True))
+    sync(earlier, desk)
+    desk.ask("refund", sale=sale)
+    account = ledger(desk, sale)
+    expect(account["balance"] + account["overpaid"] == 0, f"all is refunded, the balance is {account['balance']}, and nothing is overpaid")
