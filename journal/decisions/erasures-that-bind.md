@@ -29,4 +29,16 @@ A wrong clock [took the later note](../bugs/doors-9-clock-erasure-takes-later-ro
 | Let devices watch the lasting erasures themselves. | Earlier servers forbid it, and it shows every site's sale ids to every till. |
 | **A second record, the dateline, under one fixed writer.** | Chosen. It is an ordinary erasure of no bytes, so earlier servers take it, restores repeat it, and any role may watch it. Its key is a hash. |
 
-It costs each till that may write orders about 100 bytes for each erased sale, and a scan of those at each note. That was not timed. Hosts add the dateline of an eraser that wrote none.
+It costs each till that may write orders about 100 bytes for each erased sale. Hosts add the dateline of an eraser that wrote none.
+
+At first every note, transfer and erasure scanned them all. This is one run on a busy machine, with a new till:
+
+| | first sync | folder | memory after syncing, and after notes | first note | each later note |
+| --- | --- | --- | --- | --- | --- |
+| no datelines | 0.06 s | 0.3 MB | 46 MB, 47 MB | 1 ms | 1 to 2 ms |
+| 26,000, scanned | 0.4 s | 2 to 4 MB | 57 MB, 61 MB | 83 ms | 57 ms |
+| **26,000, followed by a live query** | 0.4 s | 2 to 4 MB | 54 MB, 68 MB | 167 ms | 1 ms |
+
+A record's key is a hash that includes its date, so no lookup can find a sale's. An eraser has the order, and goes by its markers alone. A dateline also slows a bulk erasure: one device delivered 124 groups a second with them, and 184 without.
+
+An archived sale gets no dateline, since only a stray note can still come for it. One that a sale got in the books stays after its archive. Hosts could remove it, but its group merges once, so none could add it again.

@@ -1,25 +1,62 @@
 //! Dating notes, holders and [lasting erasures](seamline_core::lasting_erasure), so that no wrong clock puts a row before an
 //! erasure that its device has heard of.
 //!
-//! A till that may write orders watches the datelines of all erasures, and so has each date once it has synced. An eraser also
+//! A till that may write orders watches the datelines of erasures, and so has each date once it has synced. An eraser also
 //! leaves a blank note with the date, for an order that is fetched before that, and for tills that watch no datelines. Readers
 //! leave that marker out. A device that has either dates no row of that sale earlier.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use seamline_core::erasure::{BLANK, Erasure, written_at_ms};
 use seamline_core::lasting_erasure::{LastingErasure, MARKER_ID, datelines_prefix, is_marker};
-use seamline_core::{Area, DeviceId, codec};
-use seamline_device::{Device, Entry, Error, Transaction};
+use seamline_core::{Area, DeviceId, Shape, codec};
+use seamline_device::{Device, Entry, Error, LiveQuery, Transaction, View};
+use tokio::sync::Mutex;
 
-use crate::SaleName;
 use crate::books::write::write_note;
 use crate::books::{Book, Slot};
 use crate::till::memo_name;
+use crate::{SaleName, before_acting};
 
 /// Before the key of a marker that the device has fetched, this names the memo of its date.
 pub(crate) const ERASED_MEMO_PREFIX: &str = "till/erased/";
 
 /// An erasure's record has room for no later date, and only a tampered device writes one.
 const DATE_MAX_MS: u64 = 1 << 60;
+
+/// The dates in a till's datelines. Their keys are in no order of sales, so its first note or transfer reads them all.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Datelines(Arc<Mutex<Followed>>);
+
+#[derive(Debug, Default)]
+struct Followed {
+    query: Option<LiveQuery>,
+    latest_ms: BTreeMap<String, u64>,
+}
+
+impl Datelines {
+    /// The date of a sale's latest erasure that the device shows, or 0.
+    pub async fn date_of(&self, device: &Device, sale: &SaleName) -> Result<u64, Error> {
+        let Followed { query, latest_ms } = &mut *before_acting(self.0.lock()).await;
+        let query = match query {
+            Some(query) => query,
+            None => query.insert(device.live([Shape::new(device.root(), datelines_prefix())])?),
+        };
+        let changes = match before_acting(query.next_if_changed()).await {
+            Err(Error::NotHeld { .. }) => None,
+            changes => changes?,
+        };
+        let datelines =
+            changes.into_iter().flat_map(|it| it.entries).filter_map(|it| Erasure::of_record(&it.row));
+        for Erasure { key, version, .. } in datelines.filter(|it| it.version.sequence < DATE_MAX_MS) {
+            let date_ms = latest_ms.entry(key).or_default();
+            *date_ms = version.sequence.max(*date_ms);
+        }
+        let (scope, key) = Book::Orders.place(sale, &Slot::Sale);
+        Ok(latest_ms.get(&LastingErasure::dateline_key(scope, &key)).copied().unwrap_or(0))
+    }
+}
 
 /// Watches the datelines of erasures for good, if the role may write in an order book.
 pub(crate) fn keep_datelines(device: &Device) -> Result<(), Error> {
@@ -33,7 +70,7 @@ pub(crate) fn keep_datelines(device: &Device) -> Result<(), Error> {
     Ok(())
 }
 
-/// The date for a note or a holder. `rows` are those of the sale that are at hand.
+/// The date for a note or a holder, unless [a dateline](Datelines::date_of) is later. `rows` are those of the sale that are at hand.
 pub(crate) fn date_of_row(
     transaction: &Transaction<'_>,
     sale: &SaleName,
@@ -78,20 +115,9 @@ fn date_of_marker(entry: &Entry) -> Option<u64> {
     Some(written_at_ms("note", value))
 }
 
-fn last_erased_ms(view: &Transaction<'_>, sale: &SaleName, rows: &[Entry]) -> Result<u64, Error> {
+fn last_erased_ms(view: &View<'_>, sale: &SaleName, rows: &[Entry]) -> Result<u64, Error> {
     let memos = view.memos(&format!("{ERASED_MEMO_PREFIX}{}", memo_name(sale)), usize::MAX)?;
     let kept = memos.iter().filter_map(|(_, date_ms)| codec::decode(date_ms).ok());
-    let dates = rows.iter().filter_map(date_of_marker).chain(kept).chain(dates_of_datelines(view, sale)?);
+    let dates = rows.iter().filter_map(date_of_marker).chain(kept);
     Ok(dates.filter(|&date_ms| date_ms < DATE_MAX_MS).max().unwrap_or(0))
-}
-
-fn dates_of_datelines(view: &Transaction<'_>, sale: &SaleName) -> Result<Vec<u64>, Error> {
-    let (root, prefix) = (view.root(), datelines_prefix());
-    if !view.holds(root, &prefix) {
-        return Ok(Vec::new());
-    }
-    let (scope, key) = Book::Orders.place(sale, &Slot::Sale);
-    let key = LastingErasure::dateline_key(scope, &key);
-    let datelines = view.scan(root, &prefix)?.into_iter().filter_map(|it| Erasure::of_record(&it.row));
-    Ok(datelines.filter(|it| it.key == key).map(|it| it.version.sequence).collect())
 }

@@ -149,17 +149,17 @@ impl Till {
         let (scope, key) = Book::Orders.place(sale, &Slot::Sale);
         let bind = |transaction: &mut Transaction<'_>| {
             let clock_ms = date_of_erasure(transaction, sale, rows)?;
-            // An archived day gets no new row.
+            let lasting = LastingErasure { scope, key: key.clone(), clock_ms, has_buyer, has_holders };
+            let record = |transaction: &mut Transaction<'_>, key, version| {
+                transaction.erase(&Entry { scope, key, row: Row::default() }, version, Units::default())
+            };
+            // An archived day gets no new row, and costs tills none.
             if is_in_books {
                 leave_marker(transaction, self.device.identity().device, sale, clock_ms)?;
+                let dateline = lasting.dateline();
+                record(transaction, dateline.key, dateline.version)?;
             }
-            let lasting = LastingErasure { scope, key: key.clone(), clock_ms, has_buyer, has_holders };
-            let dateline = lasting.dateline();
-            [(dateline.key, dateline.version), (key, lasting.version())].into_iter().try_for_each(
-                |(key, version)| {
-                    transaction.erase(&Entry { scope, key, row: Row::default() }, version, Units::default())
-                },
-            )
+            record(transaction, key, lasting.version())
         };
         Ok(self.device.transact(bind).await?.dot())
     }

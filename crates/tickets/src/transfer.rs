@@ -50,9 +50,11 @@ impl Till {
             return Err(error);
         }
         let entries_seen = order.entries_seen().await;
+        let erased_ms = self.datelines.date_of(&self.device, order.sale()).await?;
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
-            let date_ms = date_of_row(transaction, order.sale(), &order.entries(transaction)?)?;
+            let date_ms =
+                date_of_row(transaction, order.sale(), &order.entries(transaction)?)?.max(erased_ms);
             let order = order.read_to_transfer(transaction)?;
             check_line_unused(&order, transfer.new_line.as_ref())?;
             if order.transfers.len() >= TRANSFERS_MAX {

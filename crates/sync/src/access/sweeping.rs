@@ -47,9 +47,15 @@ impl Sweeper {
     fn read_a_row(&mut self, clerk: &mut Clerk, current: &Current) -> Result<usize> {
         let (state, root) = (current.state, current.topology.root);
         let last_row = self.last_row.take();
+        let is_first_row = last_row.is_none();
         if let Some(lasting) = self.erasure.as_ref().filter(|it| state.hosts(it.scope))
             && let Some((key, row)) = row_after(state, (lasting.scope, lasting.rows_prefix()), last_row)?
         {
+            // Not every eraser has written the dateline. A sale whose rows are all in an archive gets none.
+            if is_first_row && !row.versions.is_empty() {
+                let dateline = lasting.dateline();
+                clerk.accepted.extend((!is_recorded(&dateline, current)?).then(|| dateline.group(root)));
+            }
             for version in &row.versions {
                 let Some(bytes) = lasting.bytes_in((lasting.scope, &key), &version.value) else { continue };
                 let erasure = Erasure { scope: lasting.scope, key: key.clone(), version: version.dot, bytes };
@@ -62,12 +68,6 @@ impl Sweeper {
             Some((key, record)) => {
                 self.last_record = Some(key);
                 self.erasure = lasting_in(&record);
-                // Not every eraser has written the dateline.
-                if let Some(dateline) =
-                    self.erasure.as_ref().filter(|it| state.hosts(it.scope)).map(LastingErasure::dateline)
-                {
-                    clerk.accepted.extend((!is_recorded(&dateline, current)?).then(|| dateline.group(root)));
-                }
             }
             None => *self = Self { resume_at: current.now + ROUND_INTERVAL, ..Self::default() },
         }
