@@ -61,6 +61,7 @@ mod new_scopes;
 mod newer_app;
 mod off_sale;
 mod on_site;
+mod operator_library;
 mod outputs;
 mod overlapping_calls;
 mod passes;

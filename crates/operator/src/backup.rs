@@ -10,44 +10,36 @@ use seamline_server::shell::{BackedUp, Concession, OperatorAnswer, OperatorCall,
 use seamline_server::{BackupError, OperatorChange, Order, Overview, list};
 use tokio::time::sleep;
 
+use crate::Reporter;
 use crate::archive::list::note_earlier;
-use crate::config::{ClusterDirectory, Config, DEFAULT_DIRECTORY, is_read_only};
+use crate::config::{ClusterDirectory, Config, is_read_only};
 use crate::operator::Operator;
-use crate::terminal::Bar;
+use crate::progress::Bar;
 
 /// A server that has only just started is silent in the others' reports for a moment.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What to do.
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// The file to write. One that exists is replaced only if it is a backup, all of which the new one has
-    #[arg(value_name = "FILE")]
-    file: PathBuf,
-    /// The cluster's directory, from `seamline init`
-    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
-    cluster: PathBuf,
-    /// Reach the servers through socks5://[USER:PASSWORD@]HOST:PORT
-    #[arg(long, value_name = "URL")]
-    proxy: Option<Proxy>,
-    /// Go ahead although silent servers may have the only copies of some edits, or only old rows of a scope are left. The
-    /// backup may then lack any amount of what was received
-    #[arg(long)]
-    accept_missing_edits: bool,
-    /// If some of the cluster is out of reach, back up the rest. Such a backup replaces no whole one, and `seamline restore` needs a
-    /// backup of the missing scopes beside it
-    #[arg(long, conflicts_with = "accept_missing_edits")]
-    partial: bool,
-    /// With --partial, where you reach both sides of a partition: back up the side that this server is on
-    #[arg(long, value_name = "ID", requires = "partial")]
-    side_of: Option<u16>,
+pub struct Options {
+    /// The file to write.
+    pub file: PathBuf,
+    /// The cluster's directory.
+    pub cluster: PathBuf,
+    /// The proxy to connect through.
+    pub proxy: Option<Proxy>,
+    /// Go ahead although silent servers may have the only copies of some edits.
+    pub accept_missing_edits: bool,
+    /// Back up whatever part of the cluster is in reach.
+    pub partial: bool,
+    /// The server on whose side of a partition a partial backup is taken.
+    pub side_of: Option<u16>,
 }
 
 /// Takes a backup.
-#[tokio::main(flavor = "current_thread")]
 pub async fn run(
-    Arguments { file, cluster, proxy, accept_missing_edits, partial, side_of }: Arguments,
+    Options { file, cluster, proxy, accept_missing_edits, partial, side_of }: Options,
+    reporter: &dyn Reporter,
 ) -> Result<()> {
     let directory = ClusterDirectory(&cluster);
     let bytes_per_s = Config::read(&directory.config_path())?.tuning()?.copy_bytes_per_s;
@@ -59,9 +51,9 @@ pub async fn run(
         (_, true) => Concession::MissingEdits,
         _ => Concession::None,
     };
-    let mut operator = Operator::open_to_read(&directory, proxy, true).await?;
+    let mut operator = Operator::open_to_read(&directory, proxy, true, reporter).await?;
     let started = Instant::now();
-    let bar = Bar::default();
+    let bar = Bar::new(reporter);
     let show = |done, all| bar.show("backing up", done, all);
     let backed_up = loop {
         let overview = match side_of {
@@ -94,14 +86,15 @@ pub async fn run(
     };
     drop(bar);
     let backed_up = backed_up.with_context(|| format!("cannot back up to {}", file.display()))?;
-    report(&backed_up, &file);
+    report(&backed_up, &file, reporter);
     if let BackedUp { label, shortfall: Some(_), .. } = &backed_up
         && label.extent.partial.is_none()
     {
         let change = OperatorChange::BackedUpInPart(label.cut.lane, label.cut.number);
         // The backup may be the last that can be taken, so a directory that cannot be written must not fail it.
         if let Err(error) = directory.note_change(&change, label.topology.incarnation, Some(label.cut)) {
-            eprintln!(
+            warn!(
+                reporter,
                 "A restore will not wait for revoked devices that those servers still served: {error:#}"
             );
         }
@@ -113,7 +106,7 @@ pub async fn run(
             note_earlier(&mut operator).await
         };
         match lists.await {
-            Err(error) if is_read_only(&error) => eprintln!("The backup is sound, but {error:#}."),
+            Err(error) if is_read_only(&error) => warn!(reporter, "The backup is sound, but {error:#}."),
             outcome => outcome.context("the backup is sound, but run this again")?,
         }
     }
@@ -130,33 +123,40 @@ async fn overview_of(server: ServerId, operator: &Operator<'_>) -> Result<Overvi
     }
 }
 
-fn report(BackedUp { label, shortfall, set_aside, meets_latest_backup }: &BackedUp, file: &Path) {
+fn report(
+    BackedUp { label, shortfall, set_aside, meets_latest_backup }: &BackedUp,
+    file: &Path,
+    reporter: &dyn Reporter,
+) {
     let (scopes, cut, file) = (label.topology.scopes.len(), label.cut, file.display());
     if let Some(shortfall) = shortfall {
-        eprintln!("The backup may lack edits that had receipts: {shortfall}.");
+        warn!(reporter, "The backup may lack edits that had receipts: {shortfall}.");
     }
     let Some(partial) = &label.extent.partial else {
-        println!("Backed up {scopes} scopes at cut {cut} to {file}.");
+        say!(reporter, "Backed up {scopes} scopes at cut {cut} to {file}.");
         for (scope, server) in set_aside {
-            eprintln!(
+            warn!(
+                reporter,
                 "Of {scope} it has only the old rows that server {server} had set aside, and no later edit."
             );
         }
         return;
     };
     let missing = label.missing_scopes();
-    println!(
+    say!(
+        reporter,
         "Wrote a PARTIAL backup of {} of {scopes} scopes at cut {cut} to {file}.",
         scopes - missing.len()
     );
     if !partial.away.is_empty() {
-        println!("It lacks the edits that only these servers have: {}.", list(&partial.away));
+        say!(reporter, "It lacks the edits that only these servers have: {}.", list(&partial.away));
     }
     if missing.is_empty() {
-        println!("It restores by itself, or together with a partial backup of those servers.");
+        say!(reporter, "It restores by itself, or together with a partial backup of those servers.");
     } else {
-        println!("It lacks these scopes: {}.", list(&missing));
-        println!(
+        say!(reporter, "It lacks these scopes: {}.", list(&missing));
+        say!(
+            reporter,
             "{}",
             if *meets_latest_backup {
                 "It restores together with the latest whole backup that this side has heard of, or with a partial backup of those \

@@ -3,7 +3,6 @@
 //! A command adds one line before it acts, and another afterwards with a cut that has all that it did. The last line on a change counts.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 use anyhow::Result;
 use seamline_core::{Incarnation, Position};
@@ -15,10 +14,6 @@ use crate::errand;
 use crate::token::append_lines;
 
 impl ClusterDirectory<'_> {
-    pub(crate) fn changes_path(&self) -> PathBuf {
-        self.0.join("changes")
-    }
-
     pub(crate) fn note_change(
         &self,
         change: &OperatorChange,

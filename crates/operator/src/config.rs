@@ -337,6 +337,10 @@ impl ClusterDirectory<'_> {
         self.0.join("names")
     }
 
+    pub(crate) fn changes_path(&self) -> PathBuf {
+        self.0.join("changes")
+    }
+
     fn heritage_path(&self) -> PathBuf {
         self.0.join("restored-from")
     }

@@ -11,8 +11,8 @@ use seamline_device::{
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
+use crate::Reporter;
 use crate::config::ClusterDirectory;
-use crate::signals::stop_signal;
 
 pub const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
 /// How long the cluster may fail to answer. That outlasts the loss of any one server.
@@ -26,15 +26,16 @@ pub fn token(directory: &ClusterDirectory<'_>, name: &str, home: Scope, role: Ro
     directory.token(name, home, role, SystemTime::now() + TOKEN_LIFETIME)
 }
 
-/// Does some work on a device that has just synced, and whose files are deleted afterwards. A signal ends the work with the
+/// Does some work on a device that has just synced, and whose files are deleted afterwards. An interruption ends the work with the
 /// error `if_stopped`, since dying of it would leave those files behind.
 pub async fn run<T>(
     token: Token,
     proxy: Option<Proxy>,
     if_stopped: &'static str,
+    reporter: &dyn Reporter,
     work: impl AsyncFnOnce(&Device) -> Result<T>,
 ) -> Result<T> {
-    run_with_directory(token, proxy, if_stopped, async |device, _| work(device).await).await
+    run_with_directory(token, proxy, if_stopped, reporter, async |device, _| work(device).await).await
 }
 
 /// The same, for work that also looks at the device's directory.
@@ -42,9 +43,10 @@ pub async fn run_with_directory<T>(
     token: Token,
     proxy: Option<Proxy>,
     if_stopped: &'static str,
+    reporter: &dyn Reporter,
     work: impl AsyncFnOnce(&Device, &Path) -> Result<T>,
 ) -> Result<T> {
-    let (stop, directory) = (stop_signal()?, TempDir::with_prefix("seamline-export-")?);
+    let (stop, directory) = (reporter.interruption()?, TempDir::with_prefix("seamline-export-")?);
     let options = Options { proxy, ..Options::new(directory.path()).token(token) };
     let working = async {
         let device = Device::open(options).await?;
@@ -131,17 +133,18 @@ pub async fn patiently<T, E: Clone + Into<Failure>>(read: impl AsyncFn() -> Resu
     }
 }
 
-/// Says on standard error how far a long job has come, every few seconds. A log can take that as well as a terminal.
-pub struct Meter {
+/// Says how far a long job has come, every few seconds. A log can take that as well as a terminal.
+pub struct Meter<'a> {
+    reporter: &'a dyn Reporter,
     what: &'static str,
     count: u64,
     total: Option<u64>,
     shown_at: Instant,
 }
 
-impl Meter {
-    pub fn new(what: &'static str, total: Option<u64>) -> Self {
-        Self { what, count: 0, total, shown_at: Instant::now() }
+impl<'a> Meter<'a> {
+    pub fn new(what: &'static str, total: Option<u64>, reporter: &'a dyn Reporter) -> Self {
+        Self { reporter, what, count: 0, total, shown_at: Instant::now() }
     }
 
     pub fn add(&mut self, count: u64) {
@@ -149,7 +152,7 @@ impl Meter {
         if self.shown_at.elapsed() >= PROGRESS_INTERVAL {
             self.shown_at = Instant::now();
             let total = self.total.map(|total| format!(" of {total}")).unwrap_or_default();
-            eprintln!("{}{total} {}", self.count, self.what);
+            warn!(self.reporter, "{}{total} {}", self.count, self.what);
         }
     }
 }

@@ -3,63 +3,56 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use indicatif::{ProgressBar, ProgressStyle};
 use seamline_api::commands::Reply;
 use seamline_api::failure::{Code, Failure};
 use seamline_api::request::Import;
 use seamline_catalog::{Catalog, Error, Options as ReadOptions};
 use seamline_core::rights::{Head, Item};
 use seamline_core::{Role, Scope, codec};
-use seamline_device::{Bar, Device, Options, SeatMap, WaitingFor};
+use seamline_device::{Bar, Device, SeatMap, WaitingFor};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::Reporter;
+use crate::config::ClusterDirectory;
+use crate::{errand, progress};
 
-const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
 const ITEMS_PER_READ: usize = 64;
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What to do.
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// The catalog: a CSV, xlsx, xls or ods file with the columns scope and item, and stock or seats.
-    /// Seats are written as in A1-A20|B1 B2 'Royal Box', with | between rows
-    ///
-    /// A stock may be `unlimited`. The columns title, price, admits and days go into the catalog that tills sell by
-    file: PathBuf,
-    /// Check the file against the cluster and show its stocks, seat maps and prices, but create nothing
-    #[arg(long)]
-    dry_run: bool,
-    /// The encoding of a CSV file that is not UTF-8, such as windows-1252
-    #[arg(long, value_name = "NAME")]
-    encoding: Option<String>,
-    /// The sheet to read, if several have a catalog
-    #[arg(long, value_name = "NAME")]
-    sheet: Option<String>,
-    /// How many decimal places the currency has, for prices that are not written with two: with 2, 45 is 4500 cents
-    #[arg(long, value_name = "N")]
-    decimals: Option<u32>,
-    /// The directory that `seamline init` or `seamline up` made
-    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
-    cluster: PathBuf,
+pub struct Options {
+    /// The catalog.
+    pub file: PathBuf,
+    /// Check and show it, but create nothing.
+    pub dry_run: bool,
+    /// That of a CSV file that is not UTF-8.
+    pub encoding: Option<String>,
+    /// The sheet to read, if several have a catalog.
+    pub sheet: Option<String>,
+    /// How many decimal places the currency has.
+    pub decimals: Option<u32>,
+    /// The cluster's directory.
+    pub cluster: PathBuf,
 }
 
 /// Imports a catalog.
-#[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { file, dry_run, encoding, sheet, decimals, cluster }: &Arguments) -> Result<()> {
+pub async fn run(
+    Options { file, dry_run, encoding, sheet, decimals, cluster }: &Options,
+    reporter: &dyn Reporter,
+) -> Result<()> {
     let started = Instant::now();
     let catalog =
         read(file, &ReadOptions { encoding: encoding.clone(), sheet: sheet.clone(), decimals: *decimals })?;
     let device = open_operator(cluster).await?;
     let (creation, command) =
-        (create(&catalog, &device, *dry_run), format!("seamline import {}", file.display()));
+        (create(&catalog, &device, *dry_run, reporter), format!("seamline import {}", file.display()));
     let directory = ClusterDirectory(cluster);
     let outcome = if *dry_run || (!directory.was_cut_short(&command)? && is_in_place(&catalog, &device).await)
     {
@@ -71,17 +64,20 @@ pub async fn run(Arguments { file, dry_run, encoding, sheet, decimals, cluster }
     outcome?;
     let (items, seats) = (catalog.item_count(), catalog.seat_count());
     if *dry_run {
-        println!("{items} items would be on sale, with {seats} seats. Nothing was created.");
-        catalog.counts().for_each(|(scope, item, count)| println!("{scope} {item}: a stock of {count}"));
-        print_seat_maps(&catalog);
-        print_terms(&catalog);
+        say!(reporter, "{items} items would be on sale, with {seats} seats. Nothing was created.");
+        catalog
+            .counts()
+            .for_each(|(scope, item, count)| say!(reporter, "{scope} {item}: a stock of {count}"));
+        report_seat_maps(&catalog, reporter);
+        report_terms(&catalog, reporter);
     } else {
-        println!(
+        say!(
+            reporter,
             "{items} items are on sale, with {seats} seats, after {:.1} s.",
             started.elapsed().as_secs_f64()
         );
     }
-    catalog.notes().iter().for_each(|note| eprintln!("{note}"));
+    catalog.notes().iter().for_each(|note| warn!(reporter, "{note}"));
     Ok(())
 }
 
@@ -119,10 +115,11 @@ async fn is_in_place(catalog: &Catalog, device: &Device) -> bool {
 }
 
 /// Carries out the `import` request of `seamline device`.
-pub fn answer(
-    device: &Device,
+pub fn answer<'a>(
+    device: &'a Device,
     Import { path, dry_run, encoding, sheet, decimals }: Import,
-) -> LocalBoxFuture<'_, Reply> {
+    reporter: &'a dyn Reporter,
+) -> LocalBoxFuture<'a, Reply> {
     let failure = |error: anyhow::Error| {
         let code = match error.downcast_ref() {
             Some(Error::Device(error)) => Failure::from(error.clone()).code,
@@ -134,7 +131,7 @@ pub fn answer(
         let reading = spawn_blocking(move || read(&path, &ReadOptions { encoding, sheet, decimals })).await;
         let catalog = reading.map_err(|error| Failure::new(Code::Failed, error))?.map_err(failure)?;
         let dry_run = dry_run == Some(true);
-        create(&catalog, device, dry_run).await.map_err(failure)?;
+        create(&catalog, device, dry_run, reporter).await.map_err(failure)?;
         Ok(json!({
             "items": catalog.item_count(), "seats": catalog.seat_count(), "dry_run": dry_run, "notes": catalog.notes(),
         }))
@@ -147,11 +144,9 @@ fn read(path: &Path, options: &ReadOptions) -> Result<Catalog> {
     read().with_context(|| format!("nothing was imported from {}", path.display()))
 }
 
-/// Shows a progress bar, if there is a terminal for it.
-async fn create(catalog: &Catalog, device: &Device, dry_run: bool) -> Result<()> {
-    let style =
-        ProgressStyle::with_template("{msg:8} {wide_bar} {percent:>3}%").expect("the template is valid");
-    let bar = ProgressBar::new(catalog.item_count() as u64).with_style(style).with_message("checking");
+async fn create(catalog: &Catalog, device: &Device, dry_run: bool, reporter: &dyn Reporter) -> Result<()> {
+    let bar = progress::bar("{msg:8} {wide_bar} {percent:>3}%", Some(catalog.item_count() as u64), reporter);
+    let bar = bar.with_message("checking");
     let show = |count| bar.set_position(count as u64);
     let checked = catalog.check(device, show).await.context("nothing was imported")?;
     if dry_run {
@@ -161,31 +156,31 @@ async fn create(catalog: &Catalog, device: &Device, dry_run: bool) -> Result<()>
     checked.create(show).await.context("the import was cut short: run it again to finish it")
 }
 
-fn print_seat_maps(catalog: &Catalog) {
+fn report_seat_maps(catalog: &Catalog, reporter: &dyn Reporter) {
     for (scope, item, SeatMap(rows)) in catalog.seat_maps() {
-        println!("{scope} {item}:");
+        say!(reporter, "{scope} {item}:");
         for row in rows {
             match &row[..] {
-                [first, _, _, .., last] => println!("  a row of {}: {first:?} to {last:?}", row.len()),
-                _ => println!("  a row of {}: {row:?}", row.len()),
+                [first, _, _, .., last] => say!(reporter, "  a row of {}: {first:?} to {last:?}", row.len()),
+                _ => say!(reporter, "  a row of {}: {row:?}", row.len()),
             }
         }
     }
 }
 
-fn print_terms(catalog: &Catalog) {
+fn report_terms(catalog: &Catalog, reporter: &dyn Reporter) {
     for (scope, items) in catalog.terms() {
         for (item, terms) in items {
             let mut fields = json!(terms);
             fields.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
-            println!("{scope} {item}: {fields}");
+            say!(reporter, "{scope} {item}: {fields}");
         }
     }
 }
 
 /// The operator's device that lives in a cluster's directory, once it is in touch. It enrols on first use, and afresh if its
 /// certificate has expired since the last.
-pub async fn open_operator(cluster: &Path) -> Result<Device> {
+pub(crate) async fn open_operator(cluster: &Path) -> Result<Device> {
     let path = cluster.join("importer");
     let mut opened = open_synced(cluster, &path).await?;
     if matches!(opened, Err(Bar::Expired)) {
@@ -199,9 +194,8 @@ pub async fn open_operator(cluster: &Path) -> Result<Device> {
 
 async fn open_synced(cluster: &Path, path: &Path) -> Result<Result<Device, Bar>> {
     let directory = ClusterDirectory(cluster);
-    let expires = SystemTime::now() + TOKEN_LIFETIME;
-    let token = directory.token("importer", directory.topology()?.root, Role::Operator, expires)?;
-    let device = Device::open(Options::new(path).token(token)).await?;
+    let token = errand::token(&directory, "importer", directory.topology()?.root, Role::Operator)?;
+    let device = Device::open(seamline_device::Options::new(path).token(token)).await?;
     let until_barred = async {
         loop {
             let status = device.status()?;
@@ -214,7 +208,7 @@ async fn open_synced(cluster: &Path, path: &Path) -> Result<Result<Device, Bar>>
     };
     let bar = tokio::select! {
         bar = until_barred => bar?,
-        synced = crate::errand::sync(&device) => {
+        synced = errand::sync(&device) => {
             synced?;
             return Ok(Ok(device.clone()));
         }

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use seamline_core::{Permissions, Role, Scope, ServerId};
 
+use crate::Reporter;
 use crate::config::{ClusterDirectory, Config, ScopeEntry, ServerEntry, parse_roles};
 
 const SITES_DEFAULT: [&str; 2] = ["north", "south"];
@@ -23,17 +24,13 @@ pub const ONE_DISK_WARNING: &str = "that cluster would have one server, so a rec
 came after the last backup is gone. Give it three servers, or add --accept-one-disk";
 
 /// What to do.
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// Where to write the configuration, the authority and the servers' identities
-    #[arg(value_name = "DIR")]
-    directory: PathBuf,
-    /// The TOML file that lists the servers and the scopes. Any roles in it are added to the shipped ones, or replace them
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
-    /// Allow a single server, although edits that have had receipts are then lost with its disk
-    #[arg(long)]
-    accept_one_disk: bool,
+pub struct Options {
+    /// Where to write it.
+    pub directory: PathBuf,
+    /// The file that lists the servers, the scopes and any roles.
+    pub config: PathBuf,
+    /// Allow a single server.
+    pub accept_one_disk: bool,
 }
 
 /// The roles that every new cluster has, unless its configuration gives their names to others.
@@ -42,13 +39,14 @@ fn shipped_roles() -> Result<BTreeMap<Role, Permissions>> {
 }
 
 /// Makes the directory.
-pub fn run(arguments: &Arguments) -> Result<()> {
-    let cluster = ClusterDirectory(&arguments.directory);
-    let mut config = Config::read(&arguments.config)?;
+pub fn run(options: &Options, reporter: &dyn Reporter) -> Result<()> {
+    let cluster = ClusterDirectory(&options.directory);
+    let mut config = Config::read(&options.config)?;
     config.roles = shipped_roles()?.into_iter().chain(config.roles).collect();
-    ensure!(config.topology()?.servers.len() > 1 || arguments.accept_one_disk, ONE_DISK_WARNING);
+    ensure!(config.topology()?.servers.len() > 1 || options.accept_one_disk, ONE_DISK_WARNING);
     cluster.create(&config)?;
-    println!(
+    say!(
+        reporter,
         "Made a cluster in {directory}.
 
 Keep {authority} to yourself: it makes tokens, and no server needs it.
@@ -59,7 +57,7 @@ Give each server cluster.toml and its own server-N.pem, and start it with:
 Leave out --found on every start after the first. With --admin ADDR a server also serves the console,
 whose password is in {password}.",
         password = cluster.password_path().display(),
-        directory = arguments.directory.display(),
+        directory = options.directory.display(),
         authority = cluster.authority_path().display(),
     );
     Ok(())

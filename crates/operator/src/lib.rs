@@ -1,4 +1,12 @@
-//! The operator's actions on a cluster and its directory.
+//! The operator's actions on a cluster and its directory. Each public module is one, with its `Options` and a `run`.
+//!
+//! An action prints nothing and catches no signal: it speaks through the [`Reporter`] that it is given. Below the actions are
+//! `operator` (the line to the servers), `errand` (a device for one job), and the directory: `config`, `changes` and `lists`.
+
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+#[macro_use]
+mod reporter;
 
 pub mod archive;
 pub mod backup;
@@ -15,11 +23,11 @@ mod operator;
 mod progress;
 pub mod release_frozen;
 pub mod restore;
-pub mod signals;
 mod tags;
 mod terminal;
 pub mod token;
 mod view;
 
 pub use self::config::{ClusterDirectory, Config, DEFAULT_DIRECTORY, HAS_PEERS_NOTE};
+pub use self::reporter::Reporter;
 pub use self::terminal::printable;

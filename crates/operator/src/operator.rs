@@ -21,6 +21,7 @@ use seamline_server::{
 };
 use tokio::time::sleep;
 
+use crate::Reporter;
 use crate::config::ClusterDirectory;
 use crate::lists::ERASURES;
 use crate::view;
@@ -49,7 +50,7 @@ const LEADERLESS_HANDICAP: Duration = Duration::from_secs(1);
 pub struct Operator<'a> {
     switchboard: Switchboard<'a>,
     overview: Overview,
-    /// What was last printed of the progress.
+    /// What was last said of the progress.
     shown: String,
     /// The name under which servers take a census for this command.
     census: u64,
@@ -75,6 +76,7 @@ impl Homes {
 /// Finds a server that is serving, and stays with it for as long as it is.
 struct Switchboard<'a> {
     directory: &'a ClusterDirectory<'a>,
+    reporter: &'a dyn Reporter,
     dialer: Dialer,
     /// The latest one known, which is also what the directory's configuration says, unless that has lost orders.
     topology: Topology,
@@ -110,8 +112,9 @@ impl<'a> Operator<'a> {
         directory: &'a ClusterDirectory<'a>,
         proxy: Option<Proxy>,
         is_rescue: bool,
+        reporter: &'a dyn Reporter,
     ) -> Result<Self> {
-        Self::open_with(directory, proxy, is_rescue, false).await
+        Self::open_with(directory, proxy, is_rescue, false, reporter).await
     }
 
     /// The same for a command that changes nothing, and so works with a directory that cannot be written.
@@ -119,8 +122,9 @@ impl<'a> Operator<'a> {
         directory: &'a ClusterDirectory<'a>,
         proxy: Option<Proxy>,
         is_rescue: bool,
+        reporter: &'a dyn Reporter,
     ) -> Result<Self> {
-        Self::open_with(directory, proxy, is_rescue, true).await
+        Self::open_with(directory, proxy, is_rescue, true, reporter).await
     }
 
     async fn open_with(
@@ -128,6 +132,7 @@ impl<'a> Operator<'a> {
         proxy: Option<Proxy>,
         is_rescue: bool,
         only_reads: bool,
+        reporter: &'a dyn Reporter,
     ) -> Result<Self> {
         // A server picks its cluster's format if that is named. So one whose cluster is too old for these commands is refused.
         let dialer = directory.dialer(proxy)?.at_most(Format::LATEST);
@@ -135,6 +140,7 @@ impl<'a> Operator<'a> {
         let settles_at = Instant::now() + CURRENT_PATIENCE;
         let mut switchboard = Switchboard {
             directory,
+            reporter,
             dialer,
             scope: topology.root,
             topology,
@@ -149,14 +155,14 @@ impl<'a> Operator<'a> {
         };
         let (_, overview) = switchboard.ask(&Order::Show).await?;
         if overview.placement.topology.version < switchboard.topology.version {
-            eprintln!("No server in reach has the last changes that were made from this directory.");
+            warn!(reporter, "No server in reach has the last changes that were made from this directory.");
         }
         let operator = Self { switchboard, overview, shown: String::new(), census: rand::random() };
         // No command fails or waits long for this. If the server cannot tell, the next command tries again.
         if let Ok(erasures) = operator.erasures(CURRENT_PATIENCE).await
             && let Err(error) = ERASURES.add(operator.directory(), &erasures)
         {
-            eprintln!("Beware: {STALE_ERASURES}: {error:#}.");
+            warn!(reporter, "Beware: {STALE_ERASURES}: {error:#}.");
         }
         Ok(operator)
     }
@@ -177,6 +183,18 @@ impl<'a> Operator<'a> {
     async fn erasures(&self, patience: Duration) -> Result<Vec<Erasure>> {
         let line = self.switchboard.line.as_ref().context("no server answers")?;
         tokio::time::timeout(patience, recorded_at(self, line.server)).await?
+    }
+
+    pub fn reporter(&self) -> &'a dyn Reporter {
+        self.switchboard.reporter
+    }
+
+    pub fn say(&self, text: std::fmt::Arguments<'_>) {
+        self.reporter().say(text);
+    }
+
+    pub fn warn(&self, text: std::fmt::Arguments<'_>) {
+        self.reporter().warn(text);
     }
 
     pub fn overview(&self) -> &Overview {
@@ -292,7 +310,7 @@ impl<'a> Operator<'a> {
                 answers.push(self.ask_home(home, call.clone()).await?);
                 homes.served.push(home);
             } else {
-                eprintln!("No host of {home} is serving, so its devices are left out.");
+                warn!(self, "No host of {home} is serving, so its devices are left out.");
                 homes.unserved.push(home);
             }
         }
@@ -472,7 +490,7 @@ impl<'a> Operator<'a> {
             );
             let progress = view::progress(&self.overview, order);
             if progress != self.shown {
-                println!("{progress}");
+                say!(self, "{progress}");
                 self.shown = progress;
             }
             sleep(POLL_INTERVAL).await;
@@ -502,7 +520,8 @@ impl Switchboard<'_> {
                             && let Err(error) = self.directory.update(&overview.placement, &addresses)
                         {
                             ensure!(self.only_reads, error);
-                            eprintln!(
+                            warn!(
+                                self.reporter,
                                 "The cluster has changed, and its directory stays out of date: {error:#}."
                             );
                         }
@@ -532,7 +551,8 @@ impl Switchboard<'_> {
                 let is_kept = are_kept.next() == Some(true);
                 if !is_kept {
                     let agreed = &topology.servers[server].address;
-                    eprintln!(
+                    warn!(
+                        self.reporter,
                         "Going by the cluster's address for server {server}, {agreed}, in place of {address}."
                     );
                 }

@@ -12,7 +12,8 @@ use seamline_device::{Device, ItemReport, Scope, StockChange};
 use tokio::time::{Instant, sleep};
 
 use self::stocktake::Stocktake;
-use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::Reporter;
+use crate::config::ClusterDirectory;
 use crate::import::open_operator;
 use crate::{errand, progress};
 
@@ -26,47 +27,46 @@ const SEATED_REQUESTS_MAX: usize = 16;
 const REREAD_PAUSE: Duration = Duration::from_millis(200);
 
 /// What to do.
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// Only this scope's items. It may be given several times
-    #[arg(long)]
-    scope: Vec<Scope>,
-    /// Only the items whose names start with this
-    #[arg(long, default_value = "")]
-    prefix: String,
-    /// Leave this item frozen. It may be given several times
-    #[arg(long, value_name = "ITEM")]
-    except: Vec<String>,
-    /// Go ahead, although the units may have been sold after the backup. Without it, they are only counted
-    #[arg(long)]
-    accept_selling_twice: bool,
-    /// The directory that `seamline restore` made
-    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
-    cluster: PathBuf,
+pub struct Options {
+    /// Only these scopes' items, unless it is empty.
+    pub scope: Vec<Scope>,
+    /// Only the items whose names start with this.
+    pub prefix: String,
+    /// The items that stay frozen.
+    pub except: Vec<String>,
+    /// Release the units, and do not only count them.
+    pub accept_selling_twice: bool,
+    /// The cluster's directory.
+    pub cluster: PathBuf,
 }
 
 /// Counts the frozen units, and releases them if the risk is accepted.
-#[tokio::main(flavor = "current_thread")]
-pub async fn run(arguments: &Arguments) -> Result<()> {
-    let mut scopes = arguments.scope.clone();
+pub async fn run(options: &Options, reporter: &dyn Reporter) -> Result<()> {
+    let mut scopes = options.scope.clone();
     if scopes.is_empty() {
-        scopes.extend(ClusterDirectory(&arguments.cluster).topology()?.scopes.keys());
+        scopes.extend(ClusterDirectory(&options.cluster).topology()?.scopes.keys());
     }
-    let device = open_operator(&arguments.cluster).await?;
-    let outcome = release(&device, scopes, arguments).await;
+    let device = open_operator(&options.cluster).await?;
+    let outcome = release(&device, scopes, options, reporter).await;
     device.close().await;
     outcome
 }
 
-async fn release(device: &Device, scopes: Vec<Scope>, arguments: &Arguments) -> Result<()> {
-    let Arguments { prefix, except, accept_selling_twice, .. } = arguments;
+async fn release(
+    device: &Device,
+    scopes: Vec<Scope>,
+    options: &Options,
+    reporter: &dyn Reporter,
+) -> Result<()> {
+    let Options { prefix, except, accept_selling_twice, .. } = options;
     let (mut total, mut left, mut reports) = (0, 0, Vec::new());
     errand::hear_all_receipts(device).await?.context("nothing was released")?;
     for scope in scopes {
         let (reading, done) = (device.stock_report(scope, true), reports.len() as u64);
         reports.push((
             scope,
-            progress::during(reading, "Reading the stock: {human_pos} scopes done", || done).await?,
+            progress::during(reading, "Reading the stock: {human_pos} scopes done", || done, reporter)
+                .await?,
         ));
     }
     let is_known = |name: &&String| reports.iter().flat_map(|(_, items)| items).any(|it| it.item == **name);
@@ -81,23 +81,24 @@ async fn release(device: &Device, scopes: Vec<Scope>, arguments: &Arguments) -> 
     if *accept_selling_twice {
         // The servers judge each request. A rehearsal keeps one item's refusal from coming after another's release.
         for (scope, items) in &reports {
-            release_items(device, *scope, items, true).await.context("nothing was released")?;
+            release_items(device, *scope, items, true, reporter).await.context("nothing was released")?;
         }
     }
     let stocktake = Stocktake::take(device).await.context("nothing was released")?;
     for (scope, all_items) in reports {
-        let (items, unsold) = stocktake.release(device, all_items, *accept_selling_twice).await?;
+        let (items, unsold) = stocktake.release(device, all_items, *accept_selling_twice, reporter).await?;
         total += unsold;
         let units: u64 = items.iter().map(|it| it.frozen).sum();
-        println!("{scope}: {units} frozen units of {} items", items.len());
+        say!(reporter, "{scope}: {units} frozen units of {} items", items.len());
         total += units;
         if *accept_selling_twice && units > 0 {
-            release_items(device, scope, &items, false).await?;
+            release_items(device, scope, &items, false, reporter).await?;
             for (report, units) in still_frozen(device, scope, &items).await? {
                 if report.seated || report.alarms.is_empty() {
                     left += units;
                 } else {
-                    println!(
+                    say!(
+                        reporter,
                         "{scope}: {units} of {} stay frozen, to make up for units that were sold twice",
                         report.item
                     );
@@ -113,18 +114,21 @@ async fn release(device: &Device, scopes: Vec<Scope>, arguments: &Arguments) -> 
             "{left} of those units are still frozen, since late sales were waiting that might name them: run this again"
         );
     }
-    println!("Released {total} units.");
+    say!(reporter, "Released {total} units.");
     Ok(())
 }
 
-async fn release_items(device: &Device, scope: Scope, items: &[ItemReport], is_dry_run: bool) -> Result<()> {
+async fn release_items(
+    device: &Device,
+    scope: Scope,
+    items: &[ItemReport],
+    is_dry_run: bool,
+    reporter: &dyn Reporter,
+) -> Result<()> {
     let change = |report: &ItemReport| (report.item.clone(), StockChange::ReleaseAll);
     let (seated, counted): (Vec<_>, Vec<_>) = items.iter().partition(|report| report.seated);
-    let line = progress::counter(if is_dry_run {
-        "Checking: {human_pos} items"
-    } else {
-        "Releasing: {human_pos} items"
-    });
+    let text = if is_dry_run { "Checking: {human_pos} items" } else { "Releasing: {human_pos} items" };
+    let line = progress::counter(text, reporter);
     let show = |done| line.set_position(done as u64);
     device.change_stock_in_bulk(scope, counted.into_iter().map(change), is_dry_run, show).await?;
     // A request may touch only a few large seat maps.

@@ -13,51 +13,41 @@ use seamline_server::shell::{Scratch, Secrets, reserve};
 use seamline_server::{Backup, Heritage, Ruling, Stage, has_quarantine};
 use tempfile::TempDir;
 
+use crate::Reporter;
 use crate::archive::list::ARCHIVES;
-use crate::config::{ClusterDirectory, Config, DEFAULT_DIRECTORY, EditionEntry};
+use crate::config::{ClusterDirectory, Config, EditionEntry};
 use crate::init::ONE_DISK_WARNING;
 use crate::lists::ERASURES;
-use crate::terminal::Bar;
+use crate::progress::Bar;
 
 const UNREADABLE_ORDERS: &str =
     "the old cluster.toml may have the only record of revocations and roles since the backup: mend it";
-const NO_GOING_BACK: &str = "--go-back has been removed, since it revoked confirmed sales. After a rehearsal, found a new \
-cluster. To undo what one device did, `revoke` and `discard` it, and then restore without the flag";
 const RECOVERY: &str = "LET EVERY DEVICE SYNC. Each brings back the edits that it still keeps. Until all have, the cluster shows nobody's
 edits and grants no stock. `seamline cluster recovery` lists what is missing. If that will not come back, give it up
 with `seamline cluster recovery --accept-losing-edits`.";
 
 /// What to do.
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// The file that `seamline backup` wrote. Beside a partial backup, name one or more that have the scopes which it lacks
-    #[arg(value_name = "FILE", required = true)]
-    files: Vec<PathBuf>,
-    /// The directory of the cluster that was backed up. It is only read
-    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
-    cluster: PathBuf,
-    /// A new directory, for the restored cluster's configuration, identities and data
-    #[arg(long, value_name = "DIR")]
-    into: PathBuf,
-    /// The servers and scopes to restore onto, if not those of the cluster's cluster.toml
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
-    /// Allow a single server, although edits that have had receipts are then lost with its disk
-    #[arg(long)]
-    accept_one_disk: bool,
-    /// Allow the backup of a cluster with another authority.pem, as when its own is lost. None of its devices can connect
-    #[arg(long)]
-    accept_another_cluster: bool,
-    /// Refused, with word of what to do instead
-    #[arg(long, hide = true)]
-    go_back: bool,
+pub struct Options {
+    /// The backup, or partial ones that have every scope between them.
+    pub files: Vec<PathBuf>,
+    /// The directory of the cluster that was backed up.
+    pub cluster: PathBuf,
+    /// The new directory.
+    pub into: PathBuf,
+    /// The servers and scopes to restore onto, if not the old directory's.
+    pub config: Option<PathBuf>,
+    /// Allow a single server.
+    pub accept_one_disk: bool,
+    /// Allow the backup of a cluster with another authority.
+    pub accept_another_cluster: bool,
 }
 
 /// Makes the new directory, with data for each server.
 pub fn run(
-    Arguments { files, cluster, into, config, accept_one_disk, accept_another_cluster, go_back }: Arguments,
+    Options { files, cluster, into, config, accept_one_disk, accept_another_cluster }: Options,
+    reporter: &dyn Reporter,
 ) -> Result<()> {
-    ensure!(!go_back, NO_GOING_BACK);
+    ensure!(!files.is_empty(), "name a backup");
     let (old, new) = (ClusterDirectory(&cluster), ClusterDirectory(&into));
     let (authority, mut config) =
         (old.authority()?, Config::read(&config.unwrap_or_else(|| old.config_path()))?);
@@ -68,7 +58,7 @@ pub fn run(
     create_empty(&into)?;
 
     let scratch = TempDir::new_in(&into)?;
-    let bar = Bar::default();
+    let bar = Bar::new(reporter);
     let show = |stage, done, all| bar.show(name_of(stage), done, all);
     let mut loaded = Scratch::load(&files, authority.fingerprint_key(), scratch.path(), &show)
         .context("cannot restore")?;
@@ -120,13 +110,16 @@ pub fn run(
     ARCHIVES.add(&new, &ARCHIVES.read(&old)?)?;
     new.found(&config, &authority, &secrets)?;
     let into = into.display();
-    println!("Restored cut {cut} as incarnation {incarnation}, in {into}. Use that directory from now on.");
-    print_next_steps(items);
+    say!(
+        reporter,
+        "Restored cut {cut} as incarnation {incarnation}, in {into}. Use that directory from now on."
+    );
+    report_next_steps(items, reporter);
     if !has_secrets {
-        println!("\nThe old directory had no console.password or monitor.token, so both are new.");
+        say!(reporter, "\nThe old directory had no console.password or monitor.token, so both are new.");
     }
     undecided.retain(|&it| placement.rulings.on(it) == Some(Ruling::Revoked));
-    print_rulings_to_repeat(&doubted, &undecided);
+    report_rulings_to_repeat(&doubted, &undecided, reporter);
     Ok(())
 }
 
@@ -173,23 +166,26 @@ fn name_of(stage: Stage) -> &'static str {
     }
 }
 
-fn print_rulings_to_repeat(doubted: &[DeviceId], undecided: &[DeviceId]) {
+fn report_rulings_to_repeat(doubted: &[DeviceId], undecided: &[DeviceId], reporter: &dyn Reporter) {
     for device in doubted {
-        println!(
+        say!(
+            reporter,
             "\nDevice {device} is revoked in the backup, and not in your cluster.toml. It is now revoked, so its sales will wait in
 quarantine. REINSTATE it again if you had."
         );
     }
     for device in undecided {
-        println!(
+        say!(
+            reporter,
             "\nDevice {device} was discarded after the backup, which has groups of it in quarantine. It is now only revoked.
 ACCEPT again whatever you had accepted of those, and then discard it again."
         );
     }
 }
 
-fn print_next_steps(items: u64) {
-    println!(
+fn report_next_steps(items: u64, reporter: &dyn Reporter) {
+    say!(
+        reporter,
         "
 Stop any of the old servers that still run. Give each server cluster.toml, its own server-N.pem and its
 own data-N, and start it with:

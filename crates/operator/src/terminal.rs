@@ -1,26 +1,6 @@
 //! Text for a terminal. Keys, values and names come from devices, which must not get to move a cursor, clear a
 //! screen or fake a line.
 
-use indicatif::{ProgressBar, ProgressStyle};
-
-/// How far a long command has come. It goes when it is dropped. Nothing is drawn unless standard error is a terminal.
-pub struct Bar(ProgressBar);
-
-impl Default for Bar {
-    fn default() -> Self {
-        let style = ProgressStyle::with_template("{msg:10} {wide_bar} {percent:>3}% {elapsed}");
-        Self(ProgressBar::no_length().with_style(style.expect("the template is valid")))
-    }
-}
-
-impl Bar {
-    pub fn show(&self, stage: &'static str, done: u64, all: u64) {
-        self.0.set_length(all);
-        self.0.set_position(done);
-        self.0.set_message(stage);
-    }
-}
-
 /// One line, with control characters and those that reverse the direction of text written as escapes.
 pub fn printable(line: &str) -> String {
     let mut printable = String::with_capacity(line.len());

@@ -16,10 +16,12 @@ use std::rc::Rc;
 use anyhow::Result;
 use seamline_api::dialogue::Dialogue;
 use seamline_device::{Device, Options, Proxy, Token};
+use seamline_operator::import;
 use tokio::runtime;
 use tokio::task::{LocalSet, spawn_local};
 
 use self::stdio::Input;
+use crate::reporter::Terminal;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -78,7 +80,7 @@ async fn serve(Arguments { opening, json, post }: Arguments) -> Result<()> {
     let (output, writing) = stdio::open_output(json);
     let mut writing = spawn_local(writing);
     let dialogue = Dialogue::start(device.clone(), output.clone()).await?;
-    dialogue.importer.set(Some(seamline_operator::import::answer));
+    dialogue.importer.set(Some(|device, request| import::answer(device, request, &Terminal)));
     let reading = async {
         if json {
             json_lines::serve(&dialogue, Input::open()).await

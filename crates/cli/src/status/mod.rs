@@ -14,6 +14,8 @@ use seamline_operator::cluster::search_alarms;
 use seamline_operator::{ClusterDirectory, DEFAULT_DIRECTORY};
 use serde::Serialize;
 
+use crate::reporter::Terminal;
+
 /// How long the summary waits for the search for alarms. It then says which scopes are left out.
 const SUMMARY_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -82,7 +84,8 @@ pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<
     match view {
         None => {
             let started = Instant::now();
-            let attention = search_alarms(&console, |_| started.elapsed() > SUMMARY_PATIENCE).await?;
+            let attention =
+                search_alarms(&console, &Terminal, |_| started.elapsed() > SUMMARY_PATIENCE).await?;
             let fleet = console.devices(&DeviceFilter::default()).await?.fleet;
             print(&Summary { cluster: console.cluster().await?, fleet, attention }, json, text::summary)
         }
@@ -94,7 +97,9 @@ pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<
             print(&console.items(&ItemFilter { scope, search, after }).await?, json, text::items)
         }
         Some(View::Item { scope, item }) => print(&console.item(scope, &item).await?, json, text::item),
-        Some(View::Alarms) => print(&search_alarms(&console, |_| false).await?, json, text::attention),
+        Some(View::Alarms) => {
+            print(&search_alarms(&console, &Terminal, |_| false).await?, json, text::attention)
+        }
     }
 }
 

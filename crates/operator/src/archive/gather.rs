@@ -8,6 +8,7 @@ use seamline_tickets::archive::{Archive, Lot, Stays, Whole};
 use seamline_tickets::{Books, Name, SaleName, Sample};
 
 use super::file::Writer;
+use crate::Reporter;
 use crate::errand::{Meter, Rows};
 
 /// Each is a search on the server's thread, so a read asks for far fewer than it may.
@@ -46,11 +47,12 @@ pub async fn gather(
     Archive { site, day, .. }: &Archive,
     is_past: impl Fn(&Name) -> bool,
     writer: &mut Writer,
+    reporter: &dyn Reporter,
 ) -> Result<Gathered> {
     let shape = Sample::day(*site, day.clone()).orders();
     let (orders, lot, gathered) = (shape.prefix.clone(), Lot::default(), Gathered::default());
     let mut gatherer = Gatherer { device, writer, is_past, orders, lot, gathered };
-    let (mut rows, mut meter) = (Rows::new(device, shape), Meter::new("sales read", None));
+    let (mut rows, mut meter) = (Rows::new(device, shape), Meter::new("sales read", None, reporter));
     let (mut waiting, mut previous) = (Vec::<(SaleName, Vec<Entry>)>::new(), None);
     while let Some(page) = rows.next_page().await? {
         for entry in page {

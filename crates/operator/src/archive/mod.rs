@@ -24,7 +24,8 @@ use tokio::time::timeout;
 
 use self::file::{Label, Reader, Writer};
 use self::list::Known;
-use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::Reporter;
+use crate::config::ClusterDirectory;
 use crate::errand::{self, Meter, PATIENCE, Rows};
 use crate::lists::recorded;
 use crate::terminal::printable;
@@ -33,30 +34,19 @@ use crate::terminal::printable;
 const DATE_LIFE: Duration = Duration::from_secs(36 * 60 * 60);
 
 /// What to do.
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// The archive. A run that was interrupted is finished by repeating it with the same file
-    #[arg(value_name = "FILE")]
-    file: PathBuf,
-    /// The site that made the sales
-    #[arg(long, required_unless_present = "check")]
-    site: Option<Scope>,
-    /// The day of sale. Sales that are pending, or that admit on a day which is not past, stay in the cluster
-    #[arg(long, required_unless_present = "check")]
-    day: Option<Name>,
-    /// The days that are past, with commas between. One that is named like 2026-07-31 need not be listed once it has ended
-    /// in every time zone
-    #[arg(long, value_name = "DAYS", value_delimiter = ',')]
-    past: Vec<Name>,
-    /// Only check that the file is intact, and say what it holds. That needs no cluster
-    #[arg(long, conflicts_with_all = ["site", "day", "past"])]
-    check: bool,
-    /// The directory that `seamline init` or `seamline up` made
-    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
-    cluster: PathBuf,
-    /// Connect through socks5://USER:PASS@HOST:PORT
-    #[arg(long, value_name = "URL")]
-    proxy: Option<Proxy>,
+pub struct Options {
+    /// The archive.
+    pub file: PathBuf,
+    /// The site that made the sales.
+    pub site: Scope,
+    /// The day of sale.
+    pub day: Name,
+    /// The days that are past, besides the dates that have ended everywhere.
+    pub past: Vec<Name>,
+    /// The cluster's directory.
+    pub cluster: PathBuf,
+    /// The proxy to connect through.
+    pub proxy: Option<Proxy>,
 }
 
 /// What an intact file holds.
@@ -68,11 +58,10 @@ struct Contents {
 }
 
 /// Writes the archive, or goes on from one that is there, and removes its sales from the cluster.
-#[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { file, site, day, past, cluster, proxy, .. }: Arguments) -> Result<()> {
-    let Some((site, day)) = site.zip(day) else {
-        return check(&file).map(|contents| println!("{} is intact. It has {contents}.", file.display()));
-    };
+pub async fn run(
+    Options { file, site, day, past, cluster, proxy }: Options,
+    reporter: &dyn Reporter,
+) -> Result<()> {
     let is_past = |day: &Name| past.contains(day) || has_ended(day, SystemTime::now());
     ensure!(is_past(&day), "nothing says that {day} is past. If it is, add --past {day}");
     let directory = ClusterDirectory(&cluster);
@@ -80,9 +69,9 @@ pub async fn run(Arguments { file, site, day, past, cluster, proxy, .. }: Argume
     let token = errand::token(&directory, "archiver", site, Role::Operator)?;
     let work = async |device: &Device| {
         if !file.try_exists()?
-            && !write(device, (&file, &directory), (cluster.clone(), day.clone()), is_past).await?
+            && !write(device, (&file, &directory), (cluster.clone(), day.clone()), is_past, reporter).await?
         {
-            println!("{site} has no sale of {day} to archive, so no file was written.");
+            say!(reporter, "{site} has no sale of {day} to archive, so no file was written.");
             return Ok(());
         }
         file::make_durable(&file)?;
@@ -93,12 +82,17 @@ pub async fn run(Arguments { file, site, day, past, cluster, proxy, .. }: Argume
             "{} is the archive of another day, site or cluster: name a new file",
             file.display()
         );
-        let removal = remove(device, (&file, &directory), &contents);
+        let removal = remove(device, (&file, &directory), &contents, reporter);
         directory.noting(format!("seamline archive --site {site} --day {day}"), device, removal).await?;
-        println!("Archived {contents}. {} now has the only copy: keep it safe.", file.display());
+        say!(reporter, "Archived {contents}. {} now has the only copy: keep it safe.", file.display());
         Ok(())
     };
-    errand::run(token, proxy.clone(), "stopped: run this again to finish", work).await
+    errand::run(token, proxy.clone(), "stopped: run this again to finish", reporter, work).await
+}
+
+/// Checks that a file is intact, and says what it holds. That needs no cluster.
+pub fn verify(file: &Path, reporter: &dyn Reporter) -> Result<()> {
+    check(file).map(|contents| say!(reporter, "{} is intact. It has {contents}.", file.display()))
 }
 
 fn has_ended(day: &Name, now: SystemTime) -> bool {
@@ -116,6 +110,7 @@ async fn write(
     (path, directory): (&Path, &ClusterDirectory<'_>),
     (cluster, day): (String, Name),
     is_past: impl Fn(&Name) -> bool,
+    reporter: &dyn Reporter,
 ) -> Result<bool> {
     errand::hear_all_receipts(device)
         .await?
@@ -135,11 +130,11 @@ async fn write(
     let label = Label { cluster, incarnation: device.topology()?.incarnation, archive, tills };
     let cannot_write = || format!("cannot write {}", path.display());
     let mut writer = Writer::create(path, &label).with_context(cannot_write)?;
-    let gathered = gather::gather(device, &label.archive, is_past, &mut writer).await?;
+    let gathered = gather::gather(device, &label.archive, is_past, &mut writer, reporter).await?;
     for (reason, gather::Staying { count, names }) in &gathered.staying {
-        println!("{count} sale(s) stay, since {reason}.");
+        say!(reporter, "{count} sale(s) stay, since {reason}.");
         let which = if *count > names.len() as u64 { "Among them" } else { "They" };
-        println!("  {which} are: {}", Vec::from_iter(names.iter().map(ToString::to_string)).join(", "));
+        say!(reporter, "  {which} are: {}", Vec::from_iter(names.iter().map(ToString::to_string)).join(", "));
     }
     if gathered.sales > 0 {
         Known::note(directory, &label.archive, path, false)?;
@@ -169,6 +164,7 @@ async fn remove(
     device: &Device,
     (path, directory): (&Path, &ClusterDirectory<'_>),
     Contents { label, sales, .. }: &Contents,
+    reporter: &dyn Reporter,
 ) -> Result<()> {
     let (archive, name) = (&label.archive, std::path::absolute(path)?.display().to_string());
     let reached = begin(device, label, &name).await?;
@@ -176,12 +172,12 @@ async fn remove(
     // Somebody may have been erased since the file was written.
     let repeat_erasures = async || blank::blank(path, &recorded(device).await?);
     if reached == Stage::Finished {
-        println!("This archive was finished already. Sales that have come since need a new file.");
+        say!(reporter, "This archive was finished already. Sales that have come since need a new file.");
         check_late_endings(device, path, archive).await?;
         return repeat_erasures().await;
     }
     let (mut reader, mut remover) = (Reader::open(path)?, Remover::new(archive.clone()));
-    let mut meter = Meter::new("sales removed", Some(*sales));
+    let mut meter = Meter::new("sales removed", Some(*sales), reporter);
     while let Some(lot) = reader.next_lot()? {
         let stage = remover.add(&lot);
         if stage > reached {

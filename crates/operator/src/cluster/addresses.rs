@@ -16,10 +16,10 @@ pub async fn order_for(configured: &Topology, operator: &Operator<'_>) -> Result
         operator.ask_once(server, address, &OperatorCall::Health).await.with_context(|| {
             format!("nothing was changed, since server {server} does not answer at {address}. Start it there first")
         })?;
-        println!("Server {server} moves from {} to {address}.", agreed.servers[&server].address);
+        say!(operator, "Server {server} moves from {} to {address}.", agreed.servers[&server].address);
     }
     if moved.is_empty() {
-        println!("The cluster already has the addresses that are in cluster.toml.");
+        say!(operator, "The cluster already has the addresses that are in cluster.toml.");
     }
     Ok(Order::SetAddresses(moved))
 }

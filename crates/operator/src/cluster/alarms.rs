@@ -9,31 +9,21 @@ use seamline_console::{AlarmKind, Attention, Console};
 use seamline_link::unix_seconds;
 use seamline_server::{Acknowledgement, DeviceAnswer, DeviceCall, Progress};
 
+use crate::Reporter;
 use crate::operator::Operator;
 use crate::progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// As `seamline status alarms` and the console show them
-    #[arg(value_name = "ID", required = true)]
-    ids: Vec<String>,
-    /// What was done about them, for whoever looks next
-    #[arg(long)]
-    note: Option<String>,
-    /// Raise them again
-    #[arg(long, conflicts_with = "note")]
-    undo: bool,
-}
-
 pub async fn acknowledge(
     operator: &mut Operator<'_>,
-    Arguments { ids, note, undo }: Arguments,
+    ids: Vec<String>,
+    note: Option<String>,
+    undo: bool,
 ) -> Result<()> {
     let bytes_max = Acknowledgement::NOTE_BYTES_MAX;
     ensure!(note.as_ref().is_none_or(|note| note.len() <= bytes_max), "a note has at most {bytes_max} bytes");
-    let found = find_alarms(&operator.console(), &ids).await?;
+    let found = find_alarms(operator, &ids).await?;
     let find = |id| {
         found.get(id).with_context(|| {
             format!(
@@ -50,14 +40,14 @@ pub async fn acknowledge(
             (!undo).then(|| Acknowledgement { unix_s: unix_seconds(SystemTime::now()), note });
         let call = DeviceCall::Acknowledge(id.clone(), acknowledgement);
         operator.until_answered(root, &call, &DeviceAnswer::Acknowledge(Progress::Agreed)).await?;
-        println!("{} {id}: {kind}.", if undo { "Raised again" } else { "Acknowledged" });
+        say!(operator, "{} {id}: {kind}.", if undo { "Raised again" } else { "Acknowledged" });
     }
     Ok(())
 }
 
 /// The kinds of the alarms, by id, searched for until these are among them.
 async fn find_alarms(
-    console: &Arc<Console>,
+    operator: &Operator<'_>,
     ids: &[String],
 ) -> Result<BTreeMap<String, (AlarmKind, String)>> {
     let kinds = |Attention { alarms, warnings, acknowledged, .. }: &Attention| {
@@ -69,12 +59,13 @@ async fn find_alarms(
         let found = kinds(attention);
         ids.iter().all(|id| found.contains_key(id))
     };
-    Ok(kinds(&search_alarms(console, has_all).await?))
+    Ok(kinds(&search_alarms(&operator.console(), operator.reporter(), has_all).await?))
 }
 
 /// Searches every scope for alarms, or until what has been found `will_do`.
 pub async fn search_alarms(
     console: &Arc<Console>,
+    reporter: &dyn Reporter,
     will_do: impl Fn(&Attention) -> bool,
 ) -> Result<Attention> {
     let searching = async {
@@ -86,5 +77,6 @@ pub async fn search_alarms(
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     };
-    progress::during(searching, "Searching for alarms: {human_pos} rows", || console.rows_walked()).await
+    progress::during(searching, "Searching for alarms: {human_pos} rows", || console.rows_walked(), reporter)
+        .await
 }

@@ -1,109 +1,46 @@
 //! The `seamline cluster` commands that are about devices: roles, revocation and quarantine.
 
 use std::fs;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::path::Path;
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use seamline_console::{Standing, Terms};
 use seamline_core::receipts::Whose;
 use seamline_core::{DeviceId, Identity, Permissions, Role};
 use seamline_link::unix_seconds;
-use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
+use seamline_server::{AccessOrder, Order, Ruling};
 use serde_json::json;
 
+use super::change::{DeviceChange, Json, LoseEdits, RefuseTickets, SellTwice};
+use super::roster::{roster, standing};
 use super::{erasure, on_site, quarantine, release, revocation};
 use crate::config::parse_roles;
 use crate::operator::{Homes, Operator};
 
-#[derive(clap::Subcommand)]
-pub enum Command {
-    /// List the enrolled devices, with what bars each and when it expires. Other commands take a device by its id, as SITE/NAME, or by a name that no other has
-    Devices {
-        /// For programs
-        #[arg(long)]
-        json: bool,
-    },
-    /// Define or change the roles in a file's [role.NAME] tables. Other roles stay as they are
-    SetRoles { file: PathBuf },
-    /// Stop a device from reading and claiming, and quarantine whatever it uploads. It works in an outage too
-    Revoke {
-        device: String,
-        /// Reach no server, and print a code to give to any of its site's devices that run with --nearby
-        #[arg(long)]
-        on_site: bool,
-        /// Revoke the id that a device had before a move, although gates then refuse the tickets that it had reprinted
-        #[arg(long)]
-        accept_refusing_tickets: bool,
-    },
-    /// Let a revoked, expired or unlisted device in again. Its outbox is then merged, quarantined or not
-    Reinstate {
-        device: String,
-        /// Undo a discard too, although units of its sales may have been released since
-        #[arg(long)]
-        accept_selling_twice: bool,
-    },
-    /// List what revoked devices have uploaded, or show one device's groups
-    Quarantine {
-        device: Option<String>,
-        /// For programs
-        #[arg(long)]
-        json: bool,
-    },
-    /// Merge what a revoked device has in quarantine. It stays revoked
-    Accept {
-        device: String,
-        /// The last group to merge, as `quarantine DEVICE` names it. Without it, all that have arrived
-        #[arg(long, value_name = "GROUP")]
-        through: Option<String>,
-    },
-    /// Never merge what a revoked device has in quarantine, and shut it out. Its units stay off sale
-    Discard {
-        device: String,
-        /// Go ahead, although its quarantine may have honest sales or scans
-        #[arg(long)]
-        accept_losing_edits: bool,
-    },
-    /// Put all that a revoked device holds back on sale. Without the flag, only list it
-    Release {
-        device: String,
-        /// Go ahead, although the device may have sold some of it offline
-        #[arg(long)]
-        accept_selling_twice: bool,
-        /// Also what a discarded device has spent that no order names, as the alarm `Stock Without Order` reports
-        #[arg(long)]
-        unordered: bool,
-    },
-    /// Set how long a device may stay away before its certificate expires. At first, 548 days
-    CertificateLife {
-        #[arg(value_parser = clap::value_parser!(u64).range(1..))]
-        seconds: u64,
-    },
-}
-
 /// Carries out a command, or returns the order that does.
-pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<Option<Order>> {
+pub async fn order_for(command: DeviceChange, operator: &mut Operator<'_>) -> Result<Option<Order>> {
     let order = match command {
-        Command::Devices { json } => return list(operator, json).await.map(|()| None),
-        Command::Quarantine { device: None, json } => {
+        DeviceChange::List(Json(json)) => return list(operator, json).await.map(|()| None),
+        DeviceChange::Quarantine(None, Json(json)) => {
             return quarantine::list(operator, json).await.map(|()| None);
         }
-        Command::Quarantine { device: Some(name), json } => {
+        DeviceChange::Quarantine(Some(name), Json(json)) => {
             let (device, homes) = find(operator, &name).await?;
             return quarantine::show(operator, device, &homes, json).await.map(|()| None);
         }
-        Command::Accept { device, through } => {
+        DeviceChange::Accept(device, through) => {
             let (device, homes) = find(operator, &device).await?;
             return quarantine::accept(operator, device, &homes, through.as_deref()).await.map(|()| None);
         }
-        Command::Release { device, accept_selling_twice, unordered } => {
+        DeviceChange::Release(device, SellTwice(accept_selling_twice), unordered) => {
             let (device, homes) = find(operator, &device).await?;
             return release::run(operator, device, &homes, accept_selling_twice, unordered)
                 .await
                 .map(|()| None);
         }
-        Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
-        Command::Revoke { device, accept_refusing_tickets, .. } => {
+        DeviceChange::SetRoles(file) => AccessOrder::SetRoles(read_roles(&file)?),
+        DeviceChange::Revoke(device, RefuseTickets(accept_refusing_tickets)) => {
             let device = match find(operator, &device).await {
                 Ok((device, _)) => device,
                 Err(error) => {
@@ -118,12 +55,12 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
             let Some(order) = revocation::run(operator, device).await? else { return Ok(None) };
             order
         }
-        Command::Discard { device, accept_losing_edits } => {
+        DeviceChange::Discard(device, LoseEdits(accept_losing_edits)) => {
             let (device, homes) = find(operator, &device).await?;
             erasure::check_discard(operator, device, &homes, accept_losing_edits).await?;
             AccessOrder::Rule(device, Ruling::Discarded)
         }
-        Command::Reinstate { device, accept_selling_twice } => {
+        DeviceChange::Reinstate(device, SellTwice(accept_selling_twice)) => {
             let (device, homes) = find(operator, &device).await?;
             quarantine::tell_what_stays(operator, device, &homes).await?;
             on_site::deliver_codes(operator, device).await?;
@@ -135,7 +72,10 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
                 AccessOrder::Rule(device, Ruling::Reinstated(now))
             }
         }
-        Command::CertificateLife { seconds } => AccessOrder::CertificateLife(Duration::from_secs(seconds)),
+        DeviceChange::CertificateLife(life) => {
+            ensure!(life.as_secs() > 0, "give a device at least a second");
+            AccessOrder::CertificateLife(life)
+        }
     };
     operator.turn_to_host_of(operator.overview().placement.topology.root);
     Ok(Some(Order::Access(order)))
@@ -144,21 +84,6 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
 fn read_roles(path: &Path) -> Result<Vec<(Role, Permissions)>> {
     let read = || anyhow::Ok(parse_roles(&fs::read_to_string(path)?)?);
     Ok(read().with_context(|| format!("cannot use the roles in {}", path.display()))?.into_iter().collect())
-}
-
-pub async fn roster(operator: &mut Operator<'_>) -> Result<(Vec<Identity>, Homes)> {
-    roster_of(operator, DeviceCall::Roster).await
-}
-
-pub async fn roster_of(operator: &mut Operator<'_>, call: DeviceCall) -> Result<(Vec<Identity>, Homes)> {
-    let (answers, homes) = operator.ask_every_home(call).await?;
-    let mut all = Vec::new();
-    for answer in answers {
-        let DeviceAnswer::Roster(identities) = answer else { bail!("a server did not list its devices") };
-        all.extend(identities);
-    }
-    all.sort_by(|one, other| (one.home, &one.name).cmp(&(other.home, &other.name)));
-    Ok((all, homes))
 }
 
 /// An id needs no enrolment, so that a token can be revoked before it is used, or a device while its home is down.
@@ -192,7 +117,8 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
         }
         ([], Ok(device)) if is_id => {
             if homes.unserved.is_empty() {
-                eprintln!(
+                warn!(
+                    operator,
                     "No device is known to have enrolled as {device}. Check the id, unless it is a token's."
                 );
             }
@@ -216,7 +142,7 @@ async fn find(operator: &mut Operator<'_>, name: &str) -> Result<(DeviceId, Home
 
 async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     if !is_json {
-        println!("{:<17} {:<24} {:<12} {:<12} standing", "device", "name", "home", "role");
+        say!(operator, "{:<17} {:<24} {:<12} {:<12} standing", "device", "name", "home", "role");
     }
     let identities = roster(operator).await?.0;
     let mut terms = operator.console().terms().await?;
@@ -231,28 +157,19 @@ async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
                 "device": device, "name": name, "home": home, "role": role, "standing": standing,
                 "expires_unix_s": expires_unix_s,
             });
-            println!("{line}");
+            say!(operator, "{line}");
         } else {
-            println!("{device:<17} {name:<24} {home:<12} {role:<12} {standing}");
+            say!(operator, "{device:<17} {name:<24} {home:<12} {role:<12} {standing}");
         }
     }
     for (device, Terms { standing, .. }) in
         terms.into_iter().filter(|(_, it)| it.standing == Standing::Unproven)
     {
         if is_json {
-            println!("{}", json!({ "device": device.to_string(), "standing": standing }));
+            say!(operator, "{}", json!({ "device": device.to_string(), "standing": standing }));
         } else {
-            println!("{:<17} {:<24} {:<12} {:<12} {standing}", device.to_string(), "?", "?", "?");
+            say!(operator, "{:<17} {:<24} {:<12} {:<12} {standing}", device.to_string(), "?", "?", "?");
         }
     }
     Ok(())
-}
-
-pub fn standing(operator: &Operator<'_>, device: DeviceId) -> &'static str {
-    match operator.overview().placement.rulings.on(device) {
-        None => "enrolled",
-        Some(Ruling::Reinstated(_)) => "reinstated",
-        Some(Ruling::Revoked) => "revoked",
-        Some(Ruling::Discarded) => "discarded",
-    }
 }

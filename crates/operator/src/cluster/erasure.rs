@@ -42,7 +42,8 @@ pub async fn check_discard(
             );
             return Ok(());
         }
-        println!(
+        say!(
+            operator,
             "Device {device} has nothing in quarantine. If it turns up with sales in its outbox, `seamline cluster reinstate \
              {device} --accept-selling-twice` takes them."
         );
@@ -57,16 +58,16 @@ pub async fn check_discard(
     });
     // An erasure removes the contents of groups that were discarded once. They are then only counted.
     if let Err(error) = reading.await {
-        eprintln!("Some groups cannot be read: {error:#}.");
+        warn!(operator, "Some groups cannot be read: {error:#}.");
     }
-    println!("A discard gives up these groups of device {device}, although each had a receipt:");
-    kinds.iter().for_each(|(kind, count)| println!("{count:>8} {kind}"));
+    say!(operator, "A discard gives up these groups of device {device}, although each had a receipt:");
+    kinds.iter().for_each(|(kind, count)| say!(operator, "{count:>8} {kind}"));
     if !takings.is_empty() {
-        println!("Their payments come to {}.", takings.into_iter().sum::<Money>().0);
+        say!(operator, "Their payments come to {}.", takings.into_iter().sum::<Money>().0);
     }
     let untold = quarantine::count_groups(&runs).saturating_sub(told);
     if untold > 0 {
-        println!("{untold:>8} more, which were not read");
+        say!(operator, "{untold:>8} more, which were not read");
     }
     ensure!(
         is_loss_accepted,
@@ -98,26 +99,27 @@ pub async fn remove_row(
     if !seamline_core::key::is_system(key) {
         let entry = Entry { scope, key: key.to_owned(), row: operator.read_row(scope, key).await? };
         if entry.row.is_written() {
-            check_removal(&entry, is_loss_accepted)?;
+            check_removal(operator, &entry, is_loss_accepted)?;
         }
     }
     operator.until_removed(scope, key).await?;
-    println!(
+    say!(
+        operator,
         "No version of {key:?} is left{}.",
         if completeness.is_ok() { "" } else { " on the servers in reach" }
     );
     Ok(())
 }
 
-fn check_removal(entry: &Entry, is_loss_accepted: bool) -> Result<()> {
+fn check_removal(operator: &Operator<'_>, entry: &Entry, is_loss_accepted: bool) -> Result<()> {
     let Entry { key, row, .. } = entry;
     let (sale, payment) = (Books::sale_of(entry), Paid::of(entry));
-    println!("{key:?} has {} version(s).", row.versions.len() as u64 + row.hidden_count());
+    say!(operator, "{key:?} has {} version(s).", row.versions.len() as u64 + row.hidden_count());
     if let Some(sale) = &sale {
-        println!("The row is part of the sale {sale}, whose other rows would stay.");
+        say!(operator, "The row is part of the sale {sale}, whose other rows would stay.");
     }
     if let Some(Ok(payment)) = &payment {
-        println!("The row is a payment of {}, which would leave the takings.", payment.amount.0);
+        say!(operator, "The row is a payment of {}, which would leave the takings.", payment.amount.0);
     }
     let is_overgrown = row.hidden.is_some() && sale.is_none() && payment.is_none();
     ensure!(

@@ -28,11 +28,11 @@ pub async fn run(operator: &mut Operator<'_>) -> Result<()> {
     note_earlier(operator).await.context("nothing was changed: run this again")?;
 
     take_step(operator, UpgradeStep::Require(TARGET)).await?;
-    println!("No server can be rolled back any more.");
+    say!(operator, "No server can be rolled back any more.");
     operator.refresh().await?;
     ensure!(members(operator) == asked, "the cluster's servers have changed meanwhile: run this again");
     take_step(operator, UpgradeStep::Reach(TARGET)).await?;
-    println!("The cluster is at format {TARGET}.");
+    say!(operator, "The cluster is at format {TARGET}.");
     Ok(())
 }
 

@@ -9,6 +9,7 @@ use seamline_device::revocation_code;
 use seamline_server::{AccessOrder, OperatorChange, Order, Ruling};
 
 use super::revocation;
+use crate::Reporter;
 use crate::config::{ClusterDirectory, read_list};
 use crate::operator::Operator;
 use crate::token::append_lines;
@@ -16,15 +17,16 @@ use crate::token::append_lines;
 /// No server can say which numbers are taken, so the number is drawn from so many. That leaves room above for later ones.
 const NUMBERS: u32 = 1 << 30;
 
-pub fn revoke(directory: &ClusterDirectory<'_>, name: &str) -> Result<()> {
+pub fn revoke(directory: &ClusterDirectory<'_>, name: &str, reporter: &dyn Reporter) -> Result<()> {
     let authority = directory.authority()?;
     let device = directory.device_named(name)?;
     let revocation = authority.revoke(device, Revocation::NUMBER_MIN + rand::random_range(0..NUMBERS));
     // A full disk must not keep a thief in.
     let noted =
         append_lines(&directory.codes_path(), [format!("{device} {}.", revocation.number)].into_iter());
-    println!("{}", revocation_code(&revocation));
-    eprintln!(
+    say!(reporter, "{}", revocation_code(&revocation));
+    warn!(
+        reporter,
         "This code revokes device {device}, once you give it to any device of its site that runs with --nearby: type \
          `revoke CODE` at its prompt, or send it the op `revoke`. That device tells its neighbours at once, and the servers \
          when it can."

@@ -8,7 +8,8 @@ use seamline_core::{DeviceId, Dot, Group};
 use seamline_server::{DeviceAnswer, DeviceCall, OperatorChange, QuarantinedRun};
 use serde_json::json;
 
-use super::devices::{roster, standing};
+use super::roster::{roster, standing};
+use crate::Reporter;
 use crate::operator::{Homes, Operator};
 use crate::terminal::printable;
 
@@ -26,7 +27,8 @@ pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     let (enrolled, homes) = roster(operator).await?;
     let Listing { runs, completeness } = runs(operator, &homes).await?;
     if runs.is_empty() && completeness.is_ok() && !is_json {
-        println!(
+        say!(
+            operator,
             "Nothing is in quarantine{}.",
             if homes.unserved.is_empty() { "" } else { " at the other homes" }
         );
@@ -38,9 +40,13 @@ pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
         let standing =
             if standing == "enrolled" && !enrolled.contains(identity) { "unlisted" } else { standing };
         if is_json {
-            println!("{}", json!({ "device": device, "name": name, "standing": standing, "groups": groups }));
+            say!(
+                operator,
+                "{}",
+                json!({ "device": device, "name": name, "standing": standing, "groups": groups })
+            );
         } else {
-            println!("{device} {name:<24} {standing:<11} {groups} groups");
+            say!(operator, "{device} {name:<24} {standing:<11} {groups} groups");
         }
     }
     completeness.context(INCOMPLETE)
@@ -67,7 +73,8 @@ pub async fn may_have_groups(
 pub async fn tell_what_stays(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes) -> Result<()> {
     let Listing { runs, .. } = runs_in_reach(operator, device, homes).await?;
     if !runs.is_empty() {
-        println!(
+        say!(
+            operator,
             "Device {device} has {} groups in quarantine, which are merged when it uploads them again. If it is lost or wiped \
              first, merge them with `seamline cluster accept {device}`.",
             count_groups(&runs)
@@ -83,7 +90,8 @@ pub fn count_groups(runs: &[QuarantinedRun]) -> u64 {
 /// One device's groups, oldest first.
 pub async fn show(operator: &mut Operator<'_>, device: DeviceId, homes: &Homes, is_json: bool) -> Result<()> {
     let Listing { runs, completeness } = runs_of(operator, device, homes).await?;
-    read_groups(operator, &runs, usize::MAX, |group| print(group, is_json)).await?;
+    let reporter = operator.reporter();
+    read_groups(operator, &runs, usize::MAX, |group| report(group, is_json, reporter)).await?;
     completeness.context(INCOMPLETE)
 }
 
@@ -139,7 +147,7 @@ pub async fn accept(
         // Only now, since a recovery must not repeat one that was refused or called off.
         operator.noting(OperatorChange::Accepted(home, last), async |_| Ok(())).await?;
     }
-    println!("Merged {} groups.", count_groups(&runs));
+    say!(operator, "Merged {} groups.", count_groups(&runs));
     completeness.context(INCOMPLETE)
 }
 
@@ -181,15 +189,15 @@ pub async fn runs(operator: &mut Operator<'_>, homes: &Homes) -> Result<Listing>
     Ok(Listing { runs: all, completeness })
 }
 
-fn print(group: &Group, is_json: bool) {
+fn report(group: &Group, is_json: bool, reporter: &dyn Reporter) {
     let deed = Deed::of(group);
     if is_json {
         let mut told = json!(deed);
         told["edits"] = group.edits.iter().map(describe_edit).collect();
-        println!("{told}");
+        say!(reporter, "{told}");
     } else {
-        println!("{}", deed.group);
-        tell(&deed).iter().for_each(|line| println!("  {}", printable(line)));
+        say!(reporter, "{}", deed.group);
+        tell(&deed).iter().for_each(|line| say!(reporter, "  {}", printable(line)));
     }
 }
 

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use self::admissions::LostAdmissions;
 use self::lost_history::LostHistory;
+use crate::cluster::change::{Json, LoseEdits, SellTwice};
 use crate::operator::{Operator, POLL_INTERVAL};
 use crate::terminal::printable;
 
@@ -28,25 +29,14 @@ its sale, and a seat may have two tickets.";
 const ACCEPTED: &str = "The recovery has ended, and whatever is missing was given up. A device that returns still delivers its edits.
 Revoke those that will not, and unused tokens, by their ids, or the next restore will wait for them again.";
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// End the recovery now, although edits may then show without the missing ones that they rest on
-    #[arg(long)]
-    pub accept_losing_edits: bool,
-    /// After lost history, show edits and grant stock again now, although a till that is still away may have sold some of it
-    #[arg(long)]
-    pub accept_selling_twice: bool,
-    /// For programs
-    #[arg(long)]
-    json: bool,
-}
-
 pub async fn run(
     operator: &mut Operator<'_>,
-    Arguments { accept_losing_edits, accept_selling_twice, json }: Arguments,
+    LoseEdits(accept_losing_edits): LoseEdits,
+    SellTwice(accept_selling_twice): SellTwice,
+    Json(json): Json,
 ) -> Result<()> {
     if let Err(doubt) = operator.hear_all_receipts(Whose::Anyone).await? {
-        eprintln!("Some devices may have delivered to servers that are out of touch: {doubt}");
+        warn!(operator, "Some devices may have delivered to servers that are out of touch: {doubt}");
     }
     let mut history = LostHistory::find(operator).await?;
     if accept_selling_twice {
@@ -82,20 +72,22 @@ pub async fn run(
             Vec::from_iter(missing.iter().map(entry)),
             Vec::from_iter(history.unheard.iter().map(|it| &it.name)),
         );
-        println!(
+        say!(
+            operator,
             "{}",
             json!({ "stage": stage, "missing": missing, "unheard": unheard, "history": history.stage })
         );
         return Ok(());
     }
-    history.print();
+    history.report(operator);
     for Missing { incarnation, device, subject, reason } in &missing {
         let device = device.map(|device| format!(" ({device})")).unwrap_or_default();
         let is_earlier = *incarnation != operator.overview().placement.topology.incarnation;
         let when = if is_earlier { ", given up after an earlier restore" } else { "" };
-        println!("{}", printable(&format!("{subject}{device}{when}: {reason}")));
+        say!(operator, "{}", printable(&format!("{subject}{device}{when}: {reason}")));
     }
-    println!(
+    say!(
+        operator,
         "{}",
         match stage {
             None => "No restore has opened a recovery.",

@@ -47,7 +47,7 @@ pub async fn run(
         let items = unsold(operator, home, device).await?;
         homes.extend((!items.is_empty()).then_some(home));
         for ((scope, item), count) in items {
-            println!("{count:>8} {scope}:{item}");
+            say!(operator, "{count:>8} {scope}:{item}");
             total += count;
         }
     }
@@ -61,11 +61,11 @@ pub async fn run(
         *counts.entry((grant.scope, &grant.item)).or_default() += units.len();
     }
     for ((scope, item), count) in counts {
-        println!("{count:>8} {scope}:{item}, spent with no order");
+        say!(operator, "{count:>8} {scope}:{item}, spent with no order");
         total += count;
     }
     if !unordered.is_empty() && !is_risk_accepted {
-        eprintln!("{UNORDERED_WARNING}");
+        warn!(operator, "{UNORDERED_WARNING}");
     }
     if total > 0 && !is_risk_accepted {
         bail!(WARNING);
@@ -74,7 +74,7 @@ pub async fn run(
         operator.until_released(home, device).await?;
     }
     refund(operator, &console, unordered).await?;
-    println!("Released {total} units.");
+    say!(operator, "Released {total} units.");
     Ok(())
 }
 
@@ -109,9 +109,14 @@ async fn find_unordered(
     let ruling = operator.overview().placement.rulings.on(device);
     ensure!(ruling == Some(Ruling::Discarded), DeviceRefusal::NotDiscarded(device));
     let search = patiently(|| console.unordered(device));
-    progress::during(search, "Searching the orders: {human_pos} rows", || console.rows_walked())
-        .await
-        .context("nothing was released")
+    progress::during(
+        search,
+        "Searching the orders: {human_pos} rows",
+        || console.rows_walked(),
+        operator.reporter(),
+    )
+    .await
+    .context("nothing was released")
 }
 
 /// Reads again while a scope has no host to answer, as it may for a moment.

@@ -54,13 +54,15 @@ pub async fn finish(
         if may_wait {
             call_the_roll(operator, server).await?;
         }
-        println!(
+        say!(
+            operator,
             "Server {server} is shut out: no server takes it for a peer, and its key can no longer read rows or mint \
              devices.\nDESTROY server-{server}.pem all the same, here and on that machine: it can still pose as that \
              server to a device that has not heard of the removal."
         );
     } else {
-        println!(
+        say!(
+            operator,
             "Server {server} is STILL TAKEN FOR A PEER, since it may hold sales that no member has. Once it \
              is running, run this again. If its disk is gone or its key may be stolen:\n\n  \
              seamline cluster shut-out {server}\n\n\
@@ -97,19 +99,22 @@ async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Result<
     };
     let has_room = operator.overview().placement.topology.distrust.has_room_for_bindings();
     if !has_room {
-        println!(
+        say!(
+            operator,
             "Too many devices have enrolled for gates to be told of them all. Once server {server} is shut out, they refuse \
              the codes of any device whose enrolment there a restore has lost."
         );
     }
     for home in &unheard {
-        println!(
+        say!(
+            operator,
             "No host of {home} has said which devices enrolled at server {server}. Once that is shut out, gates refuse \
              their codes until you run `seamline cluster shut-out {server}` while {home} is served."
         );
     }
     if !is_on_it(operator) {
-        println!(
+        say!(
+            operator,
             "The roll is full. Once server {server} is shut out, gates refuse the codes of some devices that enrolled there."
         );
     }

@@ -23,7 +23,8 @@ pub async fn run(operator: &mut Operator<'_>, id: ServerId) -> Result<()> {
     let generation = Generation(unix_ms.max(in_use.0.saturating_add(1))).max(Generation::RENEWED_MIN);
     let directory = operator.directory();
     directory.replace_identity(id, generation, topology)?;
-    println!(
+    say!(
+        operator,
         "Wrote new keys and certificates to {}.\n\
          Give that file to server {id}, and restart it with the same data. Let it serve again before you restart another.\n\
          The old file stops working at that restart. Gates go on believing it, so destroy every copy. If it may have leaked, `replace` the \

@@ -28,7 +28,10 @@ pub async fn ensure_unmoved(operator: &mut Operator<'_>, device: DeviceId) -> Re
              reprinted. If its old key has leaked, or it must lose its old role, add --accept-refusing-tickets"
         ),
         Err(error) => {
-            eprintln!("Gates will refuse the tickets that it has reprinted, also if it has moved: {error:#}")
+            warn!(
+                operator,
+                "Gates will refuse the tickets that it has reprinted, also if it has moved: {error:#}"
+            )
         }
     }
     Ok(())
@@ -55,13 +58,17 @@ pub async fn run(operator: &mut Operator<'_>, device: DeviceId) -> Result<Option
             Ok(Ok(()))
         );
     if !is_agreed || !others.is_empty() {
-        println!("Device {device} is revoked at these servers: {}.", holding.join(", "));
+        say!(operator, "Device {device} is revoked at these servers: {}.", holding.join(", "));
     }
     if !others.is_empty() {
-        println!("These still serve it until they are in touch with one of those: {}.", others.join(", "));
+        say!(
+            operator,
+            "These still serve it until they are in touch with one of those: {}.",
+            others.join(", ")
+        );
     }
     if !is_agreed {
-        println!("The root's seam will record that once it can. There is nothing to repeat.");
+        say!(operator, "The root's seam will record that once it can. There is nothing to repeat.");
     }
     Ok(is_agreed.then_some(order))
 }

@@ -5,8 +5,8 @@ use seamline_core::{Dot, Entry, Group, Identity, Row, Scope};
 use seamline_server::{DeviceAnswer, DeviceCall, Progress, QuarantinedRun, Ruling};
 use tokio::time::sleep;
 
-use super::devices::roster;
 use super::quarantine::{self, INCOMPLETE, Listing};
+use super::roster::roster;
 use crate::operator::{Operator, POLL_INTERVAL};
 
 /// Has the hosts remove the contents of the discarded groups that write a row which `is_meant`.

@@ -37,7 +37,7 @@ pub async fn run(operator: &mut Operator<'_>, servers: Vec<ServerId>, is_risk_ac
     }
     for (server, order) in orders {
         operator.until_agreed(&order).await?;
-        println!("Server {server} has rejoined all its seams.");
+        say!(operator, "Server {server} has rejoined all its seams.");
     }
     Ok(())
 }

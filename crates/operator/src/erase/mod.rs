@@ -9,18 +9,18 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use clap::ArgGroup;
 use seamline_core::Units;
 use seamline_core::erasure::GROUP_ERASURES_MAX;
 use seamline_device::{Device, Entry, Proxy, Role, Transaction};
 use seamline_tickets::{Books, Customer, Erased, Name, Namesakes, SaleName, Till, has_note, sale_naming};
 
 use self::search::Search;
+use crate::Reporter;
 use crate::archive::blank::blank;
 use crate::archive::file::Reader;
 use crate::archive::list::{ARCHIVES, Known};
 use crate::cluster::erase_from_quarantine;
-use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::config::ClusterDirectory;
 use crate::errand;
 use crate::lists::{ERASURES, recorded};
 use crate::operator::Operator;
@@ -29,45 +29,27 @@ use crate::operator::Operator;
 const NAMED_MAX: usize = 20;
 
 /// What to do.
-#[derive(clap::Args)]
-#[command(group(ArgGroup::new("whom").required(true).multiple(true)))]
-pub struct Arguments {
-    /// Erase the buyer, every holder and the notes of these sales
-    #[arg(value_name = "SALE", group = "whom")]
-    sales: Vec<SaleName>,
-    /// Erase only people with this field, whatever its case and spacing, and the notes of their orders. With several, a person must
-    /// have them all. Unless sales are named, every site's orders are searched
-    #[arg(long, value_name = "FIELD=VALUE", value_parser = field, group = "whom")]
-    matching: Vec<(String, String)>,
-    /// Look in this archive, as well as in the cluster's orders. Give it once for each. The file is rewritten, and tills that
-    /// keep its sales erase them too
-    #[arg(long = "archive", value_name = "FILE")]
-    archives: Vec<PathBuf>,
-    /// The archive with this id and every copy of it have been deleted. Its sales cannot be found, so tills may keep their
-    /// details, and a search by --matching alone still fails
-    #[arg(long = "deleted-archive", value_name = "ID", allow_hyphen_values = true)]
-    deleted_archives: Vec<Name>,
-    /// List the sales, and erase nothing
-    #[arg(long)]
-    dry_run: bool,
-    /// The directory that `seamline init` or `seamline up` made
-    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
-    cluster: PathBuf,
-    /// Connect through socks5://USER:PASS@HOST:PORT
-    #[arg(long, value_name = "URL")]
-    proxy: Option<Proxy>,
-}
-
-fn field(text: &str) -> Result<(String, String), &'static str> {
-    let field = text.split_once('=').filter(|(name, value)| !name.is_empty() && !value.trim().is_empty());
-    field
-        .map(|(name, value)| (name.into(), value.into()))
-        .ok_or("write a field and its value, as in email=ada@example.com")
+pub struct Options {
+    /// The sales to erase from. With none, every site's orders are searched.
+    pub sales: Vec<SaleName>,
+    /// Erase only people with all these fields and values.
+    pub matching: Vec<(String, String)>,
+    /// The archives to search and rewrite.
+    pub archives: Vec<PathBuf>,
+    /// The ids of the archives of which no copy is left.
+    pub deleted_archives: Vec<Name>,
+    /// List the sales, and erase nothing.
+    pub dry_run: bool,
+    /// The cluster's directory.
+    pub cluster: PathBuf,
+    /// The proxy to connect through.
+    pub proxy: Option<Proxy>,
 }
 
 /// One run of the command.
 struct Eraser<'a> {
-    arguments: &'a Arguments,
+    options: &'a Options,
+    reporter: &'a dyn Reporter,
     matching: Customer,
     directory: ClusterDirectory<'a>,
     /// The whole names of the sales that it has erased from.
@@ -77,29 +59,30 @@ struct Eraser<'a> {
 }
 
 /// Erases all that it can, and fails if anything may be left.
-#[tokio::main(flavor = "current_thread")]
-pub async fn run(arguments: Arguments) -> Result<()> {
-    let matching = Customer::from_iter(arguments.matching.iter().cloned());
+pub async fn run(options: Options, reporter: &dyn Reporter) -> Result<()> {
+    ensure!(!options.sales.is_empty() || !options.matching.is_empty(), "name a sale or a person");
+    ensure!(options.matching.iter().all(|(_, value)| !value.trim().is_empty()), "give each field a value");
+    let matching = Customer::from_iter(options.matching.iter().cloned());
     ensure!(
-        matching.len() == arguments.matching.len(),
+        matching.len() == options.matching.len(),
         "--matching names a field twice: erase one person at a time"
     );
-    let directory = ClusterDirectory(&arguments.cluster);
+    let directory = ClusterDirectory(&options.cluster);
     let token = errand::token(&directory, "eraser", directory.topology()?.root, Role::Operator)?;
     let (sales, failures) = Default::default();
-    let mut eraser = Eraser { arguments: &arguments, matching, directory, sales, failures };
+    let mut eraser = Eraser { options: &options, reporter, matching, directory, sales, failures };
     let work = async |device: &Device| eraser.erase_from_books(device).await;
-    errand::run(token, arguments.proxy.clone(), "stopped: run this again to finish", work).await?;
+    errand::run(token, options.proxy.clone(), "stopped: run this again to finish", reporter, work).await?;
     let outcome = eraser.erase_from_quarantine().await;
     eraser.failures.extend(outcome.err());
     let last = eraser.failures.pop();
-    eraser.failures.iter().for_each(|failure| eprintln!("{failure:#}"));
+    eraser.failures.iter().for_each(|failure| warn!(reporter, "{failure:#}"));
     last.map_or(Ok(()), Err)
 }
 
 impl Eraser<'_> {
     async fn erase_from_books(&mut self, device: &Device) -> Result<()> {
-        let Arguments { archives: files, deleted_archives, dry_run, .. } = self.arguments;
+        let Options { archives: files, deleted_archives, dry_run, .. } = self.options;
         errand::hear_all_receipts(device).await?.context("nothing was searched or erased")?;
         let given = files.iter().map(|path| Ok(Reader::open(path)?.label.archive.id));
         let accounted = given.chain(deleted_archives.iter().cloned().map(Ok)).collect::<Result<_>>()?;
@@ -129,10 +112,10 @@ impl Eraser<'_> {
                 Vec::from_iter(days).join(", ")
             );
             // A sale that was named has been found elsewhere, or has failed by itself.
-            if self.arguments.sales.is_empty() {
+            if self.options.sales.is_empty() {
                 self.failures.push(anyhow!(stay))
             } else {
-                eprintln!("Note: {stay}.")
+                warn!(self.reporter, "Note: {stay}.")
             }
         }
         if !search.unsearched.is_empty() {
@@ -158,12 +141,16 @@ impl Eraser<'_> {
     }
 
     async fn erase_sales(&mut self, search: &mut Search<'_>) -> Result<()> {
-        let named = &self.arguments.sales;
+        let named = &self.options.sales;
         // Before the rows, so that no archive can have taken a sale since it was seen on the servers, and count as finished.
         let finished = search.finished_archives(named).await?;
-        let names = if named.is_empty() { search.sales_naming(&self.matching).await? } else { named.clone() };
+        let names = if named.is_empty() {
+            search.sales_naming(&self.matching, self.reporter).await?
+        } else {
+            named.clone()
+        };
         if names.is_empty() && search.namesakes.is_empty() {
-            eprintln!("No order that was searched names such a person.");
+            warn!(self.reporter, "No order that was searched names such a person.");
         }
         let mut all_rows = search.rows_of(&names).await?;
         for name in names {
@@ -185,19 +172,19 @@ impl Eraser<'_> {
     async fn erase_sale(&mut self, device: &Device, sale: SaleName, rows: &mut [Entry]) -> Result<()> {
         let is_meant = self.matching.is_empty()
             || rows.iter().any(|entry| sale_naming(entry, &self.matching).as_ref() == Some(&sale));
-        if !self.arguments.dry_run {
+        if !self.options.dry_run {
             let Erased { people, notes, .. } =
                 Till::new(device.clone()).erase_rows(&sale, rows, &self.matching).await?;
-            println!("{sale}: erased {people} person(s) and {notes} note(s)");
+            say!(self.reporter, "{sale}: erased {people} person(s) and {notes} note(s)");
         } else if is_meant {
-            println!("{sale}");
+            say!(self.reporter, "{sale}");
         }
         self.sales.extend(is_meant.then_some(sale));
         Ok(())
     }
 
     async fn erase_from_quarantine(&self) -> Result<()> {
-        let Arguments { sales: named, proxy, dry_run, .. } = self.arguments;
+        let Options { sales: named, proxy, dry_run, .. } = self.options;
         let loose_names = BTreeSet::from_iter(self.sales.iter().map(SaleName::unstamped));
         let is_meant = |entry: &Entry| {
             let Some(sale) = Books::sale_of(entry) else { return false };
@@ -208,7 +195,7 @@ impl Eraser<'_> {
             let has_person = sale_naming(entry, &self.matching).is_some();
             (is_erased && has_note(entry)) || (has_person && (is_erased || is_named || named.is_empty()))
         };
-        let mut operator = Operator::open(&self.directory, proxy.clone(), false).await?;
+        let mut operator = Operator::open(&self.directory, proxy.clone(), false, self.reporter).await?;
         if !dry_run {
             say_what_is_out_of_reach(&operator);
         }
@@ -217,7 +204,8 @@ impl Eraser<'_> {
 }
 
 fn say_what_is_out_of_reach(operator: &Operator<'_>) {
-    eprintln!(
+    warn!(
+        operator,
         "Details stay in earlier backups, exports and copies of archives, and on each device that has them until it syncs. \
          One that is lost or expired never does. Erase again once any device has synced that has been away since before \
          the cluster had format 35."
@@ -225,7 +213,8 @@ fn say_what_is_out_of_reach(operator: &Operator<'_>) {
     let revoked = operator.overview().placement.rulings.revoked();
     if !revoked.is_empty() {
         let named = Vec::from_iter(revoked.iter().take(NAMED_MAX).map(ToString::to_string));
-        eprintln!(
+        warn!(
+            operator,
             "They also stay on {} revoked device(s), if those have them, until their folders are deleted: {}.",
             revoked.len(),
             named.join(", ")

@@ -8,6 +8,7 @@ use seamline_device::{Device, Entry};
 use seamline_tickets::archive::{Stage, Standing};
 use seamline_tickets::{Books, Customer, Error, Name, Namesakes, SaleName, Sample, is_declined, sale_naming};
 
+use crate::Reporter;
 use crate::archive::file::Reader;
 use crate::archive::list::Known;
 use crate::errand::{Meter, Rows};
@@ -31,8 +32,12 @@ pub struct Search<'a> {
 
 impl Search<'_> {
     /// The sales of every site that name such a person.
-    pub async fn sales_naming(&mut self, matching: &Customer) -> Result<Vec<SaleName>> {
-        let (mut found, mut meter) = (BTreeSet::new(), Meter::new("rows of orders searched", None));
+    pub async fn sales_naming(
+        &mut self,
+        matching: &Customer,
+        reporter: &dyn Reporter,
+    ) -> Result<Vec<SaleName>> {
+        let (mut found, mut meter) = (BTreeSet::new(), Meter::new("rows of orders searched", None, reporter));
         let (namesakes, mut alike) = (Namesakes::of(matching), BTreeSet::new());
         let mut look_at = |entry: &Entry| {
             found.extend(sale_naming(entry, matching));

@@ -15,62 +15,48 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use clap::ArgGroup;
 use seamline_core::{DeviceId, Identity};
 use seamline_device::{Device, Proxy, Role, Scope, Shape, Token};
 use seamline_output::OutputFile;
 use seamline_tickets::{Books, Name, Roster};
 
-use self::sheet::{Format, Sheet};
+pub use self::sheet::Format;
+use self::sheet::Sheet;
 use self::source::Source;
 use self::table::Table;
+use crate::Reporter;
 use crate::archive::file::Reader;
-use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY, is_read_only};
+use crate::config::{ClusterDirectory, is_read_only};
 use crate::{errand, progress};
 
 /// What to do.
-#[derive(clap::Args)]
-#[command(group(ArgGroup::new("files").required(true).multiple(true)))]
-pub struct Arguments {
-    /// The scope to export
-    scope: Scope,
-    /// Write its rows, undecoded, to this file. `-` is standard output
-    #[arg(long, value_name = "FILE", group = "files")]
-    rows: Option<PathBuf>,
-    /// Write its orders to this file
-    #[arg(long, value_name = "FILE", group = "files")]
-    orders: Option<PathBuf>,
-    /// Write the payments that its tills made to this file. They add up to its takings
-    #[arg(long, value_name = "FILE", group = "files")]
-    ledger: Option<PathBuf>,
-    /// Write the payments for its orders to this file, wherever and whenever they were made. They agree with --orders
-    #[arg(long, value_name = "FILE", group = "files")]
-    accounts: Option<PathBuf>,
-    /// Only the rows whose keys start with this
-    #[arg(long, requires = "rows")]
-    prefix: Option<String>,
-    /// Only the ledger of this trading day, and the orders and accounts of the sales that were made on it
-    #[arg(long)]
-    day: Option<Name>,
-    /// [default: csv for a file named *.csv, or else jsonl]
-    #[arg(long)]
-    format: Option<Format>,
-    /// The directory that `seamline init` or `seamline up` made
-    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
-    cluster: PathBuf,
-    /// Instead of --cluster: a token from `seamline token`, whose home is the scope
-    #[arg(long, conflicts_with = "cluster")]
-    token: Option<Token>,
-    /// Instead of a cluster: a file that `seamline archive` wrote of the scope
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["token", "proxy"])]
-    archive: Option<PathBuf>,
-    /// Connect through socks5://USER:PASS@HOST:PORT
-    #[arg(long, value_name = "URL")]
-    proxy: Option<Proxy>,
-    /// Go ahead although silent servers may have the only copies of some sales. The files may then lack any amount of what
-    /// was received
-    #[arg(long, conflicts_with = "archive")]
-    accept_missing_edits: bool,
+pub struct Options {
+    /// The scope to export.
+    pub scope: Scope,
+    /// The file for its rows. Here and below, `-` is standard output.
+    pub rows: Option<PathBuf>,
+    /// The file for its orders.
+    pub orders: Option<PathBuf>,
+    /// The file for the payments that its tills made.
+    pub ledger: Option<PathBuf>,
+    /// The file for the payments for its orders.
+    pub accounts: Option<PathBuf>,
+    /// Only the rows whose keys start with this.
+    pub prefix: Option<String>,
+    /// Only the books of this day.
+    pub day: Option<Name>,
+    /// Without it, a file's name decides.
+    pub format: Option<Format>,
+    /// The cluster's directory.
+    pub cluster: PathBuf,
+    /// A token to use in place of that directory.
+    pub token: Option<Token>,
+    /// An archive to read in place of any cluster.
+    pub archive: Option<PathBuf>,
+    /// The proxy to connect through.
+    pub proxy: Option<Proxy>,
+    /// Go ahead although silent servers may have the only copies of some sales.
+    pub accept_missing_edits: bool,
 }
 
 /// One file to write.
@@ -81,13 +67,12 @@ struct Job {
 }
 
 /// Writes all the files, or none.
-#[tokio::main(flavor = "current_thread")]
-pub async fn run(arguments: Arguments) -> Result<()> {
-    let mut jobs = jobs(&arguments)?;
-    if let Some(path) = &arguments.archive {
+pub async fn run(options: Options, reporter: &dyn Reporter) -> Result<()> {
+    let mut jobs = jobs(&options)?;
+    if let Some(path) = &options.archive {
         let label = Reader::open(path)?.label;
         ensure!(
-            label.archive.site == arguments.scope,
+            label.archive.site == options.scope,
             "{} is an archive of {}",
             path.display(),
             label.archive.site
@@ -98,22 +83,23 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                 day.get_or_insert_with(|| label.archive.day.clone());
             }
         }
-        write(Source::Archive(path), &label.roster(), &mut jobs)?;
+        write(Source::Archive(path), &label.roster(), &mut jobs, reporter)?;
     } else {
         let work = async |device: &Device, directory: &Path| {
             if let Err(doubt) = errand::hear_all_receipts(device).await? {
                 ensure!(
-                    arguments.accept_missing_edits,
+                    options.accept_missing_edits,
                     "nothing was written, since {doubt}. To export what is in reach, add --accept-missing-edits"
                 );
-                eprintln!("The export may lack sales that have receipts, since {doubt}.");
+                warn!(reporter, "The export may lack sales that have receipts, since {doubt}.");
             }
-            export(device, directory, &mut jobs).await
+            export(device, directory, &mut jobs, reporter).await
         };
         errand::run_with_directory(
-            token(&arguments)?,
-            arguments.proxy,
+            token(&options)?,
+            options.proxy,
             "stopped, and no file was written",
+            reporter,
             work,
         )
         .await?;
@@ -123,25 +109,31 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     OutputFile::finish_together(files).context("cannot write the files")
 }
 
-async fn export(device: &Device, directory: &Path, jobs: &mut [Job]) -> Result<()> {
+async fn export(device: &Device, directory: &Path, jobs: &mut [Job], reporter: &dyn Reporter) -> Result<()> {
     for Job { shape, .. } in jobs.iter() {
         device.watch(shape.scope, &shape.prefix)?;
     }
     for Job { shape, .. } in jobs.iter() {
         let fetching = device.held(shape.scope, &shape.prefix);
-        progress::during(fetching, "Fetching: {decimal_bytes} on this disk", || bytes_in(directory)).await?;
+        progress::during(
+            fetching,
+            "Fetching: {decimal_bytes} on this disk",
+            || bytes_in(directory),
+            reporter,
+        )
+        .await?;
     }
     let roster = match jobs.iter().find(|job| matches!(job.table, Table::Ledger { .. } | Table::Accounts)) {
         Some(ledger) => Roster::fetch(device, ledger.shape.scope).await?,
         None => Roster::default(),
     };
-    device.read(|view| write(Source::View(view), &roster, jobs))
+    device.read(|view| write(Source::View(view), &roster, jobs, reporter))
 }
 
-fn write(source: Source<'_>, roster: &Roster, jobs: &mut [Job]) -> Result<()> {
+fn write(source: Source<'_>, roster: &Roster, jobs: &mut [Job], reporter: &dyn Reporter) -> Result<()> {
     jobs.iter_mut().try_for_each(|Job { table, shape, sheet }| {
         if sheet.is_file() {
-            sheet.progress = progress::counter("Writing: {human_pos} records");
+            sheet.progress = progress::counter("Writing: {human_pos} records", reporter);
         }
         table.write(source, shape, roster, sheet).inspect(|()| sheet.progress.finish_and_clear())
     })
@@ -153,7 +145,7 @@ fn bytes_in(directory: &Path) -> u64 {
 }
 
 fn jobs(
-    Arguments { scope, rows, orders, ledger, accounts, prefix, day, format, .. }: &Arguments,
+    Options { scope, rows, orders, ledger, accounts, prefix, day, format, .. }: &Options,
 ) -> Result<Vec<Job>> {
     ensure!(
         day.is_none() || orders.is_some() || ledger.is_some() || accounts.is_some(),
@@ -176,7 +168,7 @@ fn jobs(
     Ok(jobs)
 }
 
-fn token(Arguments { scope, cluster, token, .. }: &Arguments) -> Result<Token> {
+fn token(Options { scope, cluster, token, .. }: &Options) -> Result<Token> {
     if let Some(token) = token {
         return Ok(token.clone());
     }

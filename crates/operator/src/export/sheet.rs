@@ -15,9 +15,12 @@ const FORMULA_STARTS: [char; 5] = ['=', '+', '-', '@', '\''];
 /// A spreadsheet that is set for another country begins a cell after each of these, and sees no quotes around them.
 const OTHER_DELIMITERS: [char; 4] = [';', '\t', '\n', '\r'];
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+/// How a table is written.
+#[derive(Clone, Copy)]
 pub enum Format {
+    /// Laid flat, for spreadsheets.
     Csv,
+    /// One JSON object a line.
     Jsonl,
 }
 

@@ -13,6 +13,8 @@ use seamline_device::{Device, Entry, ItemReport, Scope};
 use seamline_server::Doubt;
 use seamline_tickets::{Books, Order};
 
+use crate::Reporter;
+
 /// By item. It is empty if no seam has ever forked.
 #[derive(Default)]
 pub(super) struct Stocktake(BTreeMap<(Scope, String), Ordered>);
@@ -71,6 +73,7 @@ impl Stocktake {
         device: &Device,
         items: Vec<ItemReport>,
         is_accepted: bool,
+        reporter: &dyn Reporter,
     ) -> Result<(Vec<ItemReport>, u64)> {
         let (mut others, mut total) = (Vec::new(), 0);
         for report in items {
@@ -79,7 +82,8 @@ impl Stocktake {
                 continue;
             };
             let (ItemReport { scope, item, frozen, .. }, units) = (report, unsold.count());
-            println!(
+            say!(
+                reporter,
                 "{scope}: {} of {item} stay frozen, since orders have them, and {units} need not",
                 frozen - units
             );

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail};
 use seamline_core::{Dot, Scope, WriterId, codec};
 use seamline_server::{DeviceRefusal, Missing, OperatorChange, QuarantinedRun, Reason, Recovery};
 
-use crate::cluster::devices::roster;
 use crate::cluster::quarantine;
+use crate::cluster::roster::roster;
 use crate::operator::Operator;
 
 #[derive(Default)]
@@ -66,9 +66,11 @@ impl LostAdmissions {
             let (device, through) =
                 (run.identity.device, Dot { writer: run.writer, sequence: last.min(run.last) });
             match operator.until_accepted(run.identity.home, through).await {
-                Ok(()) => eprintln!("Merged what you had accepted of device {device} after the backup."),
+                Ok(()) => {
+                    warn!(operator, "Merged what you had accepted of device {device} after the backup.")
+                }
                 // A later ruling or erasure stands, and must not keep the recovery open.
-                Err(error) if error.downcast_ref().is_some_and(is_final) => eprintln!("{error}"),
+                Err(error) if error.downcast_ref().is_some_and(is_final) => warn!(operator, "{error}"),
                 Err(error) => return Err(error),
             }
         }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use super::SPREADING_TIME;
-use crate::cluster::devices::roster_of;
+use crate::cluster::roster::roster_of;
 use crate::operator::{Operator, POLL_INTERVAL};
 use crate::terminal::printable;
 
@@ -75,16 +75,20 @@ impl LostHistory {
         Ok(())
     }
 
-    pub fn print(&self) {
+    pub fn report(&self, operator: &Operator<'_>) {
         for Identity { device, name, .. } in &self.unheard {
-            println!("{} ({device}): It has not synced since servers' disks went back.", printable(name));
+            say!(
+                operator,
+                "{} ({device}): It has not synced since servers' disks went back.",
+                printable(name)
+            );
         }
         match self.stage {
             None => {}
-            Some(Stage::Missed) => println!("{MISSED}"),
-            Some(Stage::Lost) => println!("{LOST}"),
-            Some(Stage::Forked) => println!("{FORKED}"),
-            Some(Stage::Accepted) => println!("{ACCEPTED}"),
+            Some(Stage::Missed) => say!(operator, "{MISSED}"),
+            Some(Stage::Lost) => say!(operator, "{LOST}"),
+            Some(Stage::Forked) => say!(operator, "{FORKED}"),
+            Some(Stage::Accepted) => say!(operator, "{ACCEPTED}"),
         }
     }
 }
@@ -114,7 +118,7 @@ async fn until_all_have(operator: &Operator<'_>, has_news: impl Fn(&Doubt) -> bo
             }
         };
         if timeout(SPREADING_TIME, heard).await.is_err() {
-            eprintln!("Server {server} may not have heard of this yet.");
+            warn!(operator, "Server {server} may not have heard of this yet.");
         }
     };
     join_all(servers.iter().filter(|(id, _)| overview.serves(**id, root)).map(wait)).await;
