@@ -12,8 +12,8 @@ use seamline_core::rights::Enrolment;
 use seamline_core::{DeviceId, Dot, Role, ServerId, Topology, WriterId, codec};
 use seamline_device::Device;
 use seamline_link::{
-    Acceptor, Application, Caller, Credentials, DeviceKey, Dialer, EnrolRefusal, Enrolled, Link, Notary,
-    Receiver, Sender, ServerIdentity, Standing, Token, unix_seconds,
+    Acceptor, Application, Caller, Credentials, DeviceCertificate, DeviceKey, Dialer, EnrolRefusal, Enrolled,
+    Link, Notary, Receiver, Sender, ServerIdentity, Standing, Token, unix_seconds,
 };
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use serde_json::{Value, json};
@@ -65,10 +65,26 @@ async fn certify(
     key: &DeviceKey,
     topology: &Topology,
 ) -> Credentials {
-    certify_as_of(SystemTime::now() - AGE, stolen, (token, key), topology).await
+    let date = SystemTime::now() - AGE;
+    let credentials = certify_as_of(date, stolen, (token, key), topology).await;
+    // A first certificate is never much older than its token, so it is signed again.
+    let mut certificate = certificate_of(stolen, &credentials).await;
+    certificate.issuance.issued_unix_s = unix_seconds(date);
+    credentials.renewed(&stolen.renew(&certificate, date).unwrap()).unwrap()
 }
 
-/// The same with any date at which the token is good.
+/// A handshake is the way to have a certificate parsed.
+async fn certificate_of(server: &ServerIdentity, credentials: &Credentials) -> DeviceCertificate {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (dialer, address) =
+        (Dialer::new(credentials, None).unwrap(), listener.local_addr().unwrap().to_string());
+    let accept = async { Acceptor::new(server).unwrap().accept(listener.accept().await.unwrap().0).await };
+    let (accepted, _) = tokio::join!(accept, dialer.connect::<(), ()>(server.id(), &address));
+    let Caller::Device(certificate) = accepted.unwrap().0 else { panic!("it is no device") };
+    *certificate
+}
+
+/// The first certificate that a server gives whose clock says a date at which the token is good.
 async fn certify_as_of(
     date: SystemTime,
     stolen: &ServerIdentity,
@@ -226,15 +242,10 @@ async fn the_key_of_a_server_that_is_shut_out_mints_no_device() {
     let mut cluster = Cluster::start(4).await;
     let stolen = shut_out(&mut cluster).await;
 
-    // Any certificate will do as a pattern, and a handshake is the way to have one parsed.
+    // Any certificate will do as a pattern.
     let token = cluster.token("pattern", north()).await;
     let Enrolled { credentials: pattern, topology, .. } = enrol(&token).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (dialer, address) =
-        (Dialer::new(&pattern, None).unwrap(), listener.local_addr().unwrap().to_string());
-    let accept = async { Acceptor::new(&stolen).unwrap().accept(listener.accept().await.unwrap().0).await };
-    let (accepted, _) = tokio::join!(accept, dialer.connect::<(), ()>(ServerId(3), &address));
-    let Caller::Device(certificate) = accepted.unwrap().0 else { panic!("it is no device") };
+    let certificate = certificate_of(&stolen, &pattern).await;
     let (root, real_chain, key) = parts(&pattern);
     let mint = |device, role| {
         let mut certificate = certificate.clone();
