@@ -27,15 +27,19 @@ def archive_today(venue: Venue, _: Till) -> None:
     gather(venue)
     desk = next(till for till in venue.tills if till.watches)
     valid = [sale for sale in venue.books.sales if sale.days() == {day} and sale.tickets()]
-    if valid and venue.toss():
+    is_refunded_late = valid and venue.toss()
+    if is_refunded_late:
         refund_too_late(venue, desk, venue.pick(valid))
     venue.archives[day] = f"{day}.archive"
-    venue.operate("archive", venue.archives[day], "--site", "north", "--day", day, "--past", ",".join(venue.days[:-1]))
+    archive = ["archive", venue.archives[day], "--site", "north", "--day", day, "--past", ",".join(venue.days[:-1])]
+    venue.operate(*archive)
     for sale in venue.books.sales:
         sale.is_archived |= sale.days() == {day}
     venue.backup = ""
     venue.days.append(f"d{len(venue.days) + 1}")
     gather(venue)
+    if is_refunded_late:
+        venue.operate(*archive)  # As the alarm `unchecked_sale` asks. The model allows no such alarm afterwards.
     venue.watch()
 
 
