@@ -68,7 +68,9 @@ class Till:
         return device
 
     def sell(self, device, sale, item=None, **options):
-        answer = device.call("sell", sale=f"tour/fri/{self.name}/{sale}", lines=[{"item": item or self.name, "price": 5}], **options)
+        # An updated till has no catalog until it is online, and must be told what its lines are.
+        line = {"item": item or self.name, "price": 5, "admits": False}
+        answer = device.call("sell", sale=f"tour/fri/{self.name}/{sale}", lines=[line], **options)
         return answer and answer["outcome"]
 
     def trade_on(self, old):
@@ -171,6 +173,7 @@ def run(given, verdict):
                 till = tills[fault, last_write]
                 with cluster.network.cut(lambda caller, _, name=till.name: caller == name):
                     was_killed, has_sold = till.migrate_until(new, last_write)
+                    verdict.expect("sells_offline", was_killed or has_sold, till.name)
                     if fault == "power-cut":
                         disk.cut_power()
                     device = till.open(new, *till.options)
