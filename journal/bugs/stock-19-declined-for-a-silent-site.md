@@ -8,7 +8,7 @@
 
 **Cost.** The sale stays pending for as long as that site is out of reach, as it would if the item's own seam were.
 
-**Test.** The scene `a_pending_sale_waits_for_a_site_that_is_cut_off`, with the fail point `silent-site-declines-pending-sale`. It is caught by the rule that every run now has, in `oracle/declines.rs`.
+**Test.** The scenes `a_pending_sale_waits_for_a_site_that_is_cut_off` and `a_pending_sale_waits_for_a_site_whose_seam_is_stuck`, the second with the fail point `silent-site-declines-pending-sale`. It is caught by the rule that every run now has, in `oracle/declines.rs`.
 That rule is one-sided: it calls a shortage false only if units that were never lent to anybody could have met the need.
 
 **The first fix was incomplete.** It added only what was free to what the silent site may have. Other tills and sites stock up again while the sale waits, so it was declined after all, a few seconds later.

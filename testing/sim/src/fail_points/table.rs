@@ -272,7 +272,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // Also with the lines that a server comes to in a later turn.
     Guard::scene("basket-paid-turn-by-turn", rates::such_a_basket_is_sold_although_a_server_takes_it_in_several_turns, &[Progress]),
     // A pending sale waits for a site that may have its units.
-    Guard::scene("silent-site-declines-pending-sale", plenty::a_pending_sale_waits_for_a_site_that_is_cut_off, &[TrueDecline]),
+    Guard::scene("silent-site-declines-pending-sale", plenty::a_pending_sale_waits_for_a_site_whose_seam_is_stuck, &[TrueDecline]),
     // A customer waits for the sites' replies, also for longer than a recall lasts.
     Guard::scene("gathering-ends-before-its-customer", slow_sites::a_lone_customer_gets_all_that_is_free_although_a_site_is_slow, &[NoLeak]),
     // And for longer than a pending sale's claim is pursued.

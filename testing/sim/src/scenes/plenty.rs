@@ -2,10 +2,12 @@
 
 use seamline_device::Need;
 
-use super::{ids, ms, stage};
+use super::{ids, machine, ms, stage};
 use crate::oracle::Stock;
 use crate::plan::{Plan, scope};
-use crate::steps::{FOR_GOOD, audit, come_to_rest, heal};
+#[cfg(test)]
+use crate::steps::FOR_GOOD;
+use crate::steps::{audit, come_to_rest, heal};
 use crate::story::require_stocked;
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
@@ -176,13 +178,34 @@ fn units_come_to_rest_once_every_demand_has_lapsed() -> Verdict {
 }
 
 /// The sale needs part of the south's slice, and the south is cut off for longer than a gathering lasts.
-#[cfg_attr(test, test)]
-pub(crate) fn a_pending_sale_waits_for_a_site_that_is_cut_off() -> Verdict {
+#[test]
+fn a_pending_sale_waits_for_a_site_that_is_cut_off() -> Verdict {
     let mut world = stage_with_item("root")?;
     world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5, 6]), false, FOR_GOOD);
     world.run_for(ms(3000))?;
     world.with_app(NORTH, |app| app.defer_needs(vec![Need::count(scope("root"), "item-0", 900)]))?;
     world.run_for(ms(15_000))?;
+    heal(&mut world)?;
+    audit(&mut world, false)?;
+    Rule::Progress.require(world.oracle.sales.made.len() == 1, || "the sale was not made".into())
+}
+
+/// The south's hosts are heard, so only the item's seam knows that a reply is missing.
+#[cfg_attr(test, test)]
+pub(crate) fn a_pending_sale_waits_for_a_site_whose_seam_is_stuck() -> Verdict {
+    let mut plan = Plan::calm(2);
+    plan.topology.scopes.insert(scope("root"), ids(&[1, 2, 3]));
+    plan.stock = vec![Stock::new(0, scope("root"), false, 1000)];
+    let mut world = stage(plan, 0)?;
+    let delay_south = |world: &mut World, delay| {
+        ids(&[4, 5, 6]).into_iter().for_each(|server| machine(world, server).seam_sync_delay = delay);
+    };
+    delay_south(&mut world, ms(15_000));
+    world.with_app(NORTH, |app| app.defer_needs(vec![Need::count(scope("root"), "item-0", 900)]))?;
+    world.run_for(ms(12_000))?;
+    Rule::Progress.require(world.oracle.sales.made.is_empty(), || "the south was not needed".into())?;
+    delay_south(&mut world, ms(0));
+    world.run_for(ms(20_000))?;
     heal(&mut world)?;
     audit(&mut world, false)?;
     Rule::Progress.require(world.oracle.sales.made.len() == 1, || "the sale was not made".into())
