@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_check::record::Remark;
-use serde_json::json;
-use tokio::time::timeout;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::loader::load;
 use super::{Host, Venue};
@@ -20,6 +20,7 @@ use crate::world::{Device, Job, Line, Node, Owner, SiteIndex, past_sales_by_item
 pub(super) const PATIENCE: Duration = Duration::from_secs(300);
 /// Devices start so many to a core at a time. All at once, their handshakes would time out together.
 const STARTS_PER_CORE: usize = 4;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const CATALOG_REQUESTS_IN_FLIGHT: usize = 2;
 
 impl Host {
@@ -148,11 +149,9 @@ async fn create_items(venue: &Venue, office: &DeviceHandle, owner: Owner, exist:
         // Each line of the workload gives its own terms. An earlier release lists nothing, and refuses the field.
         let mut unlisted = request.clone();
         unlisted["listed"] = false.into();
-        match office.call_unrecorded(unlisted).await {
-            Err(error) if format!("{error:#}").contains("`listed`") => {
-                office.call_unrecorded(request).await.map(drop)
-            }
-            answer => answer.map(drop),
+        match change_stock(office, unlisted).await {
+            Err(error) if format!("{error:#}").contains("`listed`") => change_stock(office, request).await,
+            answer => answer,
         }
     };
     stream::iter(catalog.batches(owner))
@@ -160,4 +159,17 @@ async fn create_items(venue: &Venue, office: &DeviceHandle, owner: Owner, exist:
         .buffer_unordered(CATALOG_REQUESTS_IN_FLIGHT)
         .try_collect()
         .await
+}
+
+/// Repeats a request for as long as its failure says to. On a busy machine an office, at the lowest priority, may take long to connect.
+async fn change_stock(office: &DeviceHandle, mut request: Value) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let Err(error) = office.call_unrecorded(request.clone()).await else { return Ok(()) };
+        match format!("{error:#}").rsplit_once("Retry with the key ") {
+            Some((_, key)) if Instant::now() < deadline => request["key"] = key.into(),
+            _ => return Err(error),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
 }
