@@ -11,7 +11,7 @@ impl Loader {
             Some(Ok(Answer::Written(written))) => {
                 written.group.as_deref().and_then(|group| self.group(group))
             }
-            Some(Err(Failure { code })) if code != "failed" => return,
+            Some(Err(Failure { code, .. })) if code != "failed" => return,
             _ => None,
         };
         for edit in edits {

@@ -7,9 +7,9 @@ use crate::history::{
     Act, ActId, Change, Changes, Deed, Fact, Fate, Goods, Group, Outcome, Part, SaleId, Saved, SoldLine,
     Units, unit_count, units,
 };
-use crate::record::Line;
 use crate::record::reader::Moment;
 use crate::record::traffic::{Answer, Failure, LineOrId, Request, Sell, WantedLine, Written};
+use crate::record::{Line, UPGRADE_UNSEEN};
 
 impl Loader {
     pub(super) fn edit(
@@ -36,8 +36,11 @@ impl Loader {
                 }
                 outcome
             }
-            Some(&(told, Err(Failure { ref code }))) if code != "failed" => {
-                Outcome::Refused { told, why: self.name(code) }
+            Some(&(told, Err(Failure { ref code, ref message }))) if code != "failed" => {
+                let is_whole_refund = matches!(deed, Deed::Refund { lines: None, places: None });
+                let blames_upgrade =
+                    is_whole_refund && code == "unavailable" && message.starts_with(UPGRADE_UNSEEN);
+                Outcome::Refused { told, why: self.name(if blames_upgrade { UPGRADE_UNSEEN } else { code }) }
             }
             Some(_) => Outcome::Failed,
             None => Outcome::Unanswered,

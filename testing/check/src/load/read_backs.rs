@@ -41,7 +41,7 @@ impl Loader {
                 return;
             }
             Ok(Answer::Tickets(tickets)) => Some(self.tickets(origin, request, told, tickets)),
-            Err(Failure { code }) if code == "not_found" => None,
+            Err(Failure { code, .. }) if code == "not_found" => None,
             _ => return,
         };
         // An order that is not watched is read from a server, which need not have the device's edits yet.

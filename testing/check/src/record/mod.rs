@@ -8,6 +8,7 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
+pub use traffic::UPGRADE_UNSEEN;
 pub use writer::Writer;
 
 /// The version of the format that this crate writes and reads.

@@ -413,7 +413,12 @@ pub struct Ready {
     pub holder: String,
 }
 
+/// How a till begins to say that it cannot refund a whole order, of which it lacks a line.
+pub const UPGRADE_UNSEEN: &str = "a neighbour has upgraded";
+
 #[derive(Debug, Deserialize)]
 pub struct Failure {
     pub code: String,
+    #[serde(default)]
+    pub message: String,
 }

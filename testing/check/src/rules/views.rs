@@ -11,8 +11,9 @@ use super::ending::Ending;
 use crate::Rule;
 use crate::findings::{Citation, Findings, Subject, because};
 use crate::history::{
-    Act, ActId, Change, Deed, Extent, Fact, History, Look, SaleId, Saved, Shape, Source, Units, View,
+    Act, ActId, Change, Deed, Extent, Fact, History, Look, Outcome, SaleId, Saved, Shape, Source, Units, View,
 };
+use crate::record::UPGRADE_UNSEEN;
 
 /// Only a view that `is_suspect` is walked: the sweep has found that the others lack no cause.
 pub fn judge(
@@ -195,6 +196,26 @@ impl<'a> Viewer<'a> {
         });
     }
 
+    /// Whether another device may have added a line to a sale before this refusal, and the view had not shown it when asked.
+    fn may_lack_an_upgrade(&self, act: &Act) -> bool {
+        let Outcome::Refused { told, .. } = act.outcome else { return false };
+        let runs = &self.history.devices[&self.view.device].runs;
+        let is_shown = |change: Change| {
+            self.facts_of(act.sale).any(|(fact, look)| {
+                fact.change == change
+                    && look.told.at_us < act.sent.at_us
+                    && runs[look.run as usize].epoch == runs[act.run as usize].epoch
+            })
+        };
+        let is_unseen_line = |&change: &Change| matches!(change, Change::Added(_)) && !is_shown(change);
+        self.history.acts_on(act.sale).any(|other| {
+            matches!(other.deed, Deed::Upgrade { .. })
+                && other.device != act.device
+                && !self.history.certainly_before(told, other.sent)
+                && other.saved().map_or(other.is_unknown(), |saved| saved.changes.iter().any(is_unseen_line))
+        })
+    }
+
     /// An edit is prepared on the same replica as this view, so its answer must fit what was shown before.
     fn judge_answer(&self, act: &Act, findings: &mut Findings) {
         let (history, runs) = (self.history, &self.history.devices[&self.view.device].runs);
@@ -209,7 +230,8 @@ impl<'a> Viewer<'a> {
                     (Rule::RemovalsStay, !act.made(fact.change), "ended a line that it had shown as ended")
                 }
                 (Deed::Refund { .. }, Change::Sold) if has_orders => {
-                    let refused = history.was_refused(act, &["unavailable", "not_held"]);
+                    let refused = history.was_refused(act, &["unavailable", "not_held"])
+                        || (history.was_refused(act, &[UPGRADE_UNSEEN]) && !self.may_lack_an_upgrade(act));
                     (Rule::NeverRefused, !refused, "wanted a server to refund a sale that it holds")
                 }
                 (Deed::Scan { day, .. }, Change::Sold) if matches!(self.view.shape, Shape::Gate(list) if list.day == *day) =>

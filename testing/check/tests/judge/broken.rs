@@ -333,6 +333,32 @@ fn an_edit_with_no_limit_is_refused() {
 }
 
 #[test]
+fn a_refund_is_refused_for_an_upgrade_only_if_it_is_of_the_whole_order_and_lacks_that() {
+    let (whole, unseen) = (json!({"op": "refund", "sale": SHIRTS}), "a neighbour has upgraded it");
+    let by_line = json!({"op": "refund", "sale": SHIRTS, "lines": ["1"]});
+    for (before, request, message, is_allowed) in [
+        ("till shows upgrade", &whole, unseen, true),
+        ("till shows upgrade", &whole, "this needs a server", false),
+        ("till shows upgrade", &by_line, unseen, false),
+        ("upgrade?", &whole, unseen, false),
+        ("quiet", &whole, unseen, false),
+    ] {
+        let mut story = clean();
+        story.before(before).send("edit", TILL, request.clone());
+        story.event(
+            "error",
+            TILL,
+            json!({"id": "edit", "error": {"code": "unavailable", "message": message}}),
+        );
+        if is_allowed {
+            assert!(story.judge().passed());
+        } else {
+            story.assert_breaks(&[NeverRefused]);
+        }
+    }
+}
+
+#[test]
 fn a_view_goes_back_across_a_restart() {
     doctored("till shows all", "/added", json!([])).assert_breaks(&[MonotonicViews]);
 }

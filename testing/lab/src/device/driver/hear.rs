@@ -83,9 +83,15 @@ impl Driver {
         };
         let explain = |Failure { code, message }| anyhow!("{code}: {message}");
         match (purpose, answer) {
-            (Purpose::Action { number, sale }, answer) => {
-                self.note_answer(number, sale, answer, now_s)?;
-                self.read_back(number, sale);
+            (Purpose::Action { number, sale, lines }, answer) => {
+                if !answer.as_ref().is_err_and(|failure| self.refund_again(number, sale, lines, failure)) {
+                    self.note_answer(number, sale, answer, now_s)?;
+                    self.read_back(number, sale);
+                }
+            }
+            (Purpose::LinesToRefund { number, sale }, Ok(ok)) => self.refund_lines_of(number, sale, ok)?,
+            (Purpose::LinesToRefund { number, sale }, failed) => {
+                self.note_answer(number, sale, failed, now_s)?
             }
             (Purpose::Call(reply), answer) => {
                 drop(reply.send(answer.map(ToOwned::to_owned).map_err(explain)))

@@ -4,6 +4,7 @@ mod admission;
 mod dialect;
 mod hear;
 mod life;
+mod refunds;
 mod stock;
 
 use std::collections::{BTreeMap, HashMap};
@@ -71,6 +72,13 @@ struct Run {
 enum Purpose {
     /// An action, with the sale that it is about.
     Action {
+        number: u32,
+        sale: ActionId,
+        /// The lines that it names, if it is a refund that is tried again.
+        lines: Vec<String>,
+    },
+    /// Reading an order that could not be refunded whole.
+    LinesToRefund {
         number: u32,
         sale: ActionId,
     },
@@ -206,7 +214,7 @@ impl Driver {
             self.timings.idle_turns += 1;
             return;
         };
-        self.send(request, Purpose::Action { number: id.number, sale }, true);
+        self.send(request, Purpose::Action { number: id.number, sale, lines: Vec::new() }, true);
         if !action.wanted.is_empty() {
             self.undecided.insert(id.number, sale);
         }
