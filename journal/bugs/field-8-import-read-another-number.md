@@ -10,6 +10,6 @@ Refusing every format with a literal would have been shorter. But `Fr. 12.-` and
 
 **Cost.** A clean line such as `200,500,12` is refused until a cell is quoted.
 
-**What is left.** An ods file has only the text. So 4550, shown as `4.550` by a literal point, passes for German thousands.
+An ods cell is judged by its text, and 4550 that a literal point shows as `4.550` looks like German thousands. So if any format of the file writes text among a number's digits, no point in it is taken for a separator of thousands.
 
 **Tests.** The cases `field-8`, `sheets-4-no-terms` and `last-look-3`, and the catalog's unit tests. Of 131 other ways to save two sample files, none was misread.

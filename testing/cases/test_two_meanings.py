@@ -36,11 +36,21 @@ def test_a_price_that_its_cell_shows_as_another_number_is_refused(kind):
 @mark.fixed("field-8")
 @mark.needs("soffice")
 @mark.parametrize("kind", ["xlsx", "xls", "ods"])
-@mark.parametrize("cell", [(4550, r"0\.00"), (12, '0".99"'), (15, '#,##0",000"')], ids=["45.50", "12.99", "15,000"])
+@mark.parametrize(
+    "cell", [(4550, r"0\.00"), (4550, r"0\.000"), (12, '0".99"'), (15, '#,##0",000"')], ids=["45.50", "4.550", "12.99", "15,000"]
+)
 def test_a_price_whose_format_writes_a_point_or_digits_of_its_own_is_refused(cell, kind):
     price, number_format = cell
     imported = import_price(price, "0%" if CONTROL else number_format, kind)
     expect(not imported.worked and "line 2: the cell under price" in imported.said, imported.said)
+
+
+@mark.fixed("field-8")
+@mark.needs("soffice")
+def test_an_ods_price_that_shows_german_thousands_is_imported():
+    """It shows 4.550 too."""
+    imported = import_price(4550, "[$-407]#,##0", "ods")
+    expect(imported.worked, imported.said)
 
 
 @mark.fixed("sheets-4-no-terms")

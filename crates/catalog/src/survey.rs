@@ -15,6 +15,8 @@ use crate::look::Look;
 
 /// Of all sheets together. A sheet of a million rows can then have ten columns.
 const CELLS_MAX: u64 = 10_500_000;
+const STYLES_BYTES_MAX: u64 = 64 << 20;
+const EMBEDDED_TEXT: &str = "number:embedded-text";
 
 /// The xls records that list the sheets, the formats of numbers, and the styles.
 const SHEET: u16 = 0x0085;
@@ -113,6 +115,10 @@ fn survey_xls(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
 
 fn survey_ods(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
     let mut archive = zip::ZipArchive::new(Cursor::new(file)).ok()?;
+    // If any format writes text among a number's digits, `4.550` need not be thousands. Formats precede the cells.
+    let mut styles = String::new();
+    _ = archive.by_name("styles.xml").map(|it| it.take(STYLES_BYTES_MAX).read_to_string(&mut styles));
+    let mut has_embedded_text = styles.contains(EMBEDDED_TEXT);
     let mut xml = quick_xml::Reader::from_reader(BufReader::new(archive.by_name("content.xml").ok()?));
     xml.config_mut().check_end_names = false;
     let (mut top, mut rows, mut columns, mut buffer) = (0_u64, 0_u64, 0_u64, Vec::new());
@@ -138,6 +144,8 @@ fn survey_ods(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
                 if let Some((stored, area)) =
                     number.take().filter(|(stored, _)| !shown.is_empty() && stored != shown)
                 {
+                    // That Arabic mark is only ever a decimal one.
+                    let shown = if has_embedded_text { &shown.replace('.', "٫") } else { shown };
                     sheets.last_mut()?.formatted.push((area, Look::of_text(&stored, shown).into()));
                 }
                 continue;
@@ -150,6 +158,7 @@ fn survey_ods(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
                 sheets.push(Survey::default());
                 rows = 0;
             }
+            EMBEDDED_TEXT => has_embedded_text = true,
             "office:annotation" => _ = xml.read_to_end_into(tag.name(), &mut Vec::new()).ok()?,
             "table:table-row" => {
                 top = rows;
