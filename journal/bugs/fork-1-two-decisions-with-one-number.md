@@ -6,10 +6,12 @@
 
 **Cause.** A decision's dot is the seam's writer and a sequence number. Voters that have gone back give the next decision, of any kind, the number of a lost one. When that one turns up, marks skip it as a repeat, so the books lack its grant. Hosts may all have met the two in the same order, so they need not differ, and no device need have missed a cut. In `retake-4-early` the first claim was that decision, since it reached a host that had not yet heard.
 
-**Fix.** Fingerprints already tell a repeat from a namesake. A host that meets a namesake of a decision stops at that cut, and the root records it. No flag ends that. A restore does, and `release-frozen` then goes by the orders, since the books show the skipped sale as frozen and not as sold. A leader also drops its books if its cut gains a decision that it did not emit, since its own with that number may never be emitted.
+**Fix.** Fingerprints already tell a repeat from a namesake. A host that meets a namesake of a decision stops at that cut, and the root records it. No flag ends that. A restore does, and `release-frozen` then goes by the orders, since the books show the skipped sale as frozen and not as sold. It also reads the rights' rows, which show the sales that are archived or never had an order. A leader also drops its books if its cut gains a decision that it did not emit, since its own with that number may never be emitted.
 
 `cluster recovery` names a missed cut only once every server that is present has it, and a host stops at that very cut, so three cases no longer wait 2 s.
 
-**What is left.** A decision whose namesake's fingerprint has been forgotten cannot be checked. That opens a doubt while a cut is missed. Otherwise it is only logged, since an honest repeat from a server that was long away looks the same. A fork that only servers of the earlier build have met is not recorded. The cure for all of it is a new writer whenever all three voters have restarted.
+**What is left.** A decision whose namesake's fingerprint has been forgotten cannot be checked. That opens a doubt while a cut is missed. Otherwise it is only logged, since an honest repeat from a server that was long away looks the same.
+The server that brings it notices by itself while it can replay the others' logs. Once those are pruned too, the seat sells twice, and in one run that server had not caught up three minutes later. The case `fork-4` is expected to fail.
+A fork that only servers of the earlier build have met is not recorded. The cure for all of it is a new writer whenever all three voters have restarted.
 
-**Tests.** The cases `fork-1`, `fork-2` and `retake-4-early`, and the trace `forked-seam`.
+**Tests.** The cases `fork-1` to `fork-3` and `retake-4-early`, and the trace `forked-seam`.

@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, NEW, V35, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig import CONTROL, FRIDAY, NEW, V35, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.device import Device
 from cases.rig.processes import shifted_clock
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
@@ -15,13 +15,17 @@ def sells(till: Device, id: int, label: str, limit_s: int = 10) -> bool:
     return bool(eventually(lambda: result(till.offer(id, seat(label), wait_ms=2000)) == "confirmed", limit_s, 1))
 
 
-def fork_a_seam(has_witness: bool, has_early_grant: bool) -> tuple[Cluster, Device, Device]:
+def fork_a_seam(has_witness: bool, has_early_grant: bool, has_order: bool = True) -> tuple[Cluster, Device, Device]:
     """Three of four disks go back to before a sale of 14C. The seam may grant a cap. Then the fourth server brings the history."""
     cluster = Cluster(spares=[4])
     cluster.office(arena=ARENA, cap=100).close()
     till, other = cluster.device("till"), cluster.device("till", "other").sync().close()
     copy_disks(cluster)
-    till.sync().sell(1, seat("14C"))
+    if has_order:
+        till.sync().sell(1, seat("14C"))
+    else:
+        needs = [{"item": "arena", "seats": ["14C"]}]
+        assert result(till.sync().ask("spend", needs=needs, edits=[], wait_ms=30_000)) == "confirmed"
     till.sync().close()
     time.sleep(2)  # Server 4 gets the last batches.
     cluster.kill()
@@ -66,6 +70,50 @@ def test_a_restore_ends_a_fork_and_its_stocktake_goes_by_the_orders() -> None:
     cluster.must("release-frozen", "--accept-selling-twice")
     expect(sells(other, 3, "14A"), "nothing sells after the restore")
     expect(not sells(other, 2, "14C", 5), "14C is released and sold twice, although the cluster has its order")
+
+
+@mark.fixed("fork-3")
+@mark.parametrize("is_archived", [True, False])
+def test_that_stocktake_keeps_a_seat_whose_order_is_archived_or_was_never_written(is_archived: bool) -> None:
+    cluster, till, other = fork_a_seam(has_witness=True, has_early_grant=True, has_order=is_archived)
+    eventually(lambda: cluster.recovery().get("history") == "forked", 20, 1)
+    cluster.restore(cluster.backup())
+    cluster.accept_losses("office")
+    sync(till, other)
+    if is_archived:
+        cluster.must("archive", "fri.archive", *FRIDAY)
+        assert not cluster.confirmed()
+    cluster.must("release-frozen", "--accept-selling-twice")
+    expect(sells(other, 3, "14A"), "nothing sells after the restore")
+    expect(not sells(other, 2, "14C", 5), "14C is released and sold twice")
+
+
+@mark.bug("fork-4", race=True)
+def test_a_fork_that_turns_up_late_sells_no_seat_twice() -> None:
+    """All disks go back to before a sale of 14C. Once logs and fingerprints are gone, server 1 gets the disk with that sale."""
+    forgetful = {"tombstones": 10, "checkpoint_interval_ms": 500, "segment_bytes": 4096, "log_bytes_min": 1}
+    cluster = Cluster(tuning=None if CONTROL else forgetful)
+    cluster.office(arena=ARENA, cap=100).close()
+    till, other = cluster.device("till"), cluster.device("till", "other").sync().close()
+    copy_disks(cluster)
+    till.sync().sell(1, seat("14C"))["sale"]
+    till.sync().close()
+    time.sleep(2)  # Server 1 gets the last batches.
+    cluster.kill()
+    data = cluster.servers[1].data
+    shutil.copytree(data, f"{data}.lost")
+    put_disks_back(cluster)
+    other.open()
+    for id in range(60):
+        other.sell(id, line("cap"))
+        time.sleep(1)  # Fingerprints go by rounds of checkpoints.
+    other.sync()
+    cluster.kill(1)
+    shutil.rmtree(data)
+    shutil.move(f"{data}.lost", data)
+    cluster.start(1)
+    eventually(lambda: cluster.recovery().get("history"), 10, 1)
+    expect(not sells(other, 100, "14C"), "14C is sold twice")
 
 
 @mark.fixed("retake-4")
