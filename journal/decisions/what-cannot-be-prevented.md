@@ -28,6 +28,7 @@ A proof here has one form. Two runs leave the same bytes wherever the decision i
 | A party that comes partly by name and partly by code is refused | Two guests, or one who lost her phone and its finder. | Admit the code on another place: the finder gets in. | `duplicate`, and the companion gets in by name. |
 | A blind write loses to an earlier one from a fast clock | The other write was earlier by a fast clock, or later by a right one. | Give devices the servers' time. That narrows it for devices that are online, but a clock may jump offline, and promise 37 goes by the clocks. | Both values are kept, and any write that has seen the fast one replaces it. |
 | An alarm names a till that is only offline | An honest till has yet to sync, or a thief never will. | Wait some hours: a thief's tickets admit meanwhile with no alarm, against promise 73. | The alarm states the fact, and ends when the till syncs. |
+| A sale on a retired right, beyond the till's allowance, takes nothing off sale | An old copy of an honest till sold units that it had handed back, or a tampered till says so. Both have the true seal. | Book every such sale: a thief then claims, hands back and "sells" in turns, and takes all stock past his role's `units_max`, or after losing the right to sell, against promises 94 and 97. | As much as the allowance comes off sale. The rest waits in quarantine, or is kept with an alarm. In `sealed_rights.rs`. |
 
 ## Proofs that fell
 

@@ -97,6 +97,16 @@ def test_neither_side_calls_a_seat_unknown_that_the_other_has_added():
         expect(not is_called_unknown(office, label), f"{label} is on sale")
 
 
+@mark.bug("K29-probe")
+def test_nor_one_whose_label_looks_like_a_tills_probe():
+    cluster, near, far = two_offices()
+    near.create("arena", ["A1"])
+    sync(near, far)
+    force_without_the_far_side(cluster)
+    add_seat(near, "BalconyRow12")
+    expect(not is_called_unknown(far, "BalconyRow12"), "the seat is on sale")
+
+
 @mark.fixed("force-loses-order")
 def test_the_roots_voters_take_no_order_that_a_force_by_the_other_members_would_lose():
     cluster = Cluster(is_proxied=True, spares=[4, 5])

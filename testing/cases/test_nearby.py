@@ -65,6 +65,21 @@ def test_two_tills_that_open_no_gate_end_a_ticket_once_with_no_uplink(change):
     expect(any(is_done_once(sale) for sale in sales), "a till never hears what its neighbour has done")
 
 
+@mark.bug("screens-2-elsewhere")
+def test_so_they_do_with_a_ticket_for_another_site():
+    cluster = Cluster(south=[1, 2, 3])
+    one, other = (cluster.device("supervisor", name, options=cluster.nearby) for name in ("one", "other"))
+    for till in (one, other):
+        till.ask("watch_orders", day="fri")
+    meet(one, other)
+    sale = one.sell(1, ENTRY, gate_site="north" if CONTROL else "south")["sale"]
+    sync(one, other)
+    cluster.kill()
+    one.ask("refund", sale=sale)
+    time.sleep(10)  # Nothing but a second payment shows whether the hint has come.
+    expect("error" in other.attempt("refund", sale=sale), "both pay")
+
+
 @mark.fixed("screens-2")
 @mark.parametrize("is_void_first", [False, True])
 def test_a_cashiers_void_and_a_supervisors_refund_pay_once_with_no_uplink(is_void_first):

@@ -44,3 +44,20 @@ def test_a_pending_sale_waits_for_that_refund() -> None:
     cluster.heal()
     answer = result(office.settlement(pending))
     expect(answer == "confirmed", f"after a refund's receipt, a pending sale of its unit ends as {answer}")
+
+
+@mark.bug("silent-refund-own")
+def test_nor_is_a_sites_own_item_sold_out_that_a_silent_site_has_refunded() -> None:
+    cluster = Cluster(is_proxied=True, tour=[1, 2, 3], north=[4, 5, 6], south=[1, 2, 3])
+    office, desk = cluster.device("operator", "office", "south"), cluster.device("operator", "desk", "north")
+    mug = line("mug", scope="south")
+    office.create("mug", 1, "south")
+    sale = desk.sync().sell(1, mug)["sale"]
+    sync(desk, office)
+    until(lambda: result(office.offer(2, mug)) == "sold_out")
+    if not CONTROL:
+        cluster.split([1, 2, 3, "office"], [4, 5, 6, "desk"])
+    desk.ask("refund", sale=sale)
+    assert desk.delivers()
+    time.sleep(3)  # The others miss the site.
+    expect(not eventually(lambda: result(office.offer(2, mug)) == "sold_out", 5, 0.5), "a refunded mug is sold out")
