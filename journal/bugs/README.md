@@ -771,6 +771,7 @@
 - [tape-6: an exit said `left` of a refunded code](tape-6-refunded-code-leaves.md)
 - [taps-1: each repeated tap waited its whole time again](taps-1-each-repeat-waits-again.md)
 - [Tests that called a server once](tests-that-call-once.md)
+- [The console took "unknown" for "none", and "anything else" for "sold"](the-console-took-unknown-for-none.md)
 - [thief-1: a till could grow a row without limit, which every host rewrote at each use](thief-1-unbounded-notes.md)
 - [thief-2: a till could sell a seat twice with no alarm](thief-2-ticket-on-a-hand-back.md)
 - [thief-3: a use that outran its right made hosts differ](thief-3-use-before-its-grant.md)

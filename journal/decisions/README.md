@@ -23,6 +23,7 @@
 - [Catching a device up](catching-up-a-device.md)
 - [A server must catch up faster than the fleet writes](catching-up-with-the-flood.md)
 - [Causal metadata that does not grow with writers](causal-metadata.md)
+- [Caveats under default settings](caveats-under-defaults.md)
 - [Changes that made a check easier to pass](changes-taken-back.md)
 - [Changing the cluster while it sells](changing-the-cluster.md)
 - [Uploads keep the beat, and claims go ahead of it](claims-ahead-of-the-beat.md)

@@ -23,6 +23,7 @@ A proof here has one form. Two runs leave the same bytes wherever the decision i
 | Raw rows show an upgrade whose sale was given up | The sale is on no disk. | Hide the upgrade: that loses a received edit. | Without the recovery's flag the cluster waits. With it, the books mark the sale, and raise an alarm. In `lost_sales.rs`. |
 | An offline gate of another day shows that upgrade unmarked | The sale was lost, or is on its own day's list. | Ask a server: the gate may go offline first. Marks by servers were [built and undone](../bugs/limits-1-refund-without-its-sale.md). | It marks the ticket once it is online. In `lost_sales.rs`. |
 | A revoked gate's entry that it never uploaded stops counting | The hint is an honest gate's, or a thief's. | Keep the hints: a thief then locks every guest out, against promise 70. | The ticket admits once more, and no further. |
+| A gate that has not heard of a role's widening refuses the new codes of a till that enrolled before it | The till is honest and its role is wider, or it is stolen and its role is not. A badge is for life. | Put the sealed role in each code: that makes a code three times as long, and changes its format. | Refused until the gate syncs. The case `unseen-13-earlier`. |
 | Two gates' exits within half an hour count as one | Two visits and a slow exit gate, or one exit read twice before an offline entry. | Count both: [a second person gets in](../bugs/K18-exit-read-at-two-gates.md). | `duplicate`, until the guest is scanned out. |
 | An offline entry just before a transfer is flagged | It came before by a fast clock, or after by a right one. | Flag neither: promise 71 flags the second. | The guest is in, and the scan is kept and flagged. |
 | A party that comes partly by name and partly by code is refused | Two guests, or one who lost her phone and its finder. | Admit the code on another place: the finder gets in. | `duplicate`, and the companion gets in by name. |
