@@ -4,7 +4,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, Device, eventually, expect, line, result, seat, sync, until
+from cases.rig import BEER, CONTROL, NEW, V35, Cluster, Device, eventually, expect, line, result, seat, sync, until
 
 
 def two_offices():
@@ -57,6 +57,19 @@ def test_the_old_voters_call_no_restocked_item_sold_out():
 def test_the_smaller_side_cannot_force_a_seam():
     cluster, _, _ = two_offices()
     cluster.split([1, 3, "near", "force"], [2, 4, 5, "far"])
+    force = ["cluster", "force-seam", "north", "--accept-selling-twice", *cluster.network.proxy("force")]
+    expect(not eventually(lambda: cluster.command(*force).worked, 25, 1), "the smaller side has forced the seam")
+    assert "north" not in cluster.leaders(1, 3)
+
+
+@mark.fixed("K29-minority-mixed")
+def test_nor_can_it_while_its_servers_are_yet_to_be_upgraded() -> None:
+    cluster = Cluster(is_proxied=True, binary=V35, north=[3, 4, 5])
+    cluster.binary = NEW
+    for number in 2, 4, 5:
+        cluster.servers[number].command[0] = NEW
+        cluster.restart(number)
+    cluster.split([1, 3, "force"], [2, 4, 5])
     force = ["cluster", "force-seam", "north", "--accept-selling-twice", *cluster.network.proxy("force")]
     expect(not eventually(lambda: cluster.command(*force).worked, 25, 1), "the smaller side has forced the seam")
     assert "north" not in cluster.leaders(1, 3)

@@ -432,6 +432,18 @@ impl<'a> Operator<'a> {
         Ok(())
     }
 
+    /// Fails unless the server that takes the orders hears most members. One of an earlier build would force a seam with fewer.
+    pub async fn ensure_majority(&mut self) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            self.refresh().await?;
+            match self.overview.check_majority() {
+                Err(_) if started.elapsed() < REFUSAL_PATIENCE => sleep(POLL_INTERVAL).await,
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
     /// Repeats an order until the cluster has agreed it.
     pub async fn until_agreed(&mut self, order: &Order) -> Result<()> {
         let started = Instant::now();

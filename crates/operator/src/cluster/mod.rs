@@ -258,6 +258,7 @@ async fn agree(
             let charter = operator.overview().charters.get(&scope);
             let epoch = charter.with_context(|| format!("the cluster has no scope named {scope}"))?.epoch;
             operator.turn_to_host_of(scope);
+            operator.ensure_majority().await?;
             Order::ForceSeam(scope, epoch)
         }
         Change::Recovery(edits, stock, json) => {
