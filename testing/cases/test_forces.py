@@ -135,6 +135,24 @@ def can_force(cluster: Cluster, scope: str) -> bool:
     return bool(eventually(lambda: cluster.command("cluster", "force-seam", scope, "--accept-selling-twice").worked, 30, 1))
 
 
+@mark.bug("force-loses-order-wiped")
+def test_a_force_whose_majority_counts_an_empty_disk_loses_no_agreed_order() -> None:
+    """Three of five members agree a new site, and die. One starts with an empty disk, or in the control with its own."""
+    cluster = Cluster(is_proxied=True, spares=[4, 5])
+    cluster.split([1, 2, 4, "order", "till"], [3, 5])
+    until(lambda: cluster.command("cluster", "add-scope", "east", "--hosts", "1,2,4", *cluster.network.proxy("order")).worked, 1)
+    till = cluster.device("till", home="east")
+    till.sell(1, BEER)
+    till.sync().close()
+    cluster.kill(1, 2, 4)
+    cluster.network.split()
+    (cluster.start if CONTROL else cluster.empty_disk)(1)
+    eventually(lambda: cluster.command("cluster", "force-seam", "tour", "--accept-selling-twice").worked, 60, 1)
+    cluster.start(2, 4)
+    until(cluster.serves)
+    expect(till.open().syncs(30), f"the site is gone, with its sale: {cluster.must('cluster', 'show')}")
+
+
 def sell_out_and_kill(*dead):
     """If the seam has lost two hosts it is forced, and one of them is replaced: two silent voters could still be deciding."""
     cluster = Cluster(spares=[4, 5])

@@ -2,10 +2,11 @@
 
 import shutil
 import time
+from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import CONTROL, FRIDAY, NEW, V35, Cluster, eventually, expect, line, result, seat, sync, until
+from cases.rig import BEER, CONTROL, FRIDAY, NEW, V35, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.device import Device
 from cases.rig.processes import shifted_clock
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
@@ -15,9 +16,8 @@ def sells(till: Device, id: int, label: str, limit_s: int = 10) -> bool:
     return bool(eventually(lambda: result(till.offer(id, seat(label), wait_ms=2000)) == "confirmed", limit_s, 1))
 
 
-def fork_a_seam(has_witness: bool, has_early_grant: bool, has_order: bool = True) -> tuple[Cluster, Device, Device]:
-    """Three of four disks go back to before a sale of 14C. The seam may grant a cap. Then the fourth server brings the history."""
-    cluster = Cluster(spares=[4])
+def go_back_without_the_fourth(cluster: Cluster, has_early_grant: bool, has_order: bool = True) -> tuple[Device, Device]:
+    """Three of four disks go back to before a sale of 14C, and the fourth server stays down. The seam may grant a cap."""
     cluster.office(arena=ARENA, cap=100).close()
     till, other = cluster.device("till"), cluster.device("till", "other").sync().close()
     copy_disks(cluster)
@@ -38,6 +38,13 @@ def fork_a_seam(has_witness: bool, has_early_grant: bool, has_order: bool = True
     if has_early_grant:
         until(lambda: result(other.offer(0, line("cap"))) == "confirmed", 1)
         assert other.syncs()
+    return till, other
+
+
+def fork_a_seam(has_witness: bool, has_early_grant: bool, has_order: bool = True) -> tuple[Cluster, Device, Device]:
+    """The fourth server then brings the history."""
+    cluster = Cluster(spares=[4])
+    till, other = go_back_without_the_fourth(cluster, has_early_grant, has_order)
     if has_witness:
         till.open()
         until(lambda: cluster.recovery()["unheard"] == ["till"], 1)
@@ -114,6 +121,78 @@ def test_a_fork_that_turns_up_late_sells_no_seat_twice() -> None:
     cluster.start(1)
     eventually(lambda: cluster.recovery().get("history"), 10, 1)
     expect(not sells(other, 100, "14C"), "14C is sold twice")
+
+
+def replace(cluster: Cluster, number: int) -> None:
+    """The server keeps the configuration that it had, as on a machine of its own."""
+    command = cluster.servers[number].command
+    place = command.index("--config") + 1
+    command[place] = shutil.copy(command[place], f"server-{number}.toml")
+    until(lambda: cluster.command("cluster", "replace", number).worked, 1)
+
+
+def shows_the_lost_order(cluster: Cluster) -> bool:
+    export = cluster.command("export", "north", "--orders", "orders.jsonl")
+    return export.worked and "14C" in Path("orders.jsonl").read_text()
+
+
+def return_after_much_trade(is_replaced: bool) -> None:
+    """Hosts keep only their latest fingerprints, but forget none while a member is away."""
+    cluster = Cluster(spares=[4], tuning={"tombstones": 20, "checkpoint_interval_ms": 100})
+    _, other = go_back_without_the_fourth(cluster, has_early_grant=True)
+    if is_replaced:
+        replace(cluster, 4)
+    writer = cluster.device("operator", "writer")
+    for _ in range(20):
+        writer.pipeline([{"op": "commit", "edits": [{"scope": scope, "set": "kv/x", "value": "x"} for scope in cluster.hosts]}] * 50)
+        assert writer.syncs()
+        time.sleep(1)  # Each sweep waits for a few checkpoints.
+    cluster.start(4)
+    until(lambda: cluster.recovery()["history"] or shows_the_lost_order(cluster), 1)
+    expect(not sells(other, 2, "14C"), "with no flag, 14C is sold twice although the cluster shows its order")
+
+
+@mark.fixed("fork-5")
+def test_a_fork_is_noticed_however_long_a_member_was_away_with_its_history() -> None:
+    return_after_much_trade(is_replaced=False)
+
+
+@mark.bug("fork-5-removed", race=True)
+def test_so_it_is_if_that_server_was_replaced_meanwhile() -> None:
+    return_after_much_trade(is_replaced=not CONTROL)
+
+
+@mark.bug("fork-6", race=True)
+def test_a_fork_that_the_earlier_build_met_sells_no_seat_twice_after_the_upgrade() -> None:
+    cluster = Cluster(spares=[4], binary=NEW if CONTROL else V35, tuning={"checkpoint_interval_ms": 100})
+    _, other = go_back_without_the_fourth(cluster, has_early_grant=True)
+    cluster.start(4)
+    until(lambda: CONTROL or shows_the_lost_order(cluster), 1)
+    time.sleep(5)  # Hosts take a checkpoint, so that no start merges that history again.
+    cluster.upgrade()
+    expect(not sells(other, 2, "14C", 20), "with no flag, 14C is sold twice although the cluster shows its order")
+
+
+@mark.bug("doubt-6")
+def test_no_step_is_needed_once_two_replaced_servers_are_back_with_their_disks() -> None:
+    """Only they have a till's last cut, and neither is shut out. The control replaces one."""
+    cluster = Cluster(is_proxied=True, north=[3, 4, 5], spares=[6])
+    cluster.office(arena=ARENA).close()
+    till = cluster.device("till")
+    cluster.split([1, 2, 3, 6], [4, 5, "till"])
+    till.sell(1, BEER)
+    assert till.syncs()
+    till.close()
+    cluster.kill(4, 5)
+    cluster.network.split()
+    until(lambda: cluster.command("cluster", "force-seam", "north", "--accept-selling-twice").worked, 1)
+    for number in [4] if CONTROL else [4, 5]:
+        replace(cluster, number)
+    till.open()
+    until(lambda: cluster.recovery()["history"], 1)
+    cluster.start(4, 5)
+    until(lambda: cluster.status(4) and cluster.status(5))
+    expect(till.syncs(30) and sells(till, 2, "14A", 30), f"no disk was lost, and the cluster stays stopped: {cluster.recovery()}")
 
 
 @mark.fixed("retake-4")
