@@ -1,7 +1,6 @@
 //! A row, as an app reads it.
 
-use std::fmt;
-
+use derive_more::Display;
 use serde::de::DeserializeOwned;
 
 use crate::{Row, Scope, key, register};
@@ -18,7 +17,8 @@ pub struct Entry {
 }
 
 /// The three things that a key can be.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Display)]
+#[display(rename_all = "lowercase")]
 pub enum Kind {
     /// A value. Concurrent writes are all kept, and one of them wins.
     Register,
@@ -73,15 +73,5 @@ impl Entry {
     /// Whether nothing is left of it. Only a live query reports such rows.
     pub fn is_removed(&self) -> bool {
         self.row.is_empty()
-    }
-}
-
-impl fmt::Display for Kind {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Register => "register",
-            Self::Counter => "counter",
-            Self::Set => "set",
-        })
     }
 }

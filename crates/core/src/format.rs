@@ -5,17 +5,17 @@
 //!
 //! No link and no running cluster is below [`Format::SPOKEN_MIN`]. What the formats before it have stored is still read.
 
-use std::fmt;
-
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 /// What a cluster, or one link, may use. The layout of each kind of local file has a number of its own.
 ///
 /// The merge of a group must never depend on it, since two hosts can merge one group on either side of an upgrade. A new
 /// merge rule needs a new [`Op`](crate::Op) or a new key, which the group's author chooses by the format.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
 #[serde(into = "u32", try_from = "u32")]
 #[repr(u32)]
+#[display("{}", *self as u32)]
 pub enum Format {
     /// That of release 0.1.0.
     V33 = 33,
@@ -57,12 +57,6 @@ impl TryFrom<u32> for Format {
 
     fn try_from(number: u32) -> Result<Self, UnknownFormat> {
         Self::ALL.into_iter().find(|&format| u32::from(format) == number).ok_or(UnknownFormat(number))
-    }
-}
-
-impl fmt::Display for Format {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        u32::from(*self).fmt(f)
     }
 }
 

@@ -2,17 +2,19 @@
 
 use std::fmt;
 
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{Role, Scope};
 
 /// A server's number in the cluster's configuration.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
 pub struct ServerId(pub u16);
 
 /// An enrolled device. Drawn at random when its token is made, and named by its certificate.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
+#[display("{_0:016x}")]
 pub struct DeviceId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// Drawn at random each time a device is opened, so that a restored disk never reuses a [`Dot`].
@@ -96,7 +98,8 @@ pub(crate) fn fingerprint(parts: &[&[u8]]) -> [u8; 10] {
 }
 
 /// The name of a group: its writer, and its place among that writer's groups, counted from 1.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
+#[display("{writer}:{sequence}")]
 pub struct Dot {
     /// Who committed the group.
     pub writer: WriterId,
@@ -138,7 +141,8 @@ impl Dot {
 }
 
 /// The log that one server appends to between a start and a stop.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
+#[display("{server}-{nonce:016x}")]
 pub struct LaneId {
     /// The server that opened it.
     pub server: ServerId,
@@ -148,7 +152,8 @@ pub struct LaneId {
 }
 
 /// The name of a batch, and of the cut that consists of that batch and all its causes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Display, Serialize, Deserialize)]
+#[display("{lane}:{number}")]
 pub struct Position {
     /// The lane that the batch is in.
     pub lane: LaneId,
@@ -221,40 +226,10 @@ impl fmt::Debug for HolderId {
     }
 }
 
-impl fmt::Display for ServerId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-impl fmt::Display for DeviceId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
-    }
-}
-
 impl std::str::FromStr for DeviceId {
     type Err = std::num::ParseIntError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         u64::from_str_radix(text, 16).map(Self)
-    }
-}
-
-impl fmt::Display for Dot {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}", self.writer, self.sequence)
-    }
-}
-
-impl fmt::Display for LaneId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{:016x}", self.server, self.nonce)
-    }
-}
-
-impl fmt::Display for Position {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}", self.lane, self.number)
     }
 }

@@ -1,14 +1,16 @@
 //! A cluster's lives: the one that it was founded in, and one more for each restore from a backup.
 
-use std::fmt;
 use std::time::Duration;
 
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 /// Tells a restored cluster from the one that was backed up, and from any other restore of the same backup.
 ///
 /// It is the second at which the restore was made, so it needs no record of earlier restores, which may be lost.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize,
+)]
 pub struct Incarnation(pub u32);
 
 impl Incarnation {
@@ -39,11 +41,5 @@ impl Incarnation {
         } else {
             self.first_unit()
         }
-    }
-}
-
-impl fmt::Display for Incarnation {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
     }
 }

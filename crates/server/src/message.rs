@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use derive_more::From;
 use seamline_control::{CopyMessage, PlacementMessage};
 use seamline_core::codec;
 use seamline_log::{LaneMessage, Tap};
@@ -12,11 +13,12 @@ use serde::{Deserialize, Serialize};
 use crate::receipts::ReceiptsMessage;
 
 /// A message between servers. Opaque outside this crate; [`crate::PeerEncoder`] puts it on the wire.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, From)]
+#[from(LaneMessage, SeamMessage, PlacementMessage, ReadMessage, ReceiptsMessage, CopyMessage)]
 pub struct PeerMessage(pub(crate) Topic);
 
 /// The part of the server that a message is for.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, From, Serialize, Deserialize)]
 pub(crate) enum Topic {
     Lanes(LaneMessage),
     Reads(ReadMessage),
@@ -89,41 +91,5 @@ impl fmt::Display for PeerMessage {
             Topic::Countersign(..) => f.write_str("countersign"),
             Topic::Receipts(_) => f.write_str("census"),
         }
-    }
-}
-
-impl From<LaneMessage> for PeerMessage {
-    fn from(message: LaneMessage) -> Self {
-        Self(Topic::Lanes(message))
-    }
-}
-
-impl From<SeamMessage> for PeerMessage {
-    fn from(message: SeamMessage) -> Self {
-        Self(Topic::Seam(message))
-    }
-}
-
-impl From<PlacementMessage> for PeerMessage {
-    fn from(message: PlacementMessage) -> Self {
-        Self(Topic::Placement(message))
-    }
-}
-
-impl From<ReadMessage> for PeerMessage {
-    fn from(message: ReadMessage) -> Self {
-        Self(Topic::Reads(message))
-    }
-}
-
-impl From<ReceiptsMessage> for PeerMessage {
-    fn from(message: ReceiptsMessage) -> Self {
-        Self(Topic::Receipts(message))
-    }
-}
-
-impl From<CopyMessage> for PeerMessage {
-    fn from(message: CopyMessage) -> Self {
-        Self(Topic::Copies(message))
     }
 }

@@ -9,6 +9,7 @@
 //! A batch that follows the last one sent may give the change of every lane in the table, in unary, which is two bits a
 //! lane, and names its scopes by a second table. Other messages are compressed as one stream.
 
+use derive_more::AddAssign;
 use seamline_core::codec::{self, Malformed};
 use seamline_core::limits::FRAME_BYTES_MAX;
 use seamline_core::{Bytes, LaneId, Position, Scope};
@@ -38,7 +39,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 const WINDOW_BITS: u32 = 16;
 
 /// What an encoder has sent.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, AddAssign, Serialize, Deserialize)]
 pub struct Traffic {
     /// Groups in the batches that were pushed.
     pub groups: u64,
@@ -48,15 +49,6 @@ pub struct Traffic {
     pub gossip_bytes: u64,
     /// Everything.
     pub total_bytes: u64,
-}
-
-impl std::ops::AddAssign for Traffic {
-    fn add_assign(&mut self, other: Self) {
-        self.groups += other.groups;
-        self.header_bytes += other.header_bytes;
-        self.gossip_bytes += other.gossip_bytes;
-        self.total_bytes += other.total_bytes;
-    }
 }
 
 /// Encodes the messages of one connection.

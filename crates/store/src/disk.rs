@@ -3,9 +3,9 @@
 //! Reads and writes are plain calls, since they only touch the page cache. Making them durable is slow, so
 //! the server asks for it with `Action::Sync` and carries on.
 
-use std::fmt;
 use std::ops::ControlFlow;
 
+use derive_more::Display;
 use seamline_core::Scope;
 use seamline_core::codec::Malformed;
 
@@ -31,29 +31,22 @@ pub enum DiskError {
 pub type Result<T> = std::result::Result<T, DiskError>;
 
 /// A part of the disk that is synced on its own.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Display)]
 pub enum Volume {
     /// [`Disk::lanes`].
+    #[display("lane log")]
     Lanes,
     /// [`Disk::seams`].
+    #[display("seam log")]
     Seams,
     /// [`Disk::state`].
+    #[display("state")]
     State,
 }
 
 impl Volume {
     pub fn damaged(self) -> impl FnOnce(Malformed) -> DiskError {
         move |error| DiskError::Damaged(self, error.to_string())
-    }
-}
-
-impl fmt::Display for Volume {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Lanes => "lane log",
-            Self::Seams => "seam log",
-            Self::State => "state",
-        })
     }
 }
 

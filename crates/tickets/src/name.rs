@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use derive_more::Display;
 use rand::distr::{Alphanumeric, SampleString};
 use seamline_core::{DeviceId, Scope, WriterId};
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ const STAMP_BYTES: RangeInclusive<usize> = 13..=28;
 static STAMPS_MADE: AtomicU64 = AtomicU64::new(0);
 
 /// The name of a day or a stall, or the id of a sale, line, scan or note, with or without a stamp.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Name(String);
 
@@ -132,12 +133,6 @@ impl FromStr for Name {
 
     fn from_str(text: &str) -> Result<Self, InvalidName> {
         text.to_owned().try_into()
-    }
-}
-
-impl fmt::Display for Name {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&self.0)
     }
 }
 

@@ -1,8 +1,8 @@
 //! The answer to "why am I not synced?".
 
-use std::fmt;
 use std::time::Duration;
 
+use derive_more::Display;
 use seamline_core::ServerId;
 use seamline_core::protocol::Bar;
 
@@ -39,27 +39,37 @@ pub struct Status {
 }
 
 /// What a device is waiting for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Display)]
 pub enum WaitingFor {
     /// To be opened again, since it has stopped.
+    #[display("the device to be opened again")]
     Reopening,
     /// An operator, since it is revoked or its certificate has expired.
+    #[display("an operator to reinstate this device")]
     Reinstatement,
     /// Any host of its home.
+    #[display("a connection to a server")]
     Connection,
     /// Its server, to catch up with what the device has already seen.
+    #[display("the server to catch up with this device")]
     Welcome,
     /// Its own disk.
+    #[display("this device's disk")]
     Disk,
     /// A second server, to take a copy of its groups.
+    #[display("a receipt")]
     Receipt,
     /// The rows of its shapes.
+    #[display("the rows of its shapes")]
     CatchUp,
     /// A cut that includes its received groups.
+    #[display("a cut with its own groups")]
     Cut,
     /// The end of its cluster's recovery from a restore or from lost history: the other devices, or an operator.
+    #[display("the cluster's recovery from a restore")]
     Recovery,
     /// A host of the home that it has moved from, to take the edits that it made there.
+    #[display("a server of the site that it has moved from")]
     FormerHome,
 }
 
@@ -67,23 +77,6 @@ impl Status {
     /// Whether the device has nothing to send, and as far as it knows nothing to fetch.
     pub fn is_synced(&self) -> bool {
         self.waiting_for.is_none()
-    }
-}
-
-impl fmt::Display for WaitingFor {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Reopening => "the device to be opened again",
-            Self::Reinstatement => "an operator to reinstate this device",
-            Self::Connection => "a connection to a server",
-            Self::Welcome => "the server to catch up with this device",
-            Self::Disk => "this device's disk",
-            Self::Receipt => "a receipt",
-            Self::CatchUp => "the rows of its shapes",
-            Self::Cut => "a cut with its own groups",
-            Self::Recovery => "the cluster's recovery from a restore",
-            Self::FormerHome => "a server of the site that it has moved from",
-        })
     }
 }
 

@@ -1,7 +1,6 @@
 //! Preparing a group. This is where an edit may fail; once committed, it merges everywhere and cannot.
 
-use std::ops::Deref;
-
+use derive_more::Deref;
 use seamline_core::erasure::{Erasure, PUT_AWAY_KEY};
 use seamline_core::protocol::Read;
 use seamline_core::rights::{Return, Spend};
@@ -25,7 +24,9 @@ const COUNT_MAX: u64 = 1 << 62;
 /// device can see under its key, and what the device itself last wrote there. Keys that it doesn't hold can be
 /// written too, blindly: what others wrote there then stays, as if concurrent. So does a value that has arrived, but
 /// that the device has not shown yet and no transaction has read.
+#[derive(Deref)]
 pub struct Transaction<'a> {
+    #[deref]
     view: View<'a>,
     topology: &'a Topology,
     dot: Dot,
@@ -39,14 +40,6 @@ pub struct Transaction<'a> {
     local: WriteBatch,
     /// The rows that its edits rest on.
     causes: Vec<(Scope, String)>,
-}
-
-impl<'a> Deref for Transaction<'a> {
-    type Target = View<'a>;
-
-    fn deref(&self) -> &View<'a> {
-        &self.view
-    }
 }
 
 impl<'a> Transaction<'a> {

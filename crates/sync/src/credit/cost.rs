@@ -7,6 +7,7 @@ use std::ops::Add;
 use std::time::Duration;
 
 use crate::sessions::ERASURES_PAGE_BYTES;
+use derive_more::Add;
 use seamline_core::limits::VALUE_BYTES_MAX;
 use seamline_core::protocol::ToServer;
 use seamline_core::rights::{Claim, TopUp, Want};
@@ -37,7 +38,7 @@ const SEARCH_STEP_NS: usize = 100;
 pub(super) const DECISION: Duration = Duration::from_micros(100);
 
 /// The bytes that a server must keep or send for something, and the time that it takes.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Add)]
 pub(crate) struct Cost {
     pub bytes: usize,
     pub time: Duration,
@@ -166,13 +167,5 @@ impl Cost {
 
     fn of_time(nanoseconds: usize) -> Self {
         Self { bytes: 0, time: Duration::from_nanos(nanoseconds as u64) }
-    }
-}
-
-impl Add for Cost {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self { bytes: self.bytes + other.bytes, time: self.time + other.time }
     }
 }

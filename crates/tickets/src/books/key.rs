@@ -24,8 +24,8 @@
 //! has such a name, so no release takes those for a sale's rows.
 
 use std::collections::BTreeSet;
-use std::fmt;
 
+use derive_more::Display;
 use seamline_core::{Bytes, DeviceId, Edit, Op, Scope, Shape, WriterId};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
@@ -70,14 +70,21 @@ pub(crate) enum Book<'a> {
 }
 
 /// Which of a sale's rows in a book.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Display)]
 pub(crate) enum Slot {
+    #[display("")]
     Sale,
+    #[display("pending")]
     Pending,
+    #[display("add/{_0}")]
     Added(Name),
+    #[display("end/{line}/{stamp}")]
     Ended { line: Name, stamp: Name },
+    #[display("pay/{_0}")]
     Payment(Name),
+    #[display("note/{_0}")]
     Note(Name),
+    #[display("scan/{_0}")]
     Scan(Name),
 }
 
@@ -317,20 +324,6 @@ impl Slot {
         match self {
             Self::Sale | Self::Pending | Self::Ended { .. } => None,
             Self::Added(id) | Self::Payment(id) | Self::Note(id) | Self::Scan(id) => Some(id),
-        }
-    }
-}
-
-impl fmt::Display for Slot {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Sale => Ok(()),
-            Self::Pending => f.write_str("pending"),
-            Self::Added(line) => write!(f, "add/{line}"),
-            Self::Ended { line, stamp } => write!(f, "end/{line}/{stamp}"),
-            Self::Payment(stamp) => write!(f, "pay/{stamp}"),
-            Self::Note(id) => write!(f, "note/{id}"),
-            Self::Scan(id) => write!(f, "scan/{id}"),
         }
     }
 }
