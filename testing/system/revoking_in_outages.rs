@@ -138,7 +138,7 @@ async fn any_device_can_check_one() {
     cluster.order("revoke stolen").await;
     in_time("a cut", reader.sync_with_every_host()).await.unwrap();
     let rows = reader.fetch(tour(), &[], &[Revocation::PREFIX]).await.unwrap().entries;
-    let revocation = Revocation::of_row(&rows[0].row).unwrap();
+    let revocation = Revocation::all_of_row(&rows[0].row).max_by_key(|it| it.number).unwrap();
     assert_eq!(revocation.device, stolen.identity().device);
 
     let enrolled = RawDevice::enrol(&cluster.token("gate", north()).await, &DeviceKey::generate()).await;

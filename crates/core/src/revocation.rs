@@ -35,9 +35,4 @@ impl Revocation {
     pub fn all_of_row(row: &Row) -> impl Iterator<Item = Self> {
         row.versions.iter().filter_map(|it| codec::decode(&it.value).ok())
     }
-
-    /// The one with the highest number in such a row.
-    pub fn of_row(row: &Row) -> Option<Self> {
-        Self::all_of_row(row).max_by_key(|it| it.number)
-    }
 }

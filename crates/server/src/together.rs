@@ -10,9 +10,9 @@ use seamline_cluster::{Counters, SessionId, Settings};
 use seamline_control::{
     BackupAnswer, BackupRequest, BackupStep, BulkJob, BulkResult, Order, Overview, Verdict,
 };
-use seamline_core::{Format, Moment, Scope, ServerId, Topology};
+use seamline_core::{Moment, Scope, ServerId};
 use seamline_log::{FromLog, LogEvent, LogPart, ToLog};
-use seamline_store::disk::{Disk, DiskError, Result};
+use seamline_store::disk::{Disk, Result};
 use seamline_sync::{DeviceAnswer, DeviceCall};
 
 use crate::event::Routed;
@@ -102,11 +102,6 @@ impl Server {
         }
     }
 
-    /// Goes on in a later format. Every later start must be given it too. Call [`Self::poll`] afterwards.
-    pub fn reach_format(&mut self, format: Format) {
-        self.store.reach_format(format);
-    }
-
     /// Notes how long the store's last turn took. Without that, it lets in bulk as if it had time to spare.
     pub fn note_store_turn(&mut self, took: Duration) {
         self.store.note_turn(took);
@@ -191,16 +186,6 @@ impl Server {
     /// What its store has counted since it started.
     pub fn counters(&self) -> Counters {
         self.store.counters()
-    }
-
-    /// The damage that the start found in the logs.
-    pub fn damage(&self) -> &[DiskError] {
-        self.store.damage()
-    }
-
-    /// The cluster as this server knows it.
-    pub fn topology(&self) -> &Topology {
-        self.store.topology()
     }
 
     /// The servers that it may send to, with their addresses.
