@@ -110,6 +110,7 @@ pub struct StoreSummary {
 }
 
 /// The log as of one of its ticks.
+#[derive(Default)]
 pub struct LogSummary {
     pub(crate) condition: Condition,
     pub(crate) peers: Peers,

@@ -6,10 +6,11 @@ use seamline_core::ServerId;
 use serde::{Deserialize, Serialize};
 
 /// Whether a server takes devices.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Default, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
     /// It has not yet applied what its peers held when it came back.
+    #[default]
     CatchingUp,
     /// It does.
     Serving,

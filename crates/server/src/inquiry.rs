@@ -187,13 +187,7 @@ impl Search {
     }
 
     fn sift(&self, page_bytes: usize, scan: impl FnOnce(Visit<'_>) -> Result<()>) -> Result<Page> {
-        let mut page = Page {
-            rows: Vec::new(),
-            stopped_at: None,
-            marks: Vec::new(),
-            late: Default::default(),
-            standing: None,
-        };
+        let mut page = Page::default();
         let (mut seen, mut bytes) = (0, 0);
         scan(&mut |stored| {
             let found = match &self.sieve {

@@ -8,7 +8,7 @@ use super::Parties;
 use crate::{Permit, Scope};
 
 /// A holder's number for one claim, never reused. It makes a retry harmless.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClaimId(pub u64);
 
 /// A request for rights to one item.

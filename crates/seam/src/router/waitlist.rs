@@ -28,6 +28,7 @@ const ITEMS_MAX: usize = 1 << 12;
 /// A connection, an item, and the seat if one was named.
 pub(crate) type Offer = (SessionId, String, Option<String>);
 
+#[derive(Default)]
 pub(super) struct Waitlist {
     interval: Duration,
     /// By item, and then by seat.
@@ -53,14 +54,7 @@ struct Round {
 
 impl Waitlist {
     pub fn new(interval: Duration) -> Self {
-        Self {
-            interval,
-            items: BTreeMap::new(),
-            places: 0,
-            swept_at: Moment::default(),
-            rounds: BTreeMap::new(),
-            offers: Vec::new(),
-        }
+        Self { interval, ..Self::default() }
     }
 
     pub fn has(&self, item: &str) -> bool {
