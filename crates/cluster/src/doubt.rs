@@ -22,8 +22,6 @@
 //! | `$heard/<incarnation>/<count>/device/<device>` | nothing. That device has delivered all during that doubt. |
 //! | `$heard/<incarnation>/<count>/wanted/<no device>` | no [`Enrolments`]. A server that would end a doubt by itself waits for that device. |
 
-use std::ops::ControlFlow;
-
 use seamline_core::protocol::{Bookmark, Read};
 use seamline_core::roll::Enrolments;
 use seamline_core::{
@@ -97,10 +95,7 @@ impl Doubt {
             let row = current.state.row(root, &key)?;
             rows.push((key, row));
         }
-        current.state.scan(root, &read.prefixes[0], None, |stored| {
-            rows.push((stored.key.to_owned(), stored.decode()?));
-            Ok(ControlFlow::Continue(()))
-        })?;
+        rows.extend(current.state.rows(root, &read.prefixes[0], None, usize::MAX)?);
         Ok(Self::of_rows(incarnation, rows.iter().map(|(key, row)| (key.as_str(), row))))
     }
 

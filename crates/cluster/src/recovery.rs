@@ -19,7 +19,6 @@
 //! | `$moved/<device>` | nothing. That device has been replaced by a move, and the cut has all its groups. |
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 
 use seamline_core::protocol::Read;
 use seamline_core::roll::Landmark;
@@ -262,16 +261,9 @@ impl Current<'_> {
 
     /// The key of the first thing that the open recovery waits for, after a key.
     pub fn first_missing(&self, after: Option<&str>) -> Result<Option<String>> {
-        let mut first = None;
-        self.state.scan(
-            self.topology.root,
-            &Missing::prefix(self.topology.incarnation),
-            after,
-            |stored| {
-                first = stored.decode()?.is_written().then(|| stored.key.to_owned());
-                Ok(if first.is_none() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
-            },
-        )?;
-        Ok(first)
+        let prefix = Missing::prefix(self.topology.incarnation);
+        self.state.find(self.topology.root, &prefix, after, |stored| {
+            Ok(stored.decode()?.is_written().then(|| stored.key.to_owned()))
+        })
     }
 }

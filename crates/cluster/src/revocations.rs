@@ -3,8 +3,6 @@
 //! They are laid over the agreed placement wherever a device's standing is asked for. The root's leader decrees whatever the
 //! two differ by, as it does any other step. So a reinstatement answers just those that its own server had.
 
-use std::ops::ControlFlow;
-
 use seamline_core::{DeviceId, Revocation, Topology};
 use seamline_store::State;
 use seamline_store::disk::Result;
@@ -19,10 +17,9 @@ impl ClusterMap {
         if !state.hosts(root) {
             return Ok(false);
         }
-        state.scan(root, Revocation::PREFIX, None, |stored| {
-            revocations.extend(Revocation::all_of_row(&stored.decode()?).map(|it| (it.device, it.number)));
-            Ok(ControlFlow::Continue(()))
-        })?;
+        for (_, row) in state.rows(root, Revocation::PREFIX, None, usize::MAX)? {
+            revocations.extend(Revocation::all_of_row(&row).map(|it| (it.device, it.number)));
+        }
         revocations.sort_unstable();
         let is_news = revocations != self.revocations;
         self.revocations = revocations;

@@ -4,7 +4,6 @@
 //! Nobody is shown that. So this server counts and logs only the items that still have such units once the recovery has ended, and the
 //! seams have had time for its last sales. A console goes by the rows themselves, as soon as the recovery has ended.
 
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use seamline_cluster::Current;
@@ -44,14 +43,12 @@ impl LateTwice {
         let mut count = 0;
         if self.count_at.take_if(|at| *at <= current.now).is_some() {
             for scope in current.state.scopes() {
-                current.state.scan(scope, TWICE_PREFIX, None, |stored| {
-                    let row = stored.decode()?;
+                for (key, row) in current.state.rows(scope, TWICE_PREFIX, None, usize::MAX)? {
                     if row.is_written() {
-                        log_alarm(scope, stored.key, &row);
+                        log_alarm(scope, &key, &row);
                         count += 1;
                     }
-                    Ok(ControlFlow::Continue(()))
-                })?;
+                }
             }
         }
         Ok(count)

@@ -9,7 +9,6 @@
 //! A backup that was taken during a recovery is no better than the one before it. So it passes on its whole roll.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 
 use seamline_cluster::{
     ENROLMENT_COUNT_KEY, MOVED_PREFIX, Missing, Reason, Recovery, RecoveryStage, RollEntry,
@@ -273,12 +272,8 @@ pub(super) fn silenced(labels: &[Label]) -> BTreeSet<DeviceId> {
 }
 
 fn values(state: &State, scope: Scope, prefix: &str) -> Result<Vec<(String, Bytes)>> {
-    let mut values = Vec::new();
-    state.scan(scope, prefix, None, |stored| {
-        values.extend(stored.decode()?.value().map(|value| (stored.key.to_owned(), value.clone())));
-        Ok(ControlFlow::Continue(()))
-    })?;
-    Ok(values)
+    let rows = state.rows(scope, prefix, None, usize::MAX)?;
+    Ok(rows.into_iter().filter_map(|(key, row)| Some((key, row.value()?.clone()))).collect())
 }
 
 fn decoded<T: DeserializeOwned>(state: &State, scope: Scope, prefix: &str) -> Result<Vec<T>> {

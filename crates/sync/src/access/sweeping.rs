@@ -3,14 +3,12 @@
 //! A host goes round all such erasures for ever, so it does not matter by what way a row has come, or which of the two came
 //! first, and a restart loses nothing. Every host makes the same group for one version, which is therefore merged once.
 
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use seamline_cluster::Current;
 use seamline_core::erasure::Erasure;
 use seamline_core::lasting_erasure::{LastingErasure, RECORDS_PREFIX};
-use seamline_core::{Edit, Moment, Op, Row, Scope};
-use seamline_store::State;
+use seamline_core::{Edit, Moment, Op, Row};
 use seamline_store::disk::Result;
 
 use super::Clerk;
@@ -49,7 +47,8 @@ impl Sweeper {
         let last_row = self.last_row.take();
         let is_first_row = last_row.is_none();
         if let Some(lasting) = self.erasure.as_ref().filter(|it| state.hosts(it.scope))
-            && let Some((key, row)) = row_after(state, (lasting.scope, lasting.rows_prefix()), last_row)?
+            && let Some((key, row)) =
+                state.rows(lasting.scope, lasting.rows_prefix(), last_row.as_deref(), 1)?.pop()
         {
             // Not every eraser has written the dateline. A sale whose rows are all in an archive gets none.
             if is_first_row && !row.versions.is_empty() {
@@ -64,7 +63,7 @@ impl Sweeper {
             self.last_row = Some(key);
             return Ok(row.versions.iter().map(|version| version.value.len()).sum());
         }
-        match row_after(state, (root, RECORDS_PREFIX), self.last_record.take())? {
+        match state.rows(root, RECORDS_PREFIX, self.last_record.take().as_deref(), 1)?.pop() {
             Some((key, record)) => {
                 self.last_record = Some(key);
                 self.erasure = lasting_in(&record);
@@ -85,8 +84,9 @@ pub(super) fn is_bound(Edit { scope, key, op }: &Edit, current: &Current) -> Res
     if !key.starts_with("order/") {
         return Ok(false);
     }
-    let (records, mut last) = (LastingErasure::records_for(*scope, key), None);
-    while let Some((record_key, record)) = row_after(current.state, (current.topology.root, &records), last)?
+    let (records, mut last) = (LastingErasure::records_for(*scope, key), None::<String>);
+    while let Some((record_key, record)) =
+        current.state.rows(current.topology.root, &records, last.as_deref(), 1)?.pop()
     {
         let bytes = lasting_in(&record).and_then(|lasting| lasting.bytes_in((*scope, key), value));
         if bytes.is_some_and(|bytes| !bytes.is_empty()) {
@@ -99,17 +99,4 @@ pub(super) fn is_bound(Edit { scope, key, op }: &Edit, current: &Current) -> Res
 
 fn lasting_in(record: &Row) -> Option<LastingErasure> {
     LastingErasure::of(&Erasure::of_record(record)?)
-}
-
-fn row_after(
-    state: &State,
-    (scope, prefix): (Scope, &str),
-    after: Option<String>,
-) -> Result<Option<(String, Row)>> {
-    let mut next = None;
-    state.scan(scope, prefix, after.as_deref(), |stored| {
-        next = Some((stored.key.to_owned(), stored.decode()?));
-        Ok(ControlFlow::Break(()))
-    })?;
-    Ok(next)
 }

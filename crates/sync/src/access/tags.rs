@@ -3,8 +3,6 @@
 //! The record merges like any row, so a site with no uplink still enrols, by what it has heard. A device is recorded when it
 //! greets a server. That also covers the devices of earlier formats, and those whose record a restore has lost.
 
-use std::ops::ControlFlow;
-
 use seamline_cluster::Current;
 use seamline_core::{DeviceId, Dot, Edit, Group, Op, WriterId};
 use seamline_store::disk::Result;
@@ -34,12 +32,7 @@ pub(crate) fn note(device: DeviceId, current: &Current) -> Result<Option<Group>>
 
 /// Whether a newcomer's tag is on record only for other devices.
 pub fn is_tag_taken(device: DeviceId, current: &Current) -> Result<bool> {
-    let (root, mut is_known) = (current.topology.root, false);
-    if current.state.hosts(root) {
-        current.state.scan(root, &prefix(device), None, |_| {
-            is_known = true;
-            Ok(ControlFlow::Break(()))
-        })?;
-    }
+    let (root, state) = (current.topology.root, current.state);
+    let is_known = state.hosts(root) && !state.rows(root, &prefix(device), None, 1)?.is_empty();
     Ok(is_known && !is_recorded(device, current)?)
 }
