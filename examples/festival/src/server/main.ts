@@ -44,14 +44,14 @@ async function openHandheld(post: Handheld["post"], role: string): Promise<Handh
   return new Handheld(post, device, wifi);
 }
 
-/** It leaves alone what is listed already, so a price that the office has changed outlives a restart. */
+/** It leaves alone what has a price already, so a price that the office has changed outlives a restart. */
 async function putOnSale(office: Device): Promise<void> {
   const goods = GOODS.map(({ item, stock }) => ({ item, count: stock }));
   await office.stock.create(options.site, [{ item: STAGE.item, seats: ROWS }, ...goods]);
   const till = new Till(office);
-  const listed = new Set((await till.catalog()).map(({ item }) => item));
+  const priced = new Set((await till.catalog()).flatMap(({ item, price }) => (price === null ? [] : item)));
   for (const { item, label, price, admits } of [STAGE, ...GOODS]) {
-    if (!listed.has(item)) await till.setItem(options.site, item, { title: label, price, admits });
+    if (!priced.has(item)) await till.setItem(options.site, item, { title: label, price, admits });
   }
   await office.sync();
 }
