@@ -26,7 +26,7 @@ current pass, which a start that has ended cannot learn. The running one learns 
 There were two more ways for such an entry to arrive. A starting voter could have it in the old start's answer, so it now drops that answer and asks again. The model shows that, now that it also judges a force by each voter alone.
 And a voter could take the entry and the question in one turn, and answer from before the entry. So a running voter answers after it has written what it was sent. That one was found by reading, and has no test of its own.
 
-**What it cannot cover.** An operator who vouches for an old disk, or two disks lost at once. Those are beyond the [restart rule](../decisions/restart-rule.md), with or without a force. The hosts then raise an alarm and agree again, and one of the two decisions is dropped.
+**What it cannot cover.** An operator who vouches for an old disk, or two disks lost at once. Those are beyond the [restart rule](../decisions/restart-rule.md), with or without a force. The hosts then raise an alarm and agree again, and one of the two decisions is dropped. The seam has [forked](fork-1-two-decisions-with-one-number.md), so the cluster stops until it is restored.
 
 | option | why not |
 | --- | --- |
@@ -44,4 +44,4 @@ The passes add about 20 bytes to each message between voters. A starting voter t
 with the fail points `force-keeps-a-failed-proposal` and `emits-before-its-commit-is-noted`. And the scene of `outdated-leader-is-not-told`.
 `a_force_leaves_out_a_proposal_that_its_author_has_forgotten`, with `proposal-is-sent-before-its-sync`. And the scene of `late-grant-goes-back`.
 For a lost disk, the model's `a_force_gives_no_dot_to_two_decisions_although_a_leader_has_forgotten_one`, the test in `raft/passes.rs`, and the scenes of `entry-outlives-its-start` and `answer-outlives-its-start`.
-`hosts_raise_an_alarm_and_agree_again_if_a_force_has_kept_a_replaced_proposal` shows what follows a false vouch.
+`hosts_raise_an_alarm_stop_and_agree_again_if_a_force_has_kept_a_replaced_proposal` shows what follows a false vouch.

@@ -37,6 +37,27 @@ A model that had written none of them read every change to a test, an oracle, th
 | `scripts/test` runs steps side by side | Every test target, the examples' build, doc tests, fail points, workloads, cases, SDKs, browser and packages are still in it. A step that fails, or is not run, fails the whole. | As strict. The upgrade from 34 became its migration. |
 | Expected failures that became [limits](../decisions/what-cannot-be-prevented.md) | Each has a proof. | They stand, but for the emptied disk above. The one for a second refund rests on reading promise 10 as covering refunds. |
 
+## Later changes
+
+Another model read these, having written none of them, and ran each.
+
+| change | reason | verdict |
+| --- | --- | --- |
+| `formats::types` exempts the router's `Entry` | It is a cache's entry, with no encoding. The listings have it by its name alone. | As strict. The exemption names its first field, so both other `Entry` types, and `Availability`, are still checked. |
+| `newer_app` leaves `catalog/` out of the rows that it grows | Items are now listed by default. | As strict: it grows and counts the same four rows. |
+| `delivery`: a role that may only write learns that a row is gone | A restored till must not decline an archived sale. | Turned round for the absent key, on purpose. Such a role can now tell which of the keys that it may replace exist. It still gets no value but a settlement. |
+| `reservations`: the wait for a closed item asks for north's catalog | The root's item is listed too. | As strict. |
+| `reservations`: a restored till's unsold sale | Its role cannot see a namesake. | Stricter: the three old answers are required by the whole name, and `in_doubt` by the short one. No step asks the short name while a host is down. |
+| `lanes-1` revokes the first gateway, and reinstates it | Its replacement takes no new key before that. | An operator's step. One key still sells twice, and must raise the alarm. |
+| `locks-5` has a seventh server while the site is cut off | An order needs a majority. | The same assertion. The site's three hosts still miss their renewals. |
+| `retake-6` is removed | It forced with two of five. | Went with the feature. `K29-minority` requires the refusal in the same split, and `K29-forced-side` has its assertion for three of five, for 20 s instead of 15. |
+| `sealed_rights`: the sale past the allowance has a run of its own | The first run's second group was late, so no ordinary third could follow it. | A fault of the test. The same assertions. |
+
+That reader changed two more, which nobody else has read:
+
+- **`stolen_servers`' certificates are signed again, with their old date.** A first certificate is now dated by its token, so they were no longer due for renewal. One test waited in vain, and `only_a_key_that_has_enrolled_is_renewed_and_then_by_a_member` would have passed without its guard. No assertion changed.
+- **The scene of a force that keeps a replaced proposal** read the hosts' rows as a device. That seam has forked, so no device is answered. It now compares them as an operator, and also requires that every host has stopped.
+
 ## Gaps that are not new
 
 - `35/types.txt` lacks stored types that format 35 added, such as `Spares`, `MissedCut`, `Heritage` and `NotedChange`, and two keys that are no longer written. A comparison of the sources showed none of those types changed, but no test would notice.

@@ -267,14 +267,24 @@ pub(crate) fn a_starting_voter_copies_no_proposal_that_its_leader_has_since_lost
     )
 }
 
+/// One number then names two decisions, so the seam has forked.
 #[test]
-fn hosts_raise_an_alarm_and_agree_again_if_a_force_has_kept_a_replaced_proposal() -> Verdict {
+fn hosts_raise_an_alarm_stop_and_agree_again_if_a_force_has_kept_a_replaced_proposal() -> Verdict {
     let mut world = force_after_a_forgotten_proposal(ms(600))?;
     let counters = [1, 2, 3].map(|server| status(&world, server).counters);
     assert!(counters.iter().any(|it| it.digests_differed > 0), "the force has not kept the proposal");
     let is_alarmed = counters.iter().all(|it| it.digests_differed + it.overruled_decisions > 0);
     Rule::Alarm.require(is_alarmed, || "the hosts have differed in silence".into())?;
-    require_same_rows(&mut world)
+    let rows = world.inquire_rows(FIRST, scope("north")).expect("it serves");
+    assert!(!rows.is_empty());
+    for host in [FIRST, SECOND, THIRD] {
+        let is_stopped = world.doubt_at(host).is_some_and(|it| it.is_forked)
+            && world.inspect(host, scope("north")).is_err();
+        Rule::NoOversell.require(is_stopped, || format!("server {host} goes on after a fork"))?;
+        let is_same = world.inquire_rows(host, scope("north")).as_ref() == Some(&rows);
+        Rule::Convergence.require(is_same, || format!("server {host} has other rows"))?;
+    }
+    Ok(())
 }
 
 /// The third voter's disk has a term that nobody else has heard of, while the other two go on in theirs.

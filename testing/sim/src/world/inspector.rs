@@ -27,6 +27,17 @@ impl World {
         }
     }
 
+    /// The same as an operator reads them, who is answered even while no device is.
+    #[cfg(test)]
+    pub fn inquire_rows(&mut self, id: ServerId, scope: Scope) -> Option<Rows> {
+        let now = self.hosts[&id].machine.clock.read(self.now);
+        let server = self.host(id).server.as_mut()?;
+        let prefixes = vec![String::new(), key::SYSTEM.to_string()];
+        let read = Read { scope, keys: Vec::new(), prefixes, after: None };
+        let rows = read_whole(read, |read| server.inquire(&Inquiry::Read(read), now).ok())?;
+        Some(rows.iter().map(|keyed| (**keyed).clone()).collect())
+    }
+
     /// Tells the oracle which refunded units any server's books show to be free.
     pub(super) fn note_freed_units(&mut self) {
         for books in self.oracle.sales.awaited_books() {

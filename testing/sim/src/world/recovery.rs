@@ -40,18 +40,20 @@ impl World {
         Some(Missing::list(rows.iter().map(|keyed| (keyed.0.as_str(), &keyed.1))))
     }
 
+    /// What a server knows of lost history, if it runs.
+    pub fn doubt_at(&mut self, id: ServerId) -> Option<Doubt> {
+        let (root, incarnation) = (self.plan.topology.root, self.plan.topology.incarnation);
+        let now = self.hosts[&id].machine.clock.read(self.now);
+        let server = self.host(id).server.as_mut()?;
+        let rows = read_whole(Doubt::read(root, incarnation), |read| {
+            server.inquire(&Inquiry::Read(read), now).ok()
+        })?;
+        Some(Doubt::of_rows(incarnation, rows.iter().map(|it| (it.0.as_str(), &it.1))))
+    }
+
     /// Whether any server has begun a doubt, or has taken a seam for forked.
     pub fn has_doubted(&mut self) -> bool {
-        let (root, incarnation) = (self.plan.topology.root, self.plan.topology.incarnation);
-        self.servers().into_iter().any(|id| {
-            let now = self.hosts[&id].machine.clock.read(self.now);
-            let Some(server) = self.host(id).server.as_mut() else { return false };
-            let rows = read_whole(Doubt::read(root, incarnation), |read| {
-                server.inquire(&Inquiry::Read(read), now).ok()
-            });
-            let doubt = Doubt::of_rows(incarnation, rows.iter().flatten().map(|it| (it.0.as_str(), &it.1)));
-            doubt.count > 0 || doubt.is_forked
-        })
+        self.servers().into_iter().any(|id| self.doubt_at(id).is_some_and(|it| it.count > 0 || it.is_forked))
     }
 
     /// Gives up the devices that a server names, and no other.
