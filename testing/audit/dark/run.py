@@ -35,11 +35,43 @@ class Site:
         sold = till.call("sell", sale=f"{HOME}/{DAY}/box/{next(self.sales)}", lines=[PASS], codes=True)
         return sold and {"till": till, "sale": sold["sale"], "codes": [sold["codes"][0]["code"]], "busy": threading.Lock()}
 
+    def sell_in_advance(self) -> None:
+        """Before the clock starts, or a slow disk would leave no time for anything but selling."""
+        def sell_ten(till: Handheld) -> None:
+            for _ in range(10):
+                self.guests.extend(filter(None, [self.sell(till)]))
+
+        together([(sell_ten, till) for till in self.tills * 10])
+
+    def need_each_hint(self) -> None:
+        """Leads guests between two gates and a till, until a hint has decided each of three verdicts."""
+        decided = set()
+
+        def lead_a_guest() -> bool:
+            till, (first, second) = self.draw.choice(self.tills), self.draw.sample(self.gates, 2)
+            guest = self.sell(till)
+
+            def scan(gate: Handheld, leaves: bool = False) -> None:
+                time.sleep(0.5)
+                answer = gate.call("scan", code=guest["codes"][0], day=DAY, exit=leaves)
+                if answer["hinted_by"]:
+                    decided.add(answer["verdict"])
+
+            scan(first)
+            scan(second)
+            scan(second, leaves=True)
+            scan(first)
+            till.call("refund", sale=guest["sale"])
+            scan(second)
+            return decided >= {"duplicate", "admitted", "void"}
+
+        wait_until(lead_a_guest, "hints have decided each verdict")
+
     def visit(self, until, draw):
         """A guest does one thing at a time, so the record has each one's story in order."""
         while time.time() < until:
             time.sleep(draw.expovariate(25))
-            if len(self.guests) < 300 or draw.random() < 0.15:
+            if draw.random() < 0.15:
                 self.guests += filter(None, [self.sell(draw.choice(self.tills))])
             elif (guest := draw.choice(self.guests[-draw.choice([300, 10**9]):]))["busy"].acquire(blocking=False):
                 [deed] = draw.choices(["enter", "leave", "refund", "upgrade"], [70, 20, 6, 4])
@@ -123,9 +155,11 @@ def run(given, verdict):
         cluster.command("cluster", "set-roles", given.folder / "roles.toml")
         site = Site(cluster)
         site.wait_for_neighbours()
+        site.sell_in_advance()
         site.trade(5)
         with site.uplink_down():
             site.trade(given.seconds, [site.kill, site.cut_power, site.black_out, site.split, site.split_but_for_a_till])
+            site.need_each_hint()
         for handheld in site.all * 2:
             handheld.sync()
         for gate in site.gates:
