@@ -80,7 +80,7 @@ def start_devices(binary, folder):
         devices.append(Device(binary, DeviceFiles(data, None), token, f"{data}.log"))
         items = [{"item": "counted", "count": 200}, {"item": "seated", "seats": [[f"A{n}" for n in range(50)]]}]
         for scope in (home, "tour"):
-            assert devices[-1].call("create_items", scope=scope, items=items) is not None
+            devices[-1].insist("create_items", scope=scope, items=items)
         threading.Thread(target=edit_forever, args=(devices[-1], home, number), daemon=True).start()
     return devices
 

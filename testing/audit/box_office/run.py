@@ -67,7 +67,7 @@ class Run:
         for scope in SCOPES:
             kind = {"seats": [SEATS]} if scope in SITES else {"count": UNITS}
             items = [{"item": f"season-{season}", **kind} for season in self.seasons] + [{"item": CLOSING, "count": 1_000_000}]
-            assert self.offices["east"].call("create_items", scope=scope, items=items) is not None
+            self.offices["east"].insist("create_items", scope=scope, items=items)
         for till in self.tills:
             till.start()
         together([(till.wait_until_open,) for till in self.tills])

@@ -9,7 +9,7 @@ from pathlib import Path
 from ..rig.drivers import Driver
 from ..rig.hardware import Disk
 from ..rig.record import Recorder
-from ..rig.threads import together
+from ..rig.threads import together, wait_until
 from ..verdict import Verdict
 from . import clocks
 from .closing import PATIENCE_MS, Closing, must
@@ -53,7 +53,7 @@ class Run:
             staff.start()
         together([(staff.wait_until_open,) for staff in self.cluster.clients])
         plenty = PLENTY | {"count": 4000}
-        assert self.trade.create(self.offices[0], plenty, PATIENCE_MS)
+        wait_until(lambda: self.trade.create(self.offices[0], plenty, PATIENCE_MS), "there is stock")
         self.trade.items.append(plenty)
         assert must(self.mislaid, "hold", **PLENTY, count=7, wait_ms=60_000)["outcome"] == "held"
         self.mislaid.stop()

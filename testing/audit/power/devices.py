@@ -159,7 +159,7 @@ def drive(given):
         list(pool.map(lambda name: Seller(given, name).final(), [name for name in known if kind_of(name) == "gate"]))
     operator = Seller(given, f"operator.{given.name}", "operator")
     if given.phase == "stock":
-        assert operator.call("create_items", items=[{"item": ITEM, "count": STOCK}]) is not None
+        operator.device.insist("create_items", items=[{"item": ITEM, "count": STOCK}])
     else:
         operator.call("sync", timeout_ms=120_000)
         operator.call("stock", item=ITEM)

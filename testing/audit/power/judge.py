@@ -62,6 +62,7 @@ class Device:
                 self.answer(request, line["ok"])
             elif line:
                 may_wait = self.phase == "load" and line["error"]["code"] in ("unavailable", "not_held")
+                may_wait |= request["op"] == "create_items" and line["error"]["code"] == "unavailable"  # The set-up repeats it.
                 self.expect("answered", may_wait, *self.where, request, line)
         ended = lines[-1][2].get("ended") if lines[-1][1] == "remark" else None
         self.expect("answered", ended != "exit" or (self.holder is None and self.phase == "load"), *self.where, "exited")

@@ -8,6 +8,8 @@ import time
 import urllib.request
 from pathlib import Path
 
+from .threads import wait_until
+
 SCOPES = ("tour", "east", "west")
 
 
@@ -90,6 +92,18 @@ class JsonLines:
 
     def call(self, op, **fields):
         return self.answer(self.send(op, **fields))
+
+    def insist(self, op: str, **fields: object) -> None:
+        """For a set-up: repeats a request for as long as it is `unavailable`. Any other error is a failure."""
+        def is_done() -> bool:
+            request_id = self.send(op, **fields)
+            with self.changed:
+                self.changed.wait_for(lambda: request_id in self.answers or self.is_dead)
+                line = self.answers.pop(request_id, {})
+            assert "ok" in line or line.get("error", {}).get("code") == "unavailable", f"{op}: {line or 'the process ended'}"
+            return "ok" in line
+
+        wait_until(is_done, f"a server answers {op}")
 
     def kill(self):
         self.process.kill()

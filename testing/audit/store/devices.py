@@ -122,7 +122,7 @@ def create_stock(given):
     token = make_token(given.binary, given.cluster, "east", "operator", "operator")
     operator = Device(given.binary, DeviceFiles(given.data / "operator", None), token, given.record / "operator.log")
     for scope in SCOPES:
-        assert operator.call("create_items", scope=scope, items=CATALOG) is not None, f"no stock in {scope}"
+        operator.insist("create_items", scope=scope, items=CATALOG)
     operator.kill()
 
 

@@ -45,7 +45,7 @@ class Run:
 
     def open(self):
         for scope in SCOPES:
-            assert self.operators["east"].call("create_items", scope=scope, items=self.items) is not None
+            self.operators["east"].insist("create_items", scope=scope, items=self.items)
         assert self.operators["east"].call("watch", scope="tour", prefix="bulk/") is not None
         for _ in range(BULK_ROWS):
             self.workload.add_bulk(self.operators["east"])
@@ -56,7 +56,7 @@ class Run:
         for gateway in self.gateways:
             spawn(gateway.follow, "rows", 8)
             spawn(gateway.follow, "sales", 1)
-        assert self.operators["east"].call("create_items", scope="east", items=[{"item": SPARE_SEAT["item"], "seats": [SEATS]}]) is not None
+        self.operators["east"].insist("create_items", scope="east", items=[{"item": SPARE_SEAT["item"], "seats": [SEATS]}])
         self.spare_sale = self.sell_spare_seat()
         assert self.handhelds[0].call("sync", timeout_ms=60_000) is not None
 

@@ -26,7 +26,7 @@ class BoxOffice:
         for gate in self.gates.values():
             assert gate.call("watch_gate", day=DAY) is not None
         for name, till in self.tills.items():
-            assert till.call("create_items", items=[{"item": name, "count": HELD}]) is not None
+            till.insist("create_items", items=[{"item": name, "count": HELD}])
             self.hold_all(name, till)
         self.sellers = [spawn(self.sell_steadily, name) for name in self.tills]
 
