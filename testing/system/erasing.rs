@@ -308,11 +308,22 @@ async fn a_server_that_only_logged_the_sale_loses_the_name_too() {
 async fn one_command_erases_archived_sales_live_ones_and_late_notes_also_from_a_gateway() {
     let cluster = Cluster::start_tuned(3, SHORT_LOGS).await;
     let (_gateway, _shop) = Gateway::start(&cluster).await;
+    // A gateway empties SQLite's log into the main file a second after it starts. The names must come later, to stay in the log.
+    eventually("the gateway's first purge", async || {
+        memchr::memmem::find(&fs::read(cluster.path("web/changes.db")).unwrap(), b"north").is_some()
+    })
+    .await;
     let mut till = Staff::join(&cluster, "till", north()).await;
     till.ask(sell_to("ada", ADA)).await;
     till.ask(sell_to("bob", BOB)).await;
     till.ask(json!({ "op": "sync", "every_host": true })).await;
-    until_in_files(&cluster, ADA, &["web/changes.db-wal"]).await;
+    // Its view may be reset, as on a change of server, and it then purges again.
+    eventually("the gateway to record the name", async || {
+        ["web/changes.db-wal", "web/changes.db"]
+            .iter()
+            .any(|it| !files_with(&cluster.path(it), ADA).is_empty())
+    })
+    .await;
     till.go_offline(&cluster).await;
     till.ask(json!({ "op": "note", "sale": sale("bob"), "text": format!("ring {BOB}") })).await;
     till.ask(sell_to("live", BOB)).await;
