@@ -39,7 +39,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // server then meets its own earlier batches. Its log's assertion stops it before any device can see the harm.
     Guard::seeds("lane-id-from-disk", General, &[Soundness]),
     // After a gap in the lane log, the base that opens a later file does not stand in for what was lost.
-    Guard::seeds("base-hides-lost-batches", Outage, &[Progress]),
+    Guard::scene("base-hides-lost-batches", disks::logs_that_have_each_lost_another_batch_mend_each_other, &[Progress]),
     // A server goes on without a batch that no log has any more, once the floor has passed it.
     Guard::seeds("lost-batch-never-skipped", Outage, &[Progress]),
     // A checkpoint keeps the empty batches that end the log.
