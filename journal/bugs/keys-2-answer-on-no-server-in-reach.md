@@ -45,6 +45,19 @@ The first of those now also removes the dead server when it mends the cluster, s
 Both expected failures are ordinary tests now. The one for the middle of a run is **weaker**: it puts back files, and a seat is sold after the backup. As it was, it still fails, and is the limit below.
 It was first expected to pass with files alone, but an unlimited sale does not move the witness. Making it do so would add a sync to that sale.
 
-**The limit.** It takes two lost disks: the gateway's, lost or rolled back unnoticed, and that of one server with the answer, while the other server with it is silent. The alarm follows once the answer is back.
-`two_lost_disks_and_a_silent_server_can_give_a_key_a_second_answer_and_that_raises_an_alarm` is the old story, and pins that.
+**The limit.** It takes two lost disks: the gateway's, lost or rolled back unnoticed, and that of one server with the answer, gone back to an old copy, while the other server with it is silent. The alarm follows once the answer is back.
+`a_second_answer_after_a_snapshot_of_the_running_gateway_an_old_disk_and_a_silent_server_is_an_alarm` pins that.
 With only one disk lost, `a_gateway_with_old_files_or_none_keeps_a_key_while_one_server_with_it_is_dead_and_one_is_silent`.
+
+## An emptied disk
+
+The limit was first claimed for an emptied disk too, but a server can tell that. A directory that began empty lists the lanes that it opens, in the file `emptied`. If its cut has another lane of the same server, it has lost a disk.
+It then answers no consultation, so a gateway counts it as silent. That ends, and the file goes, once its cut has all that every member held. A founder and a newcomer have no such lane, and an ordinary restart has no such file, so none of them waits.
+
+Refusing every read of no rows was tried first. But a till asks another site for news with one before a refund, and would have missed that news. So a consultation is marked by an empty `after`, which older servers ignore.
+
+**Cost.** While one server has been emptied and another member has been silent since, a gateway may wait at its start, also at a site with no uplink. So do a device's move and its rereading of pending sales, if the emptied server hosts its home. `cluster replace` of the silent member ends that.
+
+**What is left.** Both the emptied server and the gateway's own must run this release. A server of which no peer in reach knows an earlier lane passes for a newcomer. A log that was damaged or deleted alone counts as an old copy.
+
+**Tests.** `gateway_keys::a_key_keeps_its_answer_through_a_snapshot_of_the_running_gateway_an_emptied_disk_and_a_silent_server` and the two after it, and the two tests of consultations in `founding::`.

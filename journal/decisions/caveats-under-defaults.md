@@ -59,3 +59,11 @@
 | Erasure misses unsynced sales, backups and absent devices. | proof | No server can change bytes that it cannot reach, and waiting for every device breaks promise 23. `erase` says where details stay: `doors-11`. See [past days](../../docs/past-days.md#erasing). |
 | A tampered device keeps withdrawn write permissions. | proof | Its group is byte for byte that of an honest device which was offline when the role was narrowed, and promise 38 keeps that. Servers count and log such groups, and `revoke` stops them. See [security](../../docs/security.md#changing-a-role). |
 | It sets its own prices. | proof | An honest till that was offline sells at an older price, or with no listing, and promise 9 keeps its sale. No server sees the cash. The ledger names the till. See [the box office](../../docs/box-office.md#the-catalog). |
+
+## The attack
+
+A model that had not written these verdicts attacked them, by reading alone. `nearby` stands: no refusal or wait helps a gate that hears nobody, though the same default also lets two tills pay one refund.
+A refund's day stands, since no sum is wrong. But a refund that names no `day` changes a day that may have been cashed up, and is missing from today's takings, so today's drawer is short with no warning.
+The verdict on the counted pass stands only in part. A line that says `unlimited` is never refused, so an offline till with no listing confirms such a pass with no code, although its listing admits. That one has a proof, in promise 10.
+A counted pass whose kind nobody has stated is also paid for and has no code, and there a refusal *would* help: `import` or the sale could require `admits`. It is a contract only because that would break every app and catalog that sells goods by count.
+"Counters wrap" is bounded rather than fixed. Nothing was found against the other verdicts.

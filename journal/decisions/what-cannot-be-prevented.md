@@ -17,7 +17,7 @@ A proof here has one form. Two runs leave the same bytes wherever the decision i
 | A restored till with no server sells a retry again | The first try came after the copy, or never. | It knows that it is restored, so it could wait. But offline a wait has no end, and is a refusal. That was [built and undone](../bugs/sales-2-restored-till-refuses-offline.md). | Both sales are in the books, and there is no third. |
 | It pays a refund again | It has paid since the copy, or has not. | As above. | Both payments are in the ledger, with an alarm. |
 | It sells a retry whose first try never left it | The first try is on no disk. | None: nothing differs from a run without it. | The till says that it was restored, and the retry is one whole sale. |
-| A gateway's key sells again | A snapshot of the running gateway and an old copy of one server are put back while another is silent. Or all lost power, and one server stayed dead. | A server with an *emptied* disk could say so, and the gateway could wait. So that way to lose the second disk is an open bug, but an old copy defeats the cure. Waiting in both runs keeps a gateway down after any power cut with no uplink, against promise 76. | An alarm names the key. In `gateway_keys.rs`. |
+| A gateway's key sells again | A snapshot of the running gateway and an old copy of one server are put back while another is silent. Or all lost power, and one server stayed dead. | A server with an *emptied* disk can tell, so [the gateway now waits for it](../bugs/keys-2-answer-on-no-server-in-reach.md#an-emptied-disk). But an old copy defeats that cure. Waiting in both runs keeps a gateway down after any power cut with no uplink, against promise 76. | An alarm names the key. In `gateway_keys.rs`. |
 | A till whose disk takes no change sells rights that it gave up | It heard of a restore and could record nothing, or it never heard. | Let rights expire, or drop them at each open: promises 20 and 42. | Those units stay frozen until an operator's flag. In `full_disks.rs`. |
 | A folder of 0.2.0 passes for restored after a power cut and a `chmod` | That release recorded only a time, which a `chmod` and a restore in place both move. | Trust the folder: a real restore then sells twice. | It gives up its rights. `so_is_a_backup_of_format_34_after_a_power_cut_in_that_format`. |
 | Raw rows show an upgrade whose sale was given up | The sale is on no disk. | Hide the upgrade: that loses a received edit. | Without the recovery's flag the cluster waits. With it, the books mark the sale, and raise an alarm. In `lost_sales.rs`. |

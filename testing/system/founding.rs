@@ -2,8 +2,11 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
+use seamline_core::ServerId;
 use seamline_server::SeamCondition;
+use tokio::time::timeout;
 
 use crate::harness::*;
 use crate::restoring::back_up;
@@ -73,6 +76,83 @@ async fn no_cluster_of_one_server_is_made_until_its_operator_accepts_that_a_rece
         output_of(command.arg("--accept-one-disk")).await;
         assert!(made.join("server-1.pem").exists());
     }
+}
+
+/// Founds a cluster whose server 4 dies before any other has heard from it. Of seven servers, it hosts nothing.
+async fn found_without_server_4(servers: u16) -> Cluster {
+    let mut cluster = Cluster::configure(servers).await;
+    cluster.set_linked(&[4], &Vec::from_iter((1..=servers).filter(|&it| it != 4)), false);
+    for server in 1..=servers {
+        cluster.spawn(server, cluster.server_command(server).arg("--found"));
+    }
+    eventually("server 4 to start", async || cluster.report(4).await.is_some()).await;
+    cluster.kill(4).await;
+    cluster.until_all_serve().await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_founder_or_a_newcomer_answers_consultations_while_a_member_is_dead_also_after_a_restart() {
+    let mut cluster = found_without_server_4(7).await;
+    let till = cluster.device("till", north()).await;
+    cluster.order(&format!("--no-wait add-server 8 --address {}", cluster.address(8))).await;
+    cluster.restart(8);
+    for server in [1, 8] {
+        let answers = async || till.catch_up_with(ServerId(server)).await.is_ok();
+        eventually("an answer", answers).await;
+        cluster.kill(server).await;
+        cluster.restart(server);
+        eventually("an answer after a restart", answers).await;
+    }
+}
+
+/// A till asks another site for news with a read of no rows, before it refunds that site's sale.
+#[tokio::test]
+async fn an_emptied_server_refuses_only_consultations_and_only_until_the_dead_member_is_replaced() {
+    let mut cluster = Cluster::start(5).await;
+    let till = cluster.device_at("till", south(), 5).await;
+    till.sync_with(ServerId(1)).await.unwrap();
+    cluster.kill(4).await;
+    cluster.kill(1).await;
+    fs::remove_dir_all(cluster.path("data-1")).unwrap();
+    cluster.restart(1);
+    cluster.until_all_serve().await;
+    cluster.set_linked(&[5], &[2, 3], false);
+    eventually("server 1 to answer a read", async || till.fetch(north(), &[], &[]).await.is_ok()).await;
+    assert!(till.catch_up_with(ServerId(1)).await.is_err(), "it may lack what only server 4 has");
+    cluster.set_linked(&[5], &[2, 3], true);
+    cluster.order("replace 4").await;
+    eventually("an answer", async || till.catch_up_with(ServerId(1)).await.is_ok()).await;
+}
+
+/// A known bug. A founder cannot have lost what the dead server sent it, but is counted as any server that has restarted.
+#[tokio::test]
+#[should_panic(expected = "the gateway waits for the dead founder")]
+async fn a_first_gateway_starts_although_a_server_died_as_the_cluster_was_founded() {
+    let cluster = found_without_server_4(7).await;
+    Gateway::prepare(&cluster).await;
+    let started = timeout(Duration::from_secs(25), Gateway::start_with_keys(&cluster, "web", "")).await;
+    assert!(started.is_ok(), "the gateway waits for the dead founder");
+}
+
+/// The same bug.
+#[tokio::test]
+#[should_panic(expected = "the dead founder is not shut out")]
+async fn a_server_that_died_as_the_cluster_was_founded_is_shut_out_when_it_is_replaced() {
+    let cluster = found_without_server_4(7).await;
+    let said = cluster.order("replace 4").await;
+    assert!(said.contains("is shut out"), "the dead founder is not shut out: {said}");
+}
+
+/// A known bug. A voter takes no part until it has heard from both others, so the seam never starts.
+#[tokio::test]
+#[should_panic(expected = "`replace` waits, and the seam is Some(Starting)")]
+async fn a_voter_that_died_as_the_cluster_was_founded_can_be_replaced() {
+    let cluster = found_without_server_4(4).await;
+    let replaced = timeout(Duration::from_secs(30), cluster.order("replace 4")).await;
+    let seams = cluster.report(2).await.unwrap().status.seams;
+    let condition = seams.iter().find(|seam| seam.scope == south()).map(|seam| seam.condition);
+    assert!(replaced.is_ok(), "`replace` waits, and the seam is {condition:?}");
 }
 
 /// Returns what the file said before.

@@ -267,12 +267,42 @@ async fn retry_after_server_1_has_lost_its_disk(taken: Taken) {
     assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
 }
 
-/// A known bug, what is left of K25. A server knows that its disk was emptied, so the gateway could wait.
 #[tokio::test]
-#[should_panic(expected = "it sold again")]
 async fn a_key_keeps_its_answer_through_a_snapshot_of_the_running_gateway_an_emptied_disk_and_a_silent_server()
  {
     retry_after_server_1_has_lost_its_disk(Taken::Running).await;
+}
+
+#[tokio::test]
+async fn it_does_so_also_if_the_emptied_server_has_restarted_and_the_gateway_syncs_through_it() {
+    let mut cluster = Cluster::start(5).await;
+    let (gateway, shop, snapshot, sold) = sell_behind_a_partition(&mut cluster, Taken::Running).await;
+    fs::remove_dir_all(cluster.path("data-1")).unwrap();
+    start_server_1_without_the_sale(&mut cluster).await;
+    cluster.kill(1).await;
+    start_server_1_without_the_sale(&mut cluster).await;
+    cluster.let_name_reach("web", &[1]);
+    let mend = async || cluster.set_linked(&[4], &[1, 2, 3, 5], true);
+    assert_one_answer((gateway, &shop), (&cluster, &snapshot), &sold, mend).await;
+}
+
+#[tokio::test]
+async fn a_gateway_starts_with_no_uplink_after_all_restart_although_a_host_once_lost_its_disk() {
+    let mut cluster = Cluster::start(5).await;
+    let (gateway, shop) = Gateway::start(&cluster).await;
+    let sold = sell_beer_for_a_receipt(&shop).await;
+    cluster.kill(1).await;
+    fs::remove_dir_all(cluster.path("data-1")).unwrap();
+    cluster.restart(1);
+    cluster.until_all_serve().await;
+    eventually("it to catch up", async || !cluster.path("data-1/emptied").exists()).await;
+    cluster.set_linked(&[1, 2, 3], &[4, 5], false);
+    for server in 1..=3 {
+        cluster.kill(server).await;
+    }
+    (1..=3).for_each(|server| cluster.restart(server));
+    let _gateway = gateway.restart(&cluster, Signal::SIGKILL, async {}).await;
+    assert_eq!(shop.post("/v1/sales", "key", &beer()).await.body, sold.body);
 }
 
 /// A limit. Nothing that the gateway can reach differs from a restart with one server dead.

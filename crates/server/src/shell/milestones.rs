@@ -6,8 +6,9 @@
 //! | `milestones` | how far the other servers have announced their own lanes | another server's rollback, if its `found` is shorter |
 //! | `milestones` | where the seams' log ended at its last sync | that log put back without the rest |
 //! | `shortened` | nothing | that a start has found that log put back, and the server has not been repaired since |
+//! | `emptied` | the lanes opened here, from an empty start until it has caught up with every member | a [lost disk](crate::emptied) |
 //!
-//! Each of these refuses a vouch, so a crash should not make a true disk look old. A server announces a batch only once its own
+//! Each of the others refuses a vouch, so a crash should not make a true disk look old. A server announces a batch only once its own
 //! disk has it. `milestones` is not synced, since an earlier one, or none, accuses nobody.
 
 use std::fs::{self, File};
@@ -23,6 +24,7 @@ use seamline_store::storage::Syncer;
 const FOUND_FILE: &str = "found";
 const MILESTONES_FILE: &str = "milestones";
 const SHORTENED_FILE: &str = "shortened";
+const EMPTIED_FILE: &str = "emptied";
 
 /// The name of a log's last file, and that file's length.
 type LogEnd = Option<(PathBuf, u64)>;
@@ -33,6 +35,8 @@ pub(super) struct Milestones {
     announced: Announced,
     /// Whether the seams' log has lost what it had synced.
     pub is_seam_log_shortened: bool,
+    /// The nonces in the file `emptied`, if there is one.
+    emptied: Option<Vec<u64>>,
 }
 
 #[derive(Clone)]
@@ -46,7 +50,7 @@ impl Announced {
 
 impl Milestones {
     /// Call it before anything is written to the directory.
-    pub fn read(directory: &Path) -> Self {
+    pub fn read(directory: &Path, was_empty: bool) -> Self {
         let bytes = |name| fs::read(directory.join(name)).unwrap_or_default();
         let milestones = bytes(MILESTONES_FILE);
         let ((synced_end, announced), _) =
@@ -62,6 +66,25 @@ impl Milestones {
             found: codec::decode_front(&bytes(FOUND_FILE)).unwrap_or_default().0,
             announced: Announced(Arc::new(Mutex::new(announced))),
             is_seam_log_shortened: is_found_short || directory.join(SHORTENED_FILE).exists(),
+            emptied: (was_empty || directory.join(EMPTIED_FILE).exists())
+                .then(|| codec::decode_front(&bytes(EMPTIED_FILE)).unwrap_or_default().0),
+        }
+    }
+
+    /// Notes a lane that is about to be opened. Returns all that were, if the directory began empty and has yet to catch up.
+    pub fn note_lane(&mut self, nonce: u64) -> Option<Vec<u64>> {
+        let nonces = self.emptied.as_mut()?;
+        nonces.push(nonce);
+        keep(&self.directory.join(EMPTIED_FILE), &codec::encode(nonces));
+        Some(nonces.clone())
+    }
+
+    /// Notes that the directory has caught up with every member since it was empty.
+    pub fn note_caught_up(&mut self) {
+        if self.emptied.take().is_some() {
+            // If the file outlasts this, the next start only catches up again.
+            let removed = fs::remove_file(self.directory.join(EMPTIED_FILE));
+            removed.and_then(|()| File::open(&self.directory)?.sync_all()).ok();
         }
     }
 

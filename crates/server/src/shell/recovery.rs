@@ -65,9 +65,9 @@ impl Recovery {
         let report =
             DiskReport { has_state_set_aside: directory.has_state_set_aside(), ..Default::default() };
         Self {
-            directory,
             starts: Starts::read(path, settings.id),
-            milestones: Milestones::read(path),
+            milestones: Milestones::read(path, directory.was_empty()),
+            directory,
             was_repaired: false,
             settings,
             clock,
@@ -80,16 +80,19 @@ impl Recovery {
 
     pub fn start(&mut self) -> Result<Run> {
         self.started_at = self.clock.now();
-        let (disk, syncers) = self.directory.open()?;
         #[allow(
             clippy::disallowed_methods,
             reason = "this is where the state machine's randomness comes from"
         )]
-        let settings =
-            Settings { seed: rand::random(), format: self.directory.format(), ..self.settings.clone() };
+        let seed = rand::random();
+        // The seed is the lane's nonce. The note comes first, since an opened directory is no longer empty.
+        let nonces = self.milestones.note_lane(seed);
+        let (disk, syncers) = self.directory.open()?;
+        let settings = Settings { seed, format: self.directory.format(), ..self.settings.clone() };
         let (mut server, log) = StorePart::start(settings, disk, self.clock.now())?;
         self.milestones.note_found(self.settings.id, log.held());
         server.is_seam_log_shortened = self.milestones.is_seam_log_shortened;
+        server.emptied = nonces.map(crate::emptied::Emptied::new);
         self.settings.found = false;
         (self.report.trouble, self.was_repaired) = (None, false);
         let counted = self.damaged.take();
