@@ -6,13 +6,14 @@
 
 **Fix.** A scope puts fingerprints into two drawers by turns. Once the newer has as many as the scope keeps tombstones, the host waits until every member's checkpoint has its cut, then until all have what they had by then, and then until it has what they
 had after that. No member's lane can then bring a namesake of anything in the older drawer, which it deletes a page at a time. Unlike the floor, this never leaves a member behind: see [bounds-3](bounds-3-absent-member.md).
+A removed server counts as a member until it is shut out.
 
 Hosts need not forget at one cut. What is deleted is added to one entry, so the sum that they compare stays that of every group, and [security-5](security-5-equal-digests.md) stays fixed. Copies, backups and scrubs check a fuller digest.
 A late group's fingerprint stays with its marks, since a copy of its device needs it to raise its mark.
 
 **Cost.** The format changes. A skipped group takes up to four lookups, and each fingerprint one deletion. Throughput was not measured. A host that always restarts within some four checkpoints never ends its wait.
 
-A namesake can still reach a lane so late through a server that was removed, or an old disk that is put back. Hosts cannot tell that from a repeat, so they have devices reload.
+A namesake can still reach a lane so late through an old disk that is put back, in a member or in a removed server. Hosts cannot tell that from a repeat, so they have devices reload.
 A removed server may have shown it to a gate, so that raises `GroupUnchecked`, which accuses nobody. An old disk brings honest repeats, as the simulator showed, and a batch that only it has was shown to nobody. So that only logs a warning.
 A first version gave up each wait after a fixed time, and never forgot anything if another member's checkpoints were much rarer.
 

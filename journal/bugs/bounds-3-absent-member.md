@@ -1,6 +1,6 @@
 # bounds-3: fingerprints grow while a member is away (open)
 
-**How it shows.** With one server switched off and not removed, every host's state grows by about 40 bytes for each group. It shrinks once that server is back or removed.
+**How it shows.** With one server switched off and not shut out, every host's state grows by about 40 bytes for each group. It shrinks once that server is back, or removed and shut out.
 
 **Cause.** A host [forgets a fingerprint](bounds-1-fingerprints.md) only when no member can have a namesake in its lane. One that is silent may be serving a forger on the far side of a partition.
 

@@ -157,9 +157,9 @@ def test_a_fork_is_noticed_however_long_a_member_was_away_with_its_history() -> 
     return_after_much_trade(is_replaced=False)
 
 
-@mark.bug("fork-5-removed", race=True)
+@mark.fixed("fork-5-removed")
 def test_so_it_is_if_that_server_was_replaced_meanwhile() -> None:
-    return_after_much_trade(is_replaced=not CONTROL)
+    return_after_much_trade(is_replaced=True)
 
 
 @mark.bug("fork-6", race=True)

@@ -9,7 +9,9 @@
 //! It sweeps once its own cut has all that they had at the end of that. Unlike the floor, it never leaves a member behind,
 //! since one that is cut off is just the one that may have a namesake.
 //!
-//! If one comes even so, with a server that was removed, its scope is [doubted](super::doubt).
+//! A removed server counts as a member until it is shut out, since its lane is heard until then.
+//!
+//! If a namesake comes even so, with an old disk, its scope is [doubted](super::doubt).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

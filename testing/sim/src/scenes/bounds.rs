@@ -124,9 +124,11 @@ pub(crate) fn a_forgery_is_noticed_after_a_partition_that_outlasts_the_logs() ->
     Rule::Alarm.require(is_named, || "the forger is not named".into())
 }
 
-/// The far side is removed alive, so the near one forgets. A till then brings its forged row across.
-#[test]
-fn a_forgery_that_removed_servers_bring_raises_an_alarm_and_leaves_no_row() -> Verdict {
+/// The far side is removed alive. A till then brings its forged row across, which must go. Returns a near host's counters.
+///
+/// The near side forgets only if the far one runs on empty disks for a while, and then gets its own back.
+#[cfg(test)]
+fn bring_a_forgery_by_removed_servers(is_forgotten: bool) -> Verdict<seamline_server::Counters> {
     use seamline_server::{Order, Overview};
 
     use crate::ousting::insist;
@@ -148,6 +150,17 @@ fn a_forgery_that_removed_servers_bring_raises_an_alarm_and_leaves_no_row() -> V
         world.with_app(gate, |app| Ok(app.run.replica.view().count(north, key).is_ok_and(|it| it > 0)))
     };
     assert!(has_row(&mut world, "row/of-3")?);
+    let mut disks = Vec::new();
+    if is_forgotten {
+        world.take_offline(gate, world.now + ms(130_000));
+        for server in ids(&[3, 4]) {
+            disks.push((server, world.snapshot(server)));
+            world.replace_disk(server, Default::default(), ms(1000));
+        }
+        world.links.rejoin();
+        overwrite_for(&mut world, 60)?;
+        world.links.divide(&ids(&[3, 4]), &ids(&[1, 2, 5]), false, FOR_GOOD);
+    }
     for leaver in ids(&[4, 3]) {
         let is_idle = |overview: &Overview| overview.duties(leaver).is_empty();
         insist(&mut world, ServerId(1), &Order::Drain(leaver, None), is_idle)?;
@@ -155,15 +168,44 @@ fn a_forgery_that_removed_servers_bring_raises_an_alarm_and_leaves_no_row() -> V
         insist(&mut world, ServerId(1), &Order::RemoveServer(leaver), is_removed)?;
     }
     overwrite_for(&mut world, 60)?;
+    disks.into_iter().for_each(|(server, disk)| world.replace_disk(server, disk, ms(0)));
     world.links.rejoin();
     world.handhelds[gate].confined_to = Some(ServerId(1));
     world.take_offline(gate, world.now);
     overwrite_for(&mut world, 60)?;
     world.run_for(ms(10_000))?;
     assert!(has_row(&mut world, "row/of-1")? && !has_row(&mut world, "row/of-3")?);
-    let counters = status(&world, 1).counters;
+    Ok(status(&world, 1).counters)
+}
+
+#[test]
+fn a_forgery_that_removed_servers_bring_raises_an_alarm_and_leaves_no_row() -> Verdict {
+    let counters = bring_a_forgery_by_removed_servers(true)?;
     assert_eq!((counters.unchecked_groups, counters.forged_groups), (1, 0));
     Ok(())
+}
+
+#[test]
+fn a_forger_is_named_however_long_removed_servers_were_away() -> Verdict {
+    let counters = bring_a_forgery_by_removed_servers(false)?;
+    assert_eq!((counters.unchecked_groups, counters.forged_groups), (0, 1));
+    Ok(())
+}
+
+#[test]
+fn state_stops_growing_once_a_dead_server_is_shut_out() -> Verdict {
+    use seamline_server::Order;
+
+    use crate::ousting::insist;
+
+    let (mut world, dead) = (stage_tills()?, ServerId(5));
+    world.cut_server_power(dead, FOR_GOOD);
+    insist(&mut world, ServerId(1), &Order::Drain(dead, None), |it| it.duties(dead).is_empty())?;
+    insist(&mut world, ServerId(1), &Order::RemoveServer(dead), |it| {
+        it.placement.removed.contains_key(&dead)
+    })?;
+    insist(&mut world, ServerId(1), &Order::ShutOut(dead), |it| it.placement.shut_out.contains(&dead))?;
+    require_bounded(&mut world)
 }
 
 /// A till's server seals its edit while cut off, and loses its disk. That disk is put back once the edit that the till
