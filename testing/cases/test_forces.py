@@ -135,7 +135,7 @@ def can_force(cluster: Cluster, scope: str) -> bool:
     return bool(eventually(lambda: cluster.command("cluster", "force-seam", scope, "--accept-selling-twice").worked, 30, 1))
 
 
-@mark.bug("force-loses-order-wiped")
+@mark.fixed("force-loses-order-wiped")
 def test_a_force_whose_majority_counts_an_empty_disk_loses_no_agreed_order() -> None:
     """Three of five members agree a new site, and die. One starts with an empty disk, or in the control with its own."""
     cluster = Cluster(is_proxied=True, spares=[4, 5])

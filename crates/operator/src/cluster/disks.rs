@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::Write;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use seamline_core::{Position, ServerId};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
@@ -49,6 +49,19 @@ impl Evidence {
         Some(format!("it started without writes which it had told server {witness} were on its disk"))
     }
 
+    /// Whether a server has run on another directory, and has not been repaired on this one. If it cannot be asked, any
+    /// restart may have been such a move.
+    fn may_have_lost_a_disk(&self, server: ServerId) -> bool {
+        let mut heard = self.0.values().filter_map(|it| it.starts.get(&server));
+        match self.0.get(&server).and_then(|it| it.starts.get(&server)) {
+            Some(own) => {
+                let was_repaired = own.split_first().is_some_and(|(first, rest)| rest.contains(first));
+                !was_repaired && heard.flatten().any(|start| !own.contains(start))
+            }
+            None => heard.any(|starts| starts.len() > 1),
+        }
+    }
+
     /// What shows that one of the servers in reach has an old disk, although nothing says which.
     ///
     /// All that a device is shown is on two disks. If two members are out of reach, those may be the two.
@@ -67,6 +80,26 @@ impl Evidence {
 fn has_stranger_since_repair(heard: &[Start], own: &[Start]) -> bool {
     let covered = own.iter().rposition(|start| *start == own[0]).map_or(own, |repaired| &own[..=repaired]);
     heard.iter().rev().take_while(|start| !covered.contains(start)).any(|start| !own.contains(start))
+}
+
+/// Fails if an order that most members took may now be only on the disks of absent ones. A force of the root would lose it.
+pub async fn ensure_no_order_is_out_of_reach(operator: &Operator<'_>) -> Result<()> {
+    let evidence = Evidence::gather(operator).await;
+    let overview = operator.overview();
+    let members = &overview.placement.topology.servers;
+    let (present, absent): (Vec<_>, Vec<_>) =
+        members.keys().partition(|it| overview.present.contains_key(it));
+    let forgetful = present.into_iter().filter(|&&it| evidence.may_have_lost_a_disk(it));
+    let forgetful = Vec::from_iter(forgetful.map(ServerId::to_string));
+    let absent = Vec::from_iter(absent.into_iter().map(ServerId::to_string));
+    ensure!(
+        absent.is_empty() || 2 * (absent.len() + forgetful.len()) <= members.len(),
+        "a force could lose an agreed order, since most members are absent ({}) or may have lost a disk ({}). Start the absent \
+         ones: with their own disks if those still exist, or else with empty ones",
+        absent.join(", "),
+        forgetful.join(", ")
+    );
+    Ok(())
 }
 
 /// The other members' starts, if each member has all that it ever received from `leaver`.

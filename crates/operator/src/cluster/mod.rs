@@ -259,6 +259,9 @@ async fn agree(
             let epoch = charter.with_context(|| format!("the cluster has no scope named {scope}"))?.epoch;
             operator.turn_to_host_of(scope);
             operator.ensure_majority().await?;
+            if scope == operator.overview().placement.topology.root {
+                disks::ensure_no_order_is_out_of_reach(operator).await?;
+            }
             Order::ForceSeam(scope, epoch)
         }
         Change::Recovery(edits, stock, json) => {
