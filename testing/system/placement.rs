@@ -21,16 +21,21 @@ pub async fn change(cluster: &Cluster, arguments: &str) -> String {
 
 /// Has the operator's orders reach only servers 1, 2 and 4 of five, which is just a majority.
 pub fn keep_orders_from_3_and_5(cluster: &Cluster) {
+    cluster.signal(4, Signal::SIGSTOP);
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-a").args(["data-4", "old-4"].map(|it| cluster.path(it))).status().unwrap().success());
+    cluster.signal(4, Signal::SIGCONT);
     cluster.set_linked(&[1, 2, 4], &[3, 5], false);
     cluster.let_name_reach("operator", &[1, 2, 4]);
 }
 
-/// Servers 1 and 2 die, and 4 loses its disk. So those orders are lost, and the rest have a majority but no leader.
+/// Servers 1 and 2 die, and 4 goes back to its disk from before the orders, which no server can tell. So those orders are lost, and the rest have a majority but no leader.
 pub async fn lose_the_orders(cluster: &mut Cluster) {
     for server in [1, 2, 4] {
         cluster.kill(server).await;
     }
     fs::remove_dir_all(cluster.path("data-4")).unwrap();
+    fs::rename(cluster.path("old-4"), cluster.path("data-4")).unwrap();
     cluster.set_linked(&[4], &[3, 5], true);
     cluster.restart(4);
     cluster.let_name_reach("operator", &[3, 4, 5]);
