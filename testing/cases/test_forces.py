@@ -1,5 +1,7 @@
 """A seam is forced while two of its voters are only cut off, or its leader must allow for that."""
 
+import shutil
+import signal
 import time
 
 from pytest import mark
@@ -137,8 +139,23 @@ def can_force(cluster: Cluster, scope: str) -> bool:
 
 @mark.fixed("force-loses-order-wiped")
 def test_a_force_whose_majority_counts_an_empty_disk_loses_no_agreed_order() -> None:
-    """Three of five members agree a new site, and die. One starts with an empty disk, or in the control with its own."""
+    force_with_a_lost_disk(is_old_copy=False)
+
+
+@mark.bug("force-loses-order-old-disk")
+def test_nor_does_one_that_counts_an_old_copy_of_a_disk() -> None:
+    force_with_a_lost_disk(is_old_copy=True)
+
+
+def force_with_a_lost_disk(is_old_copy: bool) -> None:
+    """Three of five members agree a new site, and die. One starts with an empty or old disk, or in the control with its own."""
     cluster = Cluster(is_proxied=True, spares=[4, 5])
+    first = cluster.servers[1]
+    if is_old_copy:
+        first.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.2)  # Every thread stops.
+        shutil.copytree(first.data, "old")
+        first.process.send_signal(signal.SIGCONT)
     cluster.split([1, 2, 4, "order", "till"], [3, 5])
     until(lambda: cluster.command("cluster", "add-scope", "east", "--hosts", "1,2,4", *cluster.network.proxy("order")).worked, 1)
     till = cluster.device("till", home="east")
@@ -146,7 +163,11 @@ def test_a_force_whose_majority_counts_an_empty_disk_loses_no_agreed_order() -> 
     till.sync().close()
     cluster.kill(1, 2, 4)
     cluster.network.split()
-    (cluster.start if CONTROL else cluster.empty_disk)(1)
+    if not CONTROL:
+        shutil.rmtree(first.data)
+        if is_old_copy:
+            shutil.move("old", first.data)
+    cluster.start(1)
     eventually(lambda: cluster.command("cluster", "force-seam", "tour", "--accept-selling-twice").worked, 60, 1)
     cluster.start(2, 4)
     until(cluster.serves)

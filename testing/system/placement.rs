@@ -22,6 +22,7 @@ pub async fn change(cluster: &Cluster, arguments: &str) -> String {
 /// Has the operator's orders reach only servers 1, 2 and 4 of five, which is just a majority.
 pub fn keep_orders_from_3_and_5(cluster: &Cluster) {
     cluster.signal(4, Signal::SIGSTOP);
+    std::thread::sleep(std::time::Duration::from_millis(200)); // Every thread stops.
     let mut copy = std::process::Command::new("cp");
     assert!(copy.arg("-a").args(["data-4", "old-4"].map(|it| cluster.path(it))).status().unwrap().success());
     cluster.signal(4, Signal::SIGCONT);
