@@ -26,6 +26,7 @@
 - [Caveats under default settings](caveats-under-defaults.md)
 - [Changes that made a check easier to pass](changes-taken-back.md)
 - [Changing the cluster while it sells](changing-the-cluster.md)
+- [Checks side by side](checks-side-by-side.md)
 - [Uploads keep the beat, and claims go ahead of it](claims-ahead-of-the-beat.md)
 - [Claims that outlive their customers](claims-that-outlive.md)
 - [What a device hands back as it is closed](closing-a-device.md)

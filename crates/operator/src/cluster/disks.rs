@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use seamline_core::{Position, ServerId};
+use seamline_core::{Position, Scope, ServerId};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAhead, Start, Testimony};
 
@@ -83,7 +83,10 @@ fn has_stranger_since_repair(heard: &[Start], own: &[Start]) -> bool {
 }
 
 /// Fails if an order that most members took may now be only on the disks of absent ones. A force of the root would lose it.
-pub async fn ensure_no_order_is_out_of_reach(operator: &Operator<'_>) -> Result<()> {
+pub async fn ensure_force_loses_no_order(operator: &Operator<'_>, scope: Scope) -> Result<()> {
+    if scope != operator.overview().placement.topology.root {
+        return Ok(());
+    }
     let evidence = Evidence::gather(operator).await;
     let overview = operator.overview();
     let members = &overview.placement.topology.servers;

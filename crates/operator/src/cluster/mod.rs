@@ -259,9 +259,7 @@ async fn agree(
             let epoch = charter.with_context(|| format!("the cluster has no scope named {scope}"))?.epoch;
             operator.turn_to_host_of(scope);
             operator.ensure_majority().await?;
-            if scope == operator.overview().placement.topology.root {
-                disks::ensure_no_order_is_out_of_reach(operator).await?;
-            }
+            disks::ensure_force_loses_no_order(operator, scope).await?;
             Order::ForceSeam(scope, epoch)
         }
         Change::Recovery(edits, stock, json) => {
