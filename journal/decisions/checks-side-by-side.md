@@ -11,3 +11,6 @@
 | cargo-nextest | Not tried. It is one more tool to install or compile, and runs no doc tests. |
 
 **A wrong guess.** We expected many flaky failures from starting everything at once. At ten times as many runnable threads as cores, the only ones were set-ups that tried `create_items` once. They now repeat it, as any caller must.
+
+**Measured.** One cold run on 32 cores took 22 minutes, which misses the goal of 20. The three old releases were built at the lowest priority, so the cases began at 807 s and not at 472. They now have the usual priority, which has not been timed.
+The last 7 minutes were the browser's tests and then the packages, which share the SDKs' folders and so run in turn.

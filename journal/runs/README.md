@@ -20,6 +20,7 @@
 - [Benchmarks up to 0.1.0](benchmarks-before-0.1.0.md)
 - [The check of the first fixes](check-of-the-first-fixes.md)
 - [The check of the last fixes](check-of-the-last-fixes.md)
+- [The check after five mechanisms were taken away](check-of-the-removals.md)
 - [The check of the fixes of restores, gates, tills and stock](check-of-the-second-fixes.md)
 - [The check of the fixes of stalls](check-of-the-third-fixes.md)
 - [The checks before 0.1.0](checks-before-0.1.0.md)

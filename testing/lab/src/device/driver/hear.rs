@@ -74,11 +74,11 @@ impl Driver {
         if is_recorded {
             self.venue.recorder.got(self.index, line.clone());
         }
+        // An earlier release may lack a field, and these have somebody to tell.
+        let may_be_unknown = matches!(purpose, Purpose::Dialect | Purpose::Call(_));
         let answer = match (output.ok, output.error) {
             (Some(ok), None) => Ok(ok),
-            (None, Some(failure)) if failure.code != "bad_request" || matches!(purpose, Purpose::Dialect) => {
-                Err(failure)
-            }
+            (None, Some(failure)) if failure.code != "bad_request" || may_be_unknown => Err(failure),
             _ => bail!("the device and the lab disagree about JSON lines"),
         };
         let explain = |Failure { code, message }| anyhow!("{code}: {message}");
