@@ -127,6 +127,11 @@ enum Command {
         /// The record's folder, as `run` or `merge` left it
         record: PathBuf,
     },
+    /// Print where a run's time went: each leg against its floor, what the machines did, and who came last
+    Times {
+        /// The record's folder, as `run` or `merge` left it
+        record: PathBuf,
+    },
 }
 
 #[derive(Args)]
@@ -240,6 +245,7 @@ fn execute(command: Command) -> Result<bool> {
             gather(&records, &output.record())?;
             output.judge()
         }
+        Command::Times { record } => report::explain(&record).map(|tables| print!("{tables}")).map(|()| true),
         Command::Table { record } => report::tabulate(&record, std::io::stdout().lock()).map(|()| true),
     }
 }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::ServerTimings;
 use crate::machine::Exit;
+use crate::machine::usage::CoreTimes;
 use crate::network::Lateness;
 use crate::workload::Cause;
 use crate::world::{ActionId, DeviceIndex, ItemIndex, Kind, Line, Node, ReturnedUnit, SiteIndex};
@@ -50,7 +51,7 @@ pub struct HostTimings {
 pub struct HostSample {
     pub at_s: f64,
     pub lab_cpu_s: f64,
-    pub machine_cpu_s: f64,
+    pub cores: CoreTimes,
     pub machine_written_bytes: f64,
     /// What its proxy has carried between servers.
     pub link_bytes: f64,

@@ -51,6 +51,14 @@ fn two_hosts_run_every_fault_and_their_merged_record_keeps_the_promises() {
         assert!(report[key].is_number(), "{key} was not measured");
     }
     assert!(std::fs::read_to_string(directory.path().join("out.html")).unwrap().contains("wipe server-"));
+
+    let times = String::from_utf8(lab(&["times", "out.record"]).output().unwrap().stdout).unwrap();
+    for row in
+        ["tap to gate |", "with servers: idle |", "computes, %: merge |", "wait, ms: upload_to_receipt |"]
+    {
+        let cells = times.split_once(row).expect(&times).1;
+        assert!(cells.starts_with(' ') && cells[1..].starts_with(|it: char| it.is_ascii_digit()), "{times}");
+    }
 }
 
 #[test]

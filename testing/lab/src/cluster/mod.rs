@@ -1,6 +1,7 @@
 //! A cluster of real servers, made and driven through the `seamline` command alone.
 
 mod local;
+mod meters;
 mod server;
 pub(crate) mod status;
 
@@ -15,6 +16,7 @@ use seamline_link::Authority;
 
 use crate::world::{Fleet, ROOT, ServerIndex};
 pub use local::LocalCluster;
+pub use meters::Meters;
 pub use server::{Endpoints, ServerHandle, ServerSample, ServerTimings};
 pub use status::Status;
 

@@ -10,12 +10,13 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Cluster, Status};
+use super::{Cluster, Meters, Status};
 use crate::clock::{Clock, wake_at};
 use crate::machine::{Blow, Exit, Process, Starvation, StarvationMeter, Supervisor, usage};
 use crate::world::{ServerIndex, ServerLoad};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const METERS_INTERVAL: Duration = Duration::from_secs(3);
 /// A server that takes longer than this over its status is taken not to have answered.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How busy a seam is, is judged over this many samples.
@@ -39,6 +40,9 @@ pub struct ServerTimings {
     pub server: ServerIndex,
     /// In order of time.
     pub samples: Vec<ServerSample>,
+    /// In order of time. A build with no such metrics has empty ones.
+    #[serde(default)]
+    pub meters: Vec<Meters>,
     /// The most memory that any of its runs had resident.
     pub peak_resident_bytes: u64,
     /// The size of its files when it was stopped.
@@ -120,6 +124,7 @@ impl ServerHandle {
         let nothing = ServerTimings {
             server: index,
             samples: Vec::new(),
+            meters: Vec::new(),
             peak_resident_bytes: 0,
             disk_bytes: 0,
             exits: Vec::new(),
@@ -128,10 +133,11 @@ impl ServerHandle {
         let (supervisor, status) = (Supervisor::new(process), watch::Sender::default());
         let admin = Admin {
             client: reqwest::Client::builder().no_proxy().timeout(STATUS_TIMEOUT).build()?,
-            url: format!("http://{}/status", at.admin),
+            url: format!("http://{}", at.admin),
             token: std::fs::read_to_string(cluster.file("monitor.token"))?,
         };
         let polling = poll_status(admin.clone(), status.clone());
+        let metering = poll_meters(admin.clone(), clock.clone(), publisher.clone());
         let (started, process_id) = watch::channel(None);
         let server = Server {
             supervisor,
@@ -144,7 +150,11 @@ impl ServerHandle {
             timings: publisher,
         };
         let task = tokio::spawn(async move {
-            tokio::select! { outcome = server.run(inbox) => outcome, outcome = polling => outcome }
+            tokio::select! {
+                outcome = server.run(inbox) => outcome,
+                outcome = polling => outcome,
+                never = metering => never,
+            }
         });
         Ok(Self { index, admin, process_id, blows, timings, task: AbortOnDropHandle::new(task) })
     }
@@ -182,7 +192,7 @@ impl ServerHandle {
 
     /// All of its status, asked for now.
     pub async fn whole_status(&self) -> Result<serde_json::Value> {
-        Ok(serde_json::from_slice(&self.admin.status().await?)?)
+        Ok(serde_json::from_slice(&self.admin.get("status").await?)?)
     }
 
     /// The process id of its latest run.
@@ -271,9 +281,9 @@ impl Server {
 }
 
 impl Admin {
-    async fn status(&self) -> reqwest::Result<Bytes> {
+    async fn get(&self, page: &str) -> reqwest::Result<Bytes> {
         self.client
-            .get(&self.url)
+            .get(format!("{}/{page}", self.url))
             .bearer_auth(self.token.trim())
             .send()
             .await?
@@ -287,8 +297,20 @@ impl Admin {
 async fn poll_status(admin: Admin, latest: watch::Sender<Option<Status>>) -> Result<()> {
     loop {
         let next = Instant::now() + SAMPLE_INTERVAL / 2;
-        let status = admin.status().await.ok().map(|body| serde_json::from_slice(&body)).transpose();
+        let status = admin.get("status").await.ok().map(|body| serde_json::from_slice(&body)).transpose();
         latest.send_replace(anyhow::Context::context(status, "a server's status is not as the lab expects")?);
         tokio::time::sleep_until(next).await;
+    }
+}
+
+async fn poll_meters(admin: Admin, clock: Clock, timings: watch::Sender<ServerTimings>) -> ! {
+    loop {
+        tokio::time::sleep(METERS_INTERVAL).await;
+        if clock.now_s().is_finite()
+            && let Ok(body) = admin.get("metrics").await
+        {
+            let meters = Meters::parse(clock.now_s(), &String::from_utf8_lossy(&body));
+            timings.send_modify(|timings| timings.meters.push(meters));
+        }
     }
 }

@@ -73,7 +73,7 @@ impl Venue {
         Some(HostSample {
             at_s: self.clock.now_s(),
             lab_cpu_s: usage::cpu_time(std::process::id())?.as_secs_f64(),
-            machine_cpu_s: usage::machine_cpu_time()?.as_secs_f64(),
+            cores: usage::CoreTimes::read()?,
             machine_written_bytes: usage::machine_written_bytes()? as f64,
             link_bytes: self.proxy.link_bytes() as f64,
             proxy_lateness: self.proxy.take_lateness(),
@@ -119,7 +119,7 @@ fn summary(
         "{} online | {work} | cores: lab {:.1}, machine {:.1} | disk {:.0} MB/s",
         counts[Count::Connected as usize],
         (now.lab_cpu_s - then.lab_cpu_s) / span_s,
-        (now.machine_cpu_s - then.machine_cpu_s) / span_s,
+        (now.cores.busy_s() - then.cores.busy_s()) / span_s,
         (now.machine_written_bytes - then.machine_written_bytes) / span_s / f64::from(1 << 20),
     )
 }

@@ -5,6 +5,46 @@ use std::time::Duration;
 
 use procfs::process::{Process, Stat, all_processes};
 use procfs::{CurrentSI, KernelStats};
+use serde::{Deserialize, Serialize};
+
+/// What all the machine's cores have spent their time on.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each field is named for what it holds")]
+pub struct CoreTimes {
+    pub user_s: f64,
+    pub system_s: f64,
+    pub interrupts_s: f64,
+    /// Idle, while some thread waited for a disk.
+    pub disk_s: f64,
+    pub idle_s: f64,
+    pub stolen_s: f64,
+}
+
+impl CoreTimes {
+    /// Since the machine started.
+    pub fn read() -> Option<Self> {
+        let total = KernelStats::current().ok()?.total;
+        let seconds = |ticks| from_ticks(ticks).as_secs_f64();
+        Some(Self {
+            user_s: seconds(total.user + total.nice),
+            system_s: seconds(total.system),
+            interrupts_s: seconds(total.irq? + total.softirq?),
+            disk_s: seconds(total.iowait?),
+            idle_s: seconds(total.idle),
+            stolen_s: seconds(total.steal?),
+        })
+    }
+
+    /// The time in which they ran anything.
+    pub fn busy_s(&self) -> f64 {
+        self.user_s + self.system_s + self.interrupts_s
+    }
+
+    /// All of it.
+    pub fn total_s(&self) -> f64 {
+        self.busy_s() + self.disk_s + self.idle_s + self.stolen_s
+    }
+}
 
 /// The CPU time that a process has used, in user and kernel mode, over all its threads.
 pub fn cpu_time(id: u32) -> Option<Duration> {
@@ -19,12 +59,6 @@ pub fn family_cpu_time(id: u32) -> Option<Duration> {
     let all = all_processes().ok()?.flatten().flat_map(|process| process.stat());
     let children: u64 = all.filter(|stat| stat.ppid == parent.pid).map(|stat| ticks(&stat)).sum();
     Some(from_ticks(ticks(&parent) + children))
-}
-
-/// The CPU time that all the machine's cores have spent on anything.
-pub fn machine_cpu_time() -> Option<Duration> {
-    let total = KernelStats::current().ok()?.total;
-    Some(from_ticks(total.user + total.nice + total.system + total.irq? + total.softirq?))
 }
 
 /// How much the machine has written to its disks.

@@ -32,6 +32,7 @@ pub(super) struct Arrival {
     /// Whether it was on its way during the part of a server fault's window that tap to gate leaves out.
     pub is_in_window: bool,
     pub has_claimed: Option<bool>,
+    pub legs_s: [f32; 3],
     pub longest_leg: Leg,
     /// The lab host of the device at which that leg ended.
     pub host: u16,
@@ -147,6 +148,7 @@ impl Arrivals {
                     what: What::Sale(action.source),
                     is_in_window: touches(&windows, &waiting(action)),
                     has_claimed: None,
+                    legs_s: [f32::INFINITY, 0.0, 0.0],
                     longest_leg: Leg::Rights,
                     host: run.world.fleet[till].host as u16,
                 };
@@ -244,6 +246,7 @@ fn at_gate(
                 what,
                 is_in_window: touches(&windows),
                 has_claimed: action.has_claimed,
+                legs_s: Leg::lengths_s(action, seen_s).map(|length_s| length_s as f32),
                 longest_leg,
                 host: run.world.fleet[waiter].host as u16,
             });

@@ -86,7 +86,7 @@ fn add_cpu(run: &Run, report: &mut Report) {
             run.devices.iter().filter(|timings| run.world.fleet[timings.device].is_gate() == are_gates);
         Some(chosen.map(|timings| timings.cpu_s).sum())
     };
-    let machine_s = hosts_total(run, |sample| sample.machine_cpu_s, &traffic);
+    let machine_s = hosts_total(run, |sample| sample.cores.busy_s(), &traffic);
     let lab_s = hosts_total(run, |sample| sample.lab_cpu_s, &traffic);
     let parts =
         [("servers", servers_s), ("gates", devices_s(true)), ("tills", devices_s(false)), ("lab", lab_s)];
@@ -99,7 +99,7 @@ fn add_cpu(run: &Run, report: &mut Report) {
     }
     report.note("cores_available", run.hosts.iter().map(|host| host.cores).sum::<usize>());
     let busy_share = run.hosts.iter().map(|host| {
-        let cpu_s = growth(host.samples.iter().map(|sample| (sample.at_s, sample.machine_cpu_s)), &traffic)?;
+        let cpu_s = growth(host.samples.iter().map(|sample| (sample.at_s, sample.cores.busy_s())), &traffic)?;
         ratio(cpu_s, host.cores as f64 * run.duration_s())
     });
     report.note_figure("busiest_host_cpu_share", worst(busy_share));

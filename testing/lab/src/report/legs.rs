@@ -26,18 +26,18 @@ pub(super) enum Leg {
 impl Leg {
     pub const ALL: [Self; 4] = [Self::Rights, Self::Till, Self::Receipt, Self::Gate];
 
-    /// The longest leg of a confirmed action. If it never showed, that is the leg that never ended.
-    pub fn longest(action: &Action, seen_s: f64) -> Self {
+    /// How long a confirmed action took until its answer, from then until its receipt, and from then until it showed.
+    pub fn lengths_s(action: &Action, seen_s: f64) -> [f64; 3] {
         // A gate may hear of a sale before its till has reported the receipt, or even the confirmation.
         let confirmed_s = action.confirmed_s.min(seen_s);
         let received_s = action.confirmation_received_s.clamp(confirmed_s, seen_s);
+        [confirmed_s - action.scheduled_s, received_s - confirmed_s, seen_s - received_s]
+    }
+
+    /// The longest of those. If it never showed, that is the leg that never ended.
+    pub fn longest(action: &Action, seen_s: f64) -> Self {
         let first = if action.has_claimed == Some(false) { Self::Till } else { Self::Rights };
-        let legs = [
-            (first, confirmed_s - action.scheduled_s),
-            (Self::Receipt, received_s - confirmed_s),
-            (Self::Gate, seen_s - received_s),
-        ];
-        legs.into_iter()
+        std::iter::zip([first, Self::Receipt, Self::Gate], Self::lengths_s(action, seen_s))
             .reduce(|longest, leg| if leg.1 > longest.1 { leg } else { longest })
             .map_or(first, |leg| leg.0)
     }
@@ -101,7 +101,7 @@ pub(super) fn slow_ms(run: &Run) -> f64 {
     expected.and_then(|bound| bound.max).unwrap_or(SLOW_MS_DEFAULT)
 }
 
-fn calm_sales(site: &[Arrival]) -> impl Iterator<Item = &Arrival> {
+pub(super) fn calm_sales(site: &[Arrival]) -> impl Iterator<Item = &Arrival> {
     site.iter().filter(|arrival| arrival.is_sale() && !arrival.is_in_window)
 }
 

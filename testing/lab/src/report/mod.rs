@@ -22,6 +22,7 @@ mod strain;
 mod table;
 mod tills;
 mod timeline;
+mod times;
 
 use std::fs;
 use std::path::Path;
@@ -68,6 +69,11 @@ pub fn judge(record: &Path, output: &Path, show_early: impl FnOnce(&Report)) -> 
 /// Writes every action of the record in a folder as a row of CSV.
 pub fn tabulate(record: &Path, output: impl std::io::Write) -> Result<()> {
     table::write(&Run::read(record)?, output)
+}
+
+/// Says where the time of the run in a folder went, in Markdown.
+pub fn explain(record: &Path) -> Result<String> {
+    Ok(times::render(&Run::read(record)?))
 }
 
 /// The value that so large a share of the values are at or below.

@@ -207,7 +207,7 @@ fn cores(run: &Run) -> Chart<'static> {
         Series { name, values: seconds.map(|second| cpu_s(&(second..second + 1.0))).collect() }
     };
     let series = vec![
-        series("whole machines", &|span| cost::hosts_total(run, |sample| sample.machine_cpu_s, span)),
+        series("whole machines", &|span| cost::hosts_total(run, |sample| sample.cores.busy_s(), span)),
         series("servers", &|span| run.servers.iter().map(|server| cost::server_cpu_s(server, span)).sum()),
         series("the lab", &|span| cost::hosts_total(run, |sample| sample.lab_cpu_s, span)),
     ];

@@ -51,7 +51,7 @@ pub(super) fn proxy_lateness_ms(run: &Run, share: f64, span: &Range<f64>) -> Opt
     }))
 }
 
-fn share(server: &ServerTimings, lost_s: fn(Starvation) -> f64, span: &Range<f64>) -> Option<f64> {
+pub(super) fn share(server: &ServerTimings, lost_s: fn(Starvation) -> f64, span: &Range<f64>) -> Option<f64> {
     let totals = server.samples.iter().filter_map(|sample| Some((sample.at_s, lost_s(sample.starvation?))));
     Some((growth(totals, span)? / (span.end - span.start)).min(1.0))
 }
