@@ -6,7 +6,7 @@
 use crate::Shape;
 use crate::limits::{
     CLAIMS_MAX, KEY_BYTES_MAX, LOST_EDITIONS_MAX, LOST_SCOPES_MAX, READ_TARGETS_MAX, RUNS_MAX,
-    SEALS_ASKED_MAX, SHAPES_MAX, SHAPES_NESTED_MAX, UPLOAD_WINDOW_GROUPS,
+    SEALS_ASKED_MAX, SEATS_MAX, SHAPES_MAX, SHAPES_NESTED_MAX, UPLOAD_WINDOW_GROUPS,
 };
 use crate::nearby::{ADDRESSES_MAX, CHECK_IN_REVOCATIONS_MAX};
 use crate::protocol::{Bookmark, Hello, Read, ToServer};
@@ -66,6 +66,10 @@ impl ToServer {
             Self::Scrub(_, scrub) => check_key(&scrub.erasure.key),
             Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),
             Self::TopUps(top_ups) => at_most(CLAIMS_MAX, "top-ups in a message", top_ups.len()),
+            Self::AskLease(ask) => {
+                at_most(SEATS_MAX, "shortages in a request for a lease", ask.shortages.len())?;
+                ask.shortages.iter().flatten().chain([&ask.item]).try_for_each(|name| check_key(name))
+            }
             Self::AskForSeals(keys) => {
                 at_most(SEALS_ASKED_MAX, "rights to be sealed", keys.len())?;
                 keys.iter().try_for_each(|key| check_key(key))
@@ -102,6 +106,7 @@ impl ToServer {
             | Self::Clock(_)
             | Self::Consult(..)
             | Self::HearAll(..)
+            | Self::LeasesEnded(_)
             | Self::Cancel(..) => Ok(()),
         }
     }

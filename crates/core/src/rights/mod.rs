@@ -60,6 +60,7 @@
 
 mod allowance;
 mod claim;
+mod lease;
 mod ledger;
 mod pages;
 mod parties;
@@ -73,6 +74,7 @@ mod top_up;
 
 pub use allowance::Allowance;
 pub use claim::{Claim, ClaimId, Refusal, Shortage, Want, is_settlement};
+pub use lease::{Lease, LeaseAsk, LeasedStock};
 pub use ledger::{
     CLOSED_PREFIX, DEBT_PREFIX, Enrolment, ITEM_PREFIX, Item, LOST_SEATS_PREFIX, Lent, Loan, OPEN_PREFIX,
     SeatMap, TWICE_PREFIX, Terms,

@@ -103,11 +103,13 @@ impl Cost {
             ToServer::Report(report) => Self::of_bytes(codec::encoded_len(report)),
             ToServer::Past(_) | ToServer::IsBackedUp(_) => Self::of_time(LOOKUP_NS),
             ToServer::CheckIn(check_in) => Self::of_time((1 + check_in.revocations.len()) * CHECK_IN_NS),
+            ToServer::AskLease(ask) => Self::of_time(LOOKUP_NS + ask.shortages.len() * SEAT_NS),
             ToServer::Timings(_) => Self::of_time(TIMINGS_NS),
             ToServer::Applied(_)
             | ToServer::Heartbeat
             | ToServer::Ping
             | ToServer::Cancel(..)
+            | ToServer::LeasesEnded(_)
             | ToServer::Consult(..)
             | ToServer::HearAll(..)
             | ToServer::Backlog(_)
