@@ -9,6 +9,14 @@
 **Fix.** A call that finds the last sync failed first [repeats it](../../crates/device/src/shell/recheck.rs) on a thread of its own, and goes on if that succeeds. Letting the edit in unchecked would have had it wait for room, where it must fail and save nothing.
 Since more threads now sync, the disk itself remembers a failed `fsync`, and fails every later sync.
 
-**Cost.** While the disk fails, each call tries one write. If that is slow, a call waits up to 0.5 s, and the next second's calls go by the old error.
+**It came back on a busy machine,** once in four whole runs of the tests, in up to three ways.
 
-**Test.** `full_disks::a_till_whose_sync_has_failed_sells_as_soon_as_there_is_room`.
+| what happened | now |
+| --- | --- |
+| One try took over 50 ms to fail, so the next second's calls did not try at all. That was meant to spare them a disk that fails slowly, but a thread that waits for a core looks the same. | The calls share an allowance of 2 s, which is earned back in 20. They go by the old error only while it is spent. |
+| A try that was going to succeed took over 0.5 s, so its call was refused. | A call waits for 2 s. |
+| The driver's own sync had failed before there was room, and said so only after a call's had succeeded. | Such a sync is repeated at once, and its failure refuses nothing. |
+
+**Cost.** While the disk fails, each call tries one write. If that is slow, calls wait for some 2 s in all, and then for a tenth of the time.
+
+**Test.** `full_disks::a_till_whose_sync_has_failed_sells_as_soon_as_there_is_room`, those in `recheck.rs`, and `a_failure_that_is_reported_after_the_disk_has_worked_again_refuses_no_call`.

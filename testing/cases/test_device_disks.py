@@ -1,11 +1,12 @@
 """A device whose disk is too small, hangs, or is damaged."""
 
+import resource
 import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, ENTRY, NEW, Cluster, eventually, expect, line, result, run
-from cases.rig.disks import hang_disk, noise, small_disk
+from cases.rig import CONTROL, ENTRY, NEW, Cluster, eventually, expect, line, result, run, until
+from cases.rig.disks import hang_disk, inject, noise, small_disk
 
 
 @mark.fixed("handheld-6-overfull")
@@ -88,3 +89,19 @@ def test_a_gateway_answers_while_its_disk_hangs():
     tracer.kill()
     expect(status in ((200, 202) if CONTROL else (500,)), f"the answer is {status}")
     expect(eventually(lambda: gateway.call("/v1/sales", sale, "first")[1].get("outcome") == "confirmed", 20), "the retry fails")
+
+
+@mark.fixed("seals-7")
+@mark.needs("strace")
+def test_an_edit_is_saved_as_soon_as_there_is_room_although_the_last_one_failed_slowly() -> None:
+    till = Cluster().device("member", under=["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh"]).sync().offline()
+    edits, unlimited = [{"add": "visits", "amount": 1}], resource.RLIM_INFINITY
+    resource.prlimit(till.process.pid, resource.RLIMIT_FSIZE, (0, unlimited))
+    till.send("commit", edits=edits)
+    until(lambda: "could not be written" in str(till.status("last_error")))
+    if not CONTROL:
+        inject(till.process, "pwrite64:delay_enter=60ms")
+    assert "error" in till.attempt("commit", edits=edits)
+    resource.prlimit(till.process.pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+    answer = till.attempt("commit", edits=edits)
+    expect("error" not in answer, str(answer))

@@ -6,7 +6,8 @@ use seamline_core::{DeviceId, Identity, Incarnation, Role, ServerId, ServerInfo,
 use seamline_device_store::Disk;
 
 use super::*;
-use crate::Setup;
+use crate::io::DISK_RETRY_INTERVAL;
+use crate::{Output, Setup, SyncFailure};
 
 const THREE_DAYS: Duration = Duration::from_secs(3 * 24 * 3600);
 
@@ -58,4 +59,27 @@ fn in_another_process_calls_fail_at_once_and_a_drop_writes_nothing() {
     assert!(database() == before);
     let reopened = Disk::open(directory.path(), &directory.path().join("witness"));
     assert!(matches!(reopened, Err(seamline_device_store::Error::InUse(_))));
+}
+
+/// The driver's sync fails, room is made, and a call's own sync succeeds. Only then does the driver report.
+#[test]
+fn a_failure_that_is_reported_after_the_disk_has_worked_again_refuses_no_call() {
+    let directory = tempfile::tempdir().unwrap();
+    let shared = with_an_edit(directory.path(), Duration::ZERO);
+    let mut state = shared.lock();
+    let replica = state.open_replica().unwrap();
+    let begins_sync =
+        |replica: &mut Replica<Store>, now| replica.poll(now).iter().any(|it| matches!(it, Output::Sync(_)));
+    let full = || Err(SyncFailure::Witness("no space left".into()));
+    assert!(begins_sync(replica, Moment::default()));
+    replica.synced(Moment::default(), full());
+    let now = Moment(DISK_RETRY_INTERVAL);
+    assert!(begins_sync(replica, now));
+
+    replica.note_disk_works();
+    replica.synced(now, full());
+    assert_eq!(replica.check_saving(), Ok(()));
+    assert!(begins_sync(replica, now), "it is repeated at once");
+    replica.synced(now, full());
+    assert!(replica.check_saving().is_err());
 }
