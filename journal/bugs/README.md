@@ -691,6 +691,7 @@
 - [shift-2: a gateway answered 200 to a change to stock that was lost](shift-2-gateway-confirms-a-lost-change.md)
 - [shift-3: a key that another scope had used hid a lost withdrawal](shift-3-one-key-in-two-scopes.md)
 - [shift-4: gates refused a moved desk's reprints](shift-4-a-moved-desks-reprints.md)
+- [shift-4-at-once: a revocation missed a move that had just ended](shift-4-at-once-a-revocation-misses-a-move.md)
 - [shift-4-till: gates refused a moved till's reprints](shift-4-till-a-moved-tills-reprints.md)
 - [shift-5: a restore undid `replace-after`](shift-5-restore-forgets-replace-after.md)
 - [shift-6 and shift-8: an erased buyer was stored again](shift-6-erased-buyer-logged-again.md)

@@ -43,6 +43,18 @@ def test_a_plain_tills_reprint_admits_after_that_till_has_moved():
     expect(gate.sync().scan(reprint) == "admitted", "the ticket is valid and on the gate's list, and is refused")
 
 
+@mark.fixed("shift-4-at-once")
+def test_a_revocation_knows_of_a_move_that_has_only_just_ended() -> None:
+    """The servers are far apart, so whatever one of them writes takes a while to be on two disks."""
+    cluster = Cluster(is_proxied=True)
+    till = cluster.device("till").close()
+    token = cluster.token("moved", "till")
+    cluster.network.delay_s |= {} if CONTROL else dict.fromkeys(cluster.servers, 0.15)
+    run(NEW, "move", "--data", till.folder, "--token", token).must()
+    revocation = cluster.command("cluster", "revoke", till.id)
+    expect(not revocation.worked and "has moved" in revocation.said, "the old id is revoked, and gates refuse its reprints")
+
+
 def reprint_and_move(cluster, till):
     """Each call of the result moves the till, and tries to revoke its old id."""
     seller = cluster.device("till", "seller")

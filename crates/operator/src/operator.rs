@@ -243,6 +243,16 @@ impl<'a> Operator<'a> {
         line.ask(call, self.switchboard.silence_max).await
     }
 
+    /// Makes one call to each member that is present. Those that do not answer are left out.
+    pub async fn ask_present_members(&self, call: &OperatorCall) -> BTreeMap<ServerId, OperatorAnswer> {
+        let Overview { placement, present, .. } = &self.overview;
+        let members = placement.topology.servers.iter().filter(|(id, _)| present.contains_key(id));
+        let calls = members.map(|(&member, info)| async move {
+            Some((member, self.ask_once(member, &info.address, call).await.ok()?))
+        });
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
     /// Gives all further orders to a server that has a scope.
     pub fn turn_to_host_of(&mut self, scope: Scope) {
         self.switchboard.scope = scope;

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use seamline_core::DeviceId;
+use seamline_core::roll::MOVED_PREFIX;
 use seamline_device_store::{Disk, Store};
 use seamline_link::AddressBook;
 use tokio::time::timeout;
@@ -59,6 +60,7 @@ const BATCH_RECORDS: usize = 128;
 const UNSYNCED_BYTES_MAX: usize = 2 << 20;
 /// The move has just synced with the same hosts.
 const ANNOUNCING_TIME: Duration = Duration::from_secs(10);
+const ANNOUNCING_LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Makes the folder of a device that is about to be replaced. One that keeps no group must still answer a roll.
 pub(super) fn leave_behind(store: &Store, directory: &Path, device: DeviceId) -> Result<(), Error> {
@@ -117,13 +119,27 @@ fn options_of(directory: &Path, device: DeviceId) -> Options {
     Options::new(directory.join(format!("{PREFIX}{device}")))
 }
 
-/// Has a device that was just replaced tell its home so. The next backup then excuses it from the roll.
+/// Has a device that was just replaced tell its home so. The next backup then excuses it from the roll, and `revoke` spares it.
 pub(super) async fn announce_move(successor: &Options, device: DeviceId) -> Result<(), Error> {
     let options = Options { proxy: successor.proxy.clone(), ..options_of(&successor.directory, device) };
     let former = Device::open_alone(options).await?;
-    let synced = timeout(ANNOUNCING_TIME, former.sync()).await;
+    let announced = timeout(ANNOUNCING_TIME, until_move_is_shown(&former)).await;
     former.close_alone().await;
-    synced.unwrap_or(Err(Error::TimedOut))
+    announced.unwrap_or(Err(Error::TimedOut))
+}
+
+/// The row is the host's own group, so no sync of the device covers it.
+async fn until_move_is_shown(former: &Device) -> Result<(), Error> {
+    let key = format!("{MOVED_PREFIX}{}", former.identity().device);
+    loop {
+        former.sync().await?;
+        match former.fetch(former.root(), &[&key], &[]).await {
+            Ok(fetched) if fetched.entries.iter().any(|entry| entry.row.is_written()) => return Ok(()),
+            Ok(_) | Err(Error::Offline | Error::TimedOut | Error::Read(_)) => {}
+            Err(error) => return Err(error),
+        }
+        former.pause(ANNOUNCING_LOOK_INTERVAL).await;
+    }
 }
 
 /// The folders to open, oldest first. It deletes what an interrupted move or deletion has left.

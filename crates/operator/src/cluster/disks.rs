@@ -6,7 +6,6 @@ use std::io::Write;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
 use seamline_core::{Position, Scope, ServerId};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAhead, Start, Testimony};
@@ -24,7 +23,7 @@ pub struct Evidence(BTreeMap<ServerId, Testimony>);
 
 impl Evidence {
     pub async fn gather(operator: &Operator<'_>) -> Self {
-        let answers = ask_present_members(operator, &OperatorCall::Provenance).await;
+        let answers = operator.ask_present_members(&OperatorCall::Provenance).await;
         let testimony = |(server, answer)| match answer {
             OperatorAnswer::Provenance(testimony) => Some((server, testimony)),
             _ => None,
@@ -119,7 +118,7 @@ pub async fn starts_that_kept_all(
     let silence = overview.absent.get(&leaver).copied().unwrap_or_default();
     let began_at = Instant::now();
     loop {
-        let health = ask_present_members(operator, &OperatorCall::Health).await;
+        let health = operator.ask_present_members(&OperatorCall::Health).await;
         let start_of = |&member: &ServerId| {
             let Some(OperatorAnswer::Health(status, _)) = health.get(&member) else { return None };
             let is_newcomer = time_since_added(operator, member).is_some_and(|time| time < silence);
@@ -148,19 +147,6 @@ fn time_since_added(operator: &Operator<'_>, server: ServerId) -> Option<Duratio
     let list = read_list(&operator.directory().0.join(NEWCOMERS_FILE)).ok()??;
     let added_ms = list.lines().rev().find_map(|line| line.strip_prefix(&format!("{server} ")))?;
     SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(Duration::from_millis(added_ms.parse().ok()?))
-}
-
-async fn ask_present_members(
-    operator: &Operator<'_>,
-    call: &OperatorCall,
-) -> BTreeMap<ServerId, OperatorAnswer> {
-    let overview = operator.overview();
-    let members =
-        overview.placement.topology.servers.iter().filter(|(id, _)| overview.present.contains_key(id));
-    let calls = members.map(|(&member, info)| async move {
-        Some((member, operator.ask_once(member, &info.address, call).await.ok()?))
-    });
-    join_all(calls).await.into_iter().flatten().collect()
 }
 
 #[cfg(test)]

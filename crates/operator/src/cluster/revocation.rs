@@ -5,9 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
+use seamline_core::protocol::Read;
 use seamline_core::{DeviceId, Revocation, ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, MOVED_PREFIX, Order, Progress, Ruling};
+use seamline_server::{
+    AccessOrder, DeviceAnswer, DeviceCall, Finding, Inquiry, MOVED_PREFIX, Order, Progress, Ruling,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::operator::{Operator, PATIENCE, POLL_INTERVAL, UNCONFIRMED};
@@ -16,23 +19,30 @@ use crate::operator::{Operator, PATIENCE, POLL_INTERVAL, UNCONFIRMED};
 const SPREAD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Fails if a device has told the servers of its move. A server that cannot say must not keep a thief in.
-pub async fn ensure_unmoved(operator: &mut Operator<'_>, device: DeviceId) -> Result<()> {
-    let placement = &operator.overview().placement;
-    if placement.topology.revoked.contains(&device) {
+///
+/// A move ends once one server shows its row, and the others may lag. So every member in reach is asked.
+pub async fn ensure_unmoved(operator: &Operator<'_>, device: DeviceId) -> Result<()> {
+    let topology = &operator.overview().placement.topology;
+    if topology.revoked.contains(&device) {
         return Ok(());
     }
-    match operator.read_row(placement.topology.root, &format!("{MOVED_PREFIX}{device}")).await {
-        Ok(row) => ensure!(
-            !row.is_written(),
-            "device {device} has moved, and its old id needs no revoking: gates would then refuse the tickets that it had \
-             reprinted. If its old key has leaked, or it must lose its old role, add --accept-refusing-tickets"
-        ),
-        Err(error) => {
-            warn!(
-                operator,
-                "Gates will refuse the tickets that it has reprinted, also if it has moved: {error:#}"
-            )
-        }
+    let keys = vec![format!("{MOVED_PREFIX}{device}")];
+    let read = Read { scope: topology.root, keys, prefixes: Vec::new(), after: None };
+    let answers = operator.ask_present_members(&OperatorCall::Inquiry(Inquiry::Read(read))).await;
+    let pages = Vec::from_iter(answers.into_values().filter_map(|answer| match answer {
+        OperatorAnswer::Inquiry(Finding::Page(page)) => Some(page),
+        _ => None,
+    }));
+    ensure!(
+        !pages.iter().flat_map(|page| &page.rows).any(|keyed| keyed.1.is_written()),
+        "device {device} has moved, and its old id needs no revoking: gates would then refuse the tickets that it had \
+         reprinted. If its old key has leaked, or it must lose its old role, add --accept-refusing-tickets"
+    );
+    if pages.is_empty() {
+        warn!(
+            operator,
+            "Gates will refuse the tickets that it has reprinted, also if it has moved: no server can say whether it has."
+        );
     }
     Ok(())
 }
