@@ -227,7 +227,7 @@ pub struct Spend {
 }
 
 /// Some units of an item.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Units {
     scope: Option<Scope>,
@@ -360,7 +360,7 @@ pub struct Confirm {
 #[serde(deny_unknown_fields)]
 pub struct Line {
     #[serde(flatten)]
-    units: Units,
+    pub(crate) units: Units,
     #[serde(default, deserialize_with = "number")]
     price: Option<Money>,
     admits: Option<bool>,

@@ -20,7 +20,7 @@ use seamline_api::show;
 use seamline_device::{
     Device, Error, Index, LiveQuery, Options, Outcome, Salvage, Scope, Shape, Transaction,
 };
-use seamline_tickets::{Gate, Name, OrdersByCustomer, SaleName};
+use seamline_tickets::{Gate, Name, OrdersByCustomer, SaleName, Subject};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use tokio::sync::{Mutex, Notify};
@@ -126,7 +126,13 @@ impl Calls {
             | Call::Close {}
             | Call::Received { .. }) => {
                 let dialogue = self.dialogue()?;
-                dialogue.order.run(self.call(&dialogue.commands, id, call)).await
+                let subject = match &call {
+                    Call::Transact {} => Subject::APP_ROWS,
+                    Call::Spend { needs, .. } => Subject::APP_ROWS.taking(dialogue.needs(needs)),
+                    Call::Received { .. } => Subject::ALL_BEFORE,
+                    _ => Subject::EVERYTHING,
+                };
+                dialogue.order.run(subject, self.call(&dialogue.commands, id, call)).await
             }
             call => self.call(&self.dialogue()?.commands, id, call).await,
         }

@@ -171,6 +171,11 @@ pub(crate) fn verify(
     Ok(Verified { pass, signer, trust, is_revoked_reprint })
 }
 
+/// The sale that a genuine code is of, whether or not any gate would take it.
+pub fn sale_of_code(device: &Device, text: &str) -> Option<SaleName> {
+    Some(read(device, text).ok()?.1.sale)
+}
+
 /// The first reading of a scanner's text that has a true signature, or else what is wrong with the plainest.
 fn read(device: &Device, text: &str) -> Result<(Signatory, Pass), BadCode> {
     if text.chars().nth(CODE_CHARACTERS_MAX).is_some() {

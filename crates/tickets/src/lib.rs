@@ -57,7 +57,7 @@ pub use books::{
     Unlimited, Verdict, rows_around_line,
 };
 pub use catalog::{Catalog, Listing, Seat, SeatState, Shelved};
-pub use code::{BadCode, Code, Pass};
+pub use code::{BadCode, Code, Pass, sale_of_code};
 pub use customers::OrdersByCustomer;
 pub use erase::{
     Erased, Namesakes, has_note, has_order, is_declined, may_be_erased, sale_meant, sale_naming,
@@ -68,7 +68,7 @@ pub use lost::lost_sales;
 pub use money::Money;
 pub use name::{InvalidName, Name, SaleName, TAG_BYTES};
 pub use open::OpenOrder;
-pub use order_of_calls::{CallOrder, before_acting};
+pub use order_of_calls::{CallOrder, Subject, before_acting};
 pub use reserve::{Confirmation, Reservation};
 pub use roster::Roster;
 pub use sale::{Answer, Offer, Receipt, Refund, Sale, Settled, Upgrade};

@@ -190,7 +190,7 @@ impl Till {
             check_customer(&intent.customer)?;
             let receipt = self.book(transaction, &intent, reserved.spends.clone())?;
             let counterfoil = Counterfoil::new(&receipt, &intent.drawer);
-            counterfoil.keep_as_last(transaction);
+            counterfoil.keep_unless_overtaken(transaction);
             transaction.memo_with(&receipt_memo(&receipt.sale), &counterfoil);
             also(transaction, &receipt)?;
             Ok(receipt)

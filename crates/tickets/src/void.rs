@@ -17,7 +17,7 @@ use crate::books::row::{self, Nested};
 use crate::books::write::stamp;
 use crate::later_rows::LaterRows;
 use crate::open::{held_rows, hinted_endings, once_saved};
-use crate::order_of_calls::asking;
+use crate::order_of_calls::{asking, note_sale};
 use crate::till::{memo_name, write_refund};
 use crate::turns::Turn;
 use crate::{
@@ -67,7 +67,14 @@ impl Counterfoil {
         Ok(view.memos(prefix, 1)?.pop().map(|(_, value)| row::decode(&value)).transpose()?)
     }
 
-    pub fn keep_as_last(&self, transaction: &mut Transaction<'_>) {
+    /// For a sale that is being made.
+    pub fn keep_unless_overtaken(&self, transaction: &mut Transaction<'_>) {
+        if note_sale() {
+            self.keep_as_last(transaction);
+        }
+    }
+
+    fn keep_as_last(&self, transaction: &mut Transaction<'_>) {
         transaction.memo_with(LAST_SALE_MEMO, self);
     }
 

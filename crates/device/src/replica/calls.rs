@@ -507,6 +507,11 @@ impl<S: Storage> Replica<S> {
         self.wallet.holdings()
     }
 
+    /// How many of those units of an item no basket has.
+    pub fn unreserved_units(&self, scope: Scope, item: &str) -> u64 {
+        self.wallet.unreserved_units((scope, item.to_owned()))
+    }
+
     /// What customers were refused on this connection, and is not yet worth offering again.
     pub fn shortages(&self) -> Vec<Shortage> {
         self.wallet.shortages().list()

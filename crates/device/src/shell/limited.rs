@@ -299,6 +299,12 @@ impl Device {
         self.shared().look(Replica::read_holdings)
     }
 
+    /// How many units of an item a new basket could have with no claim, saved or not. None once the device has stopped.
+    #[doc(hidden)]
+    pub fn unreserved_units(&self, scope: Scope, item: &str) -> u64 {
+        self.shared().lock().replica.as_ref().map_or(0, |replica| replica.unreserved_units(scope, item))
+    }
+
     /// What not to offer now: the items and seats that customers were refused for lack of units. Each leaves this list
     /// with a [`crate::Event::OfferAgain`], once some may be had or the connection has ended.
     pub fn shortages(&self) -> Result<Vec<Shortage>, Error> {

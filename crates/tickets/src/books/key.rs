@@ -33,6 +33,9 @@ use serde::{Deserialize, Serialize};
 use crate::name::STAMP_SIGN;
 use crate::{Name, Purchase, SaleName};
 
+/// What the keys of the four books begin with.
+pub(crate) const BOOK_PREFIXES: [&str; 4] = ["order/", "stock/", "ledger/", "gate/"];
+
 /// Who may come in at one site on one day.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GateList {
