@@ -1,6 +1,7 @@
-"""A cluster of the last release is upgraded, rolled back and upgraded again, while devices of both releases trade."""
+"""A cluster of the last release is upgraded, rolled back, upgraded again and finalized, while devices of both releases trade."""
 
 import copy
+import hashlib
 import signal
 import subprocess
 import threading
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from ..rig.cluster import Cluster
 from ..rig.drivers import Driver
 from ..rig.hardware import Disk, replace_contents
+from ..rig.threads import wait_until
 from ..store.run import HOSTS, SMALL
 from .box_office import SITE, BoxOffice
 from .crossings import check_crossings
@@ -17,7 +19,7 @@ from .devices import UPGRADE_FLAG
 from .releases import add_old_binary, old_binary
 
 FAULTS = ["kill_briefly", "kill_hosts", "pause", "empty_disk"]
-FORMAT = 35
+OLD_FORMAT, NEW_FORMAT = 35, 36
 # The apps restart this often, and an upgrade of theirs takes effect then.
 ROUND_S = 10
 WINDOW_S = 5
@@ -32,6 +34,10 @@ def add_options(parser):
     parser.add_argument("--calm", action="store_true", help="only the runbook's steps and no server fault, to measure them")
     parser.add_argument("--tills", type=int, default=1, help="of each release, that sell from held rights")
     parser.add_argument("--sales-per-s", type=float, default=10, help="of each of those")
+
+
+def contents(folder):
+    return {path: hashlib.sha256(path.read_bytes()).digest() for path in folder.rglob("*") if path.is_file()}
 
 
 class Upgrade:
@@ -73,19 +79,58 @@ class Upgrade:
         self.cluster.command("backup", backup)
         return self.run_old("restore", backup, "--cluster", self.cluster.folder, "--into", self.given.folder / f"{name}.restored")
 
+    def upgrade_half(self):
+        self.roll(self.servers[::2], self.new)
+        refusal, shown = self.cluster.command("cluster", "finalize", check=False), self.cluster.command("status").stdout
+        self.verdict.expect("finalize_needs_all", refusal.returncode == 1 and "server 2 runs a release without" in refusal.stderr, refusal)
+        self.verdict.expect("status_shows_releases", f"lacks format {NEW_FORMAT}: 2 4 6" in shown, shown)
+
     def roll_back(self):
         restore = self.old_restore("before")
-        self.verdict.expect("old_release_restores", restore.returncode == 0, restore)
+        self.verdict.expect("old_release_restores_until_finalize", restore.returncode == 0, restore)
         self.roll(self.servers, self.old)
 
+    def finalize_with_kills(self):
+        """The command dies between its two steps or in the second, and so does a server."""
+        command = subprocess.Popen([self.new, "cluster", "finalize", "--cluster", self.cluster.folder], stdout=subprocess.PIPE)
+        assert command.stdout.readline(), "finalize did not take its first step"
+        time.sleep(self.cluster.draw.uniform(0, 0.01))
+        command.kill()
+        self.cluster.kill(self.cluster.draw.choice(self.servers), down_s=(0, 1))
+        command.wait()
+        self.cluster.wait_until_repaired()
+        wait_until(lambda: len(self.formats()) == 1, "all servers have one format")
+        self.verdict.counts[f"a killed finalize left format {self.formats().pop()}"] += 1
+
+    def finalize(self):
+        self.cluster.command("cluster", "finalize")
+        self.verdict.expect("all_reach_the_format", self.formats() == {NEW_FORMAT})
+
     def meet_the_past(self, victim, old_disk):
-        """A disk that only the old release has written comes back, first on that release."""
+        """The old release refuses new data. On an old disk it runs, but no peer lets it in."""
+        restore = self.old_restore("after")
+        self.verdict.expect("old_release_refuses", restore.returncode == 1 and f"has format {NEW_FORMAT}" in restore.stderr, restore)
+        backup = self.run_old("backup", self.given.folder / "mislabelled.backup", "--cluster", self.cluster.folder)
+        self.verdict.expect("old_release_refuses", backup.returncode == 1, backup)
+
         victim.stop(signal.SIGTERM)
+        before, start = contents(victim.data), self.run_old(*victim.command[1:])
+        is_refused = start.returncode == 1 and f"it has format {NEW_FORMAT}" in start.stderr
+        self.verdict.expect("old_release_refuses", is_refused and contents(victim.data) == before, start)
+
         replace_contents(victim.data, old_disk)
         victim.command[0] = self.old
         victim.start()
+        wait_until(victim.status, "the old release runs")
+        time.sleep(2)
+        status = victim.status()
+        is_alone = not status["serving"] and all(peer["silent_ms"] is None for peer in status["peers"])
+        self.verdict.expect("old_release_gets_no_link", is_alone, status)
+        victim.stop()
+        victim.command[0] = self.new
+        victim.start()
         self.cluster.wait_until_repaired()
-        self.roll([victim], self.new)
+        self.verdict.expect("all_reach_the_format", self.formats() == {NEW_FORMAT})
 
     def carry_out(self, box_office):
         victim, old_disk = self.cluster.draw.choice(self.servers), self.given.folder / "disk-of-the-old-release"
@@ -95,17 +140,20 @@ class Upgrade:
         victim.start()
         self.cluster.wait_until_repaired()
 
-        self.roll(self.servers[::2], self.new)
+        self.upgrade_half()
         self.trade()
         self.roll(self.servers[1::2], self.new)
         (self.given.folder / UPGRADE_FLAG).touch()
         self.trade()
         box_office.check_codes()
-        self.verdict.expect("format_stays", self.formats() == {FORMAT})
+        self.verdict.expect("format_waits_for_finalize", self.formats() == {OLD_FORMAT})
 
         self.roll_back()
         self.trade()
         self.roll(self.servers, self.new)
+        if not self.given.calm:
+            self.finalize_with_kills()
+        self.finalize()
         if not self.given.calm:
             self.meet_the_past(victim, old_disk)
         self.trade()
@@ -126,7 +174,7 @@ def report_times(times, verdict):
 
 
 def run(given, verdict):
-    old = old_binary(given, FORMAT)
+    old = old_binary(given, OLD_FORMAT)
     founding = copy.copy(given)
     hosts, tuning = HOSTS | {SITE: [2, 3, 4]}, SMALL if given.small_logs else {}
     founding.binary = old

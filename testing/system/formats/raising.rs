@@ -41,7 +41,7 @@ impl Festival {
 }
 
 #[tokio::test]
-async fn a_raised_cluster_has_format_35_everywhere_and_trades_on() {
+async fn a_raised_cluster_has_format_35_everywhere_until_it_is_finalized_and_trades_on() {
     let festival = Festival::start(Format::V33).await;
     let mut gate = Staff::reopen(&festival.cluster, "gate").await;
     gate.sync().await;
@@ -53,13 +53,13 @@ async fn a_raised_cluster_has_format_35_everywhere_and_trades_on() {
     }
     festival.finalize().await;
     let metrics = festival.cluster.get(1, "/metrics").bearer_auth(festival.cluster.secret("monitor.token"));
-    assert!(metrics.send().await.unwrap().text().await.unwrap().contains("\nseamline_format 35\n"));
+    assert!(metrics.send().await.unwrap().text().await.unwrap().contains("\nseamline_format 36\n"));
     gate.sync().await;
     festival.check_books().await;
     festival.trade_on().await;
     output_of(&mut festival.command("backup", "after.bin")).await;
     let backup = fs::read(festival.cluster.path("after.bin")).unwrap();
-    assert!(backup.starts_with(b"seamline backup, format 35\n"));
+    assert!(backup.starts_with(b"seamline backup, format 36\n"));
 }
 
 #[tokio::test]
