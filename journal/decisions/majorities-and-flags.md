@@ -28,6 +28,24 @@ We also let a leader say `sold_out` again as soon as it heard the old voters. Th
   A cure is that a forced epoch decides nothing until a majority has its charter, and then for as long as a report counts. Without that wait, the old voters still count a member that has just left them. It is not built.
 - A till that may not read stock asks for one seat with a random label of twelve letters and digits, and must hear `unknown_seat`, or it sells the item as unlimited. So a real seat with such a label still does (the case `K29-probe`).
 
+## A force that counts an old disk
+
+Three of five members agree a new site, and stop. One starts on an old copy of its disk, and makes a majority with the two that never heard of the site. The force then lost the site, with its sales.
+An emptied disk was already refused, since others have heard a start that it lacks. An old copy looks like any restart.
+
+| option | why not, or why |
+| --- | --- |
+| Refuse if the operator's directory knows a later placement | The order may have come from another copy of the directory. |
+| Take the site back in when the old voters return | Its hosts may be no members by then, and its name may have been given again, with the same writer. |
+| Have one more member take each order | A cluster of three could then change nothing with one server dead. |
+| Count a restarted member only once it has heard enough others, or is vouched for | **Chosen.** That is the rule for every other majority. The force had been its one exception. |
+
+A first start on a directory is no old copy, so a restore with one server missing can still be forced.
+
+**Cost.** In a cluster of three with one server dead and another restarted, the root can no longer be forced. A vouch, or an empty disk at the dead one's address, ends that standstill without a force. The audit's `force` fault now vouches there.
+
+**What is left.** A machine that is rolled back with its memory has not restarted, and no server can tell.
+
 ## Vouches
 
 Nothing in reach tells a true disk from a snapshot with memory, so every vouch needs its flag. The notes on boots, inodes and `/dev/shm` only spared it, and are gone.

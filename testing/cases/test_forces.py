@@ -142,7 +142,7 @@ def test_a_force_whose_majority_counts_an_empty_disk_loses_no_agreed_order() -> 
     force_with_a_lost_disk(is_old_copy=False)
 
 
-@mark.bug("force-loses-order-old-disk")
+@mark.fixed("force-loses-order-old-disk")
 def test_nor_does_one_that_counts_an_old_copy_of_a_disk() -> None:
     force_with_a_lost_disk(is_old_copy=True)
 
@@ -172,6 +172,17 @@ def force_with_a_lost_disk(is_old_copy: bool) -> None:
     cluster.start(2, 4)
     until(cluster.serves)
     expect(till.open().syncs(30), f"the site is gone, with its sale: {cluster.must('cluster', 'show')}")
+
+
+@mark.fixed("force-loses-order-vouched")
+def test_a_member_that_has_restarted_counts_for_a_force_of_the_root_once_it_is_vouched_for() -> None:
+    cluster = Cluster(spares=[4, 5])
+    cluster.kill(1, 2, 3)
+    cluster.start(1)
+    force = ["cluster", "force-seam", "tour", "--accept-selling-twice"]
+    expect(eventually(lambda: "cluster vouch 1 " in cluster.command(*force).said, 60, 1), "no refusal names the way on")
+    until(lambda: cluster.command("cluster", "vouch", 1, "--accept-selling-twice").worked, 1)
+    expect(can_force(cluster, "tour"), "the root cannot be forced")
 
 
 def sell_out_and_kill(*dead):

@@ -92,6 +92,7 @@ async fn the_orders_that_a_force_loses_are_repeated_although_its_command_was_kil
         overview(&cluster).await.present.values().filter(|it| it.is_serving).count() == 3
     })
     .await;
+    change(&cluster, &format!("vouch 5 {FORCE}")).await;
     output_of(&mut cluster.command("cluster", &format!("force-seam tour {FORCE} --cluster copy"))).await;
     overview(&cluster).await;
     change(&cluster, "devices").await;
@@ -205,6 +206,7 @@ async fn a_restore_keeps_the_orders_that_an_interrupted_force_had_yet_to_repeat(
         overview(&cluster).await.present.values().filter(|it| it.is_serving).count() == 3
     })
     .await;
+    change(&cluster, &format!("vouch 5 {FORCE}")).await;
     output_of(&mut cluster.command("cluster", &force("copy"))).await;
     overview(&cluster).await;
 

@@ -21,16 +21,17 @@ pub async fn change(cluster: &Cluster, arguments: &str) -> String {
 
 /// Has the operator's orders reach only servers 1, 2 and 4 of five, which is just a majority.
 pub fn keep_orders_from_3_and_5(cluster: &Cluster) {
+    cluster.set_linked(&[1, 2, 4], &[3, 5], false);
     cluster.signal(4, Signal::SIGSTOP);
     std::thread::sleep(std::time::Duration::from_millis(200)); // Every thread stops.
     let mut copy = std::process::Command::new("cp");
     assert!(copy.arg("-a").args(["data-4", "old-4"].map(|it| cluster.path(it))).status().unwrap().success());
     cluster.signal(4, Signal::SIGCONT);
-    cluster.set_linked(&[1, 2, 4], &[3, 5], false);
     cluster.let_name_reach("operator", &[1, 2, 4]);
 }
 
-/// Servers 1 and 2 die, and 4 goes back to its disk from before the orders, which no server can tell. So those orders are lost, and the rest have a majority but no leader.
+/// Servers 1 and 2 die, and 4 goes back to its disk from before the orders, which no server can tell, and is falsely vouched for.
+/// So those orders are lost, and the rest have a majority but no leader.
 pub async fn lose_the_orders(cluster: &mut Cluster) {
     for server in [1, 2, 4] {
         cluster.kill(server).await;
@@ -45,6 +46,7 @@ pub async fn lose_the_orders(cluster: &mut Cluster) {
         overview.leader(tour()).is_none() && [3, 4, 5].iter().all(|&it| overview.serves(ServerId(it), tour()))
     })
     .await;
+    change(cluster, &format!("vouch 4 {FORCE}")).await;
 }
 
 async fn overview(cluster: &Cluster) -> Overview {

@@ -456,9 +456,23 @@ impl<'a> Operator<'a> {
 
     /// Repeats an order until the cluster has agreed it.
     pub async fn until_agreed(&mut self, order: &Order) -> Result<()> {
+        self.until_agreed_if(order, |_| Ok(())).await
+    }
+
+    /// The same, for as long as each overview passes a check.
+    pub async fn until_agreed_if(
+        &mut self,
+        order: &Order,
+        check: impl Fn(&Overview) -> Result<()>,
+    ) -> Result<()> {
         let started = Instant::now();
         let mut asks = 0;
         loop {
+            while let Err(refusal) = check(&self.overview) {
+                ensure!(started.elapsed() <= REFUSAL_PATIENCE, refusal);
+                sleep(POLL_INTERVAL).await;
+                self.refresh().await?;
+            }
             asks += 1;
             let verdict;
             (verdict, self.overview) =

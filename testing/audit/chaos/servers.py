@@ -217,6 +217,12 @@ class DrawnCluster(Cluster):
                     self.force_seam(scope)
 
     def force_seam(self, scope: str) -> None:
-        """The order is refused if the seam has found a leader by itself."""
-        words = ("cluster", "force-seam", scope, "--accept-selling-twice")
-        comes_true(lambda: self.command(*words, check=False).returncode == 0 or scope in self.leaders())
+        """The order is refused if the seam has found a leader by itself. The root of three members first needs a vouch, which is true."""
+        def is_led() -> bool:
+            done = self.command("cluster", "force-seam", scope, "--accept-selling-twice", check=False)
+            if len(self.servers) == 3 and "seamline cluster vouch" in done.stderr:
+                numbers = ",".join(str(server.number) for server in self.running())
+                self.command("cluster", "vouch", numbers, "--accept-selling-twice")
+            return done.returncode == 0 or scope in self.leaders()
+
+        comes_true(is_led)

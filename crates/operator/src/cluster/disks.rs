@@ -1,4 +1,4 @@
-//! What shows that a server has lost writes. That rules out a vouch for it, and shutting a silent server out.
+//! What shows that a server has lost writes. That rules out a vouch for it, a force that counts on it, and shutting a silent server out.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -6,9 +6,10 @@ use std::io::Write;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
-use seamline_core::{Position, Scope, ServerId};
+use seamline_core::receipts::list;
+use seamline_core::{Position, ServerId};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{DeviceAhead, Start, Testimony};
+use seamline_server::{DeviceAhead, Overview, Start, Testimony};
 
 use crate::config::read_list;
 use crate::operator::{Operator, POLL_INTERVAL};
@@ -61,6 +62,46 @@ impl Evidence {
         }
     }
 
+    /// Whether no other start has run on a server's directory, which is then no old copy.
+    fn is_first_start(&self, server: ServerId, start: Start) -> bool {
+        let own = self.0.get(&server).and_then(|it| it.starts.get(&server));
+        own.is_some_and(|own| own.iter().all(|it| *it == start))
+    }
+
+    /// Fails if an order that most members took may now be only on the disks of absent ones. A force of the root would lose it.
+    ///
+    /// Nothing shows that a disk is not an old copy. So a member that has restarted may have forgotten such an order, until it has
+    /// heard from enough others, or an operator has vouched for it.
+    pub fn ensure_force_loses_no_order(&self, overview: &Overview) -> Result<()> {
+        let members = &overview.placement.topology.servers;
+        let (mut absent, mut forgetful, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
+        for &member in members.keys() {
+            match overview.present.get(&member) {
+                None => absent.push(member),
+                Some(_) if self.may_have_lost_a_disk(member) => forgetful.push(member),
+                Some(it) if it.is_unsure && !self.is_first_start(member, it.start) => restarted.push(member),
+                Some(_) => {}
+            }
+        }
+        let could_hide_an_order = |others| !absent.is_empty() && 2 * (absent.len() + others) > members.len();
+        ensure!(
+            !could_hide_an_order(forgetful.len()),
+            "a force could lose an agreed order, since most members are absent ({}) or may have lost a disk ({}). Start the absent \
+             ones: with their own disks if those still exist, or else with empty ones",
+            list(&absent),
+            list(&forgetful)
+        );
+        ensure!(
+            !could_hide_an_order(forgetful.len() + restarted.len()),
+            "a force could lose an agreed order that only absent members have ({}), since some others have restarted, and may have \
+             old disks. Start the absent ones: with their own disks if those still exist, or else with empty ones. Or if no disk was \
+             put back, first run `seamline cluster vouch {} --accept-selling-twice`",
+            list(&absent),
+            Vec::from_iter(restarted.iter().map(ServerId::to_string)).join(",")
+        );
+        Ok(())
+    }
+
     /// What shows that one of the servers in reach has an old disk, although nothing says which.
     ///
     /// All that a device is shown is on two disks. If two members are out of reach, those may be the two.
@@ -79,29 +120,6 @@ impl Evidence {
 fn has_stranger_since_repair(heard: &[Start], own: &[Start]) -> bool {
     let covered = own.iter().rposition(|start| *start == own[0]).map_or(own, |repaired| &own[..=repaired]);
     heard.iter().rev().take_while(|start| !covered.contains(start)).any(|start| !own.contains(start))
-}
-
-/// Fails if an order that most members took may now be only on the disks of absent ones. A force of the root would lose it.
-pub async fn ensure_force_loses_no_order(operator: &Operator<'_>, scope: Scope) -> Result<()> {
-    if scope != operator.overview().placement.topology.root {
-        return Ok(());
-    }
-    let evidence = Evidence::gather(operator).await;
-    let overview = operator.overview();
-    let members = &overview.placement.topology.servers;
-    let (present, absent): (Vec<_>, Vec<_>) =
-        members.keys().partition(|it| overview.present.contains_key(it));
-    let forgetful = present.into_iter().filter(|&&it| evidence.may_have_lost_a_disk(it));
-    let forgetful = Vec::from_iter(forgetful.map(ServerId::to_string));
-    let absent = Vec::from_iter(absent.into_iter().map(ServerId::to_string));
-    ensure!(
-        absent.is_empty() || 2 * (absent.len() + forgetful.len()) <= members.len(),
-        "a force could lose an agreed order, since most members are absent ({}) or may have lost a disk ({}). Start the absent \
-         ones: with their own disks if those still exist, or else with empty ones",
-        absent.join(", "),
-        forgetful.join(", ")
-    );
-    Ok(())
 }
 
 /// The other members' starts, if each member has all that it ever received from `leaver`.

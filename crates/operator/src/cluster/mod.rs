@@ -259,7 +259,6 @@ async fn agree(
             let epoch = charter.with_context(|| format!("the cluster has no scope named {scope}"))?.epoch;
             operator.turn_to_host_of(scope);
             operator.ensure_majority().await?;
-            disks::ensure_force_loses_no_order(operator, scope).await?;
             Order::ForceSeam(scope, epoch)
         }
         Change::Recovery(edits, stock, json) => {
@@ -294,6 +293,15 @@ async fn give(order: &Order, operator: &mut Operator<'_>) -> Result<()> {
             AccessOrder::Rule(device, Ruling::Reinstated(_)) | AccessOrder::UndoDiscard(device, _),
         ) => {
             operator.noting(OperatorChange::Admitted(device), async |it| it.until_agreed(order).await).await?
+        }
+        // At first a server that has just died or restarted still looks as it did.
+        Order::ForceSeam(scope, epoch) if scope == operator.overview().placement.topology.root => {
+            let evidence = disks::Evidence::gather(operator).await;
+            let check = |overview: &Overview| {
+                let is_forced = overview.charters.get(&scope).is_some_and(|it| it.forced_at > epoch);
+                if is_forced { Ok(()) } else { evidence.ensure_force_loses_no_order(overview) }
+            };
+            operator.until_agreed_if(order, check).await?
         }
         _ => operator.until_agreed(order).await?,
     }
