@@ -26,7 +26,7 @@ We also let a leader say `sold_out` again as soon as it heard the old voters. Th
 
 - Reports count for 1.6 s. If most members cross to the old voters' side in that time, just as the force is made, those voters hear a majority and have a rival. The simulator's Ousting theme stages that, and `old_voters_do_not_say_sold_out_if_a_force_loses_its_majority_at_once` is expected to fail.
   A cure is that a forced epoch decides nothing until a majority has its charter, and then for as long as a report counts. Without that wait, the old voters still count a member that has just left them. It is not built.
-- A till that may not read stock asks for one seat with a random label of twelve letters and digits, and must hear `unknown_seat`, or it sells the item as unlimited. So a real seat with such a label still does (the case `K29-probe`).
+- A till that may not read stock asks for one seat with a random label of twelve letters and digits, and must hear `unknown_seat`, or it sells the item as unlimited. So a real seat with such a label did too, until [the till asked again](../bugs/K29-probe-a-seat-like-a-probe.md).
 
 ## A force that counts an old disk
 

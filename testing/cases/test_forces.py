@@ -112,7 +112,7 @@ def test_neither_side_calls_a_seat_unknown_that_the_other_has_added():
         expect(not is_called_unknown(office, label), f"{label} is on sale")
 
 
-@mark.bug("K29-probe")
+@mark.fixed("K29-probe")
 def test_nor_one_whose_label_looks_like_a_tills_probe():
     cluster, near, far = two_offices()
     near.create("arena", ["A1"])
@@ -120,6 +120,8 @@ def test_nor_one_whose_label_looks_like_a_tills_probe():
     force_without_the_far_side(cluster)
     add_seat(near, "BalconyRow12")
     expect(not is_called_unknown(far, "BalconyRow12"), "the seat is on sale")
+    cluster.heal()
+    expect(eventually(lambda: result(far.offer(2, seat("BalconyRow13"))) == "unknown_seat", 60, 1), "no seat is ever unknown")
 
 
 @mark.fixed("force-loses-order")
@@ -213,11 +215,11 @@ def test_so_it_does_while_most_are():
 
 
 @mark.fixed("encore-3-most")
-@mark.parametrize("stock", [5, ["A1", "A2"]])
-def test_no_stocked_item_sells_as_unlimited_while_most_members_are_dead(stock):
+@mark.parametrize(("stock", "binary"), [(5, NEW), (["A1", "A2"], NEW), (["A1", "A2"], V35)], ids=["count", "seats", "earlier"])
+def test_no_stocked_item_sells_as_unlimited_while_most_members_are_dead(stock, binary):
     """The role may not read stock. The seam keeps its majority."""
     cluster = Cluster(spares=[4, 5], roles='[role.bar]\nread = ["*:"]\nwrite = ["@home:"]\nsell = ["@home:"]\n')
-    office, bar = cluster.office(hat=stock), cluster.device("bar")
+    office, bar = cluster.office(hat=stock), cluster.device("bar", binary=binary)
     if not CONTROL:
         cluster.kill(3, 4, 5)
         time.sleep(8)  # The others give them up.

@@ -13,11 +13,8 @@
 //! | was overruled, and had been forced itself | one server, since a force keeps only the voters that are present |
 
 use seamline_cluster::{Charter, ClusterMap, is_majority};
-use seamline_core::rights::{Claim, Refusal, Want};
+use seamline_core::rights::{Claim, Refusal};
 use seamline_core::{Scope, ServerId};
-
-/// The length of the random label by which a till asks whether an item has stock.
-const PROBE_LABEL_BYTES: usize = 12;
 
 pub(super) fn may_have_rival(
     scope: Scope,
@@ -38,12 +35,10 @@ pub(super) fn may_have_rival(
 
 /// Whether a rival may have added what a refusal calls unknown.
 ///
-/// A till that may not read stock claims one seat with a random label, and "no such seat" tells it that the item is not
-/// unlimited. Any other answer would let it sell beyond the stock, so that probe always hears it.
+/// A till that may not read stock claims a seat that nobody has, and "no such seat" tells it that the item is not unlimited.
+/// Any other answer would let it sell beyond the stock, so whatever may be that probe always hears it. A till whose customer
+/// wants such a seat asks again in another form.
 pub(super) fn rival_may_know(claim: &Claim, refusal: Refusal) -> bool {
-    let is_random =
-        |label: &str| label.len() == PROBE_LABEL_BYTES && label.bytes().all(|it| it.is_ascii_alphanumeric());
-    let is_probe = claim.is_live()
-        && matches!(&claim.want, Want::Seats(labels) if labels.len() == 1 && labels.iter().all(|it| is_random(it)));
-    refusal == Refusal::UnknownItem || (refusal == Refusal::UnknownSeat && !is_probe)
+    refusal == Refusal::UnknownItem
+        || (refusal == Refusal::UnknownSeat && claim.label_like_a_probes().is_none())
 }

@@ -40,6 +40,18 @@ impl Claim {
     /// The same for any other claim, whose refusal ends its wait. A site that is silent for so long is out of reach.
     pub const WAIT_MAX: Duration = Duration::from_secs(20);
 
+    /// The seat that a till claims to learn whether an item has stock. Earlier releases draw twelve letters and digits at random.
+    pub const PROBE_LABEL: &str = "q7Zk3XwP9vLm";
+
+    /// The label that it asks for, if a seam cannot tell it from a [probe](Self::PROBE_LABEL).
+    pub fn label_like_a_probes(&self) -> Option<&str> {
+        let Want::Seats(labels) = &self.want else { return None };
+        let [label] = &labels[..] else { return None };
+        let is_alike =
+            label.len() == Self::PROBE_LABEL.len() && label.bytes().all(|it| it.is_ascii_alphanumeric());
+        (is_alike && self.is_live()).then_some(label)
+    }
+
     /// For how long a server pursues this copy.
     pub fn patience(&self) -> Duration {
         let is_capped = self.is_pending || crate::fail_point!("claim-ends-before-its-customer");

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use seamline_core::rights::{Refusal, catalog_prefix_of};
+use seamline_core::rights::{Claim, Refusal, catalog_prefix_of};
 use seamline_core::{Scope, spelling};
 use seamline_device::{Basket, Error as DeviceError, Need, Outcome, Refused, Spends, Transaction, Want};
 use tokio::time::{Instant, timeout_at};
@@ -17,7 +17,7 @@ use super::pending::last_known;
 use super::{Catalog, Listing, PATIENCE, held};
 use crate::open::once_saved;
 use crate::order_of_calls::{ASKING_TIME, asking};
-use crate::{Error, Name, Offer};
+use crate::{Error, Offer};
 
 /// How long a till believes a server that an unlisted item has no stock. An operator may create the item at any time.
 const UNLISTED_TRUST_TIME: Duration = Duration::from_secs(1);
@@ -265,7 +265,7 @@ impl Catalog {
     /// A role that may not read an item's stock may still claim it. So the till claims a seat that nobody has, and the seam's
     /// refusal says whether there is such an item.
     async fn has_seam_stock(&self, Need { scope, item, .. }: &Need) -> Result<bool, Error> {
-        let basket = Basket::new([Need::seats(*scope, item, [Name::random().as_str()])]);
+        let basket = Basket::new([Need::seats(*scope, item, [Claim::PROBE_LABEL])]);
         match self.device.spend(basket, |_, _| Err::<(), _>(DeviceError::Busy)).await? {
             Outcome::Refused(Refused { reason: Refusal::UnknownItem, .. }) => Ok(false),
             // A server says `NoneNow` of any item while all stock is in doubt.
