@@ -65,7 +65,7 @@ def test_two_tills_that_open_no_gate_end_a_ticket_once_with_no_uplink(change):
     expect(any(is_done_once(sale) for sale in sales), "a till never hears what its neighbour has done")
 
 
-@mark.bug("screens-2-elsewhere")
+@mark.fixed("screens-2-elsewhere")
 def test_so_they_do_with_a_ticket_for_another_site():
     cluster = Cluster(south=[1, 2, 3])
     one, other = (cluster.device("supervisor", name, options=cluster.nearby) for name in ("one", "other"))

@@ -160,7 +160,7 @@ pub(crate) fn hinted_endings(device: &Device, sale: &SaleName, lists: &[GateList
         let (scope, key) = Book::Orders.place(sale, &slot);
         Some(Entry { scope, key, row })
     };
-    lists.iter().filter(|list| list.site == device.home()).flat_map(hinted).filter_map(as_ending).collect()
+    lists.iter().flat_map(hinted).filter_map(as_ending).collect()
 }
 
 /// A device that watches only some stalls, and may be offline, cannot tell.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use seamline_core::limits::KEY_BYTES_MAX;
-use seamline_core::{DeviceId, Edit, Op, codec, key, register};
+use seamline_core::{DeviceId, Edit, Op, Scope, codec, key, register};
 use seamline_nearby::shell::{Neighbourhood, Standing};
 use seamline_nearby::{BadRevocation, CHANNELS_MAX, HINT_BYTES_MAX, Heard, Hint, read_revocation_code};
 use tokio::sync::{Notify, mpsc, watch};
@@ -133,10 +133,16 @@ impl Device {
     /// # Ok(()) }
     /// ```
     pub fn hint(&self, transaction: &mut Transaction<'_>, topic: &str) -> bool {
+        self.hint_from(transaction, self.home(), topic)
+    }
+
+    /// Like [`Self::hint`], for the registers in any scope. Neighbours are not told which, and take the hint only if the
+    /// device's role could write those keys in its home.
+    pub fn hint_from(&self, transaction: &mut Transaction<'_>, from: Scope, topic: &str) -> bool {
         let Some(nearby) = self.nearby() else { return false };
         let rows = transaction.edits().iter().filter_map(|Edit { scope, key, op }| {
             let Op::Write { value, .. } = op else { return None };
-            let rest = key.strip_prefix(topic).filter(|_| *scope == self.home())?;
+            let rest = key.strip_prefix(topic).filter(|_| *scope == from)?;
             Some((rest.to_owned(), value.slice_ref(register::value_of(value))))
         });
         let hint = Hint { topic: topic.to_owned(), rows: rows.collect() };

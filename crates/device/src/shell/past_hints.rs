@@ -38,7 +38,7 @@ async fn publish_groups(shared: &Shared, nearby: &Nearby, topic_of: TopicOf) -> 
     while let Some(first) = next {
         let groups;
         (groups, next) = shared.look(|replica| replica.groups_of_earlier_runs(first))?;
-        for hint in groups.iter().flat_map(|group| hints_of(group, identity.home, topic_of)) {
+        for hint in groups.iter().flat_map(|group| hints_of(group, topic_of)) {
             nearby.publish_once(identity.device, &hint);
             yield_now().await;
         }
@@ -47,12 +47,12 @@ async fn publish_groups(shared: &Shared, nearby: &Nearby, topic_of: TopicOf) -> 
     Ok(())
 }
 
-fn hints_of(group: &Queued, home: Scope, topic_of: TopicOf) -> Vec<Hint> {
+fn hints_of(group: &Queued, topic_of: TopicOf) -> Vec<Hint> {
     let mut topics = BTreeMap::<_, Vec<_>>::new();
-    for edit in group.edits.iter().filter(|edit| edit.scope == home) {
+    for edit in &group.edits {
         let Op::Write { value, .. } = &edit.op else { continue };
         let value = value.slice_ref(register::value_of(value));
-        if let Some(topic) = topic_of(home, &edit.key, &value)
+        if let Some(topic) = topic_of(edit.scope, &edit.key, &value)
             && let Some(rest) = edit.key.strip_prefix(&topic)
         {
             topics.entry(topic).or_default().push((rest.to_owned(), value));

@@ -26,15 +26,17 @@ pub(crate) fn join_channel(device: &Device) {
     }
 }
 
-/// Tells the site's gates of all that a transaction has written of a sale in some lists. A list has no customer's details.
+/// Tells the site's devices of all that a transaction has written of a sale in some lists. A list has no customer's details.
+///
+/// Only tills heed what is of another site's list. A sale admits to one site, so no gate here has it.
 pub(crate) fn tell_gates(
     device: &Device,
     transaction: &mut Transaction<'_>,
     sale: &SaleName,
     lists: &[GateList],
 ) {
-    for list in lists.iter().filter(|list| list.site == device.home()) {
-        device.hint(transaction, &Book::Gate(list).shape(sale).prefix);
+    for list in lists {
+        device.hint_from(transaction, list.site, &Book::Gate(list).shape(sale).prefix);
     }
 }
 
