@@ -18,6 +18,9 @@ An upgrade to a negative price is refused, since it would be a second discount t
 
 **Costs.** Nothing tells a deposit from a discount, so a returned cup in a basket of beer lowers the beer's refund. An earlier release that refunds a place after this one has refunded another still pays its price. That raises the alarm only once the balance is below zero.
 
+**Orders that paid out** had a gap. The ledger allowed the customer the whole payout for good, so once the deposit was taken back, an earlier release's payment hid below it. The allowance now shrinks by what was taken back.
+An earlier release can also take a negative line back at its full price. Only the order shows that this is too much, so the console reads it for those few sales. We weighed letting an upgraded place leave the basket, as a refunded one does. In a discounted order, this release would then have overpaid by itself.
+
 **A wrong guess.** The ledger took a partial credit divided by its places for the credit of each. With odd pennies that showed a penny as overpaid, so it now adds the credits up.
 
-**Tests.** The cases `discount-1` and `discount-2`, and the properties in `shares.rs`.
+**Tests.** The cases `discount-1` to `discount-3`, and the properties in `shares.rs`.

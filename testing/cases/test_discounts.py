@@ -85,7 +85,7 @@ def test_refunds_that_an_earlier_release_made_at_full_price_are_allowed_for() ->
     expect(eventually(lambda: [it["subject"] for it in cluster.alarms() if it["kind"] == "ended_twice"] == named, 30, 1), "no alarm")
 
 
-@mark.bug("discount-3")
+@mark.fixed("discount-3")
 def test_a_downgrade_by_an_earlier_release_is_allowed_for_in_an_order_that_paid_out() -> None:
     cluster = Cluster()
     desk = cluster.device("supervisor", "desk")
@@ -97,3 +97,23 @@ def test_a_downgrade_by_an_earlier_release_is_allowed_for_in_an_order_that_paid_
     desk.ask("refund", sale=sale)
     account = ledger(desk, sale)
     expect(account["balance"] + account["overpaid"] == 0, f"all is refunded, the balance is {account['balance']}, and nothing is overpaid")
+    expect(CONTROL or cluster.alarm_names(sale), "no alarm names the sale")
+
+
+@mark.fixed("discount-3")
+@mark.parametrize(("first", "second", "balance"), [("2", "1", -300), ("1", "2", 300)], ids=["overpaid", "overcharged"])
+def test_an_earlier_release_that_refunds_the_rest_of_such_an_order_raises_an_alarm(first: str, second: str, balance: int) -> None:
+    cluster = Cluster(binary=V35)
+    earlier = cluster.device("supervisor", "earlier")
+    cluster.upgrade()
+    desk = cluster.device("supervisor", "desk")
+    basket = line("water", price=300, unlimited=True), line("cup", price=-200, count=3, unlimited=True)
+    mixed, alike = (desk.sell(id, *basket)["sale"] for id in (1, 2))
+    desk.ask("refund", sale=mixed, lines=[first])
+    sync(desk, earlier)
+    earlier.ask("refund", sale=mixed, lines=[second])
+    earlier.ask("refund", sale=alike)
+    earlier.sync()
+    assert [ledger(desk, sale)["balance"] for sale in (mixed, alike)] == [balance, 0]
+    expect(ledger(desk, mixed)["overpaid"] == max(0, -balance), "the ledger does not show what was overpaid")
+    expect(eventually(lambda: [it["subject"] for it in cluster.alarms() if it["kind"] == "ended_twice"] == [mixed], 60, 1), "no alarm")

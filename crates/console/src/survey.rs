@@ -20,7 +20,9 @@ use seamline_device::{Entry, Need, PendingRow, PendingState};
 use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve};
 use seamline_stock_report::RowSource;
 use seamline_tickets::archive::{day_of_sales, marker_for, marker_of};
-use seamline_tickets::{Account, Ending, Endings, Landmark, Name, SaleName, Sample, Scan, Ticket, Verdict};
+use seamline_tickets::{
+    Account, Ending, Endings, Landmark, Name, Order, SaleName, Sample, Scan, Ticket, Verdict,
+};
 use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -384,7 +386,7 @@ impl Surveyor<'_> {
         })
     }
 
-    /// Only the ledger shows whether an earlier release has paid back more than a discounted sale took.
+    /// Only the ledger shows whether an earlier release has paid back more than a discounted sale took, or taken back too much.
     async fn add_overpaid(
         &mut self,
         suspects: &[SaleName],
@@ -394,7 +396,10 @@ impl Surveyor<'_> {
             let prefixes = suspects.iter().map(|sale| Sample::sale(sale).ledger().prefix).collect();
             let read = Read { scope: self.scope, keys: Vec::new(), prefixes, after: None };
             for (sale, account) in Account::read_all(&self.console.read_all(read).await?) {
-                if account.is_ok_and(|account| account.overpaid().0 > 0) {
+                let Ok(account) = account else { continue };
+                if account.overpaid().0 > 0
+                    || (account.taken_back().0 > 0 && self.is_overcharged(&sale).await?)
+                {
                     sales.add(sale);
                 }
             }
@@ -402,6 +407,19 @@ impl Surveyor<'_> {
             sleep(STEP_PAUSE).await;
         }
         Ok(())
+    }
+
+    /// Whether the tills hold more of a sale than refunding the rest of it would pay back.
+    async fn is_overcharged(&self, sale: &SaleName) -> Result<bool, Error> {
+        let [orders, ledger] = [Sample::sale(sale).orders(), Sample::sale(sale).ledger()].map(|it| it.prefix);
+        let read =
+            Read { scope: self.scope, keys: Vec::new(), prefixes: vec![ledger, orders.clone()], after: None };
+        let rows = self.console.read_all(read).await?;
+        let (orders, ledger): (Vec<_>, Vec<_>) = rows.into_iter().partition(|it| it.key.starts_with(&orders));
+        Ok(match (Order::read_all(&orders).next(), Account::read_all(&ledger).next()) {
+            (Some(Ok(order)), Some((_, Ok(account)))) => account.balance() > order.worth(),
+            _ => false,
+        })
     }
 
     /// Adds the sales that were ended again after their archive, and returns those that nothing has been checked against.

@@ -264,12 +264,19 @@ impl Account {
         due.into_iter().map(|(line, (credit, _))| (line, credit)).collect()
     }
 
-    /// What the customer was credited beyond that, because a place was ended twice. If it is more, what they were paid back
+    /// What the customer has been charged for ending negative lines, such as deposits that had been paid out.
+    pub fn taken_back(&self) -> Money {
+        let credits = self.later.iter().flat_map(|payment| payment.ended.values());
+        credits.map(|(credit, _)| *credit).filter(|credit| credit.0 > 0).sum()
+    }
+
+    /// What the customer was credited beyond [what is due](Self::ended), because a place was ended twice. If it is more, what they were paid back
     /// beyond all that the sale took, because an earlier release ignored its discount.
     pub fn overpaid(&self) -> Money {
         let credits = self.later.iter().flat_map(|payment| payment.ended.values());
         let twice = self.ended().into_values().sum::<Money>() - credits.map(|(credit, _)| *credit).sum();
-        let beyond_takings = self.sale.amount.min(Money(0)) - self.balance();
+        // A sale that paid out leaves the customer that sum, less what was taken back of it.
+        let beyond_takings = (self.sale.amount + self.taken_back()).min(Money(0)) - self.balance();
         if beyond_takings.0 > 0 { twice.max(beyond_takings) } else { twice }
     }
 }

@@ -50,6 +50,14 @@ impl Discounts {
     }
 }
 
+impl Order {
+    /// What refunding all that is valid would pay back.
+    pub fn worth(&self) -> Money {
+        let discounts = Discounts::of(self);
+        self.valid_lines().map(|line| discounts.worth(&line.part(&line.valid_places()))).sum()
+    }
+}
+
 /// Each line's share of what a basket took, from the lines' costs. The shares add up to exactly that.
 ///
 /// The lines with the sign of the total share it in proportion to their costs. So a basket may also pay out, as for a deposit.
