@@ -12,8 +12,6 @@
 
 Hosts at first forgot fingerprints without a server that had been removed, so one that returned late forked a seam unnoticed (`fork-5-removed`). They now wait for it until it is shut out.
 
-**What is left.** A decision whose namesake's fingerprint has been forgotten cannot be checked. That opens a doubt while a cut is missed. Otherwise it is only logged, since an honest repeat from a server that was long away looks the same.
-The server that brings it notices by itself while it can replay the others' logs. Once those are pruned too, the seat sells twice, and in one run that server had not caught up three minutes later. The case `fork-4` is expected to fail.
-A fork that only servers of the earlier build have met is not recorded. The cure for all of it is a new writer whenever all three voters have restarted.
+**What was left,** and [closed later](fork-4-forks-that-went-unnoticed.md): a fork whose fingerprints are forgotten, and one that only the earlier build has met.
 
 **Tests.** The cases `fork-1` to `fork-3` and `retake-4-early`, and the trace `forked-seam`.

@@ -8,6 +8,7 @@ from pytest import mark
 
 from cases.rig import BEER, CONTROL, FRIDAY, NEW, V35, Cluster, eventually, expect, line, result, seat, sync, until
 from cases.rig.device import Device
+from cases.rig.disks import noise
 from cases.rig.processes import shifted_clock
 from cases.test_minutes import ARENA, copy_disks, put_disks_back
 
@@ -95,15 +96,22 @@ def test_that_stocktake_keeps_a_seat_whose_order_is_archived_or_was_never_writte
     expect(not sells(other, 2, "14C", 5), "14C is released and sold twice")
 
 
-@mark.bug("fork-4", race=True)
-def test_a_fork_that_turns_up_late_sells_no_seat_twice() -> None:
-    """All disks go back to before a sale of 14C. Once logs and fingerprints are gone, server 1 gets the disk with that sale."""
+@mark.fixed("fork-4")
+@mark.parametrize("is_pruned", [False, True])
+def test_a_fork_that_turns_up_late_sells_no_seat_twice(is_pruned: bool) -> None:
+    """All disks go back to before a sale of 14C. Once logs and fingerprints are gone, server 1 gets the disk with that sale.
+
+    That disk may itself have pruned the sale from its log. Once it is emptied, the operator's step ends the doubt.
+    """
     forgetful = {"tombstones": 10, "checkpoint_interval_ms": 500, "segment_bytes": 4096, "log_bytes_min": 1}
     cluster = Cluster(tuning=None if CONTROL else forgetful)
     cluster.office(arena=ARENA, cap=100).close()
     till, other = cluster.device("till"), cluster.device("till", "other").sync().close()
     copy_disks(cluster)
     till.sync().sell(1, seat("14C"))["sale"]
+    for id in range(2, 22) if is_pruned else ():
+        till.sell(id, BEER, customer={"name": noise(2000)})
+        time.sleep(1)  # The floor rises.
     till.sync().close()
     time.sleep(2)  # Server 1 gets the last batches.
     cluster.kill()
@@ -119,8 +127,13 @@ def test_a_fork_that_turns_up_late_sells_no_seat_twice() -> None:
     shutil.rmtree(data)
     shutil.move(f"{data}.lost", data)
     cluster.start(1)
-    eventually(lambda: cluster.recovery().get("history"), 10, 1)
+    history = eventually(lambda: cluster.recovery().get("history"), 60, 1)
     expect(not sells(other, 100, "14C"), "14C is sold twice")
+    if history == "lost":
+        cluster.empty_disk(1)
+        cluster.wait_until_well()
+        cluster.end_doubt()
+        expect(sells(other, 101, "14A", 60), "nothing sells after the operator's step")
 
 
 def replace(cluster: Cluster, number: int) -> None:
@@ -162,7 +175,7 @@ def test_so_it_is_if_that_server_was_replaced_meanwhile() -> None:
     return_after_much_trade(is_replaced=True)
 
 
-@mark.bug("fork-6", race=True)
+@mark.fixed("fork-6")
 def test_a_fork_that_the_earlier_build_met_sells_no_seat_twice_after_the_upgrade() -> None:
     cluster = Cluster(spares=[4], binary=NEW if CONTROL else V35, tuning={"checkpoint_interval_ms": 100})
     _, other = go_back_without_the_fourth(cluster, has_early_grant=True)
@@ -171,6 +184,12 @@ def test_a_fork_that_the_earlier_build_met_sells_no_seat_twice_after_the_upgrade
     time.sleep(5)  # Hosts take a checkpoint, so that no start merges that history again.
     cluster.upgrade()
     expect(not sells(other, 2, "14C", 20), "with no flag, 14C is sold twice although the cluster shows its order")
+    cluster.until_history_is("forked")
+    cluster.restore(cluster.backup())
+    cluster.accept_losses("office", "till")
+    cluster.must("release-frozen", "--accept-selling-twice")
+    expect(sells(other, 3, "14A", 60), "the fork outlasts a restore")
+    expect(not sells(other, 2, "14C", 5), "14C is released and sold twice")
 
 
 @mark.bug("doubt-6")

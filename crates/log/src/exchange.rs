@@ -142,6 +142,11 @@ impl Lanes {
             }
             LaneMessage::Supplying(pull) => self.peers.on_supplying(from, pull),
             LaneMessage::Pruned(pull, floor) => {
+                // Each floor that is agreed covers the one before.
+                if !floor.covers(&self.floor) && !self.floor.covers(&floor) {
+                    tracing::error!(peer = %from, "alarm: a peer's disk and this one have different histories");
+                    context.output.counters.rival_floors += 1;
+                }
                 let is_safe = floor.covers(&self.forgotten());
                 self.skip_if_safe((from, pull), &floor, is_safe, context)?;
             }

@@ -134,6 +134,8 @@ pub struct Counts {
     pub digests_differed: u64,
     pub lost_batches: u64,
     pub dead_ends: u64,
+    /// Answers from a peer whose floor is of another history. Only the store reads it.
+    pub rival_floors: u64,
 }
 
 impl ToLog {

@@ -8,6 +8,7 @@
 //! That costs a copy of the scope, which brings the chain with it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 
 use seamline_core::{Dot, Fingerprint, Scope, WriterId};
 
@@ -19,7 +20,22 @@ use crate::disk::Result;
 /// The chain's end is kept as the fingerprint of a late group that no writer can have.
 const END: Dot = Dot { writer: WriterId([0; 10]), sequence: 0 };
 
+fn link_of(scope: Scope, dot: Dot) -> Vec<u8> {
+    layout::fingerprint(scope, Drawer::Late, Dot { writer: dot.writer.derive("forged", &[]), ..dot })
+}
+
 impl State {
+    /// Whether a scope has ever met two groups under one of a writer's dots after this one, on whatever host or release.
+    pub fn has_met_forgery_after(&self, scope: Scope, dot: Dot) -> Result<bool> {
+        let from = link_of(scope, Dot { sequence: dot.sequence.saturating_add(1), ..dot });
+        let mut has_met = false;
+        self.store.scan(&from, &link_of(scope, Dot { sequence: u64::MAX, ..dot }), &mut |_, _| {
+            has_met = true;
+            ControlFlow::Break(())
+        })?;
+        Ok(has_met)
+    }
+
     /// Adds a link for each forged dot that has none, since a copy may replay what its source had met already.
     ///
     /// Returns the scopes whose digests have changed.
@@ -31,8 +47,7 @@ impl State {
     ) -> Result<Vec<Scope>> {
         let (mut ends, mut met) = (BTreeMap::<Scope, Fingerprint>::new(), BTreeSet::new());
         for &(scope, dot) in forged.iter().filter(|&&it| met.insert(it)) {
-            let link = Dot { writer: dot.writer.derive("forged", &[]), ..dot };
-            let link = layout::fingerprint(scope, Drawer::Late, link);
+            let link = link_of(scope, dot);
             if self.store.get(&link)?.is_some() {
                 continue;
             }

@@ -7,23 +7,28 @@
 //! it, and its units look free for good. Hosts need not differ, since all may have met the two in one order. But each knows
 //! a repeat from a namesake, so it stops at the very cut in which it meets the second.
 //!
+//! **A fork that cannot be checked.** The first decision's fingerprint may be forgotten. Or the server that brings the lost history
+//! has pruned it, which shows as a *rival floor*: one that neither covers this server's nor is covered by it. Either opens a doubt.
+//!
 //! **A missed cut that turns up.** Each member writes a row once its cut has all that any member's log held, and a second once it
 //! has everyone's first. A row follows all that its server has merged or decided. So every host has met all of the history that came
 //! back, and has stopped if that forks a seam, before it hears that grants go on.
 
+mod forks;
 mod lost_cuts;
 mod shortages;
 mod witnesses;
 
 use std::collections::BTreeSet;
 
-use seamline_cluster::{Charter, Current, Doubt, MissedCut, SessionId};
+use seamline_cluster::{Current, Doubt, MissedCut, SessionId};
 use seamline_core::protocol::{Goodbye, ToServer};
-use seamline_core::{DeviceId, Dot, Group, Op, Scope, ServerId, WriterId, codec, fail_point};
+use seamline_core::{DeviceId, Group, Op, ServerId, codec, fail_point};
 use seamline_log::Census;
 use seamline_store::disk::Result;
 use seamline_store::{Applied, Frontier};
 
+use self::forks::{PastForks, is_decision};
 use self::lost_cuts::LostCuts;
 pub(super) use self::lost_cuts::seen;
 use self::shortages::Shortages;
@@ -39,6 +44,9 @@ pub(super) struct LostHistory {
     doubt: Doubt,
     /// Whether this server has met a fork, which the root may not say yet.
     has_met_fork: bool,
+    past_forks: PastForks,
+    /// How often the log had met a rival floor, at the last tick.
+    rival_floors: u64,
     pub cuts: LostCuts,
     witnesses: Witnesses,
     /// All that the members held when they had come together again, while a cut is missed.
@@ -79,18 +87,27 @@ impl LostHistory {
         Ok(())
     }
 
-    fn look_for_fork(&mut self, applied: &Applied, clerk: &mut Clerk, current: &Current) -> Result<()> {
-        for &(scope, dot) in &applied.forged {
-            if !self.has_met_fork && is_decision(scope, dot, current)? && !fail_point!("fork-goes-unnoticed")
-            {
-                tracing::error!(%scope, %dot, "alarm: a seam has forked: back the cluster up, and restore it");
-                self.has_met_fork = true;
-                self.stay_stopped(clerk, current)?;
+    fn look_for_fork(
+        &mut self,
+        applied: Option<&Applied>,
+        clerk: &mut Clerk,
+        current: &Current,
+    ) -> Result<()> {
+        let mut forked = self.past_forks.find(current.state)?;
+        for &(scope, dot) in applied.iter().flat_map(|it| &it.forged) {
+            if is_decision(scope, dot, current.state)? {
+                forked = Some(scope);
             }
         }
+        if let Some(scope) = forked.filter(|_| !self.has_met_fork && !fail_point!("fork-goes-unnoticed")) {
+            tracing::error!(%scope, "alarm: a seam has forked: back the cluster up, and restore it");
+            self.has_met_fork = true;
+            self.stay_stopped(clerk, current)?;
+        }
         // Nobody can tell whether this one is a repeat, so only an operator may go on.
-        for &(scope, dot) in &applied.unchecked {
-            if !self.doubt.missed.is_empty() && is_decision(scope, dot, current)? {
+        for &(scope, dot) in applied.iter().flat_map(|it| &it.unchecked) {
+            if is_decision(scope, dot, current.state)? {
+                tracing::error!(%scope, %dot, "alarm: a decision has come too late to tell a repeat from a fork");
                 self.begin_doubt(self.doubt.count | 1, clerk, current)?;
             }
         }
@@ -196,9 +213,7 @@ impl Sessions {
         if applied.is_none_or(|it| it.rows.iter().any(|(_, (key, _))| Doubt::has_key(key))) {
             history.load(current)?;
         }
-        if let Some(applied) = applied {
-            history.look_for_fork(applied, &mut self.uploads.clerk, current)?;
-        }
+        history.look_for_fork(applied, &mut self.uploads.clerk, current)?;
         if !history.stops_grants() {
             history.shortages.offer_again(&mut self.outbox);
         } else if was_showing && history.stops_cuts() {
@@ -228,6 +243,17 @@ impl Sessions {
                 let heard = note(history.doubt.key_of_device(session.identity.device), current);
                 uploads.clerk.submit_once(heard, current)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Opens a doubt if the log has met a rival floor again. Call it at every tick.
+    pub fn note_rival_floors(&mut self, count: u64, current: &Current) -> Result<()> {
+        let history = &mut self.lost_history;
+        if current.state.hosts(current.topology.root)
+            && std::mem::replace(&mut history.rival_floors, count) < count
+        {
+            history.begin_doubt(history.doubt.count | 1, &mut self.uploads.clerk, current)?;
         }
         Ok(())
     }
@@ -272,13 +298,6 @@ impl Sessions {
         }
         Ok(())
     }
-}
-
-/// Whether a dot is of the scope's own seam, in any epoch. No device can make such a dot.
-fn is_decision(scope: Scope, dot: Dot, current: &Current) -> Result<bool> {
-    let is_its =
-        |it: Charter| it.writer == dot.writer || it.overruled.iter().any(|last| last.writer == dot.writer);
-    Ok(dot.writer == WriterId::of_seam(scope) || Charter::load(current.state, scope)?.is_some_and(is_its))
 }
 
 /// The group that writes an empty row in the root.
