@@ -26,6 +26,7 @@
 - [K27: a vouch took a file system that had been rolled back](K27-vouch-after-a-rollback.md)
 - [K28: the units of a lost grant sell again until their till is back](K28-lost-grant-sells-again.md)
 - [K29: a forced seam's old voters said "sold out"](K29-forced-out-voters.md)
+- [K29-probe: a seat whose label looked like a probe was called unknown](K29-probe-a-seat-like-a-probe.md)
 - [K30: an item that was created again as the other kind was oversold](K30-item-made-again-as-the-other-kind.md)
 - [K31: a far crowd heard `none_now` of an item that was sold out](K31-far-crowd.md)
 - [K32: a hold of a closed item said `none_now`](K32-hold-of-a-closed-item.md)
@@ -267,6 +268,7 @@
 - [foreign-5: a move gave up on a large group that was on its way](foreign-5-move-on-a-thin-link.md)
 - [fork-1: one edit by a forked child erased its parent's confirmed sale](fork-1-child-erases-a-sale.md)
 - [fork-1: a seam gave one number to two decisions, and a seat sold twice](fork-1-two-decisions-with-one-number.md)
+- [fork-4, fork-6: forks that went unnoticed](fork-4-forks-that-went-unnoticed.md)
 - [former-1: an older backup lost a moved device's earlier edits](former-1-older-backup-and-a-moved-device.md)
 - [former-4: a fifth move deletes what an older backup needs](former-4-fifth-move-deletes-edits.md)
 - [fresh-1: under steady writes, a host that had restarted kept a forged row](fresh-1-restarted-host-keeps-a-forgery.md)
@@ -608,6 +610,7 @@
 - [Sales and put-backs that the books missed](sales-that-the-books-missed.md)
 - [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
 - [screens-2: a hung console looked healthy](screens-2-a-hung-console-looked-healthy.md)
+- [screens-2-elsewhere: two neighbours both refunded a ticket for another site](screens-2-elsewhere-a-refund-of-another-sites-ticket.md)
 - [screens-3: the console's search box lost keystrokes](screens-3-a-search-box-lost-keystrokes.md)
 - [F2, F3, F5 and F7 to F9: the example app misled its cashier](screens-F2-F9-example-dead-ends.md)
 - [S3 and S6 to S12: the console's pages misled an operator](screens-S3-S12-console-pages.md)

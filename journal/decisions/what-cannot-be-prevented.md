@@ -30,6 +30,10 @@ A proof here has one form. Two runs leave the same bytes wherever the decision i
 | A blind write loses to an earlier one from a fast clock | The other write was earlier by a fast clock, or later by a right one. | Give devices the servers' time. That narrows it for devices that are online, but a clock may jump offline, and promise 37 goes by the clocks. | Both values are kept, and any write that has seen the fast one replaces it. |
 | An alarm names a till that is only offline | An honest till has yet to sync, or a thief never will. | Wait some hours: a thief's tickets admit meanwhile with no alarm, against promise 73. | The alarm states the fact, and ends when the till syncs. |
 | A sale on a retired right, beyond the till's allowance, takes nothing off sale | An old copy of an honest till sold units that it had handed back, or a tampered till says so. Both have the true seal. | Book every such sale: a thief then claims, hands back and "sells" in turns, and takes all stock past his role's `units_max`, or after losing the right to sell, against promises 94 and 97. | As much as the allowance comes off sale. The rest waits in quarantine, or is kept with an alarm. In `sealed_rights.rs`. |
+| A counted pass has no code if neither its line nor its listing says `admits` | The item is a pass, or a T-shirt. The request, the catalog and the stock are the same bytes. | Sign a code: a shirt's buyer gets in. Refuse such a line, or such a listing: the manual has always said that this is how goods are sold, so every app and catalog that does so would stop selling, offline too. Go by `"codes":true`: apps send that with every sale. | The receipt says `"admits":false`, and has no code. An upgrade at no charge gives one, and `set_item` mends later sales. |
+| A till of an earlier release pays by list price in an order with a negative line | None is needed: the sum is worked out by a program that has been released, perhaps offline. | Refuse its group: the cash has changed hands, and promise 65 keeps every payment. Store each line at its share: that program also sells such orders itself, and the order would no longer show its prices. | The ledger has the payment, and an alarm names the sale. The cases `discount-2` and `discount-3`. |
+| A till of an earlier release hears `unknown_seat` of a rival epoch's seat with a label of twelve letters and digits | Its customer wants that seat, or it is asking whether the item has stock. The claims are the same bytes. | Say `unavailable`: that program takes it for "no stock", and sells the item with no limit, against promise 4. | Nothing is sold, and the probe is answered. The case `encore-3-most`. |
+| A fork goes unnoticed if 0.1.0 met it, or an earlier release met it too late to check | The skipped group was a second decision, or a repeat. Those releases kept nothing of it. | Compare the orders with the books at each start: sales may be archived, or have no order, and a start would read them all. It takes two lost disks. | A fork of which they kept a record stops the cluster. The case `fork-6`. |
 
 ## Proofs that fell
 

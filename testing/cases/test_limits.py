@@ -196,3 +196,16 @@ def test_the_alarm_for_a_ticket_whose_sale_has_not_arrived_ends_when_its_till_sy
     until(lambda: cluster.alarm_names("ticket_without_sale"))
     till.online().sync()
     expect(eventually(lambda: not cluster.alarms(), 120, 1), "the alarm outlasts its cause")
+
+
+def test_a_counted_line_that_nothing_calls_a_pass_is_sold_as_goods_and_says_so() -> None:
+    """A T-shirt's line is the same. The buyer of a pass gets a code by an upgrade, and the item's listing mends all later sales."""
+    cluster = Cluster()
+    office, desk, gate = cluster.office(entry=10), cluster.device("supervisor"), cluster.gate()
+    receipt = desk.sell(1, line("entry"), codes=True)
+    expect(not receipt["codes"] and [it["admits"] for it in receipt["lines"]] == [False], f"the receipt hides it: {receipt}")
+    upgrade = desk.ask("upgrade", sale=receipt["sale"], to=line("entry", admits=True), codes=True, wait_ms=30_000)
+    expect(upgrade["total"] == 0 and gate.scan(upgrade) == "admitted", "the buyer cannot be given a code")
+    office.ask("set_item", item="entry", admits=True)
+    sync(office, desk)
+    expect(gate.scan(desk.sell(2, line("entry"), codes=True)) == "admitted", "the listing does not make it a pass")
