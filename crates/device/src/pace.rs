@@ -6,6 +6,9 @@
 //! A disk that answers as quickly as it ever has is not contended, however slow that is, so a watched cut is synced as it
 //! comes. Time beyond that is spent in a queue. The disk then *rests* after each sync, in proportion, which shortens the queue
 //! for sales.
+//!
+//! A watch with an interval says that nobody waits for its changes. So its cut waits for up to that long again, and on a till
+//! that is selling it mostly rides on a sale's sync.
 
 use std::time::Duration;
 
@@ -48,7 +51,7 @@ impl Pace {
     pub fn ask(&mut self, now: Moment, urgency: Urgency) {
         let at = match urgency {
             Urgency::Watched(interval) => {
-                (self.ended_at + self.rest()).max(now + interval.min(self.rest() * REST_RATIO))
+                (self.ended_at + self.rest()).max(now + interval.min(UNWATCHED_TIME))
             }
             Urgency::Unwatched => now + UNWATCHED_TIME,
             Urgency::Echo => now + ECHO_TIME,

@@ -35,6 +35,31 @@ fn cuts_that_nobody_looks_at_share_one_sync_a_second() {
 }
 
 #[test]
+fn a_cut_for_a_watch_with_an_interval_waits_that_long_for_another_sync() {
+    for is_selling in [false, true] {
+        let (mut bench, shape) = (Bench::new(), Shape::new(home(), ""));
+        bench.replica.watch(shape.clone(), std::time::Duration::from_millis(500)).unwrap();
+        bench.connect();
+        bench.is_eager = false;
+        bench.holds_syncs = true;
+        bench.replica.add_query(vec![shape]);
+
+        news(&mut bench, "order/1", "Ada");
+        bench.idle_ms(400);
+        assert_eq!(bench.held_sync, None);
+        if is_selling {
+            bench.commit(|tx| tx.add(home(), "visitors", 1)).unwrap();
+        } else {
+            bench.idle_ms(100);
+        }
+        bench.end_sync();
+        assert!(bench.replica.view().get(home(), "order/1").unwrap().is_some());
+        bench.idle_ms(1000);
+        assert_eq!(bench.held_sync, None);
+    }
+}
+
+#[test]
 fn a_read_gets_the_synced_row_and_has_the_later_one_synced() {
     let mut bench = incurious();
     news(&mut bench, "ticket/1", "void");
