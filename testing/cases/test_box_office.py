@@ -7,7 +7,7 @@ import time
 from pytest import mark, skip
 
 from cases.rig import BEER, CONTROL, ENTRY, Cluster, eventually, expect, line, seat, sync, until
-from cases.rig.disks import fail_second_sync
+from cases.rig.disks import fail_last_sync
 from cases.rig.processes import shifted_clock
 
 
@@ -172,8 +172,9 @@ def test_a_confirm_whose_error_says_to_reverse_the_charge_leaves_no_sale():
     till.sync()
     time.sleep(3)
     if not CONTROL:
-        fail_second_sync(till.process)
+        fail_last_sync(till.process, till.folder)
     error = till.attempt("confirm", sale=sale, tender="card").get("error")
+    assert CONTROL or error, "no sync has failed"
     sync(till.close().open(), office)
     if error and error["code"] != "unavailable" and error.get("state") != "confirmed":
         expect(office.order(sale).get("state") != "confirmed", f"the sale stands after {error}")

@@ -1,4 +1,4 @@
-//! The marker: an empty file beside the witness, which gives away a witness that was overwritten by an older one.
+//! The marker: a file beside the witness, which gives away a witness that was overwritten by an older one.
 //!
 //! A backup tool can put back a file's bytes and times, and leave its inode as it was. That looks just like a `chmod`.
 //! So the marker is renamed each time that the witness is written, from `witness.at-7` to `witness.at-8`, and the
@@ -15,6 +15,8 @@
 //!
 //! Each write takes two numbers. The marker moves to the second when the journal, too, has the witness's frame. That
 //! rename needs no sync.
+//!
+//! The marker is empty, unless it [bears](super::bearer) the witness itself. It can then be one number ahead.
 
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
@@ -27,8 +29,11 @@ use rustix::io::Errno;
 use seamline_core::codec;
 
 use super::birthmark::Birthmark;
-use super::open_private;
+use super::sector::SectorFile;
 use super::witness::with_suffix;
+use super::{bearer, open_private};
+
+const INFIX: &str = ".at-";
 
 /// What a witness records of its marker.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,6 +46,11 @@ impl Mark {
     /// Where the marker stands from when a witness with this mark is durable until the journal has its frame.
     pub fn halfway(self) -> Self {
         Self { number: self.number.saturating_sub(1), ..self }
+    }
+
+    /// The only name that a marker takes before the witness which follows this one is durable.
+    pub fn ahead(self) -> Self {
+        Self { number: self.number.saturating_add(1), ..self }
     }
 }
 
@@ -57,6 +67,7 @@ pub(super) struct Marker {
     /// The fingerprint of the marker's file, if that has no creation time. A mark then has the birthmark's too.
     undated: Option<u32>,
     birthmark: Birthmark,
+    saves_names: bool,
     /// No witness has a higher number, as far as the files tell.
     last_number: u64,
 }
@@ -79,6 +90,11 @@ pub(super) fn numbered(stem: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     Ok(found)
 }
 
+/// The markers beside a witness, with their numbers, in the order of those.
+pub(super) fn beside(witness_path: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    numbered(&with_suffix(&fs::canonicalize(witness_path)?, INFIX))
+}
+
 /// A birthmark that was copied here from another disk goes on counting.
 fn if_undated(file: &Metadata, birthmark: &Birthmark) -> Option<u32> {
     (file.created().is_err() || birthmark.digest() != 0).then(|| fingerprint(file))
@@ -89,7 +105,7 @@ impl Marker {
     pub fn find(witness_path: &Path, recorded: Option<Mark>) -> io::Result<Self> {
         let witness_path = fs::canonicalize(witness_path)?;
         let directory_path = witness_path.with_file_name("");
-        let (stem, birthmark) = (with_suffix(&witness_path, ".at-"), Birthmark::find(&witness_path)?);
+        let (stem, birthmark) = (with_suffix(&witness_path, INFIX), Birthmark::find(&witness_path)?);
         let mut markers = numbered(&stem)?;
         let (mut latest, mut undated) = (None, None);
         if let Some((number, path)) = markers.pop() {
@@ -103,8 +119,10 @@ impl Marker {
             undated = if_undated(&file, &birthmark);
         }
         let highest = latest.iter().chain(&recorded).map(|mark| mark.number).max().unwrap_or(0);
+        let directory = File::open(&directory_path)?;
         Ok(Self {
-            directory: File::open(&directory_path)?,
+            saves_names: bearer::saves_names(&directory),
+            directory,
             directory_path,
             stem: stem.file_name().unwrap_or_default().to_owned(),
             latest,
@@ -114,6 +132,31 @@ impl Marker {
             // The last run may have died between a write and its rename, and a backup may have that write.
             last_number: highest.saturating_add(1),
         })
+    }
+
+    /// Where it is, if there is one.
+    pub fn path(&self) -> Option<PathBuf> {
+        self.latest.map(|latest| self.directory_path.join(self.name(latest.number)))
+    }
+
+    /// Whether a mark was given out by this very file.
+    pub fn has_given(&self, mark: Mark) -> bool {
+        self.latest.is_some_and(|latest| latest.fingerprint == mark.fingerprint)
+    }
+
+    /// Takes word of a further mark that a witness has recorded.
+    pub fn note_recorded(&mut self, mark: Mark) {
+        self.last_number = self.last_number.max(mark.ahead().number);
+    }
+
+    /// Whether it may [bear](super::bearer) the witness. No sync of the marker would save the rename of a birthmark.
+    pub fn may_bear(&self) -> bool {
+        self.saves_names && self.undated.is_none()
+    }
+
+    /// Whether no mark has been given out since this one.
+    pub fn is_last(&self, mark: Mark) -> bool {
+        self.last_number == mark.number
     }
 
     /// Whether a witness that has `recorded` this is the last that was written. A witness of format 33 records nothing.
@@ -158,8 +201,28 @@ impl Marker {
             latest.fingerprint = own ^ self.birthmark.digest();
         }
         self.latest = Some(latest);
-        self.last_number = self.last_number.saturating_add(2);
+        // This leaves out the number that is ahead of the last mark.
+        self.last_number = self.last_number.saturating_add(3);
         Ok(Mark { number: self.last_number, ..latest })
+    }
+
+    /// Like [`Self::next`], for a witness that is saved by [`Self::move_ahead`]. None unless the mark `borne` was the last.
+    pub fn next_ahead(&mut self, borne: Mark) -> Option<Mark> {
+        self.is_last(borne).then(|| {
+            self.last_number = self.last_number.saturating_add(2);
+            Mark { number: self.last_number, ..borne }
+        })
+    }
+
+    /// Renames the marker to what a witness records that has just been written to its own `file`. One sync saves both.
+    pub fn move_ahead(&mut self, mark: Mark, file: &SectorFile) -> io::Result<()> {
+        self.rename_to(mark)?;
+        #[cfg(test)]
+        super::restore_tests::before_sync_of_names(&self.directory_path);
+        file.sync_with_name()?;
+        #[cfg(test)]
+        super::bearer_tests::after_sync_of_name();
+        Ok(())
     }
 
     /// Renames the marker, durably, to what a durable witness has recorded.
@@ -187,6 +250,8 @@ impl Marker {
     pub fn sync(&self) -> io::Result<()> {
         #[cfg(test)]
         super::restore_tests::before_sync_of_names(&self.directory_path);
+        #[cfg(test)]
+        super::bearer_tests::before_sync(&self.directory);
         self.directory.sync_all()
     }
 

@@ -48,6 +48,11 @@ impl SectorFile {
         Self { file, blank: BLANK, room: Mutex::new(Room { intact: end, durable: end }) }
     }
 
+    /// A file that has these bytes, synced, and whose frames follow a first sector of another kind.
+    pub fn after_head(file: File, bytes: &[u8]) -> Self {
+        Self::new(file, 1 + tags(bytes).skip(1).take_while(Option::is_some).count())
+    }
+
     /// Whether a frame that ends before this sector needs no sync but its own.
     fn is_ready(&self, end: usize) -> bool {
         lock(&self.room).durable > end
@@ -78,10 +83,22 @@ impl SectorFile {
     }
 
     pub fn sync(&self) -> io::Result<()> {
+        self.sync_by(File::sync_data)
+    }
+
+    /// Also saves the file's new name, on the file systems that [do so](super::bearer::saves_names).
+    pub fn sync_with_name(&self) -> io::Result<()> {
+        self.sync_by(File::sync_all)
+    }
+
+    fn sync_by(&self, sync: fn(&File) -> io::Result<()>) -> io::Result<()> {
         #[cfg(test)]
-        super::power_tests::before_sync(&self.file);
+        {
+            super::power_tests::before_sync(&self.file);
+            super::bearer_tests::before_sync(&self.file);
+        }
         let intact = lock(&self.room).intact;
-        let synced = self.file.sync_data();
+        let synced = sync(&self.file);
         let mut room = lock(&self.room);
         match synced {
             Ok(()) => room.durable = intact,

@@ -66,18 +66,19 @@ def noise(length: int) -> str:
     return base64.b64encode(os.urandom(length))[:length].decode()
 
 
-def inject(process: subprocess.Popen[bytes], fault: str) -> subprocess.Popen[bytes]:
-    """Has strace tamper with a running program's system calls, until the result is killed."""
-    tracer = spawn("strace", "-f", "-o", "/dev/null", "-e", f"inject={fault}", "-p", process.pid, stderr=subprocess.PIPE)
+def inject(process: subprocess.Popen[bytes], fault: str, *files: Path) -> subprocess.Popen[bytes]:
+    """Has strace tamper with a running program's system calls, until the result is killed. Files narrow that to the calls on them."""
+    paths = [f"-P{file}" for file in files]
+    tracer = spawn("strace", "-f", "-o", "/dev/null", "-e", f"inject={fault}", *paths, "-p", process.pid, stderr=subprocess.PIPE)
     assert tracer.stderr
     if b"attached" not in (said := tracer.stderr.readline()):
         give_up(said.decode())
     return tracer
 
 
-def fail_second_sync(process: subprocess.Popen[bytes]) -> None:
-    """From now on, the second sync of each of its threads fails."""
-    inject(process, "fdatasync:error=EIO:when=2")
+def fail_last_sync(process: subprocess.Popen[bytes], folder: Path) -> None:
+    """From now on, a device's witness is saved, and then the sync of its journal fails."""
+    inject(process, "fdatasync:error=EIO:when=1", *folder.glob("device.journal-*"))
 
 
 def hang_disk(process: subprocess.Popen[bytes], calls: str = "fdatasync") -> subprocess.Popen[bytes]:
