@@ -77,6 +77,10 @@ fn write_at(world: &mut World, servers: &[u16], rows: usize) -> Verdict {
 fn require_merging(world: &mut World, rows: usize) -> Verdict {
     world.mend_servers();
     world.run_for(Duration::from_secs(30))?;
+    for (server, host) in &world.hosts {
+        let is_stuck = host.status(world.now).is_some_and(|status| status.counters.dead_ends > 0);
+        Rule::Convergence.require(!is_stuck, || format!("server {server} lacks batches that no log has"))?;
+    }
     let devices = world.handhelds.len();
     (0..devices).try_for_each(|device| put(world, device, &format!("later/{device}"), 20))?;
     world.run_for(Duration::from_secs(10))?;
