@@ -144,7 +144,7 @@ def test_a_salvaged_gate_that_had_shown_a_refund_does_not_guess():
 
 @mark.fixed("doors-7")
 def test_a_gate_forgets_at_go_back_what_it_remembered_from_a_plain_restore():
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     desk, gate = cluster.device("supervisor"), cluster.gate()
     ticket = desk.sell(1, ENTRY, codes=True)
     sync(desk, gate)
@@ -228,7 +228,7 @@ def write_after_an_erasure(fault):
 @mark.fixed("doors-10")
 @mark.parametrize(("end", "how"), [("confirmed", "plain"), ("confirmed", "back"), ("abandoned", "back")])
 def test_a_restore_brings_back_no_erased_buyer_whose_sale_was_pending_in_the_backup(end, how):
-    cluster = Cluster(south=[4, 5, 6])
+    cluster = Cluster.at_format_35(south=[4, 5, 6])
     office, till = cluster.office("south", shirt=5), cluster.device("member", "till")
     cluster.kill(4, 5, 6)
     sale = till.offline().pend(1, line("shirt", scope="south", admits=False), customer={"email": ADA})
@@ -346,7 +346,7 @@ def test_a_desk_that_turns_nearby_on_later_tells_of_no_undone_refund():
 
 
 def scan_after_an_undone_refund(nearby_since):
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     nearby = [] if CONTROL else cluster.nearby
     # Only an earlier release retracts a hint.
     desk = cluster.device("supervisor", options=nearby, binary=V35) if nearby_since == "always" else cluster.device("supervisor")

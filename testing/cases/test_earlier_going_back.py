@@ -33,7 +33,7 @@ def test_a_till_that_slept_through_going_back_delivers_only_its_outbox(app, is_r
 
 def test_an_old_copy_of_a_till_drops_no_sale_that_the_original_gave_up():
     """Each of the copy's two runs has more groups than are uploaded or looked up at a time."""
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     till, backup = cluster.device("till"), cluster.backup()
     cluster.kill()
     for first in (0, 1500):

@@ -64,7 +64,7 @@ def test_a_desk_does_not_pay_again_a_lost_refund_that_it_had_shown(learns_by):
 
 @mark.fixed("record-2")
 def test_gates_and_desks_forget_what_the_operator_goes_back_on():
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     first, second, gate = cluster.device("supervisor", "first"), cluster.device("supervisor", "second"), cluster.gate()
     ticket = first.sell(1, ENTRY, codes=True)
     sync(first, second, gate)

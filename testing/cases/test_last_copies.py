@@ -82,7 +82,7 @@ def test_an_erasure_reaches_a_backed_up_old_id_that_is_revoked_before_a_restore(
 @mark.fixed("doors-16")
 def test_a_dark_gate_hears_of_a_refund_that_is_made_again_after_going_back():
     """The desk is of the last build that retracted hints, until it has done so."""
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     desk, gate = cluster.device("supervisor", options=cluster.nearby, binary=V35), cluster.gate(options=cluster.nearby)
     kept, refunded = (desk.sell(id, ENTRY, codes=True) for id in (1, 2))
     sync(desk, gate)

@@ -102,13 +102,13 @@ def test_an_item_comes_back_with_the_device_that_created_it():
 
 @mark.fixed("restore-6")
 def test_going_back_keeps_earlier_sales_that_only_their_till_has():
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     cluster.office(arena=ARENA)
     till = cluster.device("till")
     thursday = cluster.backup()
     sales = sell_three_seats(till)
     till.sync().close()
-    cluster.restore(thursday)
+    cluster.restore_at_format_35(thursday)
     try:
         (cluster.restore if CONTROL else cluster.go_back)(cluster.backup())
     except Refused:
@@ -120,7 +120,7 @@ def test_going_back_keeps_earlier_sales_that_only_their_till_has():
 @mark.fixed("restore-5")
 def test_going_back_hides_no_gap_from_a_later_restore():
     """The sales must come back, or the cluster must name their till and wait for the operator."""
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     cluster.office(arena=ARENA)
     till = cluster.device("till", "till-7")
     thursday = cluster.backup()
@@ -417,7 +417,7 @@ def test_a_price_from_before_a_restore_does_not_beat_a_later_import():
 
 @mark.fixed("operator-10")
 def test_a_sale_that_was_pending_in_the_backup_ends_after_going_back():
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     office, till = cluster.office(arena=ARENA), cluster.device("till")
     till.sell("first", BEER)
     till.sync()
@@ -494,7 +494,7 @@ def test_a_used_token_does_not_enrol_again():
 
 @mark.fixed("census-1", race=True)
 def test_a_till_that_restarts_during_a_restore_delivers_after_an_earlier_going_back():
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     tills = [cluster.device("till", f"till-{number}") for number in range(4)]
 
     def trade(*ids):
@@ -567,7 +567,7 @@ def go_back_and_restore(cluster, again):
 
 @mark.fixed("census-6", race=True)
 def test_what_going_back_gave_up_is_no_lost_history_at_the_next_restore():
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     tills, kept = go_back_and_restore(cluster, again=False)
     sync(*tills)
     assert kept <= cluster.confirmed()
@@ -577,7 +577,7 @@ def test_what_going_back_gave_up_is_no_lost_history_at_the_next_restore():
 @mark.fixed("rollcall-2")
 def test_what_going_back_gave_up_is_named_when_the_same_backup_is_restored_again():
     """A device that missed the first restore may bring back a refund of such a sale."""
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     tills, kept = go_back_and_restore(cluster, again=True)
     until(lambda: all(it["reason"] != "absent" for it in cluster.recovery()["missing"]))
     named = {(it["subject"], it["reason"]) for it in cluster.recovery()["missing"]}

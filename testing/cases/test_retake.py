@@ -48,7 +48,7 @@ def quarantine_a_sale(cluster, home="north"):
 @mark.fixed("retake-2")
 def test_a_recoverys_flag_repeats_no_accept_that_was_undone_by_going_back():
     """The control takes a new backup after going back, and restores that."""
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     till, desk, sale = quarantine_a_sale(cluster)
     backup = cluster.backup()
     cluster.must("cluster", "accept", till.id)

@@ -70,7 +70,7 @@ def test_a_gate_whose_app_is_updated_during_the_recovery_remembers(app):
 @mark.fixed("rollcall-2")
 def test_a_till_that_went_back_is_not_whole_for_a_later_backup():
     """The operator goes back too far, and then restores the later backup, which knows nothing of that."""
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     till, desk = cluster.device("till"), cluster.device("supervisor")
     till.sell(1, BEER)
     till.sync()
@@ -261,9 +261,9 @@ def test_an_import_that_adds_one_item_to_a_catalog_is_named():
 
 @mark.fixed("rollcall-10")
 def test_going_back_into_a_recovery_accuses_no_till_that_never_made_an_edit():
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     till = cluster.device("till").close()
-    cluster.restore(cluster.backup())
+    cluster.restore_at_format_35(cluster.backup())
     midway = cluster.backup()
     till.open().sync()
     (cluster.restore if CONTROL else cluster.go_back)(midway)

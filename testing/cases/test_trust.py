@@ -92,7 +92,7 @@ def test_discard_gives_up_no_scan_without_its_flag():
 
 @mark.fixed("runbook-10")
 def test_accept_merges_all_that_has_arrived_after_going_back():
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     till = cluster.device("till")
     till.sync().offline().sell("first", BEER)
     quarantine(cluster, till)

@@ -39,7 +39,7 @@ def test_a_pending_sale_gives_its_unlimited_pass_the_listed_days():
 
 @mark.fixed("turnstile-2")
 def test_a_sale_that_was_declined_as_closed_does_not_stay_pending_after_going_back():
-    cluster = Cluster(is_proxied=True, south=[4, 5, 6])
+    cluster = Cluster.at_format_35(is_proxied=True, south=[4, 5, 6])
     office, till = cluster.office("south", cap=1), cluster.device("supervisor")
     cluster.network.split({1, 2, 3, "supervisor"}, {4, 5, 6})
     sale = till.pend(1, line("cap", scope="south", admits=False, count=2))

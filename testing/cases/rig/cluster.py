@@ -64,6 +64,13 @@ class Cluster:
         cluster.binary = NEW
         return cluster
 
+    @classmethod
+    def at_format_35(cls, **layout: Any) -> Self:
+        """It runs this build, but is not finalized. So the last release reads its backups."""
+        cluster = cls(binary=V35, **layout)
+        cluster.upgrade()
+        return cluster
+
     def address(self, number: int) -> str:
         return f"{self.network.host}:{PROXY_PORT + number}"
 
@@ -210,8 +217,14 @@ class Cluster:
             self.wait_until_well()
         return said
 
+    def restore_at_format_35(self, backup: str) -> None:
+        """The last release restores it, and is then upgraded but not finalized."""
+        self.install(V35)
+        self.restore(backup)
+        self.upgrade()
+
     def go_back(self, backup: str) -> None:
-        """Starts the servers on what the last build with `restore --go-back` stored for that."""
+        """Starts the servers on what the last build with `restore --go-back` stored for that. It reads no backup after format 35."""
         self.restore(backup, "--go-back", binary=V35)
 
     def recovery(self, *flags: str) -> Json:
