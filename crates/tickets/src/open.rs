@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use seamline_core::{Shape, Units};
 use seamline_device::{DetachedRows, Device, Entry, View};
 use tokio::time::timeout;
@@ -35,6 +35,8 @@ pub struct OpenOrder {
     later: Arc<LaterRows>,
     /// Whether the order has no row of its own, and its day has been archived.
     is_archived: bool,
+    /// What a server had of the sale on some gate lists, if the order was opened for an exchange.
+    at_gates: Vec<(GateList, Vec<Entry>)>,
 }
 
 impl OpenOrder {
@@ -59,7 +61,7 @@ impl OpenOrder {
         let missing = if is_archived { Error::Archived } else { Error::NoSuchSale };
         let sale = sale.ok_or_else(|| missing(name.clone()))?;
         let later = LaterRows::follow(device, Book::Orders.shape(&sale));
-        Ok(Self { device: device.clone(), sale, detached, later, is_archived })
+        Ok(Self { device: device.clone(), sale, detached, later, is_archived, at_gates: Vec::new() })
     }
 
     /// Like [`Self::find`], with the changes that a server is still gathering for a watch with an interval.
@@ -68,9 +70,22 @@ impl OpenOrder {
         let is_held = device.peek(|view| Ok::<_, Error>(view.holds(scope, &prefix)))?;
         if is_held && device.may_have_server_soon()? {
             // The answer to any read follows a cut that is at least as new.
-            asking_in_turn(NEWS_TIME, device.fetch(scope, &[], &[])).await;
+            asking_in_turn(NEWS_TIME, device.peek_at_server(scope, &[])).await;
         }
         Self::find(device, name).await
+    }
+
+    /// Like [`Self::find_to_change`], for an upgrade or a transfer that follows at once. Their two questions go together.
+    pub(crate) async fn find_to_exchange(device: &Device, name: &SaleName) -> Result<Self, Error> {
+        let rows = device.peek(|view| held_rows(view, name))?.unwrap_or_default();
+        let sale = only_sale(name, &rows).ok().flatten();
+        let Some(held) = Order::read_all(&rows).flatten().find(|order| Some(&order.sale) == sale.as_ref())
+        else {
+            return Self::find_to_change(device, name).await;
+        };
+        let asking = ask_about_gates(device, &held.sale, held.gate_lists());
+        let (order, at_gates) = join(Self::find_to_change(device, name), asking).await;
+        order.map(|order| if order.sale == held.sale { Self { at_gates, ..order } } else { order })
     }
 
     /// The sale's whole name.
@@ -119,23 +134,22 @@ impl OpenOrder {
     pub(crate) async fn entries_seen(&self) -> Vec<(GateList, EntriesSeen)> {
         let lists =
             self.device.peek(|view| self.read(view)).map(|order| order.gate_lists()).unwrap_or_default();
-        let of_list = async |list: &GateList| {
-            let shape @ Shape { scope, prefix } = &Book::Gate(list).shape(&self.sale);
-            let mut entries = self.device.peek(|view| scan(view, shape)).unwrap_or_default();
-            if self.device.may_have_server_soon() == Ok(true)
-                && let Ok(Ok(fetched)) =
-                    timeout(NEWS_TIME, self.device.fetch_unordered(*scope, &[], &[prefix])).await
-            {
-                entries.extend(fetched.entries);
-            }
-            let scans = Scan::read_all(&with_hints(list, &entries, &[], &self.device.hints(prefix)));
+        let mut unasked = lists.clone();
+        unasked.retain(|list| self.at_gates.iter().all(|(asked, _)| asked != list));
+        let at_other_gates = ask_about_gates(&self.device, &self.sale, unasked).await;
+        let of_list = |list: GateList| {
+            let shape = Book::Gate(&list).shape(&self.sale);
+            let mut entries = self.device.peek(|view| scan(view, &shape)).unwrap_or_default();
+            let fetched = self.at_gates.iter().chain(&at_other_gates).filter(|(asked, _)| *asked == list);
+            entries.extend(fetched.flat_map(|(_, entries)| entries.clone()));
+            let scans = Scan::read_all(&with_hints(&list, &entries, &[], &self.device.hints(&shape.prefix)));
             let admissions = scans.into_iter().filter(|scan| scan.verdict == Verdict::Admitted);
             let seen = admissions
                 .take(ENTRIES_SEEN_MAX)
                 .map(|it| (it.stamped_id.device_tag().to_owned(), it.clock_ms));
-            (list.clone(), seen.collect())
+            (list, seen.collect())
         };
-        asking(NEWS_TIME, join_all(lists.iter().map(of_list))).await
+        lists.into_iter().map(of_list).collect()
     }
 
     /// The order's rows as they stand now.
@@ -150,6 +164,24 @@ impl OpenOrder {
         entries.retain(|entry| Books::sale_of(entry).is_some_and(is_its));
         Ok(entries)
     }
+}
+
+/// A sale's rows on each of some gate lists, as far as a prompt server tells.
+async fn ask_about_gates(
+    device: &Device,
+    sale: &SaleName,
+    lists: Vec<GateList>,
+) -> Vec<(GateList, Vec<Entry>)> {
+    let of_list = async |list: GateList| {
+        let Shape { scope, prefix } = Book::Gate(&list).shape(sale);
+        if device.may_have_server_soon() == Ok(true)
+            && let Ok(Ok(entries)) = timeout(NEWS_TIME, device.peek_at_server(scope, &[&prefix])).await
+        {
+            return (list, entries);
+        }
+        (list, Vec::new())
+    };
+    asking(NEWS_TIME, join_all(lists.into_iter().map(of_list))).await
 }
 
 /// The endings of a sale that neighbours have told of, as the rows that they are in the order book.

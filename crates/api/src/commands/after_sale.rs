@@ -29,7 +29,7 @@ impl Commands {
         timeout: Duration,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
     ) -> Reply {
-        let order = self.till.open_within(&sale, timeout).await?;
+        let order = self.till.open_to_exchange(&sale, timeout).await?;
         let transfer = seamline_tickets::Transfer { line, places, to, new_line };
         Ok(self.answer(Answer::Confirmed(self.till.transfer_with(&order, &transfer, also).await?), codes))
     }

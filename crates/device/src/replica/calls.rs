@@ -203,6 +203,11 @@ impl<S: Storage> Replica<S> {
         self.view.remove_query(query);
     }
 
+    /// Whether a server has welcomed the device to do more than upload.
+    pub fn has_server(&self) -> bool {
+        self.uplink.server().is_some()
+    }
+
     /// Makes a place for a detached read's pages, which lays this device's own edits over them. Call this before
     /// [`Self::request_read`].
     pub fn open_detached(&mut self, read: &Read) -> Result<DetachedRows, Error> {
@@ -215,7 +220,13 @@ impl<S: Storage> Replica<S> {
         self.uplink.request(now, id, ToServer::Read(id, read))
     }
 
-    /// The same for one of several pages that should be of one cut. [`DetachedRows::is_one_state`] tells whether they are.
+    /// The same for a transaction. The answer does not wait until the cut before it is saved, so nobody may be shown it.
+    /// A group that is committed afterwards is behind that cut in the journal, and so is never saved without it.
+    pub fn request_peek(&mut self, now: Moment, read: Read) -> Result<RequestId, Error> {
+        self.request_read(now, read).inspect(|&id| self.uplink.mark_as_peek(id))
+    }
+
+    /// A read of one of several pages that should be of one cut. [`DetachedRows::is_one_state`] tells whether they are.
     pub fn request_held_read(&mut self, now: Moment, read: Read, hold: Hold) -> Result<RequestId, Error> {
         let id = self.check_read(&read)?;
         self.uplink.request(now, id, ToServer::ReadHeld(id, read, hold))

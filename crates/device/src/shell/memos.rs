@@ -34,8 +34,7 @@ impl Device {
 
     /// Whether the device has a server, and has yet to get what that server has of its shapes.
     pub fn is_catching_up(&self) -> Result<bool, Error> {
-        Ok(self.status()?.server.is_some()
-            && self.shared().look(|replica| Ok::<_, Error>(!replica.is_caught_up()))?)
+        self.shared().look(|replica| Ok(replica.has_server() && !replica.is_caught_up()))
     }
 
     /// Whether the device was opened less than `time` ago, and is still trying for a server. On a slow link it counts as
@@ -52,7 +51,12 @@ impl Device {
         let is_trying = self
             .shared()
             .look(|replica| Ok::<_, Error>(replica.is_connecting() && !replica.is_offline(now)))?;
-        Ok((is_trying && !self.shared().lock().is_switched_offline) || self.status()?.server.is_some())
+        Ok((is_trying && !self.shared().lock().is_switched_offline) || self.has_server()?)
+    }
+
+    /// Whether [`Self::status`] would name a server. That reads the outbox, which is too dear for each line of a sale.
+    pub fn has_server(&self) -> Result<bool, Error> {
+        self.shared().look(|replica| Ok(replica.has_server()))
     }
 
     /// Whether a request to a server would fail at once with [`Error::Offline`].

@@ -51,6 +51,8 @@ struct Request {
     abandoned: bool,
     /// Whether the library asks for itself, so that no caller is told of the answer.
     is_own: bool,
+    /// Whether it is for a transaction, whose own sync will cover the cut before the answer.
+    is_peek: bool,
 }
 
 impl Requests {
@@ -68,9 +70,18 @@ impl Requests {
             may_have_acted: false,
             abandoned: false,
             is_own,
+            is_peek: false,
         };
         self.waiting.insert(id, request);
         Ok(())
+    }
+
+    pub fn mark_as_peek(&mut self, id: RequestId) {
+        self.waiting.entry(id).and_modify(|request| request.is_peek = true);
+    }
+
+    pub fn is_peek(&self, id: RequestId) -> bool {
+        self.waiting.get(&id).is_some_and(|request| request.is_peek)
     }
 
     /// Gives the reads that were sent after this one their whole time again. On a thin link or a small budget they wait

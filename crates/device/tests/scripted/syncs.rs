@@ -1,6 +1,6 @@
 //! A device syncs only for a reason, and every answer waits for what it read.
 
-use seamline_core::protocol::{Cut, ToDevice, ToServer};
+use seamline_core::protocol::{Cut, Page, Read, ToDevice, ToServer};
 use seamline_core::{DeviceId, Op, codec};
 use seamline_device::*;
 
@@ -295,4 +295,29 @@ fn the_status_and_the_topology_show_a_revocation_only_once_a_crash_cannot_take_i
     assert_eq!(shown(&bench), (Some(Bar::Revoked), 1));
     bench.cut_power();
     assert_eq!(shown(&bench), (Some(Bar::Revoked), 1));
+}
+
+#[test]
+fn only_a_peek_is_answered_before_its_cut_is_saved_and_the_group_behind_it_saves_that_cut() {
+    let mut bench = incurious();
+    let read = Read { scope: home(), keys: Vec::new(), prefixes: Vec::new(), after: None };
+    let peek = bench.replica.request_peek(bench.now, read.clone()).unwrap();
+    let fetch = bench.replica.request_read(bench.now, read).unwrap();
+    bench.poll();
+    news(&mut bench, "ticket/1", "void");
+    let page =
+        Page { rows: Vec::new(), stopped_at: None, marks: Vec::new(), late: <_>::default(), standing: None };
+    bench.receive(ToDevice::Read(peek, Ok(page.clone())));
+    assert!(bench.replica.take_reply(peek).is_some());
+    assert_eq!(bench.held_sync, None);
+
+    bench.commit(|transaction| transaction.put(home(), "ticket/2", "valid")).unwrap();
+    bench.poll();
+    bench.receive(ToDevice::Read(fetch, Ok(page)));
+    assert!(bench.replica.take_reply(fetch).is_none());
+    bench.end_sync();
+    assert!(bench.replica.take_reply(fetch).is_some());
+    bench.holds_syncs = false;
+    bench.cut_power();
+    assert_eq!(bench.shown(), ["ticket/1=void", "ticket/2=valid"]);
 }

@@ -142,8 +142,7 @@ impl Catalog {
             && !wait.is_zero()
             && matches!(offer.need.want, Want::Count(_))
             && self.held_listing(&offer.need)? == Some(Listing::default())
-            && (device.is_catching_up()?
-                || (device.status()?.server.is_none() && device.may_have_server_soon()?))
+            && (device.is_catching_up()? || (!device.has_server()? && device.may_have_server_soon()?))
             && !self.holds_some(&offer.need)?
             && timeout_at(began_at + wait, Box::pin(device.fetch(offer.need.scope, &[], &[]))).await.is_err()
         {
