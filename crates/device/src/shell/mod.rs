@@ -27,6 +27,7 @@ mod reads_under_way;
 mod receipts;
 mod recheck;
 mod reservations;
+mod rest;
 mod shared;
 mod stock;
 mod stopwatch;

@@ -72,6 +72,12 @@ impl Budgets {
         }
     }
 
+    /// How long a budget takes to pay for something.
+    pub fn price(&self, cost: Cost) -> Duration {
+        let of_bytes = Duration::from_secs_f64(cost.bytes as f64 / self.bytes_per_s as f64);
+        of_bytes.max(cost.time * 1000 / self.time_ms_per_s)
+    }
+
     /// Adds to what a device owes.
     pub fn charge(&mut self, device: DeviceId, cost: Cost, now: Moment) {
         let account = self.accounts.entry(device).or_default();
