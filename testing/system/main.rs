@@ -65,6 +65,7 @@ mod operator_library;
 mod outputs;
 mod overlapping_calls;
 mod passes;
+mod pieces;
 mod pipelining;
 mod placement;
 mod procedures;

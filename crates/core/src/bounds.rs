@@ -107,6 +107,7 @@ impl ToServer {
             | Self::Consult(..)
             | Self::HearAll(..)
             | Self::LeasesEnded(_)
+            | Self::Piece(_)
             | Self::Cancel(..) => Ok(()),
         }
     }

@@ -8,13 +8,14 @@ use std::future::pending;
 use std::pin::pin;
 
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_core::{Format, ServerId, Topology};
+use seamline_core::{Format, Moment, ServerId, Topology};
 use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
 use super::doubt::Doubt;
+use super::pieces::Pieces;
 use crate::ConnectionId;
 
 pub(super) type Halves = (Sender<ToServer>, Receiver<ToDevice>);
@@ -38,7 +39,14 @@ pub(super) struct Connections {
     handshakes: JoinSet<(ConnectionId, Result<Halves, LinkError>)>,
     dialling: BTreeMap<ConnectionId, AbortHandle>,
     /// A replica closes all but one as soon as it hears of them.
-    open: BTreeMap<ConnectionId, Halves>,
+    open: BTreeMap<ConnectionId, Connection>,
+}
+
+struct Connection {
+    sender: Sender<ToServer>,
+    receiver: Receiver<ToDevice>,
+    pieces: Pieces,
+    opened_at: Instant,
 }
 
 impl Connections {
@@ -73,9 +81,11 @@ impl Connections {
 
     /// Has [`Self::next`] send a message. Returns how many bytes are then unsent.
     pub fn queue(&mut self, id: ConnectionId, message: &ToServer) -> usize {
-        let Some((sender, _)) = self.open.get_mut(&id) else { return 0 };
-        sender.queue(message);
-        sender.queued_bytes()
+        let Some(Connection { sender, pieces, opened_at, .. }) = self.open.get_mut(&id) else { return 0 };
+        if !(sender.format() >= Format::V36 && pieces.keep(message, Moment(opened_at.elapsed()))) {
+            sender.queue(message);
+        }
+        sender.queued_bytes() + pieces.waiting_bytes()
     }
 
     /// Those that are open, and the attempts.
@@ -92,8 +102,8 @@ impl Connections {
     pub async fn next(&mut self, rest_until: Option<Instant>) -> (ConnectionId, News) {
         loop {
             let talking = async {
-                let Some((&id, halves)) = self.open.iter_mut().next() else { return pending().await };
-                (id, talk(halves, rest_until).await.unwrap_or_else(News::Failed))
+                let Some((&id, connection)) = self.open.iter_mut().next() else { return pending().await };
+                (id, talk(connection, rest_until).await.unwrap_or_else(News::Failed))
             };
             let ended = tokio::select! {
                 biased;
@@ -103,9 +113,9 @@ impl Connections {
             };
             // One that was closed may have ended first all the same.
             match ended.ok().filter(|(id, _)| self.dialling.remove(id).is_some()) {
-                Some((id, Ok(halves))) => {
-                    let format = halves.0.format();
-                    self.open.insert(id, halves);
+                Some((id, Ok((sender, receiver)))) => {
+                    let (format, pieces) = (sender.format(), Pieces::new());
+                    self.open.insert(id, Connection { sender, receiver, pieces, opened_at: Instant::now() });
                     return (id, News::Connected(format));
                 }
                 Some((id, Err(error))) => return (id, News::Failed(error)),
@@ -115,8 +125,12 @@ impl Connections {
     }
 }
 
-async fn talk((sender, receiver): &mut Halves, rest_until: Option<Instant>) -> Result<News, LinkError> {
+async fn talk(connection: &mut Connection, rest_until: Option<Instant>) -> Result<News, LinkError> {
+    let Connection { sender, receiver, pieces, opened_at } = connection;
     loop {
+        while let Some(piece) = pieces.next(Moment(opened_at.elapsed())) {
+            sender.queue(&ToServer::Piece(piece));
+        }
         let listening = async {
             if let Some(until) = rest_until {
                 sleep_until(until).await;
@@ -126,7 +140,13 @@ async fn talk((sender, receiver): &mut Halves, rest_until: Option<Instant>) -> R
         tokio::select! {
             biased;
             flushed = sender.flush(), if !sender.is_flushed() => flushed?,
-            message = listening => return message?.map_or(Ok(News::Part), |it| believed(it, receiver)),
+            message = listening => {
+                let Some(message) = message? else { return Ok(News::Part) };
+                if matches!(message, ToDevice::PieceTaken) {
+                    pieces.note_taken(Moment(opened_at.elapsed()));
+                }
+                return believed(message, receiver);
+            }
         }
     }
 }

@@ -23,6 +23,7 @@ mod moving;
 mod open;
 mod past_hints;
 mod patience;
+mod pieces;
 mod reads_under_way;
 mod receipts;
 mod recheck;

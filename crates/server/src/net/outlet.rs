@@ -42,11 +42,7 @@ pub(super) fn open(sender: Sender<ToDevice>) -> (Outlet, Drain) {
 impl Outlet {
     /// Adds an encoded message to the next write.
     pub fn queue(&self, message: &[u8]) {
-        let state = &mut *self.0.lock();
-        match state.sender.as_mut().filter(|_| state.end.is_none()) {
-            Some(sender) if sender.queued_bytes() <= QUEUED_BYTES_MAX => drop(sender.queue_encoded(message)),
-            _ => state.end(Err(LinkError::TimedOut)),
-        }
+        self.0.lock().queue(message);
     }
 
     /// Writes as much as the socket takes, and leaves the rest to the task.
@@ -73,6 +69,13 @@ impl Drain {
         .await
     }
 
+    /// Sends an encoded message of the connection's own, between those of the feed.
+    pub fn send(&self, message: &[u8]) {
+        let mut state = self.0.lock();
+        state.queue(message);
+        state.write();
+    }
+
     /// For the last words, which follow whatever is still queued.
     pub fn into_sender(self) -> Sender<ToDevice> {
         self.0.lock().sender.take().expect("only this takes it")
@@ -86,6 +89,13 @@ impl Shared {
 }
 
 impl State {
+    fn queue(&mut self, message: &[u8]) {
+        match self.sender.as_mut().filter(|_| self.end.is_none()) {
+            Some(sender) if sender.queued_bytes() <= QUEUED_BYTES_MAX => drop(sender.queue_encoded(message)),
+            _ => self.end(Err(LinkError::TimedOut)),
+        }
+    }
+
     /// If the socket is full, it is the task that is woken when there is room.
     fn write(&mut self) {
         let Some(sender) = self.sender.as_mut().filter(|sender| !sender.is_flushed()) else { return };

@@ -110,6 +110,7 @@ impl Cost {
             | ToServer::Ping
             | ToServer::Cancel(..)
             | ToServer::LeasesEnded(_)
+            | ToServer::Piece(_)
             | ToServer::Consult(..)
             | ToServer::HearAll(..)
             | ToServer::Backlog(_)
