@@ -125,8 +125,8 @@ impl Lanes {
 
     /// Goes through a page of the state's copies. Returns whether there is more to do at once.
     pub(super) fn take_back_copies(&mut self, context: &mut Context) -> Result<bool> {
-        let is_full = self.log.held().covers(context.state.frontier()) && !self.tail.has_recovered();
-        self.refill.take_if(|_| is_full);
+        self.refill
+            .take_if(|_| self.log.held().covers(context.state.frontier()) && !self.tail.has_recovered());
         let Some(despaired) = self.refill.as_ref().map(|refill| refill.despaired.clone()) else {
             return Ok(false);
         };
