@@ -36,7 +36,7 @@ pub enum LaneMessage {
     Ack(Position),
     /// Asks for an acknowledgement of this lane's batches, since the neighbour that was asked first is late.
     WantAck(LaneId),
-    /// Sent to every peer at every tick.
+    /// Sent to every peer, several times a second.
     Gossip(Gossip),
     /// Asks for the batches beyond `held`, as far as `lacking`. Any later ones are most likely on their way.
     Pull { pull: PullId, held: Frontier, lacking: Frontier },
