@@ -94,8 +94,9 @@ impl Batch {
     /// host's site. The groups stay unopened, so that may be chance.
     pub(crate) fn may_have_grant_for(&self, host: ServerId, topology: &Topology) -> bool {
         let is_stock = |scope| topology.stock_scopes.contains(&scope);
-        let is_lender = |scope| is_stock(scope) && topology.is_host(self.position.lane.server, scope);
-        let is_home = |scope| !is_stock(scope) && scope != topology.root && topology.is_host(host, scope);
+        let votes = |server, scope| topology.voters(scope).contains(&server);
+        let is_lender = |scope| is_stock(scope) && votes(self.position.lane.server, scope);
+        let is_home = |scope| !is_stock(scope) && scope != topology.root && votes(host, scope);
         self.contents.touches(is_lender) && self.contents.touches(is_home)
     }
 

@@ -34,7 +34,7 @@ pub enum LaneMessage {
     Batch { batch: Arc<Batch>, wants_ack: bool },
     /// The sender has this batch and all its causes on disk.
     Ack(Position),
-    /// Asks for an acknowledgement of this lane's batches, since the neighbour that was asked first is late.
+    /// Asks for an acknowledgement of this lane's batches, since the peer that was asked first is late.
     WantAck(LaneId),
     /// Sent to every peer, several times a second.
     Gossip(Gossip),
@@ -106,9 +106,7 @@ impl Lanes {
                 self.receive(from, batch, true, context)?;
             }
             LaneMessage::Ack(position) if position.lane == self.own.id => {
-                if self.own.on_acknowledged(position.number, self.spread.is_neighbour(from)) {
-                    self.acknowledger = Some(from);
-                }
+                self.on_acknowledged(from, position.number);
             }
             LaneMessage::Ack(_) => {}
             LaneMessage::WantAck(lane) => {
@@ -120,9 +118,8 @@ impl Lanes {
                 }
             }
             LaneMessage::Gossip(gossip) => {
-                let is_neighbour = self.spread.is_neighbour(from);
-                self.own.on_acknowledged(gossip.held.number(self.own.id), is_neighbour);
-                if is_neighbour {
+                self.on_acknowledged(from, gossip.held.number(self.own.id));
+                if self.spread.is_neighbour(from) {
                     self.own.on_neighbour_heard(NEAR_ACK_PATIENCE, context.now);
                 }
                 self.peers.on_gossip(from, gossip, &self.log, context);
@@ -167,6 +164,12 @@ impl Lanes {
             LaneMessage::Ask(_) | LaneMessage::Tell { .. } => {}
         }
         Ok(())
+    }
+
+    fn on_acknowledged(&mut self, from: ServerId, number: u64) {
+        if self.own.on_acknowledged(number, self.spread.is_neighbour(from)) {
+            self.acknowledgers.quickest = Some(from);
+        }
     }
 
     /// Ends a pull that the peer's log cannot answer, by skipping to `base`.

@@ -1,8 +1,8 @@
-//! Who gets a new batch when, and who is asked to acknowledge it.
+//! Who gets a new batch when.
 //!
 //! Every server gets every batch, but few are waiting for it. Sent one by one, the batches of 30 servers would
-//! cost each of them 15,000 system calls a second. So only one near peer is asked to sync and acknowledge, and
-//! a second if that one is late. Peers outside the server's *circle* get batches in bundles. None of this bears on safety.
+//! cost each of them 15,000 system calls a second. So peers outside the server's *circle* get batches in bundles, unless they are
+//! [asked to acknowledge](super::acknowledgers). None of this bears on safety.
 //!
 //! A circle is the servers that host a site together, those that host another with any of them, and so on. A sale waits
 //! for a server beyond its circle only if it claims from a far seam. So bundles are no larger than it takes to bound the
@@ -35,10 +35,7 @@ pub(super) struct Spread {
     /// The peers that get each batch at once, and those that get bundles.
     prompt: Vec<ServerId>,
     patient: Vec<ServerId>,
-    /// The prompt peers in this server's region, in the order in which they are asked to acknowledge.
     near: Vec<ServerId>,
-    /// The dependable one among those that was not asked for the last batch.
-    second: Option<ServerId>,
     circle: BTreeSet<ServerId>,
     /// What the patient peers have not been sent, and when it must go.
     bundle: Vec<Arc<Batch>>,
@@ -56,7 +53,7 @@ impl Spread {
 
     /// Sorts the peers afresh. Must be called before the first batch is sent.
     pub fn follow(&mut self, context: &mut Context) {
-        self.send_bundle(false, context);
+        self.send_bundle(context);
         self.sent_ahead.clear();
         self.sort(context.me, context.topology);
     }
@@ -74,32 +71,51 @@ impl Spread {
         self.circle = circle;
     }
 
-    /// Sends out a new batch, and asks `first` to acknowledge it if that is near and dependable, or else the next that is.
-    /// If no near peer is dependable, every peer is asked to acknowledge it, at once.
-    pub fn send(
-        &mut self,
-        batch: Arc<Batch>,
-        first: Option<ServerId>,
-        is_dependable: impl Fn(ServerId) -> bool,
-        context: &mut Context,
-    ) {
-        let mut asked: Vec<_> =
-            self.near.iter().copied().filter(|&peer| is_dependable(peer)).take(ACKNOWLEDGERS).collect();
-        asked.sort_by_key(|&peer| Some(peer) != first);
-        self.second = asked.get(1).copied();
-        let asks_all = asked.is_empty();
+    /// The prompt peers in this server's region, in the order in which they are asked to acknowledge.
+    pub fn near(&self) -> impl Iterator<Item = ServerId> {
+        self.near.iter().copied()
+    }
+
+    /// All other peers.
+    pub fn outsiders(&self) -> impl Iterator<Item = ServerId> {
+        self.prompt.iter().filter(|peer| !self.near.contains(peer)).chain(&self.patient).copied()
+    }
+
+    /// Sends out a new batch, and asks some peers to acknowledge it.
+    pub fn send(&mut self, batch: Arc<Batch>, asked: &[ServerId], context: &mut Context) {
         for peer in &self.prompt {
-            let wants_ack = asks_all || asked[0] == *peer;
+            let wants_ack = asked.contains(peer);
             context.tell_peer(*peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
         }
         self.on_appended(&batch, context.now);
         self.bundle.push(batch.clone());
+        for &peer in asked {
+            self.send_unsent(peer, true, context);
+        }
         let due_at = *self.due_at.get_or_insert(context.now + self.bundle_delay());
         let bytes: usize = self.bundle.iter().map(|batch| batch.contents.body.len()).sum();
-        if asks_all || due_at <= context.now + self.beat / 2 || bytes >= BUNDLE_BYTES {
-            self.send_bundle(asks_all, context);
+        if due_at <= context.now + self.beat / 2 || bytes >= BUNDLE_BYTES {
+            self.send_bundle(context);
         }
         self.send_grants_ahead(&batch, context);
+    }
+
+    /// Sends a peer all of this server's lane that has been held back from it.
+    pub fn send_ahead(&mut self, peer: ServerId, context: &mut Context) {
+        self.send_unsent(peer, false, context);
+    }
+
+    fn send_unsent(&mut self, peer: ServerId, wants_ack: bool, context: &mut Context) {
+        let Some(last) = self.bundle.last().filter(|_| self.patient.contains(&peer)) else { return };
+        self.tell_unsent(peer, wants_ack, context);
+        self.sent_ahead.entry(peer).or_default().advance(last.position);
+    }
+
+    fn tell_unsent(&self, peer: ServerId, wants_ack: bool, context: &mut Context) {
+        let sent = self.sent_ahead.get(&peer);
+        for batch in self.bundle.iter().filter(|it| !sent.is_some_and(|sent| sent.includes(it.position))) {
+            context.tell_peer(peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
+        }
     }
 
     pub fn on_appended(&mut self, batch: &Arc<Batch>, now: Moment) {
@@ -128,14 +144,10 @@ impl Spread {
         }
     }
 
-    pub fn second_acknowledger(&self) -> Option<ServerId> {
-        self.second
-    }
-
     /// Sends the bundle if it is due. Returns when it will be.
     pub fn poll(&mut self, context: &mut Context) -> Option<Moment> {
         if self.due_at.is_some_and(|at| at <= context.now) {
-            self.send_bundle(false, context);
+            self.send_bundle(context);
         }
         self.due_at
     }
@@ -160,14 +172,8 @@ impl Spread {
         (self.beat * self.bundle_beats() as u32).saturating_sub(self.beat / 2)
     }
 
-    fn send_bundle(&mut self, wants_ack: bool, context: &mut Context) {
-        for &peer in &self.patient {
-            let sent = self.sent_ahead.get(&peer);
-            for batch in self.bundle.iter().filter(|it| !sent.is_some_and(|sent| sent.includes(it.position)))
-            {
-                context.tell_peer(peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
-            }
-        }
+    fn send_bundle(&mut self, context: &mut Context) {
+        self.patient.iter().for_each(|&peer| self.tell_unsent(peer, false, context));
         self.bundle.clear();
         self.due_at = None;
     }
