@@ -137,13 +137,11 @@ impl Default for Packer {
 }
 
 impl Packer {
-    pub fn pack(&mut self, groups: &[Group]) -> Contents {
-        let alone =
-            |plain: &[u8]| self.compressor.compress(plain).expect("compressing into memory cannot fail");
-        Self::pack_with(groups, alone)
+    pub fn compress_alone(&mut self, plain: &[u8]) -> Vec<u8> {
+        self.compressor.compress(plain).expect("compressing into memory cannot fail")
     }
 
-    pub fn pack_with(groups: &[Group], compress: impl FnOnce(&[u8]) -> Vec<u8>) -> Contents {
+    pub fn pack_with(groups: &[Group], compress: impl FnOnce(&[u8], &[Share]) -> Vec<u8>) -> Contents {
         if groups.is_empty() {
             return Contents::default();
         }
@@ -162,12 +160,8 @@ impl Packer {
             plain = codec::encode_onto(plain, &parcel);
         }
         assert!(plain.len() <= FRAME_BYTES_MAX, "a batch must fit a frame");
-        Contents {
-            shares,
-            groups: groups.len() as u32,
-            bytes: plain.len() as u32,
-            body: compress(&plain).into(),
-        }
+        let body = compress(&plain, &shares).into();
+        Contents { shares, groups: groups.len() as u32, bytes: plain.len() as u32, body }
     }
 
     /// The groups that touch a wanted scope, in order, and perhaps some others. A chained body must come decompressed.

@@ -58,11 +58,11 @@ impl CauseCredit {
         bytes <= self.live_bytes + self.bulk_bytes_max
     }
 
-    pub fn on_sealed(&mut self, position: Position, named_bytes: usize, has_named_all: bool) {
+    pub fn on_sealed(&mut self, position: Position, named_bytes: usize, unnamed_bytes: usize) {
         if named_bytes > self.live_bytes {
             self.under_way.push_back((position, named_bytes - self.live_bytes));
         }
-        self.live_bytes = if has_named_all { 0 } else { self.live_bytes.saturating_sub(named_bytes) };
+        self.live_bytes = self.live_bytes.saturating_sub(named_bytes).min(unnamed_bytes);
     }
 
     pub fn on_merged(&mut self, cut: &Frontier) {
@@ -80,12 +80,12 @@ mod tests {
     fn missed_batches_wait_for_the_store_and_live_ones_do_not() {
         let at = |number| Position { lane: LaneId { server: ServerId(1), nonce: 0 }, number };
         let mut credit = CauseCredit { is_serving: true, ..CauseCredit::new(1000) };
-        credit.on_sealed(at(1), credit.bytes_max(), false);
+        credit.on_sealed(at(1), credit.bytes_max(), 9000);
         assert_eq!(credit.bytes_max(), 0);
 
         credit.note_live(5000);
         assert_eq!(credit.bytes_max(), 5000);
-        credit.on_sealed(at(2), 5000, false);
+        credit.on_sealed(at(2), 5000, 9000);
         credit.on_merged(&[at(1)].into_iter().collect());
         assert_eq!(credit.bytes_max(), 1000);
     }

@@ -13,7 +13,7 @@ use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
 use super::cause_credit::weight;
-use super::chain::{continued_by, with_lead_in};
+use super::chain::{Piece, continued_by, with_lead_in};
 use super::gossip::Gossip;
 use super::peers::PullId;
 use super::{Batch, Lanes, NEAR_ACK_PATIENCE};
@@ -55,9 +55,16 @@ pub enum LaneMessage {
     PullWithHeads { pull: PullId, held: Frontier, lacking: Frontier, headless: BTreeSet<LaneId> },
     /// The answer to this pull is on its way as bulk, which later messages may pass. Since format 35.
     Supplying(PullId),
+    /// The sender vouches that these batches, and all before them, have durable [copies](super::copied). Since format 36.
+    Copied(Frontier),
 }
 
 impl LaneMessage {
+    /// Whether nobody waits for it.
+    pub fn can_wait(&self) -> bool {
+        matches!(self, Self::Copied(_))
+    }
+
     /// Whether it should share no queue with acknowledgements and votes.
     pub fn is_bulk(&self) -> bool {
         let Self::Supply { batches, .. } = self else { return false };
@@ -88,6 +95,7 @@ impl fmt::Display for LaneMessage {
                 }
             },
             Self::Supplying(_) => f.write_str("supplying"),
+            Self::Copied(_) => f.write_str("copied"),
             Self::Pruned(..) => f.write_str("pruned that part of the log"),
             Self::Lost { .. } => f.write_str("lost that part of the log"),
             Self::Ask(_) => f.write_str("ask-held"),
@@ -138,6 +146,7 @@ impl Lanes {
                 self.peers.on_supplied(from, pull, more, &self.log, context);
             }
             LaneMessage::Supplying(pull) => self.peers.on_supplying(from, pull),
+            LaneMessage::Copied(copied) => self.copied.on_vouched(from, &copied),
             LaneMessage::Pruned(pull, floor) => {
                 // Each floor that is agreed covers the one before.
                 if !floor.covers(&self.floor) && !self.floor.covers(&floor) {
@@ -225,7 +234,9 @@ impl Lanes {
         }
         self.log.append(batch)?;
         self.tail.on_appended(batch);
-        self.own.add_cause(batch, context.state);
+        let is_deferrable =
+            context.spares_outsiders() && !self.spread.is_in_circle(batch.position.lane.server);
+        self.own.add_cause(batch, context.state, is_deferrable.then_some(context.now));
         self.spread.on_appended(batch, context.now);
         self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
         Ok(true)
@@ -272,7 +283,7 @@ impl Lanes {
             && let Some(position) = missing.next()
         {
             let mut batch = self.log.read(position)?;
-            let needs_head = batch.contents.groups > 0 && headless.remove(&position.lane);
+            let needs_head = Piece::of(&batch).is_some() && headless.remove(&position.lane);
             if needs_head
                 && continued_by(&batch).is_some()
                 && !fail_point!("link-is-supplied-without-its-head")

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use seamline_cluster::{Checkpoint, ClusterMap, Counters, Floor, Pressure};
-use seamline_core::{Group, Position, Scope, ServerId};
+use seamline_core::{Format, Group, Position, Scope, ServerId};
 use seamline_store::{Digest, Frontier, State};
 
 use crate::peers::Peers;
@@ -61,8 +61,8 @@ pub struct Parcel {
     /// The cut against which they were checked or decided. Their batch must come after it.
     pub(crate) after: Option<Position>,
     pub(crate) groups: Vec<Group>,
-    /// Whether any of the groups is a seam's decision, for which a customer may be waiting.
-    pub(crate) has_decisions: bool,
+    /// Whether a customer is waiting for any of the groups, as for a seam's decision.
+    pub(crate) is_hurried: bool,
 }
 
 /// An own batch that is on two disks, with the causes that it newly names.
@@ -80,8 +80,10 @@ pub struct Safe {
 /// A batch of another lane, on its way to the store.
 pub(crate) struct Named {
     pub batch: Arc<Batch>,
-    /// Its body, decompressed, if that takes its chain.
+    /// Its body, decompressed, if that takes its chain and the store may need it.
     pub plain: Option<Vec<u8>>,
+    /// Whether two other servers have [copies](crate::copied) of it.
+    pub is_copied_elsewhere: bool,
 }
 
 /// A page of a scope's history. The last ends at the last [`Safe`] batch that was sent before it.
@@ -97,6 +99,7 @@ pub struct StoreSummary {
     position: Option<Position>,
     frontier: Frontier,
     digests: BTreeMap<Scope, Digest>,
+    pub(crate) format: Format,
     pub cluster_map: Arc<ClusterMap>,
     pub floor: Floor,
     pub checkpoint: Checkpoint,
@@ -107,6 +110,8 @@ pub struct StoreSummary {
     pub is_doubting: bool,
     /// Whether this server leads any seam.
     pub leads: bool,
+    /// The last cut of this start whose steps the seams' log has synced.
+    pub copied_cut: Option<Position>,
 }
 
 /// The log as of one of its ticks.
@@ -141,7 +146,7 @@ pub struct Counts {
 impl ToLog {
     /// Whether the store or a customer is held up until the log has read it. The rest matters only at the next beat.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Replay(..) | Self::Parcel(Parcel { has_decisions: true, .. }))
+        matches!(self, Self::Replay(..) | Self::Parcel(Parcel { is_hurried: true, .. }))
     }
 }
 
@@ -152,6 +157,7 @@ impl StoreSummary {
             position: state.position(),
             frontier: state.frontier().clone(),
             digests: hosted.map(|(scope, kept)| (scope, kept.digest.shared())).collect(),
+            format: state.format(),
             cluster_map,
             floor: floor.clone(),
             checkpoint: checkpoint.clone(),
@@ -159,6 +165,7 @@ impl StoreSummary {
             awaited: Frontier::default(),
             is_doubting: false,
             leads: false,
+            copied_cut: None,
         }
     }
 

@@ -1,6 +1,6 @@
 //! This server's own lane: when to seal a batch, and what it comes after.
 //!
-//! Other lanes' batches are never applied on their own. They queue here in log order until an own batch names
+//! Other lanes' batches are never applied on their own. They [queue](super::causes) here until an own batch names
 //! them as causes, and are applied with it once a peer has acknowledged it. So every cut is some own batch and
 //! exactly its past, all of it on two disks.
 //!
@@ -17,6 +17,7 @@ use seamline_core::{Group, LaneId, Moment, Position, fail_point};
 use seamline_store::Frontier;
 
 use super::cause_credit::{CauseCredit, weight};
+use super::causes::{Cause, Unnamed};
 use super::{Batch, Contents, StoreSummary};
 
 /// How much a server seals that no peer has acknowledged, or its store has yet to merge. Beyond it, groups stay in their devices' outboxes.
@@ -28,19 +29,6 @@ const BUSY_BATCHES: usize = 2;
 const BATCHES_PER_INTERVAL: usize = 8;
 /// Groups of scopes that are not hosted here change no row, but a cut should pass them before long.
 const IDLE_SEAL_DELAY: Duration = Duration::from_secs(1);
-/// How many of the batches that wait to be named are kept at hand. A backlog is read back from the log.
-const CAUSES_IN_MEMORY_MAX: usize = 128;
-
-/// A batch of another lane, in the log and not yet applied.
-pub(super) struct Cause {
-    pub position: Position,
-    pub bytes: usize,
-    pub has_groups: bool,
-    /// Whether the log has skipped it, and lacks it.
-    pub is_skipped: bool,
-    /// Saves reading it back from the log.
-    pub batch: Option<Arc<Batch>>,
-}
 
 /// An own batch that is not yet applied.
 pub(super) struct Sealed {
@@ -70,11 +58,10 @@ pub(super) struct OwnLane {
     unmerged: VecDeque<(Position, usize)>,
     /// The past of the last batch sealed, or before that, of the recovered state.
     named: Frontier,
-    unnamed: VecDeque<Cause>,
+    unnamed: Unnamed,
     pub credit: CauseCredit,
-    /// The log as far as its last batch that is news, and as far as its last that has groups.
+    /// The log as far as its last batch that is news.
     last_news: Option<Position>,
-    last_groups: Option<Position>,
     /// The same for its last that may have a grant for a till here.
     last_grant: Option<Position>,
 }
@@ -93,34 +80,34 @@ impl OwnLane {
             sealed: VecDeque::new(),
             unmerged: VecDeque::new(),
             named: applied,
-            unnamed: VecDeque::new(),
+            unnamed: Unnamed::default(),
             credit: CauseCredit::new(tuning.causes_bytes),
             last_news: None,
-            last_groups: None,
             last_grant: None,
         }
     }
 
-    /// Notes a batch that has been appended to the log. It is news if it touches a scope that is hosted here.
-    pub fn add_cause(&mut self, batch: &Arc<Batch>, state: &StoreSummary) {
+    /// Notes a batch that has been appended to the log. It is news if it touches a scope that is hosted here. If it is not,
+    /// and `deferrable_at` says when it came from an outsider, it is [deferred](super::causes).
+    pub fn add_cause(&mut self, batch: &Arc<Batch>, state: &StoreSummary, deferrable_at: Option<Moment>) {
         let Batch { position, contents, .. } = &**batch;
         if self.named.includes(*position) {
             return;
         }
-        let cause = Cause {
+        let is_news = contents.touches(|scope| state.hosts(scope));
+        let may_have_grant = batch.may_have_grant_for(self.id.server, state.cluster_map.topology());
+        self.last_news = is_news.then_some(*position).or(self.last_news);
+        self.last_grant = may_have_grant.then_some(*position).or(self.last_grant);
+        self.unnamed.push(Cause {
             position: *position,
             bytes: weight(batch, state),
             has_groups: contents.groups > 0,
             is_skipped: false,
-            batch: (self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
-        };
-        let is_news = contents.touches(|scope| state.hosts(scope));
-        self.last_news = is_news.then_some(*position).or(self.last_news);
-        self.last_groups = cause.has_groups.then_some(*position).or(self.last_groups);
-        if batch.may_have_grant_for(self.id.server, state.cluster_map.topology()) {
-            self.last_grant = Some(*position);
-        }
-        self.unnamed.push_back(cause);
+            deferred_until: deferrable_at
+                .filter(|_| !is_news && !may_have_grant)
+                .map(|at| at + IDLE_SEAL_DELAY),
+            batch: Some(batch.clone()),
+        });
     }
 
     /// Notes that the log has skipped ahead in some lanes. Returns whether that passes over batches that the state
@@ -134,20 +121,37 @@ impl OwnLane {
             cause.is_skipped |= base.includes(cause.position);
         }
         // They weigh nothing, so one batch names them all, and its cut is causally whole.
-        let weightless =
-            |&position| Cause { position, bytes: 0, has_groups: false, is_skipped: true, batch: None };
-        self.unnamed.extend(skipped.iter().map(weightless));
+        for &position in &skipped {
+            self.unnamed.push(Cause {
+                position,
+                bytes: 0,
+                has_groups: false,
+                is_skipped: true,
+                deferred_until: None,
+                batch: None,
+            });
+        }
         self.last_news = skipped.last().copied().or(self.last_news);
         true
     }
 
     /// A scope has become hosted, so batches that were not news when they came may be now.
     pub fn reconsider_news(&mut self) {
-        self.last_news = self.last_groups.or(self.last_news);
+        self.unnamed.iter_mut().for_each(|cause| cause.deferred_until = None);
+        self.last_news = self.last_with_groups().or(self.last_news);
+    }
+
+    /// Lets the next batch name the deferred causes that are `copied` or overdue. See [`Unnamed::release`].
+    pub fn release_causes(&mut self, copied: &mut Frontier, now: Moment) {
+        self.unnamed.release(copied, now);
+    }
+
+    fn last_with_groups(&self) -> Option<Position> {
+        self.unnamed.iter().rfind(|cause| cause.has_groups).map(|cause| cause.position)
     }
 
     fn causes_mut(&mut self) -> impl Iterator<Item = &mut Cause> {
-        self.sealed.iter_mut().flat_map(|sealed| &mut sealed.causes).chain(&mut self.unnamed)
+        self.sealed.iter_mut().flat_map(|sealed| &mut sealed.causes).chain(self.unnamed.iter_mut())
     }
 
     /// When the next batch should be sealed, if there is a reason to.
@@ -178,7 +182,7 @@ impl OwnLane {
         if has_groups || is_awaited || is_unnamed(self.last_news) {
             Some(self.beat_at(tuning))
         } else {
-            is_unnamed(self.last_groups).then_some(self.sealed_at + IDLE_SEAL_DELAY)
+            self.last_with_groups().map(|_| self.sealed_at + IDLE_SEAL_DELAY)
         }
     }
 
@@ -204,24 +208,18 @@ impl OwnLane {
         Position { lane: self.id, number: self.sealed_number + 1 }
     }
 
-    /// Adds a batch to the lane, and returns it.
-    ///
-    /// It names causes in log order, which keeps its past whole.
+    /// Adds a batch to the lane, and returns it. It defers no cause that is `awaited`.
     pub fn seal(
         &mut self,
         (groups, contents): (Vec<Group>, Contents),
         floor: &Frontier,
+        awaited: &Frontier,
         now: Moment,
     ) -> Arc<Batch> {
-        let mut causes = Vec::new();
-        let mut causes_bytes = 0;
-        let causes_bytes_max = self.credit.bytes_max();
-        while causes_bytes < causes_bytes_max
-            && let Some(cause) = self.unnamed.pop_front()
-        {
-            causes_bytes += cause.bytes;
-            causes.push(cause);
-        }
+        // A quiet lane may not have another batch for a while.
+        let may_defer = now < self.sealed_at + IDLE_SEAL_DELAY;
+        let causes = self.unnamed.take(self.credit.bytes_max(), may_defer, awaited);
+        let causes_bytes = causes.iter().map(|cause| cause.bytes).sum();
         let mut after: Frontier = causes.iter().map(|cause| cause.position).collect();
         if self.sealed_number == 0 {
             // The floor is in the past of the batch that raised it, which is itself beyond the floor.
@@ -231,7 +229,7 @@ impl OwnLane {
         let position = self.next_position();
         self.sealed_number = position.number;
         self.sealed_at = now;
-        self.credit.on_sealed(position, causes_bytes, self.unnamed.is_empty());
+        self.credit.on_sealed(position, causes_bytes, self.unnamed.bytes());
         let bytes = contents.bytes as usize + causes_bytes;
         let batch = Arc::new(Batch { position, after: after.positions().collect(), contents });
         self.sealed.push_back(Sealed { position, batch: batch.clone(), causes, groups, bytes, at: now });
@@ -298,7 +296,7 @@ impl OwnLane {
 
     /// Whether the next batch could name all the groups that the log holds.
     pub fn is_current(&self) -> bool {
-        self.credit.covers(self.unnamed.iter().map(|cause| cause.bytes).sum())
+        self.credit.covers(self.unnamed.bytes())
     }
 
     /// For how long the oldest batch that is not yet safe has been sealed.

@@ -152,6 +152,10 @@ impl Spread {
         self.due_at
     }
 
+    pub fn is_in_circle(&self, server: ServerId) -> bool {
+        self.circle.contains(&server)
+    }
+
     /// Whether a peer is near and in this server's circle. If none is, any peer will do for a neighbour.
     pub fn is_neighbour(&self, peer: ServerId) -> bool {
         let has_neighbours = self.near.first().is_some_and(|first| self.circle.contains(first));

@@ -12,13 +12,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use seamline_core::{Bytes, LaneId, Position, codec};
+use seamline_core::{Bytes, LaneId, Position, codec, fail_point};
 use seamline_log::Batch;
 use seamline_store::Frontier;
 use seamline_store::disk::{Result, Volume};
 
 /// With so much waiting, it is written although no voter has anything to write. It would hold up the next decision.
 const UNWRITTEN_BYTES_MAX: usize = 256 << 10;
+/// So it is at the second tick that finds it waiting. A busy seam has written it by then.
+const UNWRITTEN_TICKS_MAX: u32 = 2;
 
 /// The cut that a step led to, and an encoded list of its batches.
 pub(super) type Step = (Position, Bytes);
@@ -27,6 +29,12 @@ pub(super) type Step = (Position, Bytes);
 pub(super) struct Past {
     unwritten: VecDeque<Step>,
     unwritten_bytes: usize,
+    /// How many ticks have found some of that waiting, while far servers wait to hear that it is durable.
+    waited_ticks: u32,
+    /// The last cut whose steps are written, the last that the sync under way covers, and the last that is synced.
+    written_cut: Option<Position>,
+    syncing_cut: Option<Position>,
+    synced_cut: Option<Position>,
     /// The files with steps that no checkpoint is known to have, and the last cut of each lane in them.
     files: BTreeMap<u64, Frontier>,
     /// The steps of earlier starts that the lanes' log is not known to hold, each with a file that has it.
@@ -52,15 +60,37 @@ impl Past {
     }
 
     pub fn is_due(&self) -> bool {
-        self.unwritten_bytes >= UNWRITTEN_BYTES_MAX
+        self.unwritten_bytes >= UNWRITTEN_BYTES_MAX || self.waited_ticks >= UNWRITTEN_TICKS_MAX
+    }
+
+    /// Call it at every tick, if far servers keep no copies of what this one has vouched for.
+    pub fn hurry(&mut self) {
+        self.waited_ticks = if self.unwritten.is_empty() { 0 } else { self.waited_ticks + 1 };
+    }
+
+    pub fn on_sync_started(&mut self) {
+        self.syncing_cut = self.written_cut;
+    }
+
+    pub fn on_synced(&mut self) {
+        self.synced_cut = self.syncing_cut;
+    }
+
+    pub fn durable_cut(&self) -> Option<Position> {
+        if fail_point!("unwritten-copies-are-vouched-for") {
+            return self.unwritten.back().map(|(cut, _)| *cut).or(self.written_cut);
+        }
+        self.synced_cut
     }
 
     /// The steps for the next record, which goes into this file.
     pub fn take_unwritten(&mut self, file: u64) -> VecDeque<Step> {
         if let Some((cut, _)) = self.unwritten.back() {
             self.files.entry(file).or_default().advance(*cut);
+            self.written_cut = Some(*cut);
         }
         self.unwritten_bytes = 0;
+        self.waited_ticks = 0;
         std::mem::take(&mut self.unwritten)
     }
 

@@ -46,7 +46,11 @@ impl PeerMessage {
 
     /// Whether nobody waits for it, so that it is worth neither a write of its own nor waking its reader.
     pub fn can_wait(&self) -> bool {
-        matches!(&self.0, Topic::Seam(message) if message.can_wait())
+        match &self.0 {
+            Topic::Lanes(message) => message.can_wait(),
+            Topic::Seam(message) => message.can_wait(),
+            _ => false,
+        }
     }
 
     /// Whether it is a large piece of a catch-up or a read, which should share no queue with acknowledgements and votes.

@@ -6,6 +6,9 @@
 //!
 //! A link can be read only after all of its chain, so a log [takes](super::log::LaneLog::admits) one only if it has that.
 //! Any link can be [made a head](with_lead_in), for a log that begins within its chain.
+//!
+//! So whoever needs one link must decompress them all. From format 36, a chain therefore has only batches for its own server's
+//! scopes. One for the root or for a far scope is compressed by itself, and a server reads no chain that it has no use for.
 
 pub(super) mod tap;
 #[cfg(test)]
@@ -16,7 +19,7 @@ use std::sync::Arc;
 
 use seamline_core::codec::{self, Malformed};
 use seamline_core::limits::FRAME_BYTES_MAX;
-use seamline_core::{LaneId, Position, Topology};
+use seamline_core::{Format, LaneId, Position, Topology};
 use seamline_store::Frontier;
 use seamline_store::disk::{Result, Volume};
 
@@ -42,6 +45,11 @@ const LANE_IDLE_TICKS: u32 = 300;
 /// Whether a cluster's lanes are chained.
 pub fn is_chained(topology: &Topology) -> bool {
     topology.servers.len() >= WIDE_SERVERS_MIN
+}
+
+/// Whether a cluster's servers leave a far batch unopened and [uncopied](super::copied) where they can.
+pub fn spares_outsiders(topology: &Topology, format: Format) -> bool {
+    is_chained(topology) && format >= Format::V36
 }
 
 /// The body of a chained batch. It begins with an odd number, where a zstd frame of its own begins with an even one.

@@ -125,7 +125,8 @@ fn a_lane_whose_chain_was_pruned_begins_another_although_the_floor_is_forgotten(
     let (incarnation, version, roles, revoked, distrust, sealed_scopes, stock_scopes) = Default::default();
     let info = ServerInfo { address: "server".into(), region: String::new() };
     let (root, servers) = ("root".parse().unwrap(), (1..=6).map(|id| (ServerId(id), info.clone())).collect());
-    let scopes = [(root, vec![me])].into();
+    let site = "site".parse().unwrap();
+    let scopes = [(root, vec![me]), (site, vec![me])].into();
     let topology = Topology {
         incarnation,
         version,
@@ -147,7 +148,7 @@ fn a_lane_whose_chain_was_pruned_begins_another_although_the_floor_is_forgotten(
     let (actions, output) = (&mut Vec::new(), &mut Default::default());
     let context = &mut Context { now, me, cluster_map, topology, state: &summary, actions, output };
     let dot = Dot { writer: WriterId([1; 10]), sequence: 1 };
-    let groups = vec![Group { dot, home: topology.root, edits: Vec::new() }];
+    let groups = vec![Group { dot, home: site, edits: Vec::new() }];
 
     let first = lanes.seal(groups.clone(), &Floor::default(), context)?;
     lane().iter().try_for_each(|batch| lanes.log.append(batch))?;

@@ -4,8 +4,8 @@ use super::Guard;
 use crate::scenes::{
     backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks, goodput,
     hints, last_copies, last_units, latecomers, leads, legacies, lost_cuts, lost_regions, orders, outboxes,
-    patience, pieces, plenty, pruning, rates, rebuilding, recoveries, restocks, schisms, shifts, slow_sites,
-    slowness, standstills, thin_links, voters,
+    outsiders, patience, pieces, plenty, pruning, rates, rebuilding, recoveries, restocks, schisms, shifts,
+    slow_sites, slowness, standstills, thin_links, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -52,6 +52,16 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("head-is-pruned-before-its-links", chains::an_emptied_server_joins_in_the_middle_of_the_chains, &[Progress, Soundness]),
     // So do the states' copies.
     Guard::scene("copies-go-without-their-links", chains::a_site_that_was_away_gets_its_batches_from_the_others_copies, &[Progress, Durability]),
+    // A far server copies a batch, unless others have vouched for their copies.
+    Guard::scene("far-batch-is-never-copied", outsiders::a_far_state_keeps_a_batch_of_which_only_one_other_disk_has_a_copy, &[Progress, Durability]),
+    // It takes the word of two.
+    Guard::scene("one-copy-counts-twice", outsiders::a_far_state_keeps_a_batch_of_which_only_one_other_disk_has_a_copy, &[Progress, Durability]),
+    // A server vouches only for copies that it has synced.
+    Guard::scene("unwritten-copies-are-vouched-for", outsiders::a_far_state_keeps_a_batch_of_which_only_one_other_disk_has_a_copy, &[Progress, Durability]),
+    // A log decompresses a scope's batches from when the store asks to replay it.
+    Guard::scene("arriving-scope-is-not-read", outsiders::a_server_reads_the_chains_of_a_scope_as_soon_as_it_may_host_that, &[Soundness]),
+    // Further peers are asked to acknowledge only a share of the batches.
+    Guard::scene("every-late-batch-is-hedged", outsiders::late_batches_cost_no_more_syncs_than_prompt_ones, &[Quiet]),
     // A log gives up a batch above the floor only if every peer lacks it.
     Guard::scene("batch-is-given-up-unasked", chains::a_server_with_no_copies_waits_for_the_peer_that_has_its_lost_batches, &[Progress, Durability]),
     // A server gives its scopes up only for a peer that had them at the cut that it names.

@@ -16,6 +16,8 @@ pub(crate) struct Folder {
     pub room_bytes: Option<usize>,
     /// How many files have been deleted, which is how a log is pruned.
     pub removed: u64,
+    /// How many syncs have begun.
+    pub syncs: u64,
     /// The files that are still to be deleted, in order, and since when the first has been.
     discarded: VecDeque<(u64, File)>,
     deleting_since: Option<Duration>,
@@ -32,6 +34,7 @@ struct File {
 impl Folder {
     /// A sync covers only what was written before it began.
     pub fn begin_sync(&mut self) {
+        self.syncs += 1;
         self.files.values_mut().for_each(|file| file.syncing = file.bytes.len());
     }
 

@@ -16,7 +16,7 @@ use crate::world::World;
 const SITES: [&str; 3] = ["north", "south", "west"];
 
 /// Each site has a region of its own, and one device.
-fn three_sites() -> Plan {
+pub(super) fn three_sites() -> Plan {
     let mut plan = Plan { homes: SITES.map(scope).into(), ..Plan::calm(SITES.len()) };
     let west = ids(&[7, 8, 9]);
     let info = |id| ServerInfo { address: format!("server-{id}"), region: "region-2".into() };
@@ -26,7 +26,7 @@ fn three_sites() -> Plan {
     plan
 }
 
-fn trade_everywhere(world: &mut World, time: Duration) -> Verdict {
+pub(super) fn trade_everywhere(world: &mut World, time: Duration) -> Verdict {
     let until = world.now + time;
     while world.now < until {
         for (device, site) in SITES.into_iter().enumerate() {
@@ -39,7 +39,7 @@ fn trade_everywhere(world: &mut World, time: Duration) -> Verdict {
 }
 
 /// No server may stay behind, and no device may have lost its cut.
-fn require_nothing_lost(world: &mut World) -> Verdict {
+pub(super) fn require_nothing_lost(world: &mut World) -> Verdict {
     heal(world)?;
     audit(world, false)?;
     for (server, host) in &world.hosts {
@@ -191,7 +191,7 @@ pub(crate) fn an_emptied_server_joins_in_the_middle_of_the_chains() -> Verdict {
 
 /// West is away, so nothing is pruned. North writes one value of 2 kB a hundred times, and then a hundred different ones.
 #[test]
-fn every_server_copies_a_batch_and_writes_nothing_that_repeats() -> Verdict {
+fn only_its_own_circle_copies_a_batch_and_nobody_writes_what_repeats() -> Verdict {
     let mut world = stage(three_sites(), 0)?;
     ids(&[7, 8, 9]).into_iter().for_each(|server| world.stop_server(server, FOR_GOOD));
     let sizes = |world: &World, server| {
@@ -214,7 +214,7 @@ fn every_server_copies_a_batch_and_writes_nothing_that_repeats() -> Verdict {
             let sizes = sizes(&world, server);
             assert_eq!(
                 sizes.map(|bytes| bytes > 200_000),
-                [!is_repeated; 2],
+                [!is_repeated, !is_repeated && server <= 3],
                 "server {server} has {sizes:?}"
             );
         }

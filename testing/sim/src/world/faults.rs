@@ -146,6 +146,10 @@ impl World {
         self.host(server).threads.hold_up(seamline_server::Part::Log, until);
     }
 
+    pub fn block_store(&mut self, server: ServerId, until: Duration) {
+        self.host(server).threads.hold_up(seamline_server::Part::Store, until);
+    }
+
     pub fn cut_server_power(&mut self, server: ServerId, down_time: Duration) {
         self.sever_wires(Node::Server(server));
         self.stop_server(server, down_time);
