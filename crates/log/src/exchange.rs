@@ -237,7 +237,7 @@ impl Lanes {
         let is_deferrable =
             context.spares_outsiders() && !self.spread.is_in_circle(batch.position.lane.server);
         self.own.add_cause(batch, context.state, is_deferrable.then_some(context.now));
-        self.spread.on_appended(batch, context.now);
+        self.spread.on_appended(batch, context);
         self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
         Ok(true)
     }

@@ -7,12 +7,17 @@
 //! A circle is the servers that host a site together, those that host another with any of them, and so on. A sale waits
 //! for a server beyond its circle only if it claims from a far seam. So bundles are no larger than it takes to bound the
 //! writes of a beat, and a cluster of a dozen servers has none. A grant goes ahead of its bundle to the hosts of its till's site.
+//!
+//! Most of a large cluster never needs most of a circle's batches. From format 36 a bundle therefore goes on time only to the
+//! regions that share a scope with the circle, and to the rest at the next tick. If a batch touches a scope that has hosts
+//! outside the circle, each of the circle's servers sends its bundle on time to all, since that batch comes after theirs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Moment, ServerId, Topology};
+use seamline_cluster::TICK_INTERVAL;
+use seamline_core::{Moment, ServerId, Topology, fail_point};
 use seamline_store::Frontier;
 
 use super::{Batch, LaneMessage};
@@ -27,7 +32,7 @@ const CAUSE_GRACE: Duration = Duration::from_millis(15);
 /// The peer that is asked to acknowledge, and the one that stands in for it.
 const ACKNOWLEDGERS: usize = 2;
 /// More than a circle seals while one bundle fills.
-const FRESH_BATCHES_MAX: usize = 32;
+const FRESH_BATCHES_MAX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Spread {
@@ -36,6 +41,10 @@ pub(super) struct Spread {
     prompt: Vec<ServerId>,
     patient: Vec<ServerId>,
     near: Vec<ServerId>,
+    /// The patient peers that get each bundle on time, if the others may wait for the tick.
+    punctual: Option<Vec<ServerId>>,
+    /// Whether an outsider may need a batch that comes after some of the bundle.
+    is_needed_outside: bool,
     circle: BTreeSet<ServerId>,
     /// What the patient peers have not been sent, and when it must go.
     bundle: Vec<Arc<Batch>>,
@@ -56,6 +65,17 @@ impl Spread {
         self.send_bundle(context);
         self.sent_ahead.clear();
         self.sort(context.me, context.topology);
+        let may_hold_back = context.spares_outsiders() && self.bundle_beats() > 1;
+        self.punctual = may_hold_back.then(|| self.sharing_regions(context.topology));
+    }
+
+    /// The patient peers in the circle's region, and in those with a host of one of its scopes.
+    fn sharing_regions(&self, topology: &Topology) -> Vec<ServerId> {
+        let is_shared = |voters: &&Vec<ServerId>| voters.iter().any(|voter| self.circle.contains(voter));
+        let sharers: BTreeSet<_> =
+            topology.scopes.values().filter(is_shared).flatten().chain(&self.circle).collect();
+        let shares = |&peer: &ServerId| sharers.iter().any(|&&sharer| topology.are_near(sharer, peer));
+        self.patient.iter().copied().filter(shares).collect()
     }
 
     fn sort(&mut self, me: ServerId, topology: &Topology) {
@@ -87,15 +107,17 @@ impl Spread {
             let wants_ack = asked.contains(peer);
             context.tell_peer(*peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
         }
-        self.on_appended(&batch, context.now);
         self.bundle.push(batch.clone());
+        self.on_appended(&batch, context);
         for &peer in asked {
             self.send_unsent(peer, true, context);
         }
         let due_at = *self.due_at.get_or_insert(context.now + self.bundle_delay());
         let bytes: usize = self.bundle.iter().map(|batch| batch.contents.body.len()).sum();
-        if due_at <= context.now + self.beat / 2 || bytes >= BUNDLE_BYTES {
+        if bytes >= BUNDLE_BYTES {
             self.send_bundle(context);
+        } else if due_at <= context.now + self.beat / 2 {
+            self.send_due(context);
         }
         self.send_grants_ahead(&batch, context);
     }
@@ -118,9 +140,22 @@ impl Spread {
         }
     }
 
-    pub fn on_appended(&mut self, batch: &Arc<Batch>, now: Moment) {
-        let may_be_held_back = self.bundle_beats() > 1 && batch.contents.body.len() < BUNDLE_BYTES;
-        if may_be_held_back && self.circle.contains(&batch.position.lane.server) {
+    pub fn on_appended(&mut self, batch: &Arc<Batch>, context: &Context) {
+        let Context { now, topology, .. } = *context;
+        if self.bundle_beats() <= 1 || !self.circle.contains(&batch.position.lane.server) {
+            return;
+        }
+        let is_own = |scope| {
+            scope != topology.root && topology.voters(scope).iter().any(|it| self.circle.contains(it))
+        };
+        if !self.bundle.is_empty()
+            && batch.contents.touches(|scope| !is_own(scope))
+            && !fail_point!("far-edit-waits-for-the-tick")
+        {
+            self.is_needed_outside = true;
+            self.due_at = self.due_at.or(Some(now + self.bundle_delay()));
+        }
+        if batch.contents.body.len() < BUNDLE_BYTES {
             if self.fresh.len() == FRESH_BATCHES_MAX {
                 self.fresh.pop_front();
             }
@@ -130,7 +165,7 @@ impl Spread {
 
     /// A batch is of no use without its causes, so those that the neighbours may be holding back go with it.
     fn send_grants_ahead(&mut self, latest: &Batch, context: &mut Context) {
-        let (now, topology, delay) = (context.now, context.topology, self.bundle_delay());
+        let (now, topology, delay) = (context.now, context.topology, self.longest_delay());
         for &peer in self.patient.iter().filter(|&&peer| latest.may_have_grant_for(peer, topology)) {
             for (_, batch) in self.fresh.iter().filter(|(came_at, _)| now - *came_at <= delay) {
                 let sent = self.sent_ahead.entry(peer).or_default();
@@ -147,7 +182,7 @@ impl Spread {
     /// Sends the bundle if it is due. Returns when it will be.
     pub fn poll(&mut self, context: &mut Context) -> Option<Moment> {
         if self.due_at.is_some_and(|at| at <= context.now) {
-            self.send_bundle(context);
+            self.send_due(context);
         }
         self.due_at
     }
@@ -164,7 +199,7 @@ impl Spread {
 
     /// How long to wait for the causes of a batch from a peer. An outsider's may be in its neighbours' bundles.
     pub fn grace_for(&self, sender: ServerId) -> Duration {
-        if self.circle.contains(&sender) { CAUSE_GRACE } else { CAUSE_GRACE + self.bundle_delay() }
+        if self.circle.contains(&sender) { CAUSE_GRACE } else { CAUSE_GRACE + self.longest_delay() }
     }
 
     fn bundle_beats(&self) -> usize {
@@ -176,9 +211,23 @@ impl Spread {
         (self.beat * self.bundle_beats() as u32).saturating_sub(self.beat / 2)
     }
 
+    /// For how long a batch may be held back from some peer.
+    fn longest_delay(&self) -> Duration {
+        if self.punctual.is_some() { self.bundle_delay().max(TICK_INTERVAL) } else { self.bundle_delay() }
+    }
+
+    fn send_due(&mut self, context: &mut Context) {
+        let Some(punctual) = self.punctual.clone().filter(|_| !self.is_needed_outside) else {
+            return self.send_bundle(context);
+        };
+        punctual.into_iter().for_each(|peer| self.send_ahead(peer, context));
+        self.due_at = None;
+    }
+
     fn send_bundle(&mut self, context: &mut Context) {
         self.patient.iter().for_each(|&peer| self.tell_unsent(peer, false, context));
         self.bundle.clear();
+        self.is_needed_outside = false;
         self.due_at = None;
     }
 }

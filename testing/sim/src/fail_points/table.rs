@@ -60,6 +60,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("unwritten-copies-are-vouched-for", outsiders::a_far_state_keeps_a_batch_of_which_only_one_other_disk_has_a_copy, &[Progress, Durability]),
     // A log decompresses a scope's batches from when the store asks to replay it.
     Guard::scene("arriving-scope-is-not-read", outsiders::a_server_reads_the_chains_of_a_scope_as_soon_as_it_may_host_that, &[Soundness]),
+    // A circle sends its bundles on time to all, if a batch is for a far scope.
+    Guard::scene("far-edit-waits-for-the-tick", outsiders::an_edit_for_a_far_site_does_not_wait_for_the_tick, &[Progress]),
     // Further peers are asked to acknowledge only a share of the batches.
     Guard::scene("every-late-batch-is-hedged", outsiders::late_batches_cost_no_more_syncs_than_prompt_ones, &[Quiet]),
     // A log gives up a batch above the floor only if every peer lacks it.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seamline_core::ServerId;
+use seamline_core::{ServerId, ServerInfo};
 use seamline_server::Order;
 
 use super::chains::{require_nothing_lost, three_sites, trade_everywhere};
@@ -151,4 +151,29 @@ fn a_stranger_is_sent_less_gossip_and_is_never_silent_for_long() -> Verdict {
     let [neighbour, co_voter, stranger] = longest;
     assert!(neighbour <= 220 && co_voter <= 220 && (280..=420).contains(&stranger), "{longest:?}");
     Ok(())
+}
+
+/// With eighteen servers, north's bundles go to west at the tick, since the two share no scope. All of north's hosts are sealing.
+#[cfg_attr(test, test)]
+pub(crate) fn an_edit_for_a_far_site_does_not_wait_for_the_tick() -> Verdict {
+    let mut plan = three_sites();
+    let info = |id| ServerInfo { address: format!("server-{id}"), region: "elsewhere".into() };
+    plan.topology.servers.extend((10..=18).map(|id| (ServerId(id), info(id))));
+    let (mut world, far) = (stage(plan, 0)?, ServerId(8));
+    let merged = |world: &World| world.hosts[&far].status(world.now).map(|it| it.counters.applied_groups);
+    let mut longest = Duration::ZERO;
+    for round in 0..20 {
+        for step in 0..10 + round {
+            put(&mut world, NORTH, &format!("{round}/{step}"), 20)?;
+            world.run_for(ms(10))?;
+        }
+        let (before, made_at) = (merged(&world), world.now);
+        mark(&mut world, NORTH, "west")?;
+        catch_moment(&mut world, "west merges the edit", |world| merged(world) > before)?;
+        longest = longest.max(world.now - made_at);
+    }
+    let on_the_way = world.plan.device_delay + world.plan.far_delay;
+    Rule::Progress.require(longest <= on_the_way + ms(70), || {
+        format!("an edit takes {longest:?}, {on_the_way:?} of it on links")
+    })
 }
