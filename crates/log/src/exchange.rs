@@ -160,17 +160,20 @@ impl Lanes {
                 let is_safe = self.may_skip_for(from, &base, (&applied, &scopes), context);
                 self.skip_if_safe((from, pull), &base, is_safe, context)?;
             }
-            LaneMessage::Ask(asker) if self.condition == Condition::Serving => {
-                let (lane, held, edition) =
-                    (self.own.id, self.log.held().clone(), context.cluster_map.edition());
-                context.tell_peer(from, LaneMessage::Tell { asker, lane, held, edition });
+            LaneMessage::Ask(asker) => {
+                self.peers.on_lane_named(asker);
+                if self.condition == Condition::Serving {
+                    let (lane, held, edition) =
+                        (self.own.id, self.log.held().clone(), context.cluster_map.edition());
+                    context.tell_peer(from, LaneMessage::Tell { asker, lane, held, edition });
+                }
             }
             LaneMessage::Tell { asker, lane, held, edition }
                 if asker == self.own.id && edition == context.cluster_map.edition() =>
             {
                 self.repair.on_answer(from, lane, held, self.log.durable());
             }
-            LaneMessage::Ask(_) | LaneMessage::Tell { .. } => {}
+            LaneMessage::Tell { .. } => {}
         }
         Ok(())
     }

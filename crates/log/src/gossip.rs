@@ -130,7 +130,7 @@ impl Lanes {
         for peer in context.peers() {
             self.peers.count_unechoed_tick(peer, now);
             let is_stranger = !context.topology.are_near(context.me, peer) && !co_voters.contains(&peer);
-            if is_stranger && !is_for_all && self.peers.is_serving(peer, now) {
+            if is_stranger && !is_for_all && self.peers.is_settled(peer, now) {
                 continue;
             }
             let mut gossip = Gossip { echo: self.peers.tick_of(peer), ..gossip.clone() };
