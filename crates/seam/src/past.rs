@@ -21,6 +21,8 @@ use seamline_store::disk::{Result, Volume};
 const UNWRITTEN_BYTES_MAX: usize = 256 << 10;
 /// So it is at the second tick that finds it waiting. A busy seam has written it by then.
 const UNWRITTEN_TICKS_MAX: u32 = 2;
+/// A sync that sees so many ticks has taken longer than the time between two.
+const SLOW_SYNC_TICKS: u32 = 2;
 
 /// The cut that a step led to, and an encoded list of its batches.
 pub(super) type Step = (Position, Bytes);
@@ -31,6 +33,9 @@ pub(super) struct Past {
     unwritten_bytes: usize,
     /// How many ticks have found some of that waiting, while far servers wait to hear that it is durable.
     waited_ticks: u32,
+    /// How many ticks the sync under way, or else the last, has taken.
+    sync_ticks: u32,
+    is_syncing: bool,
     /// The last cut whose steps are written, the last that the sync under way covers, and the last that is synced.
     written_cut: Option<Position>,
     syncing_cut: Option<Position>,
@@ -64,16 +69,23 @@ impl Past {
     }
 
     /// Call it at every tick, if far servers keep no copies of what this one has vouched for.
+    ///
+    /// On a slow disk it does nothing. The word would come too late, and a decision would have to wait for that sync too.
     pub fn hurry(&mut self) {
-        self.waited_ticks = if self.unwritten.is_empty() { 0 } else { self.waited_ticks + 1 };
+        self.sync_ticks = self.sync_ticks.saturating_add(self.is_syncing.into());
+        let is_worthwhile = !self.unwritten.is_empty() && self.sync_ticks < SLOW_SYNC_TICKS;
+        self.waited_ticks = if is_worthwhile { self.waited_ticks + 1 } else { 0 };
     }
 
     pub fn on_sync_started(&mut self) {
         self.syncing_cut = self.written_cut;
+        self.sync_ticks = 0;
+        self.is_syncing = true;
     }
 
     pub fn on_synced(&mut self) {
         self.synced_cut = self.syncing_cut;
+        self.is_syncing = false;
     }
 
     pub fn durable_cut(&self) -> Option<Position> {
