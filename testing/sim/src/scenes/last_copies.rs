@@ -175,23 +175,32 @@ fn require_set_aside(world: &World) -> Verdict {
     Rule::Durability.require(is_kept, || "the last host has deleted the last copy".into())
 }
 
+/// If all three start at once, the emptied ones may replay the last host's log before they hear of the floor. They then have its rows too.
 #[cfg_attr(test, test)]
 pub(crate) fn the_last_host_keeps_its_old_rows_and_a_backup_brings_them_back() -> Verdict {
+    back_up_the_last_rows(0, &SITE)?;
+    back_up_the_last_rows(1, &[6])
+}
+
+fn back_up_the_last_rows(head_start_s: usize, keepers: &[u16]) -> Verdict {
     let mut world = leave_host_behind()?;
     ids(&[4, 5]).into_iter().for_each(|host| world.replace_disk(host, Default::default(), Duration::ZERO));
+    write_for(&mut world, head_start_s)?;
     world.mend_servers();
     write_for(&mut world, 20)?;
     require_set_aside(&world)?;
     world.cut_server_power(ServerId(6), Duration::ZERO);
     write_for(&mut world, 10)?;
     require_set_aside(&world)?;
-    assert_eq!(show(&mut world, ServerId(1)).keeper_of_set_aside(scope("south")), Some(ServerId(6)));
+    let keeper =
+        show(&mut world, ServerId(1)).keeper_of_set_aside(scope("south")).expect("a host has the rows");
+    assert!(keepers.contains(&keeper.0), "the rows are said to be on server {keeper}");
 
     let (mut course, mut pieces) = (Course::new(world.plan.topology.clone()), Vec::new());
     course.take_set_aside(scope("south"));
     catch_moment(&mut world, "the backup is whole", |world| {
         for (line, request) in course.requests() {
-            let source = ServerId(if line == scope("south") { 6 } else { 1 });
+            let source = if line == scope("south") { keeper } else { ServerId(1) };
             let host = world.hosts.get_mut(&source).expect("the server exists");
             let (now, session) =
                 (host.machine.clock.read(world.now), u64::MAX - 1 - u64::from(line == scope("root")));
