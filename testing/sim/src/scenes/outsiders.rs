@@ -96,8 +96,8 @@ pub(crate) fn a_server_reads_the_chains_of_a_scope_as_soon_as_it_may_host_that()
         let (mut world, newcomer) = (stage(three_sites(), seed)?, ServerId(5));
         trade_everywhere(&mut world, ms(1000))?;
         let order = Order::Move(scope("north"), ids(&[1, 2, 5]));
-        world.give_order(ServerId(1), &order);
         for _ in 0..40 {
+            ids(&[1, 2, 4]).into_iter().for_each(|voter| drop(world.give_order(voter, &order)));
             world.block_store(newcomer, world.now + ms(80));
             trade_everywhere(&mut world, ms(90))?;
         }
