@@ -10,7 +10,6 @@ use super::leader::PROMPT_INTERVAL;
 pub(super) struct Rounds {
     /// The soonest that the next can be. One that only refuses costs no sync, and does not count.
     earliest_at: Moment,
-    is_put_off: bool,
 }
 
 impl Rounds {
@@ -21,19 +20,8 @@ impl Rounds {
 
     /// If there is a round now, the time by which work must fall due to be part of it. Work that would get into the same
     /// batch anyway is brought forward.
-    ///
-    /// Nothing leaves a turn before its end. So a turn that has cuts for gates, or sales for the log, puts the round off to
-    /// the next, which follows at once.
-    pub fn open(
-        &mut self,
-        due_at: Option<Moment>,
-        has_sales: bool,
-        beat: Duration,
-        now: Moment,
-    ) -> Option<Moment> {
-        let is_due = due_at.is_some_and(|at| self.next_at(at) <= now);
-        self.is_put_off = is_due && has_sales && !self.is_put_off;
-        (is_due && !self.is_put_off).then_some(now + beat)
+    pub fn open(&self, due_at: Option<Moment>, beat: Duration, now: Moment) -> Option<Moment> {
+        due_at.is_some_and(|at| self.next_at(at) <= now).then_some(now + beat)
     }
 
     pub fn note_proposed(&mut self, now: Moment) {
@@ -46,12 +34,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_round_gives_way_to_sales_once_and_then_keeps_its_distance() {
+    fn a_round_keeps_its_distance_from_the_last_that_proposed() {
         let (now, beat, mut rounds) = (Moment::default(), Duration::from_millis(10), Rounds::default());
-        assert_eq!(rounds.open(Some(now), true, beat, now), None);
-        assert_eq!(rounds.open(Some(now), true, beat, now), Some(now + beat));
+        assert_eq!(rounds.open(Some(now), beat, now), Some(now + beat));
         rounds.note_proposed(now);
-        assert_eq!(rounds.open(Some(now), false, beat, now), None);
+        assert_eq!(rounds.open(Some(now), beat, now), None);
         assert_eq!(rounds.next_at(now), now + PROMPT_INTERVAL);
     }
 }
