@@ -107,6 +107,12 @@ impl Server {
         self.store.note_turn(took);
     }
 
+    /// Notes for how long others have kept the store from a core in the last [interval](seamline_seam::STARVATION_INTERVAL), as
+    /// a percentage of the time that it ran. Without that, it keeps its seams however starved it is.
+    pub fn note_starvation(&mut self, percent: u16, now: Moment) {
+        self.store.note_starvation(percent, now);
+    }
+
     fn with_riders(&mut self, actions: impl IntoIterator<Item = Action>) -> Vec<Action> {
         let mut leaving = Vec::new();
         for action in actions {

@@ -87,6 +87,10 @@ impl StorePart {
         }
     }
 
+    pub fn note_starvation(&mut self, percent: u16, now: Moment) {
+        self.seams.note_starvation(percent, &current!(self, now));
+    }
+
     /// The work of a full turn. Returns whether the log needs a new summary.
     fn do_chores(&mut self, may_decide: bool, now: Moment) -> Result<bool> {
         self.post.probe.enter(Phase::Upkeep);
@@ -96,7 +100,9 @@ impl StorePart {
         if let Some(reason) = self.unfitness() {
             self.sessions.dismiss_all(&reason);
         }
-        let stepped = self.apply_step(self.tuning.causes_bytes.div_ceil(STEPS_PER_CREDIT), now)?;
+        let slice_bytes = self.tuning.causes_bytes.div_ceil(STEPS_PER_CREDIT);
+        let stepped =
+            self.apply_step(if fail_point!("step-has-no-bound") { usize::MAX } else { slice_bytes }, now)?;
         let lap_mail = if self.agenda.lap_mail > 0 { self.agenda.lap_mail } else { unread };
         self.agenda.lap_mail = lap_mail.saturating_sub(unread - self.log.unread_count());
         let is_tick = self.tick_at <= now;

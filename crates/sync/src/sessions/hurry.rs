@@ -5,11 +5,12 @@
 
 use seamline_core::protocol::Upload;
 use seamline_core::rights::Return;
-use seamline_core::{Edit, Op};
+use seamline_core::{Edit, Op, fail_point};
 
 /// Whether an upload has a sale that uses up one of its rights, as every sale that has claimed does.
 pub fn is_in_a_hurry(upload: &Upload) -> bool {
     let is_sale = |edits: &[Edit]| edits.iter().any(|edit| matches!(edit.op, Op::Spend(..)));
     let closes_a_grant = |edits: &[Edit]| edits.iter().any(|edit| Return::is_closing_key(&edit.key));
     upload.groups.iter().any(|edits| closes_a_grant(edits) && is_sale(edits))
+        && !fail_point!("claimed-sale-keeps-the-beat")
 }

@@ -5,7 +5,7 @@ use crate::scenes::{
     backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks, goodput,
     hints, last_copies, last_units, latecomers, leads, legacies, lost_cuts, lost_regions, orders, outboxes,
     outsiders, patience, pieces, plenty, pruning, rates, rebuilding, recoveries, restocks, schisms, shifts,
-    slow_sites, slowness, standstills, thin_links, voters,
+    slow_sites, slowness, standstills, starved_leaders, thin_links, turns, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -84,6 +84,18 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("sale-waits-for-far-batch", leads::a_local_sale_does_not_wait_for_a_far_batch, &[Progress]),
     // A degraded server hands its seams to a healthy voter.
     Guard::scene("degraded-server-keeps-the-lead", leads::a_leader_that_is_only_degraded_hands_its_site_over, &[Progress]),
+    // So does one that others keep from its cores.
+    Guard::scene("starved-leader-keeps-the-lead", starved_leaders::a_starved_leader_hands_its_site_over_once_and_keeps_no_customer_waiting, &[Progress]),
+    // It is not handed the lead back while it is starved.
+    Guard::scene("starved-voter-is-relied-on", starved_leaders::a_starved_leader_hands_its_site_over_once_and_keeps_no_customer_waiting, &[Progress]),
+    // Nor soon afterwards, however well it looks.
+    Guard::scene("starved-server-takes-the-lead-back", starved_leaders::a_lead_that_starves_whoever_has_it_moves_ever_less_often, &[Quiet]),
+    // A sale that has claimed waits for no beat, and half as long for a cut.
+    Guard::scene("claimed-sale-keeps-the-beat", turns::a_sale_that_has_claimed_is_hurried_to_the_gates, &[Progress]),
+    // A store decides claims before it merges.
+    Guard::scene("claims-wait-for-the-merge", turns::a_store_that_is_behind_decides_first_and_merges_in_slices, &[Progress]),
+    // It merges a slice at a time.
+    Guard::scene("step-has-no-bound", turns::a_store_that_is_behind_decides_first_and_merges_in_slices, &[Progress]),
     // Voters replace a leader that is late, although its heartbeats still come.
     Guard::scene("late-leader-is-followed", leads::voters_desert_a_leader_whose_messages_fall_ever_further_behind, &[Progress]),
     // A host that is cut off from a site's other hosts takes a device only as a last resort.

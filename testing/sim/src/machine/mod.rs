@@ -57,6 +57,8 @@ pub(crate) struct Machine {
     pub starvation: Option<Starvation>,
     /// How many times as long as a fast machine it takes over its work.
     pub slowness: u32,
+    /// Until then, a server finds that others keep it from its cores as long as it runs.
+    pub crowded_until: Duration,
     slice_ends_at: Duration,
     /// The process's next turn.
     turn_at: Option<Duration>,
@@ -79,6 +81,7 @@ impl Machine {
             deletion_time: Duration::ZERO,
             starvation,
             slowness: 1,
+            crowded_until: Duration::ZERO,
             slice_ends_at,
             turn_at,
         }
@@ -139,6 +142,7 @@ impl Machine {
         (self.seam_sync_delay, self.state_sync_delay, self.lane_sync_delay, self.deletion_time) =
             Default::default();
         self.slow_link = SlowLink::default();
+        self.crowded_until = Duration::ZERO;
         self.clock.keep_true_pace(now);
     }
 }

@@ -17,7 +17,7 @@ const FIRST: ServerId = ServerId(1);
 const SECOND: ServerId = ServerId(2);
 
 /// The one server that serves all the devices, if there is one.
-fn host_of_all(world: &World) -> Option<ServerId> {
+pub(super) fn host_of_all(world: &World) -> Option<ServerId> {
     let first = server_of(world, 0);
     first.filter(|_| (0..world.handhelds.len()).all(|device| server_of(world, device) == first))
 }

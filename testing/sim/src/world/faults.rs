@@ -141,6 +141,11 @@ impl World {
         self.sever_wires(Node::Device(device));
     }
 
+    /// Keeps a server's store from running, while its other parts go on.
+    pub fn block_store(&mut self, server: ServerId, until: Duration) {
+        self.host(server).threads.hold_up(seamline_server::Part::Store, until);
+    }
+
     /// Blocks a server's log, as a frozen disk does, while its other parts go on.
     pub fn block_log(&mut self, server: ServerId, until: Duration) {
         self.host(server).threads.hold_up(seamline_server::Part::Log, until);
@@ -243,6 +248,7 @@ impl World {
         Some(match fault {
             Fault::Pause => {
                 machine.paused_until = now + time;
+                machine.crowded_until = now + 4 * time;
                 "fault: process paused"
             }
             Fault::Clock => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_server::{Action, Counters, Event, Part, Server};
+use seamline_server::{Action, Counters, Event, Part, STARVATION_INTERVAL, Server};
 use seamline_store::disk::Result;
 
 use crate::dice::Dice;
@@ -17,7 +17,11 @@ const STALLS: [(u64, Duration); 3] =
     [(20, Duration::from_millis(3)), (500, Duration::from_millis(80)), (20_000, Duration::from_millis(2500))];
 
 #[derive(Default)]
-pub(crate) struct Threads(BTreeMap<Part, Thread>);
+pub(crate) struct Threads {
+    threads: BTreeMap<Part, Thread>,
+    /// When the store is next told how starved it is.
+    measure_at: Duration,
+}
 
 #[derive(Default)]
 struct Thread {
@@ -27,16 +31,16 @@ struct Thread {
 
 impl Threads {
     pub fn post(&mut self, event: Event) {
-        self.0.entry(event.part()).or_default().inbox.push(event);
+        self.threads.entry(event.part()).or_default().inbox.push(event);
     }
 
     pub fn end_stalls(&mut self) {
-        self.0.values_mut().for_each(|thread| thread.busy_until = Duration::ZERO);
+        self.threads.values_mut().for_each(|thread| thread.busy_until = Duration::ZERO);
     }
 
     /// Keeps one part from running, while the others go on.
     pub fn hold_up(&mut self, part: Part, until: Duration) {
-        let thread = self.0.entry(part).or_default();
+        let thread = self.threads.entry(part).or_default();
         thread.busy_until = thread.busy_until.max(until);
     }
 
@@ -55,7 +59,11 @@ impl Threads {
             if self.turn_at(part, server, machine, now).is_none_or(|at| at > now) {
                 continue;
             }
-            let events = std::mem::take(&mut self.0.entry(part).or_default().inbox);
+            if part == Part::Store && self.measure_at <= now {
+                self.measure_at = now + STARVATION_INTERVAL;
+                server.note_starvation(if now < machine.crowded_until { 100 } else { 0 }, clock_now);
+            }
+            let events = std::mem::take(&mut self.threads.entry(part).or_default().inbox);
             let (hearing, work_before) = (EVENT_TIME * events.len() as u32, work_time(&server.counters()));
             for event in events {
                 match &event {
@@ -81,7 +89,7 @@ impl Threads {
     }
 
     fn turn_at(&mut self, part: Part, server: &Server, machine: &Machine, now: Duration) -> Option<Duration> {
-        let (thread, wake_at) = (self.0.entry(part).or_default(), server.wake_at(part)?);
+        let (thread, wake_at) = (self.threads.entry(part).or_default(), server.wake_at(part)?);
         let is_due = !thread.inbox.is_empty() || wake_at <= machine.clock.read(now);
         Some(thread.busy_until.max(if is_due { now } else { machine.clock.reaches(wake_at, now) }))
     }
