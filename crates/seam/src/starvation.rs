@@ -5,7 +5,7 @@
 //! and all must still count as healthy. So neighbours tell each other how starved they are, and only a wide gap moves a lead.
 //!
 //! What a server does to itself is not counted, since its load would follow the lead. But a server that leads nothing may look
-//! better than it is. So one that has handed over goes on telling what it told then, for ever longer. Even if every leader
+//! better than it is. So one that has handed over calls itself starved beside any other, for a probation that grows. Even if every leader
 //! were starved, three voters would make two moves and then rest. None of this bears on safety.
 
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ const SAMPLES: usize = 5;
 /// three tenths of the time is enough, and a busy machine with cores to spare is not.
 const STARVED_PERCENT_MIN: u32 = 40;
 const GAP: u32 = 3;
-/// How long a server stands by its word after its first handover, its second and so on.
+/// The probation after a server's first handover, its second and so on.
 const PROBATIONS: [Duration; 4] = [
     Duration::from_secs(30),
     Duration::from_secs(2 * 60),
@@ -42,7 +42,6 @@ pub(super) struct Starvation {
 
 #[derive(Clone, Copy)]
 struct Probation {
-    percent: u16,
     until: Moment,
     relapses: usize,
 }
@@ -54,9 +53,10 @@ impl Starvation {
         self.samples[0] = percent;
         self.peers.retain(|_, &mut (at, _)| now - at <= STARVATION_INTERVAL * SAMPLES as u32);
         self.probation.take_if(|probation| now >= probation.until + MEMORY);
-        let kept =
-            self.probation.filter(|it| now < it.until && !fail_point!("starved-server-takes-the-lead-back"));
-        let told = self.at_worst().max(kept.map_or(0, |probation| probation.percent));
+        let is_on_probation = self
+            .probation
+            .is_some_and(|it| now < it.until && !fail_point!("starved-server-takes-the-lead-back"));
+        let told = if is_on_probation { u16::MAX } else { self.at_worst() };
         (u32::from(told) * GAP >= STARVED_PERCENT_MIN).then_some(told)
     }
 
@@ -66,7 +66,7 @@ impl Starvation {
 
     /// Whether a peer should be neither handed a lead nor relied on to answer.
     pub fn is_worse(&self, peer: ServerId) -> bool {
-        is_starved_beside(self.of_peer(peer), self.at_worst())
+        is_starved_beside(self.of_peer(peer), self.at_best())
     }
 
     /// Whether a peer should have this server's leads.
@@ -78,8 +78,7 @@ impl Starvation {
     pub fn note_handover(&mut self, now: Moment) {
         if self.probation.is_none_or(|probation| now >= probation.until) {
             let relapses = self.probation.map_or(0, |last| (last.relapses + 1).min(PROBATIONS.len() - 1));
-            self.probation =
-                Some(Probation { percent: self.at_worst(), until: now + PROBATIONS[relapses], relapses });
+            self.probation = Some(Probation { until: now + PROBATIONS[relapses], relapses });
         }
     }
 

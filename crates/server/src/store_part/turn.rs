@@ -81,10 +81,9 @@ impl StorePart {
     ///
     /// A sale waits for all that is merged before it, however that is sliced. So the credit goes by whole laps.
     pub fn note_turn(&mut self, took: Duration) {
-        self.agenda.lap_time += took;
-        if self.agenda.lap_mail == 0 && !self.agenda.was_short {
-            self.sessions.note_turn(std::mem::take(&mut self.agenda.lap_time));
-        }
+        self.sessions.note_turn(took, self.agenda.lap_time);
+        let is_lap_over = self.agenda.lap_mail == 0 && !self.agenda.was_short;
+        self.agenda.lap_time = if is_lap_over { Duration::ZERO } else { self.agenda.lap_time + took };
     }
 
     pub fn note_starvation(&mut self, percent: u16, now: Moment) {

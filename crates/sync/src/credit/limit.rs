@@ -118,9 +118,10 @@ impl TurnWaits {
         Self { allowed: tuning.live_wait, since: Moment::default(), squares_us: 0 }
     }
 
-    pub fn note(&mut self, turn: Duration) {
+    /// A turn that goes on with the work of `earlier` ones counts as the end of one long turn.
+    pub fn note(&mut self, turn: Duration, earlier: Duration) {
         if !fail_point!("credit-ignores-turns") {
-            self.squares_us += turn.as_micros().pow(2);
+            self.squares_us += (earlier + turn).as_micros().pow(2) - earlier.as_micros().pow(2);
         }
     }
 

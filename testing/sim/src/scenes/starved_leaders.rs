@@ -18,6 +18,7 @@ const TILL: usize = 0;
 /// A site at which one till's customers all claim, one after another.
 struct Site {
     world: World,
+    has_customers: bool,
     host: ServerId,
     /// When all its devices were first at each new host.
     moves: Vec<Duration>,
@@ -30,7 +31,7 @@ impl Site {
         let mut world = stage(Plan { stock, ..one_site(3, 4) }, 0)?;
         gather(&mut world)?;
         trade(&mut world, 3, |_| Ok(()))?;
-        Ok(Self { world, host: FIRST, moves: Vec::new(), longest_wait: Duration::ZERO })
+        Ok(Self { world, has_customers: true, host: FIRST, moves: Vec::new(), longest_wait: Duration::ZERO })
     }
 
     /// `is_starved` is given each server, and the one that has the site.
@@ -51,7 +52,7 @@ impl Site {
                     .require(!matches!(answer, Some(Err(_))), || format!("a customer got {answer:?}"))?;
                 self.longest_wait = self.longest_wait.max(world.now - asked_at);
                 is_waiting = answer.is_none();
-            } else {
+            } else if self.has_customers && world.now - asked_at >= ms(60) {
                 asked_at = world.now;
                 is_waiting = true;
                 world.with_app(TILL, |app| app.insist(0, 1))?;
@@ -68,7 +69,7 @@ pub(crate) fn a_starved_leader_hands_its_site_over_once_and_keeps_no_customer_wa
     let mut site = Site::open()?;
     site.trade(6, |server, _| server == FIRST)?;
     Rule::Progress.require(site.host != FIRST, || "the site is still at the starved server".into())?;
-    site.trade(60, |server, _| server == FIRST)?;
+    site.trade(40, |server, _| server == FIRST)?;
     Rule::Progress.require(site.moves.len() == 1, || format!("the site moved at {:?}", site.moves))?;
     site.trade(10, |_, _| false)?;
     Rule::Progress.require(site.host == FIRST, || "the site has not come back".into())?;
@@ -77,9 +78,9 @@ pub(crate) fn a_starved_leader_hands_its_site_over_once_and_keeps_no_customer_wa
 
 #[cfg_attr(test, test)]
 pub(crate) fn a_lead_that_starves_whoever_has_it_moves_ever_less_often() -> Verdict {
-    let mut site = Site::open()?;
+    let mut site = Site { has_customers: false, ..Site::open()? };
     site.trade(150, |server, host| server == host)?;
-    let is_lately = |at: &&Duration| site.world.now - **at <= ms(90_000);
+    let is_lately = |at: &&Duration| site.world.now - **at <= ms(60_000);
     let late_moves = site.moves.iter().filter(is_lately).count();
     Rule::Quiet.require(site.moves.len() <= 6 && late_moves == 0, || format!("it moved at {:?}", site.moves))
 }

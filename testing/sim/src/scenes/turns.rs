@@ -15,6 +15,7 @@ use crate::world::World;
 const LEADER: ServerId = ServerId(1);
 const TILL: usize = 0;
 const GATE: usize = 1;
+const OTHER_TILL: usize = 2;
 
 fn one_item(devices: usize) -> Plan {
     Plan { stock: vec![Stock::new(0, scope("north"), false, 1000)], ..one_site(3, devices) }
@@ -22,12 +23,6 @@ fn one_item(devices: usize) -> Plan {
 
 fn counters(world: &World) -> Counters {
     world.hosts[&LEADER].status(world.now).expect("the leader is running").counters
-}
-
-/// Returns how long it took.
-fn time_until(world: &mut World, what: &str, is_so: impl FnMut(&mut World) -> bool) -> Verdict<Duration> {
-    let began_at = world.now;
-    catch_moment(world, what, is_so).map(|()| world.now - began_at)
 }
 
 fn has_receipts(world: &mut World) -> bool {
@@ -42,7 +37,7 @@ fn is_at_gate(world: &World, key: &str) -> bool {
 /// The grant's batch has only just been sealed, and the gate has only just had a cut.
 #[cfg_attr(test, test)]
 pub(crate) fn a_sale_that_has_claimed_is_hurried_to_the_gates() -> Verdict {
-    let mut plan = one_item(2);
+    let mut plan = one_item(3);
     plan.tuning.seal_interval = ms(250);
     plan.tuning.cut_interval = ms(1000);
     let mut world = stage(plan, 0)?;
@@ -51,15 +46,19 @@ pub(crate) fn a_sale_that_has_claimed_is_hurried_to_the_gates() -> Verdict {
     gather(&mut world)?;
     world.run_for(ms(3000))?;
     put(&mut world, TILL, "first", 10)?;
-    time_until(&mut world, "the gate has the first note", |world| is_at_gate(world, "first"))?;
-    put(&mut world, TILL, "second", 10)?;
-    let to_note = time_until(&mut world, "the second note has a receipt", has_receipts)?;
+    catch_moment(&mut world, "the gate has the first note", |world| is_at_gate(world, "first"))?;
+    let cut_at = world.now;
 
     world.with_app(TILL, |app| app.insist(0, 1))?;
-    let to_answer = time_until(&mut world, "the customer is served", |world| !has_receipts(world))?;
-    let to_receipt = time_until(&mut world, "the sale has a receipt", has_receipts)?;
-    let to_gate = time_until(&mut world, "the gate has the next cut", |world| is_at_gate(world, "second"))?;
-    let between_cuts = to_note + to_answer + to_receipt + to_gate;
+    // This comes between the grant and the sale, and so shares the sale's batch.
+    world.run_for(ms(10))?;
+    put(&mut world, OTHER_TILL, "second", 10)?;
+    catch_moment(&mut world, "the customer is served", |world| !has_receipts(world))?;
+    let sold_at = world.now;
+    catch_moment(&mut world, "the sale has a receipt", has_receipts)?;
+    let to_receipt = world.now - sold_at;
+    catch_moment(&mut world, "the gate has the next cut", |world| is_at_gate(world, "second"))?;
+    let between_cuts = world.now - cut_at;
     Rule::Progress.require(to_receipt <= ms(100) && between_cuts <= ms(600), || {
         format!("the receipt took {to_receipt:?}, and the next cut {between_cuts:?}")
     })
