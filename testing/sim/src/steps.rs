@@ -58,11 +58,15 @@ pub(crate) fn come_to_rest(world: &mut World) -> Verdict {
     };
     let (mut batches, mut quiet_since) = (0, world.now);
     let mut led_by = world.now;
-    while world.now - quiet_since < quiet_time(world) || world.now < led_by {
+    // A till that has only just handed a grant back has yet to tell its server, so the wait does not shrink until a batch follows.
+    let mut quiet_for = quiet_time(world);
+    while world.now - quiet_since < quiet_for || world.now < led_by {
         wait(world, deadline.saturating_sub(world.now), unrest)?;
         wait(world, deadline.saturating_sub(world.now), lagging_server)?;
+        quiet_for = quiet_for.max(quiet_time(world));
         if std::mem::replace(&mut batches, sealed(world)) != batches {
             quiet_since = world.now;
+            quiet_for = quiet_time(world);
             Rule::Quiet.require(world.now < deadline, || "the servers never stop sealing batches".into())?;
         }
         let terms = terms(world);
