@@ -10,6 +10,8 @@ use super::leader::PROMPT_INTERVAL;
 pub(super) struct Rounds {
     /// The soonest that the next can be. One that only refuses costs no sync, and does not count.
     earliest_at: Moment,
+    /// Whether the store is busy. Rounds then keep a beat apart, since each costs seven turns, three syncs and a batch.
+    pub is_sparing: bool,
 }
 
 impl Rounds {
@@ -24,8 +26,8 @@ impl Rounds {
         due_at.is_some_and(|at| self.next_at(at) <= now).then_some(now + beat)
     }
 
-    pub fn note_proposed(&mut self, now: Moment) {
-        self.earliest_at = now + PROMPT_INTERVAL;
+    pub fn note_proposed(&mut self, beat: Duration, now: Moment) {
+        self.earliest_at = now + if self.is_sparing { beat.max(PROMPT_INTERVAL) } else { PROMPT_INTERVAL };
     }
 }
 
@@ -37,8 +39,11 @@ mod tests {
     fn a_round_keeps_its_distance_from_the_last_that_proposed() {
         let (now, beat, mut rounds) = (Moment::default(), Duration::from_millis(10), Rounds::default());
         assert_eq!(rounds.open(Some(now), beat, now), Some(now + beat));
-        rounds.note_proposed(now);
+        rounds.note_proposed(beat, now);
         assert_eq!(rounds.open(Some(now), beat, now), None);
         assert_eq!(rounds.next_at(now), now + PROMPT_INTERVAL);
+        rounds.is_sparing = true;
+        rounds.note_proposed(beat, now);
+        assert_eq!(rounds.next_at(now), now + beat);
     }
 }

@@ -31,6 +31,9 @@ pub(crate) struct StoreTurn {
     pub actions: Vec<Action>,
     /// When to poll again, if no event comes first.
     pub wake_at: Moment,
+    /// Whether a sale that is in a hurry may wait for the beat all the same.
+    #[cfg(feature = "shell")]
+    pub is_busy: bool,
 }
 
 /// What the store remembers from one turn to the next.
@@ -135,6 +138,7 @@ impl StorePart {
     fn poll_seams(&mut self, may_decide: bool, now: Moment) -> Result<()> {
         self.post.probe.enter(Phase::Seams);
         let is_fit = self.unfitness().is_none();
+        self.seams.pace_rounds(self.sessions.is_busy());
         self.agenda.seams_at =
             self.seams.poll(is_fit, may_decide, |id| self.sessions.contains(id), &current!(self, now))?;
         self.collect();
@@ -159,7 +163,14 @@ impl StorePart {
         self.sessions.on_sent(&actions, now);
         let wake_at = if self.has_parcel() { now } else { self.agenda.chores_at.min(self.agenda.seams_at) };
         let (mail, jobs) = (self.log.take_mail(), self.retention.take_jobs());
-        StoreTurn { mail, jobs, actions, wake_at: wake_at.max(now) }
+        StoreTurn {
+            mail,
+            jobs,
+            actions,
+            wake_at: wake_at.max(now),
+            #[cfg(feature = "shell")]
+            is_busy: self.sessions.is_busy(),
+        }
     }
 
     fn has_parcel(&self) -> bool {

@@ -1,7 +1,8 @@
 //! A sale that has claimed is already late, so it waits neither for the log's beat nor for its gates' next cut.
 //!
 //! Such sales are a minority and make up the whole tail. To hurry all sales would gain little: a gate that syncs without
-//! pause makes each cut wait for the last. The log and the cuts both bound what hurry can cost, whatever a device sends.
+//! pause makes each cut wait for the last. The log and the cuts both bound what hurry can cost, whatever a device sends,
+//! and a store that is busy hurries nothing.
 
 use seamline_core::protocol::Upload;
 use seamline_core::rights::Return;

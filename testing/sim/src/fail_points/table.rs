@@ -92,6 +92,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("starved-server-takes-the-lead-back", starved_leaders::a_lead_that_starves_whoever_has_it_moves_ever_less_often, &[Quiet]),
     // A sale that has claimed waits for no beat, and half as long for a cut.
     Guard::scene("claimed-sale-keeps-the-beat", turns::a_sale_that_has_claimed_is_hurried_to_the_gates, &[Progress]),
+    // But not if the store is busy.
+    Guard::scene("busy-store-hurries", turns::a_busy_store_hurries_no_sale, &[Quiet]),
     // A store decides claims before it merges.
     Guard::scene("claims-wait-for-the-merge", turns::a_store_that_is_behind_decides_first_and_merges_in_slices, &[Progress]),
     // It merges a slice at a time.

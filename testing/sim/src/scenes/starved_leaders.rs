@@ -52,7 +52,7 @@ impl Site {
                     .require(!matches!(answer, Some(Err(_))), || format!("a customer got {answer:?}"))?;
                 self.longest_wait = self.longest_wait.max(world.now - asked_at);
                 is_waiting = answer.is_none();
-            } else if self.has_customers && world.now - asked_at >= ms(60) {
+            } else if self.has_customers {
                 asked_at = world.now;
                 is_waiting = true;
                 world.with_app(TILL, |app| app.insist(0, 1))?;
@@ -69,8 +69,11 @@ pub(crate) fn a_starved_leader_hands_its_site_over_once_and_keeps_no_customer_wa
     let mut site = Site::open()?;
     site.trade(6, |server, _| server == FIRST)?;
     Rule::Progress.require(site.host != FIRST, || "the site is still at the starved server".into())?;
+    site.trade(4, |server, _| server == FIRST)?;
+    site.has_customers = false;
     site.trade(40, |server, _| server == FIRST)?;
     Rule::Progress.require(site.moves.len() == 1, || format!("the site moved at {:?}", site.moves))?;
+    site.has_customers = true;
     site.trade(10, |_, _| false)?;
     Rule::Progress.require(site.host == FIRST, || "the site has not come back".into())?;
     Rule::Progress.require(site.longest_wait <= ms(150), || format!("a move took {:?}", site.longest_wait))

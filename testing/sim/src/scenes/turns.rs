@@ -64,6 +64,32 @@ pub(crate) fn a_sale_that_has_claimed_is_hurried_to_the_gates() -> Verdict {
     })
 }
 
+/// The rest of the site keeps the store in a turn for most of the time.
+#[cfg_attr(test, test)]
+pub(crate) fn a_busy_store_hurries_no_sale() -> Verdict {
+    let mut plan = one_item(3);
+    plan.tuning.seal_interval = ms(250);
+    let mut world = stage(plan, 0)?;
+    gather(&mut world)?;
+    machine(&mut world, LEADER).slowness = 20;
+    let mut waits = Vec::new();
+    let mut sold_at = None;
+    for step in 0..8000 {
+        put(&mut world, OTHER_TILL, "note", 10)?;
+        if step >= 2000 && step % 700 == 0 {
+            world.with_app(TILL, |app| app.insist(0, 1))?;
+        }
+        world.run_for(ms(1))?;
+        if has_receipts(&mut world) {
+            waits.extend(sold_at.take().map(|at| world.now - at));
+        } else {
+            sold_at.get_or_insert(world.now);
+        }
+    }
+    let have_kept_the_beat = !waits.is_empty() && waits.iter().all(|&wait| wait >= ms(200));
+    Rule::Quiet.require(have_kept_the_beat, || format!("receipts took {waits:?}"))
+}
+
 /// Its store stands still while a neighbour takes in 600 kB, and a customer claims.
 #[cfg_attr(test, test)]
 pub(crate) fn a_store_that_is_behind_decides_first_and_merges_in_slices() -> Verdict {
