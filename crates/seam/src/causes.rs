@@ -70,6 +70,11 @@ impl HeldMessages {
         }
     }
 
+    /// Whether a decision waits for any of them.
+    pub fn is_awaited(&self) -> bool {
+        self.messages.iter().any(|message| !message.can_wait)
+    }
+
     /// The next message, if it may be taken. If not, and a decision waits for it, the log is asked to hurry.
     pub fn release(&mut self, holdings: &Holdings, outbox: &mut Outbox) -> Option<(ServerId, RaftMessage)> {
         let next = self.messages.front()?;
@@ -77,7 +82,7 @@ impl HeldMessages {
         if missing.is_empty() && next.skips_to().is_none_or(|sequence| holdings.may_skip_to(sequence)) {
             return Some((self.sender?.0, self.messages.pop_front()?));
         }
-        if self.messages.iter().any(|message| !message.can_wait) {
+        if self.is_awaited() {
             outbox.awaited.extend(missing);
         }
         None

@@ -31,9 +31,15 @@ pub(crate) struct StoreTurn {
     pub actions: Vec<Action>,
     /// When to poll again, if no event comes first.
     pub wake_at: Moment,
+}
+
+/// What a shell may go by to wake the store less often.
+#[cfg(feature = "shell")]
+pub(crate) struct Wishes {
     /// Whether a sale that is in a hurry may wait for the beat all the same.
-    #[cfg(feature = "shell")]
     pub is_busy: bool,
+    /// Whether a voter waits for the log to sync a decision's causes.
+    pub awaits_durable: bool,
 }
 
 /// What the store remembers from one turn to the next.
@@ -87,6 +93,11 @@ impl StorePart {
         self.sessions.note_turn(took, self.agenda.lap_time);
         let is_lap_over = self.agenda.lap_mail == 0 && !self.agenda.was_short;
         self.agenda.lap_time = if is_lap_over { Duration::ZERO } else { self.agenda.lap_time + took };
+    }
+
+    #[cfg(feature = "shell")]
+    pub fn wishes(&self) -> Wishes {
+        Wishes { is_busy: self.sessions.is_busy(), awaits_durable: self.seams.awaits_causes() }
     }
 
     pub fn note_starvation(&mut self, percent: u16, now: Moment) {
@@ -163,14 +174,7 @@ impl StorePart {
         self.sessions.on_sent(&actions, now);
         let wake_at = if self.has_parcel() { now } else { self.agenda.chores_at.min(self.agenda.seams_at) };
         let (mail, jobs) = (self.log.take_mail(), self.retention.take_jobs());
-        StoreTurn {
-            mail,
-            jobs,
-            actions,
-            wake_at: wake_at.max(now),
-            #[cfg(feature = "shell")]
-            is_busy: self.sessions.is_busy(),
-        }
+        StoreTurn { mail, jobs, actions, wake_at: wake_at.max(now) }
     }
 
     fn has_parcel(&self) -> bool {
