@@ -92,6 +92,9 @@ pub trait Files: Send {
 /// Called with each key and value of a scan.
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
+/// Reads some keys, and drops what it finds. A failure is left for the next reader to meet.
+pub type Warming = Box<dyn FnOnce() + Send>;
+
 /// An ordered map, read-only.
 pub trait Snapshot {
     /// The value of a key.
@@ -118,6 +121,10 @@ pub trait Store: Snapshot {
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync>;
     /// A hint that some keys are about to be read. `keys` puts the next one in the buffer, while there are any.
     fn prefetch(&self, _keys: &mut dyn FnMut(&mut Vec<u8>) -> Option<()>) {}
+    /// If reading any of these keys would go to the files, the work that brings those into the cache, for another thread.
+    fn warming(&self, _keys: Vec<Vec<u8>>) -> Option<Warming> {
+        None
+    }
     /// Makes later reads go to the files again, whatever it has cached of them.
     fn empty_cache(&self) {}
     /// How much room is left on its disk.

@@ -37,15 +37,23 @@ pub(super) fn watch(inbox: Inbox) -> impl Future<Output = ()> {
     let store = gettid();
     async move {
         let mut last = Times::read(store);
+        let mut last_read_bytes = read_bytes();
         loop {
             tokio::time::sleep(STARVATION_INTERVAL).await;
             let earlier = std::mem::replace(&mut last, Times::read(store));
             let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
             if let Some((later, earlier)) = last.zip(earlier) {
-                inbox.post(Input::Starvation((later - earlier).starvation_percent(cores)));
+                let earlier_read_bytes = std::mem::replace(&mut last_read_bytes, read_bytes());
+                let is_disk_read = last_read_bytes > earlier_read_bytes;
+                inbox.post(Input::Starvation((later - earlier).starvation_percent(cores), is_disk_read));
             }
         }
     }
+}
+
+/// How much the server has read that was not in the kernel's cache.
+fn read_bytes() -> Option<u64> {
+    Some(Process::myself().ok()?.io().ok()?.read_bytes)
 }
 
 impl Times {

@@ -100,6 +100,21 @@ impl StorePart {
         Wishes { is_busy: self.sessions.is_busy(), awaits_durable: self.seams.awaits_causes() }
     }
 
+    /// If the books that some claims will be judged by are on the disk alone, the work that fetches them.
+    #[cfg(feature = "shell")]
+    pub fn warming(
+        &self,
+        session: seamline_cluster::SessionId,
+        claims: &[seamline_core::rights::Claim],
+    ) -> Option<seamline_store::disk::Warming> {
+        use seamline_core::rights::{Item, Slice};
+        let (home, root) = (self.sessions.home_of(session)?, self.topology().root);
+        let items = claims.iter().map(|claim| (claim.scope, Item::key(&claim.item)));
+        let dealt = claims.iter().filter(|claim| claim.scope == root);
+        let slices = dealt.map(|claim| (home, Item::key(&Slice::name(root, &claim.item))));
+        self.state.warming(items.chain(slices))
+    }
+
     pub fn note_starvation(&mut self, percent: u16, now: Moment) {
         self.seams.note_starvation(percent, &current!(self, now));
     }

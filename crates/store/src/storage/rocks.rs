@@ -15,7 +15,7 @@ use nix::sys::statvfs::statvfs;
 use rocksdb::{
     BlockBasedOptions, Cache, ColumnFamily, DB, DBCompactionStyle, DBCompressionType,
     DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, IngestExternalFileOptions, LogLevel, Options,
-    PerfContext, PerfMetric, ReadOptions, WriteBatch, WriteOptions, properties,
+    PerfContext, PerfMetric, ReadOptions, ReadTier, WriteBatch, WriteOptions, properties,
 };
 use seamline_core::Format;
 
@@ -199,6 +199,13 @@ impl Rocks {
         (u128::from(space.blocks_available()) * u128::from(space.fragment_size()))
             .try_into()
             .unwrap_or(u64::MAX)
+    }
+
+    /// Whether a key can be read without going to a file.
+    pub fn is_cached(&self, key: &[u8]) -> bool {
+        let mut options = ReadOptions::default();
+        options.set_read_tier(ReadTier::BlockCache);
+        !self.database.get_pinned_opt(key, &options).is_err_and(|error| error.kind() == ErrorKind::Incomplete)
     }
 
     pub fn empty_cache(&self) {

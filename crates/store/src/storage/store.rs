@@ -22,7 +22,7 @@ use super::layer::{self, Layer, Layered};
 use super::recent::Recent;
 use super::rocks::{self, Frozen, Rocks};
 use super::{Syncer, create_private_directory, failed_at};
-use crate::disk::{Changes, DiskError, Result, Snapshot, Store, Visit};
+use crate::disk::{Changes, DiskError, Result, Snapshot, Store, Visit, Warming};
 use crate::state::layout::is_seldom_read;
 
 /// The least that a filter has room for, in 4 MiB.
@@ -276,6 +276,17 @@ impl Store for Database {
         black_box(
             memory.filter.as_ref().map(|filter| hashes.iter().filter(|&&key| filter.may_have(key)).count()),
         );
+    }
+
+    fn warming(&self, mut keys: Vec<Vec<u8>>) -> Option<Warming> {
+        let shared = self.shared.clone();
+        let is_recent = |key: &[u8]| shared.recent.try_lock().is_ok_and(|recent| recent.get(key).is_some());
+        keys.retain(|key| shared.memory().get(key).is_none() && !is_recent(key));
+        keys.retain(|key| !shared.rocks.is_cached(key));
+        if keys.is_empty() {
+            return None;
+        }
+        Some(Box::new(move || keys.iter().for_each(|key| drop(shared.rocks.get(key)))))
     }
 
     fn empty_cache(&self) {
@@ -565,6 +576,23 @@ mod tests {
 
         database.empty_cache();
         assert!(matches!(keys(&*database.snapshot()), Err(DiskError::Damaged(..))));
+        Ok(())
+    }
+
+    #[test]
+    fn only_a_key_that_is_in_a_file_and_in_no_cache_needs_warming_and_only_once() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
+        database.write(set("bcd"))?;
+        database.syncer()()?;
+        drop(database);
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
+        database.write(set("e"))?;
+        database.empty_cache();
+        let warming = |key: &str| database.warming(vec![key.into()]);
+        assert!(warming("e").is_none() && warming("z").is_none());
+        warming("c").expect("it is cold")();
+        assert!(warming("c").is_none());
         Ok(())
     }
 
