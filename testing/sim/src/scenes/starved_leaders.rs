@@ -37,7 +37,7 @@ impl Site {
     /// `is_starved` is given each server, and the one that has the site.
     fn trade(&mut self, seconds: usize, is_starved: impl Fn(ServerId, ServerId) -> bool) -> Verdict {
         let (mut asked_at, mut is_waiting) = (self.world.now, false);
-        let longest = trade(&mut self.world, seconds, |world| {
+        trade(&mut self.world, seconds, |world| {
             if let Some(host) = host_of_all(world).filter(|&host| host != self.host) {
                 self.host = host;
                 self.moves.push(world.now);
@@ -58,9 +58,8 @@ impl Site {
                 world.with_app(TILL, |app| app.insist(0, 1))?;
             }
             Ok(())
-        })?;
-        self.longest_wait = self.longest_wait.max(longest);
-        Ok(())
+        })
+        .map(drop)
     }
 }
 
@@ -76,7 +75,8 @@ pub(crate) fn a_starved_leader_hands_its_site_over_once_and_keeps_no_customer_wa
     site.has_customers = true;
     site.trade(10, |_, _| false)?;
     Rule::Progress.require(site.host == FIRST, || "the site has not come back".into())?;
-    Rule::Progress.require(site.longest_wait <= ms(150), || format!("a move took {:?}", site.longest_wait))
+    Rule::Progress
+        .require(site.longest_wait <= ms(120), || format!("a customer waited for {:?}", site.longest_wait))
 }
 
 #[cfg_attr(test, test)]

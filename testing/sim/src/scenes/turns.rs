@@ -64,30 +64,27 @@ pub(crate) fn a_sale_that_has_claimed_is_hurried_to_the_gates() -> Verdict {
     })
 }
 
-/// The rest of the site keeps the store in a turn for most of the time.
+/// One till's claims keep a slow store in a turn for most of the time. Each sale then shares a batch with the next grant.
 #[cfg_attr(test, test)]
 pub(crate) fn a_busy_store_hurries_no_sale() -> Verdict {
-    let mut plan = one_item(3);
+    let mut plan = one_item(1);
     plan.tuning.seal_interval = ms(250);
     let mut world = stage(plan, 0)?;
     gather(&mut world)?;
-    machine(&mut world, LEADER).slowness = 20;
-    let mut waits = Vec::new();
-    let mut sold_at = None;
-    for step in 0..8000 {
-        put(&mut world, OTHER_TILL, "note", 10)?;
-        if step >= 2000 && step % 700 == 0 {
+    machine(&mut world, LEADER).slowness = 300;
+    let mut batches_for = |sales: usize| -> Verdict<u64> {
+        let before = counters(&world).sealed_batches;
+        for _ in 0..sales {
+            let made = world.oracle.sales.made.len();
             world.with_app(TILL, |app| app.insist(0, 1))?;
+            catch_moment(&mut world, "the customer is served", |world| world.oracle.sales.made.len() > made)?;
+            world.run_for(ms(10))?;
         }
-        world.run_for(ms(1))?;
-        if has_receipts(&mut world) {
-            waits.extend(sold_at.take().map(|at| world.now - at));
-        } else {
-            sold_at.get_or_insert(world.now);
-        }
-    }
-    let have_kept_the_beat = !waits.is_empty() && waits.iter().all(|&wait| wait >= ms(200));
-    Rule::Quiet.require(have_kept_the_beat, || format!("receipts took {waits:?}"))
+        Ok(counters(&world).sealed_batches - before)
+    };
+    batches_for(20)?;
+    let batches = batches_for(40)?;
+    Rule::Quiet.require(batches <= 50, || format!("40 sales took {batches} batches"))
 }
 
 /// Its store stands still while a neighbour takes in 600 kB, and a customer claims.
