@@ -141,11 +141,6 @@ impl World {
         self.sever_wires(Node::Device(device));
     }
 
-    /// Keeps a server's store from running, while its other parts go on.
-    pub fn block_store(&mut self, server: ServerId, until: Duration) {
-        self.host(server).threads.hold_up(seamline_server::Part::Store, until);
-    }
-
     /// Blocks a server's log, as a frozen disk does, while its other parts go on.
     pub fn block_log(&mut self, server: ServerId, until: Duration) {
         self.host(server).threads.hold_up(seamline_server::Part::Log, until);
