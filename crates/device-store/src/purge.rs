@@ -35,14 +35,7 @@ impl Purge {
         let ring = self.journal.idle_ring();
         let outcome = database.empty_log().and_then(|()| {
             self.journal.blank_ring(ring)?;
-            self.witness.iter().try_for_each(|witness| {
-                let mut witness = lock(witness);
-                self.journal
-                    .settle()
-                    .map_err(|_| StorageError::Failed("the journal failed to sync".into()))?;
-                witness.drop_carried();
-                Ok(witness.blank_frame()?)
-            })
+            Ok(self.witness.iter().try_for_each(|witness| lock(witness).blank_frame())?)
         });
         lock(&self.outcomes)[ring] = Some(outcome);
     }
