@@ -22,9 +22,9 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use super::head::FRAME_SECTOR;
 use super::marker::Mark;
 use super::sector::{self, BLANK, SECTOR_BYTES, SectorFile};
-use super::witness::FRAME_SECTOR;
 use super::{open_private, purge};
 
 #[derive(Debug)]

@@ -294,9 +294,14 @@ fn a_sale_takes_two_syncs_where_the_marker_may_bear_the_witness_and_three_elsewh
 /// The store's other tests have met just the file system that they happen to run on.
 #[test]
 fn power_cuts_and_restores_are_survived_on_a_file_system_that_is_not_checked() {
-    let mut tests = Command::new(std::env::current_exe().unwrap());
-    tests.args(["--test-threads=2", "power_tests::", "restore_tests::", "a_sale_takes_two_syncs_where"]);
-    let output = tests.env(AS_IF_UNCHECKED, "1").output().unwrap();
-    let report = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && !report.contains(" 0 passed"), "{report}");
+    let (in_memory, on_disk) = (scratch(), TempDir::new().unwrap());
+    let groups =
+        [("power_tests::", &in_memory), ("a_sale_takes_two", &in_memory), ("restore_tests::", &on_disk)];
+    for (filter, directory) in groups {
+        let mut tests = Command::new(std::env::current_exe().unwrap());
+        let output =
+            tests.arg(filter).env(AS_IF_UNCHECKED, "1").env("TMPDIR", directory.path()).output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.success() && !report.contains(" 0 passed"), "{report}");
+    }
 }
