@@ -5,7 +5,7 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import CONTROL, NEW, Cluster, Device, expect, line, result, run
+from cases.rig import CONTROL, NEW, V35, Cluster, Device, expect, line, result, run
 from cases.rig.processes import CLEANUP
 
 STRACE = ["strace", "-f", "-o", "/dev/null", "-e"]
@@ -89,3 +89,18 @@ def test_a_witness_on_fat_is_refused(magic: str) -> None:
     on_fat = [*STRACE, f"inject=statfs:poke_exit=@arg2={magic}", "-e", "inject=symlink,symlinkat:error=EPERM"]
     said = run(*([] if CONTROL else on_fat), NEW, "device", "--data", "till").said
     expect(("FAT" in said) != bool(CONTROL), said)
+
+
+@mark.fixed("bearer")
+def test_a_till_keeps_its_rights_between_releases_whether_or_not_its_marker_bears_the_witness() -> None:
+    cluster = Cluster(binary=V35)
+    cluster.office(cap=20)
+    till = cluster.device("till")
+    till.hold("cap", count=10)
+    till.sync().close()
+    cluster.kill()
+    for turn, (binary, stop) in enumerate([(V35, till.kill), (NEW, till.close), (V35, till.close), (NEW, till.kill), (V35, till.close)]):
+        till.binary = binary
+        till.open()
+        expect(sells_offline(till, 2 * turn + 1) and sells_offline(till, 2 * turn + 2), f"turn {turn} passes for a restore")
+        stop()

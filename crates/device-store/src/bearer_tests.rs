@@ -283,6 +283,19 @@ fn a_marker_that_bears_an_earlier_witness_says_nothing() {
 }
 
 #[test]
+fn a_purge_leaves_no_sale_in_the_marker_or_in_the_copy() {
+    let (folder, closed) = Folder::new();
+    let directory = folder.lay_out(&closed);
+    let (mut store, disk, _) = open(directory);
+    sell(&mut store, &disk, 2, 3);
+    let secret = &noise(2, 3 * SECTOR_BYTES - 480)[100..120];
+    let has_secret = |name: &str| Image::of(directory).files[name].windows(20).any(|bytes| bytes == secret);
+    assert!(has_secret(WITNESS));
+    lock(&disk.witness).blank_frame().unwrap();
+    assert!(!has_secret(WITNESS) && !has_secret(MARKER));
+}
+
+#[test]
 fn a_sale_takes_two_syncs_where_the_marker_may_bear_the_witness_and_three_elsewhere() {
     let (folder, closed) = Folder::new();
     let is_dated = folder.directory.path().metadata().unwrap().created().is_ok();
