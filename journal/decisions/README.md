@@ -6,6 +6,7 @@
 - [A busy server, and how it stayed busy](a-busy-server.md)
 - [The witness's marker is synced with each sale](a-durable-marker.md)
 - [A hot site: the cost of each sale](a-hot-site.md)
+- [A rush through a gateway](a-rush-through-a-gateway.md)
 - [A tampered till, and the rights that it can lie about](a-tampered-till.md)
 - [A till's questions](a-tills-questions.md)
 - [Acknowledging alarms](acknowledging-alarms.md)

@@ -151,6 +151,10 @@ impl<S: Storage> Io<S> {
         Ok(self.storage.synced.purge()?)
     }
 
+    pub fn cache_reads(&mut self, bytes_max: usize) {
+        self.storage.synced.cache_reads(bytes_max);
+    }
+
     pub fn want_sync(&mut self) {
         self.is_sync_wanted = true;
     }

@@ -21,6 +21,7 @@ pub mod archive;
 mod books;
 mod catalog;
 mod code;
+mod crowd;
 mod customers;
 mod dates;
 mod erase;

@@ -141,6 +141,12 @@ impl Till {
         Ok(holds.contains(&false) || (!holds.is_empty() && self.device.is_catching_up()?))
     }
 
+    /// Whether a restored till can tell, with no server, that no restore has taken a sale of its own under a name.
+    pub(crate) fn is_surely_not_forgotten(&self, name: &SaleName) -> Result<bool, Error> {
+        Ok(is_done(&self.device, &all_recalled_memo(&self.device))?
+            && self.first_try(name, |_| true)?.is_none())
+    }
+
     /// The forgotten sale that a reservation repeats, if its customer was corrected as that was confirmed.
     pub(crate) fn first_try_if_corrected(
         &self,

@@ -103,8 +103,8 @@ impl Till {
             Err(closed) => return refusal(closed),
         };
         let mut kept = Kept { intent: Nested(intent), request_digest };
-        // The memo comes first, so that no reservation is ever saved without it.
-        let earlier = self.replace_reserved_memo(&name, Some(self.reserved_memo(&kept.intent.0.sale)))?;
+        let (memos, memo) = (reserved_memos(&name), self.reserved_memo(&kept.intent.0.sale));
+        self.note_try(&name, &memo)?;
         let (mut turn, mut also) = (Some(turn), Some(also));
         let outcome = loop {
             let (Nested(intent), mut with_listings) = (&kept.intent, None);
@@ -113,26 +113,24 @@ impl Till {
                 intent: row::encode(&kept).into(),
                 lasts: lasts.unwrap_or(LASTS_DEFAULT),
             };
-            let reserving = self.device.reserve(basket.clone(), reserve, |transaction, spends| {
-                let completed = completed(transaction, intent, &spends)?;
-                if row::encode(&completed) != row::encode(intent) {
-                    with_listings = Some(completed);
-                    return Err(DeviceError::Busy.into());
-                }
-                let receipt = write_sale(transaction, self.device.identity(), intent, spends)?;
-                also.take().map(|also| also(transaction, &receipt)).transpose()?;
-                drop(turn.take());
-                Ok::<_, Error>(())
-            });
+            let memo = Some((memos.as_str(), memo.as_str()));
+            let reserving =
+                self.device.reserve_with_memo(basket.clone(), reserve, memo, |transaction, spends| {
+                    let completed = completed(transaction, intent, &spends)?;
+                    if row::encode(&completed) != row::encode(intent) {
+                        with_listings = Some(completed);
+                        return Err(DeviceError::Busy.into());
+                    }
+                    let receipt = write_sale(transaction, self.device.identity(), intent, spends)?;
+                    also.take().map(|also| also(transaction, &receipt)).transpose()?;
+                    drop(turn.take());
+                    Ok::<_, Error>(())
+                });
             let outcome = reserving.await;
             // A listing has come with the rights, and the terms that are saved must have it.
             let Some(intent) = with_listings else { break outcome };
             kept.intent = Nested(intent);
         };
-        // If nothing was reserved, the memo must hide no earlier reservation, remembered or not.
-        if turn.is_some() && (earlier.is_some() || self.has_gaps(&name.day)?) {
-            self.replace_reserved_memo(&name, earlier)?;
-        }
         match outcome? {
             Ok(reserved) => Ok(Ok(Reservation::of(&reserved)?.0)),
             Err(refused) => refusal(self.refusal_of(&kept.intent.0, &basket.needs, refused)?),
@@ -278,13 +276,17 @@ impl Till {
         Ok(Reservation::of(reserved)?)
     }
 
-    /// Returns the memo that the name had.
-    fn replace_reserved_memo(&self, name: &SaleName, memo: Option<String>) -> Result<Option<String>, Error> {
-        let prefix = reserved_memos(name);
-        let earlier = self.device.peek(|view| view.first_memo(&prefix))?;
-        self.device.forget_memos_at_once(&prefix)?;
-        memo.map(|memo| self.device.leave_memo(&memo)).transpose()?;
-        Ok(earlier)
+    /// Remembers that a name is this till's, even if nothing is reserved. That must hide no earlier reservation,
+    /// remembered or not.
+    fn note_try(&self, name: &SaleName, memo: &str) -> Result<(), Error> {
+        if let Some(refused_names) = &self.refused_names {
+            refused_names.add(name);
+        } else if self.device.peek(|view| view.first_memo(&reserved_memos(name)))?.is_none()
+            && !self.has_gaps(&name.day)?
+        {
+            self.device.leave_memo(memo)?;
+        }
+        Ok(())
     }
 
     /// Memos do not name the site, so another site's sale must not be looked for in them.

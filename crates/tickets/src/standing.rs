@@ -278,6 +278,13 @@ impl Till {
     /// The last reservation that the till remembers under a name, and whether the till has kept its holder id since.
     fn last_reserved(&self, name: &SaleName) -> Result<Option<(SaleName, bool)>, Error> {
         let memo = self.device.peek(|view| view.first_memo(&reserved_memos(name)))?;
+        if memo.is_none()
+            && self.refused_names.as_ref().is_some_and(|refused| refused.contains(name))
+            && !self.has_gaps(&name.day)?
+        {
+            let stamp = Name::stamp(self.device.identity().device, self.device.writer());
+            return Ok(Some((name.stamped(&stamp), true)));
+        }
         Ok(memo.and_then(|memo| {
             let (key, holder) = memo[RESERVED_MEMO_PREFIX.len()..].split_once(' ')?;
             Some((parse(name.site, key)?.0, holder == self.device.holder().to_string()))
@@ -306,7 +313,7 @@ pub(crate) fn forgotten_day_memo(day: &Name) -> String {
 
 /// A sale that was asked for under this name, if the device made one or can see one, with its state. That is none for
 /// the device's own sale if it is pending or was declined, since its memo is then empty either way.
-fn sold_as(
+pub(crate) fn sold_as(
     view: &View<'_>,
     name: &SaleName,
     own_tag: &str,

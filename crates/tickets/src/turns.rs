@@ -54,6 +54,12 @@ impl Turn {
         }
     }
 
+    /// Whether a sale or a reservation is under way, under a name with no stamp.
+    pub fn is_taken(device: &Device, sale: &SaleName) -> bool {
+        let tap = (device.identity().device, sale.clone(), None);
+        under_way().contains_key(&tap)
+    }
+
     /// Waits for the end of a sale that is under way, which may have let later calls go first.
     pub async fn follow(device: &Device, sale: &SaleName) {
         drop(Self::take(device, sale.unstamped(), None).await);

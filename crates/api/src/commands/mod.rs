@@ -31,6 +31,11 @@ impl Commands {
         Self { till: Till::new(device.clone()), device, reads: ReadsUnderWay::default() }
     }
 
+    /// Those of a [till for crowds](Till::for_crowds).
+    pub fn for_crowds(device: Device) -> Result<Self, seamline_tickets::Error> {
+        Ok(Self { till: Till::for_crowds(device.clone())?, device, reads: ReadsUnderWay::default() })
+    }
+
     pub fn scope(&self, scope: Option<Scope>) -> Scope {
         scope.unwrap_or(self.device.home())
     }

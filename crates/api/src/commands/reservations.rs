@@ -2,7 +2,7 @@
 
 use seamline_device::{Error, Transaction};
 use seamline_tickets::{Answer, Confirmation, Receipt};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{Commands, Reply};
 use crate::failure::Failure;
@@ -24,6 +24,13 @@ impl Commands {
         let lasts = sell.lasts_ms.map(milliseconds);
         let outcome = self.till.reserve_with(self.sale(sell)?, lasts, also).await?;
         Ok(outcome.map_or_else(show::refused, |reservation| show::reservation(&reservation)))
+    }
+
+    /// What [`Self::reserve`] would answer, if that is a refusal which [needs no wait](seamline_tickets::Till::refuse_at_once).
+    pub fn refuse_reservation_at_once(&self, sell: Sell) -> Option<Value> {
+        let (is_plain, lasts) = (sell.pending != Some(true) && sell.codes != Some(true), sell.lasts_ms);
+        let sale = self.sale(sell).ok().filter(|_| is_plain)?;
+        self.till.refuse_at_once(&sale, lasts.map(milliseconds)).map(show::refused)
     }
 
     /// `also` adds edits to the sale's group.

@@ -442,7 +442,7 @@ impl<S: Storage> Replica<S> {
         self.check_may_confirm()?;
         // A phone that has slept may have reservations that no poll has ended yet. If the disk fails, they wait.
         self.expire_reservations(now).ok();
-        self.wallet.reserve(now, &self.uplink, &self.view.read(self.io.storage()), needs, wait)
+        self.wallet.reserve(self.clocks(now), &self.uplink, &self.view.read(self.io.storage()), needs, wait)
     }
 
     /// Starts to get units that the device can keep and sell later. [`Self::release`] it once it is decided, or
@@ -511,6 +511,11 @@ impl<S: Storage> Replica<S> {
     /// The same, for a storage whose reads cannot fail.
     pub fn holdings(&self) -> Vec<Holding> {
         self.read_holdings().expect("the storage can be read")
+    }
+
+    /// See [`crate::Device::has_rights_to`].
+    pub(crate) fn has_rights_to(&self, scope: Scope, item: &str) -> bool {
+        self.wallet.has_rights_to(scope, item)
     }
 
     /// The holdings that go with [`Self::latest_view`].

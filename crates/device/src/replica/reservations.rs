@@ -6,7 +6,7 @@ use seamline_core::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use seamline_core::{Bytes, Moment};
 
 use super::Replica;
-use crate::storage::Storage;
+use crate::storage::{Storage, Table, WriteBatch};
 use crate::wallet::{Reserved, reservation_key};
 use crate::{BasketId, Committed, Error, Reservation, Spends, Transaction};
 
@@ -24,12 +24,19 @@ pub struct Reserve {
 }
 
 impl Reserve {
+    /// Fails unless a reservation can last so long.
+    pub fn check_time(lasts: Duration) -> Result<(), Error> {
+        if (Duration::from_millis(1)..=LASTS_MAX).contains(&lasts) {
+            return Ok(());
+        }
+        Err(Error::InvalidArgument(
+            "a reservation lasts from a millisecond to a day: hold units for longer".into(),
+        ))
+    }
+
     pub(crate) fn check(&self) -> Result<(), Error> {
-        if !(Duration::from_millis(1)..=LASTS_MAX).contains(&self.lasts) {
-            Err(Error::InvalidArgument(
-                "a reservation lasts from a millisecond to a day: hold units for longer".into(),
-            ))
-        } else if self.name.len() > KEY_BYTES_MAX || self.intent.len() > VALUE_BYTES_MAX {
+        Self::check_time(self.lasts)?;
+        if self.name.len() > KEY_BYTES_MAX || self.intent.len() > VALUE_BYTES_MAX {
             Err(Error::InvalidArgument("the reservation's name or what is kept with it is too large".into()))
         } else {
             Ok(())
@@ -48,6 +55,18 @@ impl<S: Storage> Replica<S> {
         reserve: Reserve,
         rehearsal: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<(), E>,
     ) -> Result<Reservation, E> {
+        self.set_aside_with_memo(now, basket, reserve, None, rehearsal)
+    }
+
+    /// The same, and leaves a memo in the reservation's own write. That replaces all the memos that have a prefix.
+    pub(crate) fn set_aside_with_memo<E: From<Error>>(
+        &mut self,
+        now: Moment,
+        basket: BasketId,
+        reserve: Reserve,
+        prefix_and_memo: Option<(&str, &str)>,
+        rehearsal: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<(), E>,
+    ) -> Result<Reservation, E> {
         reserve.check()?;
         self.check_may_confirm()?;
         let Reserve { name, intent, lasts } = reserve;
@@ -63,6 +82,13 @@ impl<S: Storage> Replica<S> {
         draft.edits.extend(self.wallet.spend_edits(&spends));
         self.check(draft.edits, self.edition())?;
 
+        let mut memos = WriteBatch::default();
+        if let Some((prefix, memo)) = prefix_and_memo {
+            for (earlier, _) in self.latest_view().memos(prefix, usize::MAX)? {
+                memos.delete(Table::Memos.key_at(0, &earlier));
+            }
+            memos.put(Table::Memos.key_at(0, memo), &());
+        }
         self.outbox.advance_witness(&mut self.io)?;
         self.wallet.cancel_reservation(&mut self.io, &name)?;
         let expires_ms = self.outbox.unix_ms(now).saturating_add(lasts.as_millis() as u64);
@@ -73,7 +99,7 @@ impl<S: Storage> Replica<S> {
             edition: self.edition(),
             lasts,
         };
-        self.wallet.set_aside(now, &mut self.io, basket, reserved)?;
+        self.wallet.set_aside(now, &mut self.io, basket, reserved, memos)?;
         Ok(reservation)
     }
 

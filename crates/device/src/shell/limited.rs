@@ -305,6 +305,12 @@ impl Device {
         self.shared().lock().replica.as_ref().map_or(0, |replica| replica.unreserved_units(scope, item))
     }
 
+    /// Whether it has any unsold unit of an item, reserved or not, and saved or not. Unlike [`Self::holdings`], this takes
+    /// no longer when it has thousands.
+    pub fn has_rights_to(&self, scope: Scope, item: &str) -> Result<bool, Error> {
+        self.shared().look(|replica| Ok(replica.has_rights_to(scope, item)))
+    }
+
     /// What not to offer now: the items and seats that customers were refused for lack of units. Each leaves this list
     /// with a [`crate::Event::OfferAgain`], once some may be had or the connection has ended.
     pub fn shortages(&self) -> Result<Vec<Shortage>, Error> {

@@ -4,6 +4,7 @@
 mod chores;
 mod clock_reports;
 mod connections;
+mod crowds;
 mod device;
 mod doubt;
 mod driver;

@@ -20,11 +20,23 @@ impl Device {
         reserve: Reserve,
         rehearsal: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<(), E>,
     ) -> Result<Result<Reservation, Refused>, E> {
+        self.reserve_with_memo(basket, reserve, None, rehearsal).await
+    }
+
+    /// Like [`Self::reserve`], with a memo that is saved together with the reservation or not at all. It replaces all the
+    /// memos that have a prefix.
+    pub async fn reserve_with_memo<E: From<Error>>(
+        &self,
+        basket: Basket,
+        reserve: Reserve,
+        prefix_and_memo: Option<(&str, &str)>,
+        rehearsal: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<(), E>,
+    ) -> Result<Result<Reservation, Refused>, E> {
         reserve.check()?;
         let tapped_at = self.shared().now();
         let open = |replica: &mut Replica<Store>, now| replica.reserve(now, &basket.needs, basket.wait);
         let finish = |replica: &mut Replica<Store>, now, id, decision: Result<(), Refused>| {
-            decision.map(|()| replica.set_aside(now, id, reserve, rehearsal))
+            decision.map(|()| replica.set_aside_with_memo(now, id, reserve, prefix_and_memo, rehearsal))
         };
         let outcome = self.decide(open, finish).await?;
         match outcome {
@@ -94,7 +106,7 @@ impl Device {
     /// Whether the database has ever been restored or salvaged. If so, [`Error::NoReservation`] does not prove that a
     /// reservation of an earlier run was never spent.
     pub fn may_have_forgotten_groups(&self) -> Result<bool, Error> {
-        self.shared().call(|replica, _| replica.may_have_forgotten_groups())
+        self.shared().look(Replica::may_have_forgotten_groups)
     }
 
     /// Waits until every change to the reservations so far is on the disk.

@@ -82,18 +82,18 @@ impl Wallet {
         })
     }
 
-    /// Turns a basket whose needs are met into a reservation, under a name that has none.
+    /// Turns a basket whose needs are met into a reservation, under a name that has none. `batch` is saved with it.
     pub fn set_aside(
         &mut self,
         now: Moment,
         io: &mut Io<impl Storage>,
         basket: BasketId,
         reserved: Reserved,
+        mut batch: WriteBatch,
     ) -> Result<(), Error> {
         if self.reservations.by_name.len() >= RESERVATIONS_MAX {
             return Err(Error::Busy);
         }
-        let mut batch = WriteBatch::default();
         batch.put(reservation_key(&reserved.reservation.name), &reserved);
         self.save_reservations(io, &batch)?;
         self.release(basket);
@@ -138,6 +138,10 @@ impl Wallet {
             self.cancel_reservation(io, &name)?;
         }
         Ok(())
+    }
+
+    pub fn has_expired_reservation(&self, now: Moment, unix_ms: u64) -> bool {
+        self.reservations.first_expired(now, unix_ms).is_some()
     }
 
     pub fn next_expiry(&self) -> Option<Moment> {

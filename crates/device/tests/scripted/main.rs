@@ -8,6 +8,7 @@ mod delivery;
 mod detached;
 mod failover;
 mod index;
+mod leases;
 mod lost_cuts;
 mod model;
 mod odd_units;

@@ -93,7 +93,7 @@ impl Listing {
     }
 
     /// Fills in what an offer leaves out, and fails if the offer says otherwise. `role_has` looks in the role's `sell`.
-    pub(super) fn complete(
+    pub(crate) fn complete(
         &self,
         offer: &mut Offer,
         role_has: impl Fn(&str) -> Result<bool, Error>,

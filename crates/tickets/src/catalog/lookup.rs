@@ -219,7 +219,9 @@ impl Catalog {
         wait: Option<Duration>,
     ) -> Result<bool, Error> {
         let (name, memo) = ((need.scope, need.item.clone()), stocked_memo(need.scope, &need.item));
-        if self.device.peek(|view| view.has_memo(&memo))? || self.holds_some(need)? {
+        if self.device.peek(|view| view.has_memo(&memo))?
+            || self.device.has_rights_to(need.scope, &need.item)?
+        {
             return Ok(true);
         }
         let trusted_until = self.stockless.lock().get(&name).copied();

@@ -4,6 +4,7 @@
 mod claims;
 mod demand;
 mod holdings;
+mod leases;
 mod leftovers;
 mod need;
 mod shortages;
@@ -15,6 +16,7 @@ pub use demand::{Expect, Forecast};
 pub(crate) use demand::{Forecasts, Marks};
 pub use holdings::Holding;
 pub(crate) use holdings::Holdings;
+pub(crate) use leases::{Clocks, Leases};
 pub(crate) use need::Unsearchable;
 pub use need::{Need, Refused, Spends};
 pub(crate) use shortages::Shortages;

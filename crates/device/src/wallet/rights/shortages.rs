@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use seamline_core::rights::{Claim, Shortage};
+use seamline_core::rights::{Claim, Shortage, Want};
 
 use super::{BasketId, ItemId};
 
@@ -38,12 +38,28 @@ impl Shortages {
     /// A basket was refused for lack of what this claim wanted.
     pub(super) fn note(&mut self, claim: &Claim, basket: BasketId) {
         for seat in claim.want.shortages() {
-            let shortage = Shortage { scope: claim.scope, item: claim.item.clone(), seat };
-            self.ended.remove(&shortage);
-            self.open.insert(shortage, basket);
-            if self.open.len() > SHORTAGES_MAX {
-                self.ended.extend(self.open.pop_first());
+            self.begin(Shortage { scope: claim.scope, item: claim.item.clone(), seat }, basket);
+        }
+    }
+
+    /// A customer was refused with no claim. Returns the shortages that this begins, which the server must be told.
+    pub fn note_unclaimed(&mut self, (scope, item): &ItemId, want: &Want) -> Vec<Option<String>> {
+        let mut begun = Vec::new();
+        for seat in want.shortages() {
+            let shortage = Shortage { scope: *scope, item: item.clone(), seat };
+            if !self.open.contains_key(&shortage) {
+                begun.push(shortage.seat.clone());
+                self.begin(shortage, BasketId::NONE);
             }
+        }
+        begun
+    }
+
+    fn begin(&mut self, shortage: Shortage, basket: BasketId) {
+        self.ended.remove(&shortage);
+        self.open.insert(shortage, basket);
+        if self.open.len() > SHORTAGES_MAX {
+            self.ended.extend(self.open.pop_first());
         }
     }
 
