@@ -37,6 +37,7 @@ mod gateway;
 mod gateway_changes;
 mod gateway_keys;
 mod gateway_monitoring;
+mod gateway_rush;
 mod growing_rows;
 mod harness;
 mod hostile;

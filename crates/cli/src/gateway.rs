@@ -2,10 +2,12 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use seamline_gateway::{KEY_BYTES_MAX, Options};
 use seamline_tickets::Name;
+use tokio::runtime::Builder;
 
 use crate::device::Opening;
 use crate::open_files::allow_many_connections;
@@ -34,6 +36,9 @@ pub struct Arguments {
     /// that fits a key wins
     #[arg(long, value_name = "PREFIX", default_value = "", hide_default_value = true, value_parser = key_prefix)]
     keys: String,
+    /// Forget a keyed sale's refusal after so many seconds. Its key can then sell [default: never]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    forget_refusals_after: Option<u32>,
 }
 
 fn key_prefix(text: &str) -> Result<String, &'static str> {
@@ -41,11 +46,23 @@ fn key_prefix(text: &str) -> Result<String, &'static str> {
     if is_of_a_key { Ok(text.to_owned()) } else { Err("a key has at most 255 ASCII characters") }
 }
 
-#[tokio::main]
-pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { opening, listen, bearer_tokens, days, follow, write, keys } = arguments;
+/// They share the device's lock, so more would only wait for each other.
+const HTTP_THREADS_MAX: usize = 3;
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let threads = std::thread::available_parallelism()?.get().min(HTTP_THREADS_MAX);
+    let asked = std::env::var("TOKIO_WORKER_THREADS").ok().and_then(|count| count.parse().ok());
+    let threads = asked.map_or(threads, |asked: usize| asked.clamp(1, HTTP_THREADS_MAX));
+    Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(serve(arguments))
+}
+
+async fn serve(arguments: Arguments) -> Result<()> {
+    let Arguments { opening, listen, bearer_tokens, days, follow, write, keys, forget_refusals_after } =
+        arguments;
     allow_many_connections();
-    let options = Options { device: opening.options(), listen, bearer_tokens, days, follow, write, keys };
+    let refusal_time = forget_refusals_after.map(|seconds| Duration::from_secs(seconds.into()));
+    let options =
+        Options { device: opening.options(), listen, bearer_tokens, days, follow, write, keys, refusal_time };
     seamline_gateway::run(options, stop_signal, |address, tokens| {
         println!("Serving http://{address} to the tokens in {}", tokens.display())
     })

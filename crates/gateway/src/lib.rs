@@ -7,24 +7,30 @@
 //! | --- | --- |
 //! | `bearer` | who may call |
 //! | `routes`, `catalog`, `reservations`, `after_sale` | what can be asked, as `openapi.json` describes it |
+//! | `door`, `places`, `desk` | turning a crowd away, how many requests may be under way, and the thread that sells |
 //! | `problem` | errors, as HTTP has them |
 //! | `monitoring` | health, readiness and metrics |
-//! | `once`, `owners` | idempotency keys, and which of a site's gateways has each |
+//! | `once`, `turns`, `refusals`, `owners` | idempotency keys, and which of a site's gateways has each |
 //! | `feed`, `changes` | the record of what has changed, and the stream that is read from it |
 
 mod after_sale;
 mod bearer;
 mod catalog;
 mod changes;
+mod desk;
+mod door;
 mod feed;
 mod monitoring;
 mod once;
 mod owners;
+mod places;
 mod problem;
 mod record;
+mod refusals;
 mod reservations;
 mod routes;
 mod snapshot;
+mod turns;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -42,9 +48,11 @@ use tokio::time::timeout;
 
 use self::bearer::Bearers;
 use self::changes::{Changes, Recorder};
+use self::desk::Desk;
 use self::monitoring::Monitoring;
 pub use self::once::KEY_BYTES_MAX;
 use self::once::Once;
+use self::places::Places;
 
 /// Of callers with a token, and as many again of strangers.
 const CONNECTIONS_MAX: usize = 2048;
@@ -67,12 +75,16 @@ pub struct Options {
     pub write: Vec<String>,
     /// The prefix of the new idempotency keys that it takes.
     pub keys: String,
+    /// How long a keyed sale's refusal stands. With none, it does for good.
+    pub refusal_time: Option<Duration>,
 }
 
 /// What every request is served from.
 struct Gateway {
     commands: Commands,
     bearers: Arc<Bearers>,
+    places: Places,
+    desk: Arc<Desk>,
     once: Once,
     changes: Changes,
     /// Where callers may write. The role is not enough, since that lets the gateway write the books and its own answers.
@@ -81,14 +93,15 @@ struct Gateway {
 
 /// Serves until the future ends that `stop` makes once the device is open. `announce` is given the address and the file of tokens.
 pub async fn run<Stop: Future<Output = ()>>(
-    Options { device, listen, bearer_tokens, days, follow, write, keys }: Options,
+    Options { device, listen, bearer_tokens, days, follow, write, keys, refusal_time }: Options,
     stop: impl FnOnce() -> std::io::Result<Stop>,
     announce: impl FnOnce(SocketAddr, &Path),
 ) -> Result<()> {
     let connections_max = within_file_limit(CONNECTIONS_MAX);
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     let directory = device.directory.clone();
-    let device = Device::open(device).await?;
+    let desk = Arc::new(Desk::open()?);
+    let device = desk.run(Box::pin(Device::open(device))).await?;
     let stop = stop()?;
     let bearers_path = bearer_tokens.unwrap_or_else(|| directory.join("bearer-tokens"));
     let serving = async {
@@ -99,15 +112,26 @@ pub async fn run<Stop: Future<Output = ()>>(
         let followed = followed(&device, &books, follow.into_iter().chain(write).collect());
         let address = listener.local_addr()?;
         let running = async {
-            let (gateway, recorder) = start(&device, &directory, bearers, followed, writable, keys).await?;
-            let gateway = Arc::new(gateway);
+            let (once, clerk) = Once::new(device.clone(), keys, refusal_time)?;
+            let (commands, changes, recorder) = start(&device, &directory, &once, followed).await?;
+            let places = Places::new(device.clone());
+            let gateway = Arc::new(Gateway {
+                commands,
+                bearers,
+                places,
+                desk: Arc::clone(&desk),
+                once,
+                changes,
+                writable,
+            });
             // In a task of its own, so that a large index holds up neither requests nor the stream.
             tokio::spawn(after_sale::keep_indexed(Arc::clone(&gateway), books));
-            monitoring.open(routes::router(Arc::clone(&gateway)));
+            monitoring.open(Arc::clone(&gateway));
             announce(address, &bearers_path);
             tokio::select! {
                 outcome = recorder.run() => outcome,
                 never = gateway.once.share_keys() => match never {},
+                never = desk.run(Box::pin(clerk.run())) => match never {},
             }
         };
         tokio::select! {
@@ -128,14 +152,11 @@ pub async fn run<Stop: Future<Output = ()>>(
 async fn start(
     device: &Device,
     directory: &Path,
-    bearers: Arc<Bearers>,
+    once: &Once,
     followed: Vec<Shape>,
-    writable: Vec<Shape>,
-    key_prefix: String,
-) -> Result<(Gateway, Recorder)> {
-    let once = Once::new(device.clone(), key_prefix)?;
+) -> Result<(Commands, Changes, Recorder)> {
     let wanted = [&followed[..], &[once.shape().clone(), once.owners.shape()]].concat();
-    let (commands, catalog) = (Commands::new(device.clone()), Catalog::shapes(device));
+    let (commands, catalog) = (Commands::for_crowds(device.clone())?, Catalog::shapes(device));
     for shape in device.shapes()?.iter().filter(|shape| !wanted.contains(shape) && !catalog.contains(shape)) {
         device.unwatch(shape.scope, &shape.prefix)?;
     }
@@ -149,7 +170,7 @@ async fn start(
     once.recover_keys().await?;
     once.take_keys().await?;
     let (changes, recorder) = Changes::open(device, &directory.join("changes.db"), followed).await?;
-    Ok((Gateway { commands, bearers, once, changes, writable }, recorder))
+    Ok((commands, changes, recorder))
 }
 
 fn books(device: &Device, days: Vec<Name>) -> Vec<Books> {

@@ -1,5 +1,6 @@
 //! `/healthz`, `/readyz` and `/metrics`. They answer from the start, while every other request waits for the gateway to catch up.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
@@ -8,16 +9,18 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use prometheus::{Gauge, HistogramOpts, HistogramVec, Registry, TextEncoder};
+use prometheus::{Gauge, Histogram, HistogramOpts, HistogramVec, IntCounter, Registry, TextEncoder};
 use seamline_api::failure::{Code, Failure};
 use seamline_device::{Device, Status, WaitingFor};
 use seamline_server::shell::http;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
-use tower::ServiceExt;
+use tower::{ServiceExt, service_fn};
 
 use super::bearer::Bearers;
+use super::door::{self, Met};
 use super::problem::Problem;
+use super::{Gateway, routes};
 
 type Verdict = Result<&'static str, (StatusCode, String)>;
 
@@ -25,29 +28,62 @@ pub struct Monitoring {
     device: Device,
     bearers: Arc<Bearers>,
     requests: HistogramVec,
+    refused_at_once: IntCounter,
+    /// Their part of `requests`.
+    refusal_seconds: Histogram,
     /// All the other routes, once the gateway has caught up.
-    api: SetOnce<Router>,
+    api: SetOnce<(Arc<Gateway>, Router)>,
 }
 
 impl Monitoring {
     pub fn new(device: Device, bearers: Arc<Bearers>) -> prometheus::Result<Arc<Self>> {
         let options = HistogramOpts::new("request_seconds", "Time until an answer began");
         let requests = HistogramVec::new(options, &["route", "status"])?;
-        Ok(Arc::new(Self { device, bearers, requests, api: SetOnce::new() }))
+        let refused_at_once =
+            IntCounter::new("refused_at_once_total", "Reservations refused with no server")?;
+        let refusal_seconds = requests.get_metric_with_label_values(&[door::PATH, "200"])?;
+        Ok(Arc::new(Self {
+            device,
+            bearers,
+            requests,
+            refused_at_once,
+            refusal_seconds,
+            api: SetOnce::new(),
+        }))
     }
 
     pub fn router(self: &Arc<Self>) -> Router {
-        Router::new()
+        let routes = Router::new()
             .route("/healthz", get(health))
             .route("/readyz", get(readiness))
             .route("/metrics", get(metrics))
             .fallback(pass_on)
-            .with_state(self.clone())
+            .with_state(self.clone());
+        let monitoring = Arc::clone(self);
+        Router::new().fallback_service(service_fn(move |request| {
+            Arc::clone(&monitoring).serve(routes.clone(), request)
+        }))
+    }
+
+    async fn serve(self: Arc<Self>, routes: Router, request: Request) -> Result<Response, Infallible> {
+        let (Some((gateway, _)), began) = (self.api.get(), Instant::now()) else {
+            return routes.oneshot(request).await;
+        };
+        match door::meet(gateway, request).await {
+            Met::Refused(refusal) => {
+                self.refused_at_once.inc();
+                self.refusal_seconds.observe(began.elapsed().as_secs_f64());
+                Ok(refusal)
+            }
+            Met::Broken(problem) => Ok(problem.into_response()),
+            Met::LetIn(request) => routes.oneshot(request).await,
+        }
     }
 
     /// Lets requests through to the other routes, those that have waited too.
-    pub fn open(&self, api: Router) {
-        self.api.set(api.layer(from_fn_with_state(self.requests.clone(), time))).ok();
+    pub fn open(&self, gateway: Arc<Gateway>) {
+        let api = routes::router(Arc::clone(&gateway)).layer(from_fn_with_state(self.requests.clone(), time));
+        self.api.set((gateway, api)).ok();
     }
 
     fn running(&self) -> Result<Status, (StatusCode, String)> {
@@ -79,6 +115,7 @@ impl Monitoring {
             registry.register(Box::new(gauge))?;
         }
         registry.register(Box::new(self.requests.clone()))?;
+        registry.register(Box::new(self.refused_at_once.clone()))?;
         TextEncoder::new().encode_to_string(&registry.gather())
     }
 }
@@ -111,7 +148,7 @@ async fn pass_on(State(monitoring): State<Arc<Monitoring>>, request: Request) ->
     if !monitoring.api.initialized() && monitoring.bearers.check(request.headers()).is_ok() {
         http::recognise(&request);
     }
-    monitoring.api.wait().await.clone().oneshot(request).await.into_response()
+    monitoring.api.wait().await.1.clone().oneshot(request).await.into_response()
 }
 
 /// A route is named by its pattern, so that no caller's text becomes a label.

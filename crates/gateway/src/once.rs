@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -24,12 +24,13 @@ use seamline_device::{Commit, Device, Error, Scope, Shape, StockChanges, StockEr
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::owners::Owners;
 use super::problem::Problem;
 use super::record::Record;
+use super::refusals::{self, Clerk, Refusals};
+use super::turns::{Turn, Turns};
 
 /// The longest idempotency key.
 pub const KEY_BYTES_MAX: usize = 255;
@@ -49,8 +50,8 @@ pub struct Once {
     device: Device,
     shape: Shape,
     pub owners: Owners,
-    under_way: Mutex<BTreeSet<String>>,
-    turn_ended: Notify,
+    turns: Arc<Turns>,
+    refusals: Refusals,
 }
 
 /// One request, and the row in which its answer is kept.
@@ -62,15 +63,19 @@ pub struct Attempt {
     spellings: Vec<String>,
 }
 
-/// Keeps a key in [`Once::under_way`].
-struct Turn<'a>(&'a Once, &'a str);
-
 impl Once {
-    /// Keys belong to the gateway's name, so one that is enrolled to replace it inherits them.
-    pub fn new(device: Device, key_prefix: String) -> Result<Self, Error> {
+    /// Keys belong to the gateway's name, so one that is enrolled to replace it inherits them. A refusal stands for
+    /// `refusal_time`, or else for good. None is answered unless the clerk is run.
+    pub fn new(
+        device: Device,
+        key_prefix: String,
+        refusal_time: Option<Duration>,
+    ) -> Result<(Self, Clerk), Error> {
         let owners = Owners::new(device.clone(), key_prefix)?;
-        let shape = owners.own_rows();
-        Ok(Self { device, shape, owners, under_way: Mutex::default(), turn_ended: Notify::new() })
+        let (shape, turns) = (owners.own_rows(), Arc::default());
+        let (refusals, clerk) =
+            Refusals::new(device.clone(), shape.clone(), Arc::clone(&turns), refusal_time);
+        Ok((Self { device, shape, owners, turns, refusals }, clerk))
     }
 
     /// The rows of its own keys.
@@ -84,7 +89,7 @@ impl Once {
         let began_at = Instant::now();
         self.owners.bid()?;
         loop {
-            match self.owners.advance(self.requests_ended()).await {
+            match self.owners.advance(self.turns.ended()).await {
                 Ok(true) => return Ok(()),
                 Ok(false) if began_at.elapsed() > HEEDING_TIME => {
                     tracing::warn!("{}", self.owners.why_it_waits());
@@ -107,15 +112,8 @@ impl Once {
     pub async fn share_keys(&self) -> Infallible {
         loop {
             // Whatever fails leaves new keys with the gateways that had them, or refused.
-            let is_settled = self.owners.advance(self.requests_ended()).await == Ok(true);
+            let is_settled = self.owners.advance(self.turns.ended()).await == Ok(true);
             sleep(if is_settled { NOTICE_INTERVAL } else { CONSULT_INTERVAL }).await;
-        }
-    }
-
-    async fn requests_ended(&self) {
-        let keys = self.under_way().clone();
-        for key in &keys {
-            drop(self.turn(key).await);
         }
     }
 
@@ -302,7 +300,7 @@ impl Once {
         attempt: &Attempt,
         work: impl Future<Output = Reply>,
     ) -> Result<Response, Problem> {
-        let turn = within(TURN_TIME, self.turn(&attempt.key)).await?;
+        let turn = self.turn(attempt).await?;
         self.answer_in_turn(turn, attempt, work).await
     }
 
@@ -313,7 +311,7 @@ impl Once {
         (scope, changes): (Scope, StockChanges),
         work: impl Future<Output = Reply>,
     ) -> Result<Response, Problem> {
-        let turn = within(TURN_TIME, self.turn(&attempt.key)).await?;
+        let turn = self.turn(attempt).await?;
         if matches!(self.recorded(attempt), Ok(Some(_))) && self.may_be_lost(attempt)? {
             let outcome = self.change_stock(attempt, scope, changes).await;
             // A new disk only suspects a loss, so its answer stands unless the seam refuses.
@@ -326,7 +324,7 @@ impl Once {
 
     async fn answer_in_turn(
         &self,
-        turn: Turn<'_>,
+        turn: Turn,
         attempt: &Attempt,
         work: impl Future<Output = Reply>,
     ) -> Result<Response, Problem> {
@@ -336,7 +334,13 @@ impl Once {
                 self.check_owner(attempt)?;
                 // If this fails, the next start only waits for more servers.
                 self.note_hosts().ok();
-                (work.await?, false)
+                let answer = work.await?;
+                if refusals::is_refusal(&answer) {
+                    let status =
+                        self.refusals.keep(turn, attempt.request_digest.clone(), answer.clone()).await?;
+                    return Ok((status, Json(answer)).into_response());
+                }
+                (answer, false)
             }
             Err(problem) => {
                 self.device.all_saved().await?;
@@ -347,7 +351,7 @@ impl Once {
             self.device.commit(|transaction| match transaction.get(attempt.scope, &attempt.key)? {
                 // With no edits, this stands for every group that it could see.
                 Some(_) => Ok(()),
-                // A refusal wrote no group of its own.
+                // A change to stock wrote no group of its own.
                 None => attempt.record(transaction, answer.clone()),
             })?;
         drop(turn);
@@ -446,7 +450,7 @@ impl Once {
             return if is_for_another { Err(Problem::KeyReused) } else { Ok(None) };
         };
         let damaged = || Failure::new(Code::Conflict, format!("the gateway did not write {}", attempt.key));
-        let Record { request_digest, answer } = Record::decode(&row).ok_or_else(damaged)?;
+        let Record { request_digest, answer, .. } = Record::decode(&row).ok_or_else(damaged)?;
         if request_digest == attempt.request_digest { Ok(Some(answer)) } else { Err(Problem::KeyReused) }
     }
 
@@ -459,18 +463,8 @@ impl Once {
         self.owners.check(&unquoted(&attempt.spellings[0]), is_used)
     }
 
-    async fn turn<'a>(&'a self, key: &'a str) -> Result<Turn<'a>, Error> {
-        loop {
-            let turn_ended = self.turn_ended.notified();
-            if self.under_way().insert(key.to_owned()) {
-                return Ok(Turn(self, key));
-            }
-            turn_ended.await;
-        }
-    }
-
-    fn under_way(&self) -> MutexGuard<'_, BTreeSet<String>> {
-        self.under_way.lock().unwrap_or_else(PoisonError::into_inner)
+    async fn turn(&self, attempt: &Attempt) -> Result<Turn, Error> {
+        timeout(TURN_TIME, self.turns.take(&attempt.key)).await.map_err(|_| Error::TimedOut)
     }
 }
 
@@ -508,16 +502,8 @@ impl Attempt {
     }
 
     pub fn record(&self, transaction: &mut Transaction<'_>, answer: Value) -> Result<(), Error> {
-        let record = Record { request_digest: self.request_digest.clone(), answer };
+        let record = Record { request_digest: self.request_digest.clone(), answer, expires_ms: None };
         transaction.put_unrecorded(self.scope, &self.key, record.encode())
-    }
-}
-
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        let Self(once, key) = self;
-        once.under_way().remove(*key);
-        once.turn_ended.notify_waiters();
     }
 }
 

@@ -33,11 +33,17 @@ pub enum Problem {
     WrongMethod,
     #[error("too many {0} are under way: try again in a moment")]
     Busy(&'static str),
+    #[error("too many requests are under way: try again in a moment")]
+    Overloaded,
 }
 
 impl Problem {
     pub fn bad_request(message: impl ToString) -> Self {
         Failure::bad_request(message).into()
+    }
+
+    pub fn late_body() -> Self {
+        Self::bad_request("the body took too long to arrive")
     }
 
     fn status_and_code(&self) -> (StatusCode, serde_json::Value) {
@@ -50,6 +56,7 @@ impl Problem {
             Self::NotJson => (StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_request"),
             Self::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, "bad_request"),
             Self::Busy(_) => (StatusCode::TOO_MANY_REQUESTS, "busy"),
+            Self::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "busy"),
         };
         (status, code.into())
     }

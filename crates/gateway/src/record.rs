@@ -17,6 +17,9 @@ const JSON_BYTES_MAX: usize = 16 << 20;
 pub struct Record {
     pub request_digest: String,
     pub answer: Value,
+    /// When a refusal may be removed, in milliseconds since 1970. Any other answer stays for good.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_ms: Option<u64>,
 }
 
 impl Record {

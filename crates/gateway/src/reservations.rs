@@ -11,13 +11,14 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use futures::TryFutureExt;
 use seamline_api::failure::{Code, Failure};
-use seamline_api::request::Confirm;
+use seamline_api::request::{Confirm, Sell};
 use seamline_api::show;
 use serde_json::Value;
 
 use super::Gateway;
+use super::once::Attempt;
 use super::problem::Problem;
-use super::routes::{Answer, check_no_codes, check_sale, definite, keyed, unkeyed};
+use super::routes::{Answer, at_desk, check_no_codes, check_sale, definite, keyed, unkeyed};
 
 pub(super) async fn reserve(
     State(gateway): State<Arc<Gateway>>,
@@ -25,11 +26,15 @@ pub(super) async fn reserve(
 ) -> Result<(StatusCode, Json<Value>), Problem> {
     let sell = unkeyed(request).await?;
     check_sale(&sell)?;
+    let answer = at_desk(&gateway, |gateway| Box::pin(set_aside(gateway, sell))).await?;
+    Ok((if answer["outcome"] == "reserved" { StatusCode::CREATED } else { StatusCode::OK }, Json(answer)))
+}
+
+async fn set_aside(gateway: Arc<Gateway>, sell: Sell) -> Result<Value, Problem> {
     let reserving = gateway
         .commands
         .reserve(sell, |transaction, receipt| gateway.once.rehearse(transaction, show::confirmed(receipt)));
-    let answer = definite(reserving.await?)?;
-    Ok((if answer["outcome"] == "reserved" { StatusCode::CREATED } else { StatusCode::OK }, Json(answer)))
+    Ok(definite(reserving.await?)?)
 }
 
 pub(super) async fn confirm(
@@ -38,6 +43,15 @@ pub(super) async fn confirm(
 ) -> Result<Response, Problem> {
     let (attempt, confirm): (_, Confirm) = keyed(&gateway, "confirm", request).await?;
     check_no_codes(confirm.codes)?;
+    let confirming = Box::pin(confirm_once(Arc::clone(&gateway), attempt, confirm));
+    gateway.desk.run(confirming).await
+}
+
+async fn confirm_once(
+    gateway: Arc<Gateway>,
+    attempt: Attempt,
+    confirm: Confirm,
+) -> Result<Response, Problem> {
     let mut has_failed = false;
     let confirming = gateway
         .commands

@@ -7,11 +7,12 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, FromRequest, Path, Query, Request, State};
 use axum::handler::Handler;
 use axum::http::Method;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{MethodRouter, get, on};
 use axum::{Json, Router};
+use futures::future::BoxFuture;
 use seamline_api::failure::{Code, Failure};
 use seamline_api::request::{Edit, Item, Items, KeyedUnits, Refund, Sell};
 use seamline_api::{numbers, show};
@@ -22,17 +23,17 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::once::Attempt;
+use super::places::Kind;
 use super::problem::{BODY_BYTES_MAX, Problem};
 use super::{Gateway, after_sale, catalog, changes, reservations};
 
 const DESCRIPTION: &str = include_str!("openapi.json");
-/// Fewer than the device may have claims under way.
-const REQUESTS_MAX: usize = 512;
-const BODY_TIME: Duration = Duration::from_secs(10);
+/// A sale or a reservation of up to this size is read before it has a place, since its refusal may need none.
+const SMALL_BODY_BYTES_MAX: usize = 4 << 10;
+pub(super) const BODY_TIME: Duration = Duration::from_secs(10);
 const WAIT_MS_MAX: u32 = 20_000;
 
 type Route = (Method, &'static str, MethodRouter<Arc<Gateway>>);
@@ -110,14 +111,13 @@ fn routes() -> Vec<Route> {
 }
 
 pub fn router(gateway: Arc<Gateway>) -> Router {
-    let places = Arc::new(Semaphore::new(REQUESTS_MAX));
     let router =
         routes().into_iter().fold(Router::new(), |router, (_, path, handler)| router.route(path, handler));
     router
         .fallback(async || Problem::from(Failure::new(Code::NotFound, "no such path: see /openapi.json")))
         .method_not_allowed_fallback(async || Problem::WrongMethod)
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-        .layer(from_fn_with_state((Arc::clone(&gateway), places), admit))
+        .layer(from_fn_with_state(Arc::clone(&gateway), admit))
         // After the layers, so it alone needs no token.
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], DESCRIPTION)))
         .with_state(gateway)
@@ -129,21 +129,41 @@ fn route<T: 'static>(method: Method, path: &'static str, handler: impl Handler<T
 
 /// Comes before any of the body is read, and a stranger takes no place from a caller.
 async fn admit(
-    State((gateway, places)): State<(Arc<Gateway>, Arc<Semaphore>)>,
+    State(gateway): State<Arc<Gateway>>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     gateway.bearers.check(request.headers())?;
     http::recognise(&request);
-    let _place = places.try_acquire().map_err(|_| Problem::Busy("requests"))?;
-    let is_paid = request.uri().path().ends_with("/confirmations");
-    let outcome = gateway.commands.device.unless_disk_hangs(next.run(request)).await;
-    Ok(outcome.map_err(|hung| Failure::of_hung_disk(hung, is_paid))?)
+    let is_small = request.method() == Method::POST && has_small_body(&request);
+    let kind = match request.uri().path() {
+        "/v1/sales" | "/v1/reservations" if is_small => return Ok(next.run(request).await),
+        "/v1/reservations/confirmations" => Kind::Confirmation,
+        _ => Kind::Other,
+    };
+    gateway.places.serve(kind, next.run(request)).await
+}
+
+pub(super) fn has_small_body(request: &Request) -> bool {
+    let body_bytes = request.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+    body_bytes.is_some_and(|it: usize| it <= SMALL_BODY_BYTES_MAX)
+}
+
+/// Makes a sale or a reservation, if there is a place for it.
+pub(super) async fn at_desk<T: Send + 'static>(
+    gateway: &Arc<Gateway>,
+    work: impl FnOnce(Arc<Gateway>) -> BoxFuture<'static, Result<T, Problem>>,
+) -> Result<T, Problem> {
+    gateway.places.serve(Kind::Sale, async { gateway.desk.run(work(Arc::clone(gateway))).await }).await?
 }
 
 async fn sell(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
     let (attempt, sell): (_, Sell) = keyed(&gateway, "sell", request).await?;
     check_sale(&sell)?;
+    at_desk(&gateway, |gateway| Box::pin(sell_once(gateway, attempt, sell))).await
+}
+
+async fn sell_once(gateway: Arc<Gateway>, attempt: Attempt, sell: Sell) -> Result<Response, Problem> {
     let selling = async {
         let answer = gateway
             .commands
@@ -322,7 +342,7 @@ pub(super) async fn unkeyed<T: DeserializeOwned>(request: Request) -> Result<T, 
 
 async fn body_of(request: Request) -> Result<Value, Problem> {
     let reading = timeout(BODY_TIME, Json::<Box<RawValue>>::from_request(request, &())).await;
-    let Json(body) = reading.map_err(|_| Problem::bad_request("the body took too long to arrive"))??;
+    let Json(body) = reading.map_err(|_| Problem::late_body())??;
     Ok(numbers::parse_request(body.get())?.into())
 }
 

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::cluster::{Cluster, free_addresses, listen_within};
 pub use self::raw::{RUN, RawDevice, RawSession, add, blind_write, hello};
-pub use self::shop::{Answer, Events, Gateway, Shop};
+pub use self::shop::{Answer, BEARER_TOKEN, Events, Gateway, Shop};
 pub use self::staff::{Staff, assert_has, disconnect, has, line, sale, unstamped};
 pub use self::tills::{Tills, hold_shirts, sell_held_shirt, sell_shirt, stock_up};
 

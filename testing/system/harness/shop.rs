@@ -18,13 +18,15 @@ use tokio::time::sleep;
 use super::cluster::free_addresses;
 use super::{Cluster, SHIPPED_ROLES, in_time, north};
 
-const BEARER_TOKEN: &str = "a-token-that-is-long-enough-for-the-gateway";
+pub const BEARER_TOKEN: &str = "a-token-that-is-long-enough-for-the-gateway";
 
 /// The device `web`, under the shipped role. Besides the books, it follows the prefix `account/`.
 pub struct Gateway {
     name: &'static str,
     /// Its `--keys`.
     pub keys: &'static str,
+    /// Further options, from its next start on.
+    pub options: &'static str,
     address: SocketAddr,
     process: Child,
 }
@@ -70,7 +72,7 @@ impl Gateway {
     pub async fn start_with_keys(cluster: &Cluster, name: &'static str, keys: &'static str) -> (Self, Shop) {
         let [address, _] = free_addresses();
         let shop = Shop { address, client: Client::builder().no_proxy().build().unwrap() };
-        (Self::start_at(cluster, name, keys, address).await, shop)
+        (Self::start_at(cluster, name, (keys, ""), address).await, shop)
     }
 
     /// Stops it with a signal, does something while it is down, and starts it again at the same address.
@@ -84,7 +86,7 @@ impl Gateway {
         let status = in_time("the gateway to stop", self.process.wait()).await.unwrap();
         assert_eq!(status.success(), signal != Signal::SIGKILL);
         meanwhile.await;
-        Self::start_at(cluster, self.name, self.keys, self.address).await
+        Self::start_at(cluster, self.name, (self.keys, self.options), self.address).await
     }
 
     /// That of its one device so far.
@@ -109,18 +111,18 @@ impl Gateway {
     async fn start_at(
         cluster: &Cluster,
         name: &'static str,
-        keys: &'static str,
+        (keys, options): (&'static str, &'static str),
         address: SocketAddr,
     ) -> Self {
         let (token, proxy) = (cluster.token_as(name, north(), "gateway").await, cluster.proxy_for(name));
         let device = format!("--data {name} --witness {name}.witness --token {token} --proxy {proxy}");
         let arguments = format!(
-            "{device} --listen {address} --bearer-tokens bearers --follow account/ --write account/web/ --keys={keys}"
+            "{device} --listen {address} --bearer-tokens bearers --follow account/ --write account/web/ --keys={keys} {options}"
         );
         let mut process = cluster.command("gateway", &arguments).stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(process.stdout.as_mut().unwrap()).lines();
         in_time("the gateway to serve", lines.next_line()).await.unwrap().expect("the gateway stopped");
-        Self { name, keys, address, process }
+        Self { name, keys, options, address, process }
     }
 }
 

@@ -1,0 +1,58 @@
+//! Where a crowd is turned away, before any routing.
+//!
+//! It answers only a plain reservation, from a caller with a token, that can be [refused at once](seamline_tickets::Till::refuse_at_once).
+//! Every other request goes on as it came. So all errors come from the routes, and the door may be left out of any argument.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use axum::http::Method;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use seamline_server::shell::http;
+use tokio::time::timeout;
+
+use super::Gateway;
+use super::problem::Problem;
+use super::routes::{BODY_TIME, has_small_body};
+
+pub const PATH: &str = "/v1/reservations";
+
+/// What becomes of a request.
+pub enum Met {
+    Refused(Response),
+    /// Its body did not arrive.
+    Broken(Problem),
+    LetIn(Request),
+}
+
+pub async fn meet(gateway: &Arc<Gateway>, request: Request) -> Met {
+    let is_plain = request.method() == Method::POST
+        && request.uri().path() == PATH
+        && has_small_body(&request)
+        && request
+            .headers()
+            .get(CONTENT_TYPE)
+            .is_some_and(|it| it.as_bytes().split(|&byte| byte == b';').next() == Some(b"application/json"))
+        && gateway.bearers.check(request.headers()).is_ok();
+    if !is_plain {
+        return Met::LetIn(request);
+    }
+    http::recognise(&request);
+    let (head, body) = request.into_parts();
+    let body = match timeout(BODY_TIME, to_bytes(body, usize::MAX)).await {
+        Ok(Ok(body)) => body,
+        Ok(Err(error)) => return Met::Broken(Problem::bad_request(error)),
+        Err(_) => return Met::Broken(Problem::late_body()),
+    };
+    // A list could pass for the fields in their order.
+    let sell =
+        body.trim_ascii_start().starts_with(b"{").then(|| serde_json::from_slice(&body).ok()).flatten();
+    let sell = sell.filter(|sell| super::routes::check_sale(sell).is_ok());
+    match sell.and_then(|sell| gateway.commands.refuse_reservation_at_once(sell)) {
+        Some(refusal) => Met::Refused(Json(refusal).into_response()),
+        None => Met::LetIn(Request::from_parts(head, Body::from(body))),
+    }
+}
