@@ -13,8 +13,8 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::ServerTimings;
-use crate::machine::Exit;
 use crate::machine::usage::CoreTimes;
+use crate::machine::{Exit, Process};
 use crate::network::Lateness;
 use crate::workload::Cause;
 use crate::world::{ActionId, DeviceIndex, ItemIndex, Kind, Line, Node, ReturnedUnit, SiteIndex};
@@ -65,6 +65,8 @@ pub struct DeviceTimings {
     pub device: DeviceIndex,
     /// By their numbers.
     pub actions: Vec<Action>,
+    /// At a gateway, how long each customer who got a reservation had waited for it.
+    pub reservations_s: Vec<f64>,
     /// The customers who drew an item that was off the shelf, each as a request for it that was refused on the spot.
     pub turned_away: Vec<Action>,
     /// What its scans, refunds and upgrades did to tickets, by their numbers. Kept only if some site loses its uplink.
@@ -151,6 +153,8 @@ pub enum Reason {
     NoneNow,
     Offline,
     Unavailable,
+    /// A gateway had too many requests under way.
+    Busy,
     /// The till did not ask, because it had taken the item off the shelf.
     OffShelf,
     #[serde(other)]
@@ -218,6 +222,7 @@ impl DeviceTimings {
         Self {
             device,
             actions,
+            reservations_s: Vec::new(),
             turned_away: Vec::new(),
             ticket_uses: BTreeMap::new(),
             idle_turns: 0,
@@ -230,6 +235,13 @@ impl DeviceTimings {
             written_bytes: 0.0,
             proportional_bytes: None,
         }
+    }
+
+    /// Adds what its process has used so far, or with a sign of -1 takes that off.
+    pub fn add_usage(&mut self, process: &Process, sign: f64) {
+        self.cpu_s += sign * process.cpu_time().as_secs_f64();
+        self.syncs += sign * process.syncs() as f64;
+        self.written_bytes += sign * process.written_bytes() as f64;
     }
 }
 

@@ -4,6 +4,7 @@
 //! it what faults call for. Set-up and the final reads are ordinary calls through a [`DeviceHandle`].
 
 mod driver;
+mod gateway;
 mod output;
 mod queue;
 mod receipts;
@@ -25,6 +26,7 @@ use crate::timings::{DeviceTimings, ItemUnits};
 use crate::workload::Cause;
 use crate::world::{Catalog, DeviceIndex, ItemIndex};
 use driver::Driver;
+pub use gateway::CONNECTIONS_PER_GATEWAY;
 use output::{HeldBy, Rights, items_in};
 pub use queue::Queues;
 pub use terminal::Terminal;
@@ -66,8 +68,11 @@ impl DeviceHandle {
     pub async fn start(venue: Arc<Venue>, index: DeviceIndex) -> Result<Self> {
         let name = venue.world.fleet[index].name.clone();
         let (orders, inbox) = mpsc::channel(ORDERS_QUEUED_MAX);
-        let task =
-            AbortOnDropHandle::new(tokio::spawn(async move { Driver::new(venue, index)?.run(inbox).await }));
+        let task = AbortOnDropHandle::new(if venue.world.fleet[index].is_gateway() {
+            tokio::spawn(gateway::drive(venue, index, inbox))
+        } else {
+            tokio::spawn(async move { Driver::new(venue, index)?.run(inbox).await })
+        });
         let handle = Self { index, name: name.clone(), orders, task };
         match handle.idle().await {
             Ok(()) => Ok(handle),

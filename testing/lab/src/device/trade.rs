@@ -98,7 +98,7 @@ impl Trader {
                 json!({"op": "watch_orders", "day": TODAY, "stall": World::stall_name(stall)})
             }
             Job::Gate { .. } => json!({"op": "watch_gate", "day": TODAY}),
-            Job::Office { .. } | Job::Loader => return Vec::new(),
+            Job::Office { .. } | Job::Loader | Job::Gateway { .. } => return Vec::new(),
         };
         let audit =
             |(stall, start)| json!({"op": "watch_audit", "day": TODAY, "stall": stall, "id_prefix": start});

@@ -53,16 +53,17 @@ impl Host {
             _ => !away.contains(&Node::Device(handle.index)),
         };
         let handhelds: Vec<_> = self.devices_where(Device::is_handheld).filter(is_present).collect();
-        let offices: Vec<_> = self.devices_where(|device| !device.is_handheld()).filter(is_present).collect();
+        let offices: Vec<_> = self.devices_where(|device| !device.is_trading()).filter(is_present).collect();
+        let traders: Vec<_> = self.devices_where(Device::is_trading).filter(is_present).collect();
         let markers = world.fleet.sites.iter().flat_map(|site| &site.hosts);
         let markers = markers.filter(|&&server| !away.contains(&Node::Server(server))).count();
 
         let come_to_rest = async |round: u8, deadline| {
             let (stage, everyone) =
-                (|name| (format!("{name}-{round}"), deadline), [&handhelds[..], &offices].concat());
+                (|name| (format!("{name}-{round}"), deadline), [&traders[..], &offices].concat());
             let prefix = format!("{MARKER_PREFIX}{round}/");
             // Once every marker shows on a server, so does all that came before any of them: everything.
-            self.settle(stage("drained"), &handhelds, drain).await?;
+            self.settle(stage("drained"), &traders, drain).await?;
             self.settle(stage("marked"), &offices, async |office| mark(world, office, &prefix).await).await?;
             self.settle(stage("spread"), &offices, async |office| {
                 count_markers(office, &prefix, markers).await

@@ -43,11 +43,11 @@ impl Host {
 
         let traffic = async {
             clock.reach(-1.0).await;
-            for device in self.devices_where(Device::is_handheld) {
+            for device in self.devices_where(Device::is_trading) {
                 device.order(Order::BeginTraffic).await;
             }
             clock.reach(world.workload.duration_s).await;
-            for device in self.devices_where(Device::is_handheld) {
+            for device in self.devices_where(Device::is_trading) {
                 device.order(Order::EndTraffic).await;
             }
             Ok(())

@@ -30,10 +30,10 @@ impl Disks {
     pub fn disk(&self, world: &World, node: Node) -> Result<Disk> {
         let own_sync_ms = own_sync_ms(world, node);
         // Loaders and offices stand in for no handheld, and would only make the set-up and the final reads slow.
-        let is_modelled = !matches!(node, Node::Device(device) if !world.fleet[device].is_handheld());
+        let is_modelled = !matches!(node, Node::Device(device) if !world.fleet[device].is_trading());
         let model = DiskModel {
             sync_time: Duration::from_secs_f64(own_sync_ms.filter(|_| is_modelled).unwrap_or(0.0) / 1e3),
-            is_serial: !node.is_server(),
+            is_serial: !has_servers_disk(world, node),
             is_in_memory: own_sync_ms.is_some() || machine::is_in_memory(&self.real),
         };
         let control = self.memory.join(format!("{}.disk", world.fleet.name_of(node)));
@@ -49,5 +49,12 @@ impl Disks {
 
 fn own_sync_ms(world: &World, node: Node) -> Option<f64> {
     let disks = world.workload.disks;
-    if node.is_server() { disks.server_sync_ms } else { disks.device_sync_ms }
+    if has_servers_disk(world, node) { disks.server_sync_ms } else { disks.device_sync_ms }
+}
+
+fn has_servers_disk(world: &World, node: Node) -> bool {
+    match node {
+        Node::Server(_) => true,
+        Node::Device(device) => world.fleet[device].is_gateway(),
+    }
 }

@@ -25,7 +25,7 @@ use tokio::sync::watch;
 
 use crate::clock::Clock;
 use crate::cluster::{Cluster, ServerHandle};
-use crate::device::{DeviceHandle, Noticeable, Queues};
+use crate::device::{CONNECTIONS_PER_GATEWAY, DeviceHandle, Noticeable, Queues};
 use crate::machine::{self, Cores, Exposure, Nursery, Process};
 use crate::network::{Network, Proxy};
 use crate::plan::Plan;
@@ -111,7 +111,7 @@ impl Share {
             plan.workload.fleet.nearby && !plan.is_without_hints && cluster.knows_nearby()?;
         // A link between two devices takes half the files of a pair of links between servers, and each has at most eight.
         let neighbour_links = if has_neighbours { 2 * own } else { 0 };
-        machine::make_room_for(own, own_servers * servers + neighbour_links)?;
+        machine::make_room_for(own, own_servers * servers + neighbour_links + self.shop_links(&world))?;
 
         let local_clock = Clock::local();
         let board = Board::open(&plan, self.host, local_clock.clone()).await?;
@@ -170,6 +170,12 @@ impl Share {
         self.keep_logs(&venue)?;
         recording.finish()?;
         HostTimings { samples, ..outcome? }.write(&self.record)
+    }
+
+    /// The connections to this host's gateways, as links between servers, each of which takes four files.
+    fn shop_links(&self, world: &World) -> usize {
+        let gateways = world.fleet.devices_where(|device| device.host == self.host && device.is_gateway());
+        gateways.len() * CONNECTIONS_PER_GATEWAY / 4
     }
 
     /// Copies the logs that have anything in them, before the processes' directories go.

@@ -50,7 +50,7 @@ impl Host {
         self.board.meet("preloaded").await?;
 
         self.venue.say("starting the tills and gates");
-        self.start_devices(Device::is_handheld).await?;
+        self.start_devices(Device::is_trading).await?;
         self.board.meet("fleet").await?;
         self.build_backlog().await
     }

@@ -43,7 +43,10 @@ pub(super) fn add_figures(run: &Run, report: &mut Report) {
 }
 
 fn watch_of(device: &Device) -> Watch {
-    (device.site, if let Job::Till { stall } = device.job { Some(stall) } else { None })
+    (
+        device.site,
+        if let Job::Till { stall } | Job::Gateway { stall, .. } = device.job { Some(stall) } else { None },
+    )
 }
 
 /// What each watch should come to show, with the times of the receipts.

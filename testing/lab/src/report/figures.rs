@@ -6,7 +6,9 @@ use std::fmt;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use super::{Arrivals, Run, catch_up, cost, dark, effort, legs, refusals, sold_out, strain, tills, timeline};
+use super::{
+    Arrivals, Run, catch_up, cost, dark, effort, gateways, legs, refusals, sold_out, strain, tills, timeline,
+};
 use crate::workload::Bound;
 
 /// A run in which fewer actions than this were issued on time says more about the lab than about the store.
@@ -43,6 +45,7 @@ pub struct Report {
     pub flash_sold: Figure,
     pub flash_winner_p99_ms: Figure,
     pub flash_loser_p99_ms: Figure,
+    pub flash_pause_ms: Figure,
     pub flash_seam_entries: Figure,
     pub bystander_p99_rise_ms: Figure,
     pub backlog_received_s: Figure,
@@ -95,6 +98,7 @@ impl Report {
             .map(|(fault, nodes)| format!("{} s: {} {}", fault.at_s, fault.harm, run.world.describe(nodes)));
         report.note("faults", faults.collect::<Vec<_>>());
         tills::add_figures(run, arrivals, &mut report);
+        gateways::add_figures(run, &mut report);
         arrivals.add_figures(run, &mut report);
         legs::add_figures(run, arrivals, &mut report);
         refusals::add_figures(run, arrivals, &mut report);

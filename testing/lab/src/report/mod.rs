@@ -11,6 +11,7 @@ mod dark;
 mod due;
 mod effort;
 mod figures;
+mod gateways;
 mod legs;
 mod page;
 mod reach;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
+
 use super::figures::Figure;
 use super::run::{touches, waiting};
 use super::{Arrivals, Report, Run, percentile_ms, share_of, worst};
@@ -124,8 +126,8 @@ fn add_flash(run: &Run, number: usize, sections: &[u32], requests: &Actions, rep
         for &(seat, _) in &action.taken {
             sold_s
                 .entry(seat)
-                .and_modify(|at_s| *at_s = at_s.min(action.confirmed_s))
-                .or_insert(action.confirmed_s);
+                .and_modify(|at_s| *at_s = at_s.min(decided_s(action)))
+                .or_insert(decided_s(action));
         }
     }
     let gone_s = |seat: &ItemIndex| sold_s.get(seat).copied().unwrap_or(f64::INFINITY);
@@ -147,7 +149,12 @@ fn add_flash(run: &Run, number: usize, sections: &[u32], requests: &Actions, rep
     report.flash_sold.0 = Some(report.flash_sold.0.map_or(sold, |other| other.min(sold)));
     report.flash_winner_p99_ms.0 = worst([report.flash_winner_p99_ms.0, winners]);
     report.flash_loser_p99_ms.0 = worst([report.flash_loser_p99_ms.0, losers]);
-    let sold_out_after_s = sold_out_s - run.world.workload.flashes[number - 1].at_s;
+    let began_s = run.world.workload.flashes[number - 1].at_s;
+    let sales_s = sold_s.values().copied().chain([began_s]).sorted_by(f64::total_cmp);
+    let pause_ms =
+        worst(sales_s.tuple_windows().map(|(earlier_s, later_s)| Some((later_s - earlier_s) * 1e3)));
+    report.flash_pause_ms.0 = worst([report.flash_pause_ms.0, pause_ms]);
+    let sold_out_after_s = sold_out_s - began_s;
     let round_trip_s = run.world.workload.network.device_ms / 1e3;
     let unasked =
         share_of(requests.iter().map(|(_, action)| action.answered_s - action.issued_s < round_trip_s));

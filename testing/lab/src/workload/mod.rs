@@ -166,6 +166,9 @@ pub struct Flash {
     pub named_share: f64,
     /// How many sites take part.
     pub sites: usize,
+    /// How many gateways its crowd comes through. With none, it comes to the tills.
+    #[serde(default)]
+    pub gateways: usize,
 }
 
 /// The `[backlog]` table.
@@ -270,6 +273,8 @@ mod tests {
             "doors-open",
             "region-cut",
             "dark-gates",
+            "web-rush",
+            "web-rush-failover",
         ] {
             let workload = example(name);
             assert_eq!(Workload::parse(&toml::to_string(&workload).unwrap()).unwrap(), workload);

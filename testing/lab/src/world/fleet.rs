@@ -119,6 +119,13 @@ pub enum Job {
     },
     /// Makes a share of the past days' sales, and is gone before the clock starts.
     Loader,
+    /// Serves a web shop's share of one flash sale, over HTTP. Never harmed.
+    Gateway {
+        /// The flash sale's index.
+        flash: usize,
+        /// Counted within its site. No till shares it.
+        stall: usize,
+    },
 }
 
 impl From<usize> for HostCounts {
@@ -170,6 +177,7 @@ impl Fleet {
             fleet.stock_scopes.insert(format!("stock{region}"), fleet.hosts_near(region, turn));
         }
         fleet.deal_rates(workload, &mut random);
+        fleet.add_gateways(workload);
         // Dealt out in turn, so that a host has some of every site's orders to refund at another site.
         for (index, device) in fleet.devices.iter_mut().enumerate() {
             device.host = index % hosts.for_devices;
@@ -202,6 +210,7 @@ impl Fleet {
                 Job::Gate { .. } => ("gate", RECORDED_GATES_PER_SITE),
                 Job::Office { .. } => ("office", 0),
                 Job::Loader => ("loader", 0),
+                Job::Gateway { .. } => unreachable!("gateways come after all the sites' staff"),
             };
             let name = format!("{}-{word}{number}", self.sites[site.0].name);
             let is_watch_recorded = is_auditor || number < recorded;
@@ -222,6 +231,25 @@ impl Fleet {
         }
         for number in 0..=tills {
             add(number, Job::Till { stall: (number / TILLS_PER_STALL).min(stalls - 1) }, number == tills);
+        }
+    }
+
+    /// Deals each flash sale's gateways out to its sites, which are the first ones, and so lie in the regions in turn.
+    fn add_gateways(&mut self, workload: &Workload) {
+        for (index, flash) in workload.flashes.iter().enumerate() {
+            for site in (0..flash.sites).cycle().take(flash.gateways) {
+                let stall = self.sites[site].stalls;
+                self.sites[site].stalls += 1;
+                self.devices.push(Device {
+                    name: format!("{}-web{stall}", self.sites[site].name),
+                    site: SiteIndex(site),
+                    job: Job::Gateway { flash: index, stall },
+                    is_auditor: false,
+                    is_watch_recorded: false,
+                    actions_per_s: 0.0,
+                    host: 0,
+                });
+            }
         }
     }
 
@@ -316,6 +344,16 @@ impl Device {
     /// Whether it scans.
     pub fn is_gate(&self) -> bool {
         matches!(self.job, Job::Gate { .. })
+    }
+
+    /// Whether it serves a web shop.
+    pub fn is_gateway(&self) -> bool {
+        matches!(self.job, Job::Gateway { .. })
+    }
+
+    /// Whether it is a handheld or a gateway: one of the devices that have customers.
+    pub fn is_trading(&self) -> bool {
+        self.is_handheld() || self.is_gateway()
     }
 
     /// Whether it is a till or a gate: one of the devices that trade, and that faults may strike.

@@ -60,9 +60,11 @@ impl World {
         let flash_sites: Vec<_> = (workload.flashes.iter().enumerate())
             .map(|(index, flash)| {
                 let mut sites: Vec<_> = fleet.site_indices().collect();
-                sites.shuffle(&mut seeded(workload.seed, Stream::FlashSites, index));
-                // A site that is offline could not take part, so it is the last to be asked.
-                sites.sort_by_key(|&site| fleet[site].has_backlog);
+                if flash.gateways == 0 {
+                    sites.shuffle(&mut seeded(workload.seed, Stream::FlashSites, index));
+                    // A site that is offline could not take part, so it is the last to be asked.
+                    sites.sort_by_key(|&site| fleet[site].has_backlog);
+                }
                 sites.truncate(flash.sites);
                 sites
             })

@@ -58,7 +58,7 @@ impl World {
     /// The name of the sale that an action of a till makes today.
     pub fn sale_name(&self, id: ActionId) -> String {
         let device = &self.fleet[id.device];
-        let stall = if let Job::Till { stall } = device.job { stall } else { 0 };
+        let stall = if let Job::Till { stall } | Job::Gateway { stall, .. } = device.job { stall } else { 0 };
         let sales_per_stall = self.workload.traffic.actions_per_s
             / self.fleet.sites.iter().map(|site| site.stalls).sum::<usize>() as f64;
         let audited_stalls = self.fleet[device.site].stalls.min(AUDITED_STALLS_MAX);

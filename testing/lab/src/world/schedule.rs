@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use super::{DeviceIndex, World};
+use super::{Device, DeviceIndex, Job, World};
 use crate::random::{Stream, seeded};
 
 /// A kind of action.
@@ -40,7 +40,7 @@ struct Arrivals {
 }
 
 impl Schedule {
-    /// A device's ordinary trade, and its even share of each flash sale that its site takes part in.
+    /// A device's ordinary trade, and its even share of each flash sale that it takes part in.
     pub fn new(world: &World, index: DeviceIndex) -> Self {
         let (workload, device) = (&world.workload, &world.fleet[index]);
         let random = seeded(workload.seed, Stream::Schedule, index.0 as usize);
@@ -64,13 +64,17 @@ impl Schedule {
             kinds,
         });
         for ((number, flash), sites) in (0..).zip(&workload.flashes).zip(&world.flash_sites) {
-            if device.is_till() && sites.contains(&device.site) {
-                let tills =
-                    world.fleet.devices.iter().filter(|other| other.is_till() && sites.contains(&other.site));
+            let takes_part = |seller: &&Device| match seller.job {
+                Job::Till { .. } => flash.gateways == 0 && sites.contains(&seller.site),
+                Job::Gateway { flash, .. } => flash == usize::from(number),
+                _ => false,
+            };
+            if takes_part(&device) {
+                let sellers = world.fleet.devices.iter().filter(takes_part);
                 schedule.add(Arrivals {
                     next_s: flash.at_s,
                     until_s: workload.duration_s.min(flash.at_s + flash.for_s),
-                    per_s: flash.requests_per_s / tills.count() as f64,
+                    per_s: flash.requests_per_s / sellers.count() as f64,
                     kinds: vec![(Kind::Flash(number), 1.0)],
                 });
             }
@@ -107,7 +111,6 @@ impl Iterator for Schedule {
 
 #[cfg(test)]
 mod tests {
-    use super::super::Device;
     use super::*;
     use crate::workload::example;
 

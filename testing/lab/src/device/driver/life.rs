@@ -54,7 +54,7 @@ impl Driver {
                 Job::Till { .. } => "supervisor",
                 Job::Gate { .. } if device.is_auditor => "inspector",
                 Job::Gate { .. } => "gate",
-                Job::Loader => "member",
+                Job::Loader | Job::Gateway { .. } => "member",
             };
             venue.cluster.token(&device.name, &venue.world.fleet[device.site].name, role)
         };

@@ -164,10 +164,10 @@ impl Driver {
             }
             Order::BeginTraffic => {
                 self.schedule = Some(Schedule::new(&self.venue.world, self.index).peekable());
-                self.add_usage(-1.0);
+                self.timings.add_usage(&self.supervisor.process, -1.0);
             }
             Order::EndTraffic => {
-                self.add_usage(1.0);
+                self.timings.add_usage(&self.supervisor.process, 1.0);
                 if let Some(id) = self.supervisor.process.id() {
                     let reading = tokio::task::spawn_blocking(move || usage::proportional_bytes(id));
                     self.timings.proportional_bytes = reading.await?;
@@ -177,14 +177,6 @@ impl Driver {
             Order::Suffer(blow) => self.suffer(blow).await?,
         }
         Ok(())
-    }
-
-    /// Adds what its process has used so far to the timings, or with a sign of -1 takes that off.
-    fn add_usage(&mut self, sign: f64) {
-        let process = &self.supervisor.process;
-        self.timings.cpu_s += sign * process.cpu_time().as_secs_f64();
-        self.timings.syncs += sign * process.syncs() as f64;
-        self.timings.written_bytes += sign * process.written_bytes() as f64;
     }
 
     fn take_turn(&mut self) {

@@ -18,8 +18,15 @@ const HOLDER: &str = "this life";
 
 fn empty_run() -> Run {
     let mut workload = example("smoke");
-    workload.flashes =
-        vec![Flash { at_s: 1.0, for_s: 2.0, requests_per_s: 10.0, seats: 2, named_share: 0.5, sites: 2 }];
+    workload.flashes = vec![Flash {
+        at_s: 1.0,
+        for_s: 2.0,
+        requests_per_s: 10.0,
+        seats: 2,
+        named_share: 0.5,
+        sites: 2,
+        gateways: 0,
+    }];
     Run::new(World::new(workload, 1).unwrap(), vec![HostTimings::default()])
 }
 
