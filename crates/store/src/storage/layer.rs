@@ -102,6 +102,13 @@ impl Layer {
         slot.write(span, heap);
     }
 
+    /// An empty layer in this one's memory.
+    pub fn recycle(mut self) -> Self {
+        self.heap.clear();
+        self.keys.clear();
+        Self { order: Order::default(), emptied: Vec::new(), ..self }
+    }
+
     /// Notes that a range has no keys now, here or below.
     pub fn note_emptied(&mut self, range: Range<Vec<u8>>) {
         match self.emptied.iter_mut().find(|known| known.start <= range.start && range.start <= known.end) {

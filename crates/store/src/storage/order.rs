@@ -4,9 +4,6 @@
 //! its exact place, in nodes that have long left the cache. Here a key is only added to the *bin* for its range. A bin
 //! is sorted when it splits, and a scan sorts the few keys that have come since.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
-
 /// Few enough that a scan can sort them in about ten microseconds, and enough that the bins' bounds stay in the cache.
 const BIN_KEYS_MAX: usize = 128;
 
@@ -17,8 +14,13 @@ pub(super) struct Span {
     pub bytes: u32,
 }
 
-/// Each bin is under the least key that it may have. The first is under the empty key.
-pub(super) struct Order(BTreeMap<Box<[u8]>, Vec<Span>>);
+pub(super) struct Order {
+    /// The least key that each bin may have, in order. The first is the empty key.
+    bounds: Vec<Span>,
+    /// The bytes of those keys. They lie together, so that a search stays in the cache.
+    bound_bytes: Vec<u8>,
+    bins: Vec<Vec<Span>>,
+}
 
 impl Span {
     pub fn of(self, heap: &[u8]) -> &[u8] {
@@ -32,21 +34,28 @@ impl Span {
 
 impl Default for Order {
     fn default() -> Self {
-        Self([Default::default()].into())
+        Self { bounds: vec![Span { start: 0, bytes: 0 }], bound_bytes: Vec::new(), bins: vec![Vec::new()] }
     }
 }
 
 impl Order {
     /// Adds a key that it does not have.
     pub fn insert(&mut self, key: Span, heap: &[u8]) {
-        let mut bins = self.0.range_mut::<[u8], _>((Bound::Unbounded, Bound::Included(key.of(heap))));
-        let (_, bin) = bins.next_back().expect("no key is less than the empty one");
+        let index = self.bin_of(key.of(heap));
+        let bin = &mut self.bins[index];
         bin.push(key);
         if bin.len() >= BIN_KEYS_MAX {
             sort(bin, heap);
-            let upper = bin.split_off(bin.len() / 2);
-            self.0.insert(upper[0].of(heap).into(), upper);
+            let mut upper = Vec::with_capacity(BIN_KEYS_MAX);
+            upper.extend(bin.drain(BIN_KEYS_MAX / 2..));
+            self.bounds.insert(index + 1, Span { start: self.bound_bytes.len() as u32, ..upper[0] });
+            self.bound_bytes.extend_from_slice(upper[0].of(heap));
+            self.bins.insert(index + 1, upper);
         }
+    }
+
+    fn bin_of(&self, key: &[u8]) -> usize {
+        self.bounds.partition_point(|bound| bound.of(&self.bound_bytes) <= key) - 1
     }
 
     /// The keys in `from..to`, in order. With no `to`, they go on to the last.
@@ -57,9 +66,9 @@ impl Order {
         heap: &'a [u8],
     ) -> impl Iterator<Item = Span> {
         let is_before_end = move |key: &[u8]| to.is_none_or(|to| key < to);
-        let first = self.0.range::<[u8], _>((Bound::Unbounded, Bound::Included(from))).next_back();
-        let later = self.0.range::<[u8], _>((Bound::Excluded(from), Bound::Unbounded));
-        let bins = first.into_iter().chain(later).take_while(move |(least, _)| is_before_end(least));
+        let first = self.bin_of(from);
+        let bins = self.bounds[first..].iter().zip(&self.bins[first..]);
+        let bins = bins.take_while(move |(least, _)| is_before_end(least.of(&self.bound_bytes)));
         bins.flat_map(move |(_, bin)| {
             let is_wanted = |key: &Span| from <= key.of(heap) && is_before_end(key.of(heap));
             let mut keys: Vec<_> = bin.iter().copied().filter(is_wanted).collect();

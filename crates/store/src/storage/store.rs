@@ -62,6 +62,8 @@ struct Memory {
     layers: Vec<Arc<Layer>>,
     /// How many of the oldest are a filing's, which takes them away one by one.
     filing_count: usize,
+    /// The last layer that was filed, emptied, if it was full. Fresh memory would cost a busy writer a page fault for each page.
+    spare: Option<Layer>,
     /// It has every key that has left the layers.
     filter: Option<Arc<Filter>>,
     /// The ranges of keys that the next sync deletes.
@@ -109,7 +111,8 @@ impl Database {
         self.finish_filing()?;
         let shared = self.shared.clone();
         shared.memory().hand_to_filing();
-        shared.memory().layers.push(Arc::default());
+        let top = shared.memory().spare.take().unwrap_or_default();
+        shared.memory().layers.push(Arc::new(top));
         let filer = thread::Builder::new().name("file state".into()).spawn(move || shared.sync());
         self.filer = Some(filer.map_err(|error| DiskError::Io(error.to_string()))?);
         Ok(())
@@ -154,6 +157,10 @@ impl Shared {
             let mut memory = self.memory();
             memory.layers.remove(0);
             memory.filing_count -= 1;
+            drop(memory);
+            let spare = Arc::into_inner(layer).filter(Layer::is_full).map(Layer::recycle);
+            // The last one is freed once the lock is.
+            let _last = std::mem::replace(&mut self.memory().spare, spare);
         }
         Ok(())
     }
@@ -414,6 +421,22 @@ mod tests {
         for number in writes - 97..writes {
             assert_eq!(database.get(&key(number))?, Some(value(number)));
         }
+        Ok(())
+    }
+
+    #[test]
+    fn a_layer_that_is_used_again_has_none_of_its_old_keys() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
+        let fill = |database: &mut Database, key: u8| {
+            database.write([(vec![key], Some(vec![0; layer::BYTES_MAX]))].into_iter().collect())?;
+            database.finish_filing()
+        };
+        fill(&mut database, b'b')?;
+        assert!(database.shared.memory().spare.is_some());
+        database.write([(b"b".to_vec(), None)].into_iter().collect())?;
+        fill(&mut database, b'c')?;
+        assert_eq!((keys(&database)?, database.get(b"b")?), ("c".into(), None));
         Ok(())
     }
 
