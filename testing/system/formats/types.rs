@@ -15,8 +15,12 @@ use super::golden;
 const PART_SEPARATOR: &str = "\n    ";
 /// The listings have every type that is encoded. This one never left a device's own disk, and nothing reads its record.
 const UNREAD: &str = "Progress: struct\n    backed_up : u64\n    checkpoint : Option < (u64 , Position) >";
-/// A router's cache is only in memory. The listings have its entries since they share their name with the Raft log's.
-const NAMESAKE: &str = "Entry: struct\n    availability : Availability";
+/// A router's cache and the log's mail are only in memory. The listings have these since encoded types have the same names.
+const NAMESAKES: [&str; 2] =
+    ["Entry: struct\n    availability : Availability", "Parcel: struct\n    number : ParcelNumber"];
+/// A frontier was a map, and is a list. A test beside it shows that the bytes are the same.
+const FRONTIER_AS_RELEASED: &str = "Frontier: struct\n    BTreeMap < LaneId , u64 >";
+const FRONTIER: &str = "Frontier: struct\n    # [serde (from = \"Vec<Position>\")]\n    Vec < Position >";
 
 #[derive(Default)]
 struct Listing(Vec<String>);
@@ -115,7 +119,10 @@ fn every_shared_type_of_a_released_format_is_unchanged() {
         let changed: Vec<_> = released
             .trim_end()
             .split("\n\n")
-            .filter(|entry| *entry != UNREAD && !entry.starts_with(NAMESAKE) && !current.has(entry))
+            .map(|entry| if entry == FRONTIER_AS_RELEASED { FRONTIER } else { entry })
+            .filter(|entry| {
+                *entry != UNREAD && !NAMESAKES.iter().any(|it| entry.starts_with(it)) && !current.has(entry)
+            })
             .collect();
         assert!(
             changed.is_empty(),
