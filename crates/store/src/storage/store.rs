@@ -111,8 +111,7 @@ impl Database {
         self.finish_filing()?;
         let shared = self.shared.clone();
         shared.memory().hand_to_filing();
-        let top = shared.memory().spare.take().unwrap_or_default();
-        shared.memory().layers.push(Arc::new(top));
+        shared.memory().layers.push(Arc::default());
         let filer = thread::Builder::new().name("file state".into()).spawn(move || shared.sync());
         self.filer = Some(filer.map_err(|error| DiskError::Io(error.to_string()))?);
         Ok(())
@@ -148,6 +147,7 @@ impl Shared {
     fn file(&self) -> Result<()> {
         let mut filters = self.filing.lock().expect("filing does not panic");
         let layers = self.memory().hand_to_filing();
+        let mut spare = None;
         for layer in layers {
             self.rocks.write(&layer, &mut filters, |key, value| {
                 if !is_seldom_read(key) {
@@ -158,10 +158,10 @@ impl Shared {
             memory.layers.remove(0);
             memory.filing_count -= 1;
             drop(memory);
-            let spare = Arc::into_inner(layer).filter(Layer::is_full).map(Layer::recycle);
-            // The last one is freed once the lock is.
-            let _last = std::mem::replace(&mut self.memory().spare, spare);
+            spare = Arc::into_inner(layer).filter(Layer::is_full).map(Layer::recycle).or(spare);
         }
+        // The last one is freed after the lock is.
+        let _last = std::mem::replace(&mut self.memory().spare, spare);
         Ok(())
     }
 
@@ -192,7 +192,9 @@ impl Memory {
 
     /// Starts a layer that can be written. It may take the place of some small ones.
     fn start_layer(&mut self) {
-        let (mut top, mut bytes) = (Layer::default(), 0);
+        // A layer above one that waits is mostly small and short-lived.
+        let spare = if self.waiting().is_empty() { self.spare.take() } else { None };
+        let (mut top, mut bytes) = (spare.unwrap_or_default(), 0);
         if self.waiting().len() >= LAYERS_MAX {
             // A layer waits until those above it are about as large, so that it is not copied again and again.
             let small = self.waiting().iter().rev().map(|layer| layer.bytes().max(FOLDED_BYTES_MIN));
@@ -428,14 +430,12 @@ mod tests {
     fn a_layer_that_is_used_again_has_none_of_its_old_keys() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
         let mut database = Database::open_at(directory.path(), Format::LATEST)?;
-        let fill = |database: &mut Database, key: u8| {
-            database.write([(vec![key], Some(vec![0; layer::BYTES_MAX]))].into_iter().collect())?;
-            database.finish_filing()
-        };
-        fill(&mut database, b'b')?;
+        database.write([(b"b".to_vec(), Some(vec![0; layer::BYTES_MAX]))].into_iter().collect())?;
+        database.finish_filing()?;
         assert!(database.shared.memory().spare.is_some());
-        database.write([(b"b".to_vec(), None)].into_iter().collect())?;
-        fill(&mut database, b'c')?;
+        database.shared.rocks.clear(b"b", b"c")?;
+        database.write(set("c"))?;
+        assert!(database.shared.memory().spare.is_none());
         assert_eq!((keys(&database)?, database.get(b"b")?), ("c".into(), None));
         Ok(())
     }
