@@ -8,7 +8,7 @@ use super::{all_but, catch_moment, ids, machine, ms, one_site, put, server_of, s
 #[cfg(test)]
 use crate::machine::SlowLink;
 use crate::machine::Starvation;
-use crate::plan::scope;
+use crate::plan::{Plan, scope};
 use crate::steps::FOR_GOOD;
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
@@ -219,12 +219,19 @@ fn the_last_host_of_a_site_gives_receipts_with_no_leader() -> Verdict {
 }
 
 /// The far servers' batches reach the lead host, but not the neighbours that acknowledge that one's.
+/// In the second world they have edits for north, so the lead host names them at once.
 #[cfg_attr(test, test)]
 pub(crate) fn a_local_sale_does_not_wait_for_a_far_batch() -> Verdict {
-    let mut world = stage(one_site(6, 40), 0)?;
+    [one_site(6, 40), Plan::calm(40)].into_iter().try_for_each(keep_far_batches_from_the_neighbours)
+}
+
+fn keep_far_batches_from_the_neighbours(plan: Plan) -> Verdict {
+    let mut world = stage(plan, 0)?;
     trade(&mut world, 5, |_| Ok(()))?;
     let calm = trade(&mut world, 5, |_| Ok(()))?;
-    world.links.divide(&ids(&[4, 5, 6]), &ids(&[2, 3]), true, FOR_GOOD);
+    let neighbours =
+        Vec::from_iter(ids(&[1, 2, 3]).into_iter().filter(|&it| Some(it) != server_of(&world, 0)));
+    world.links.divide(&ids(&[4, 5, 6]), &neighbours, true, FOR_GOOD);
     let longest = trade(&mut world, 5, |_| Ok(()))?;
     Rule::Progress
         .require(longest <= calm + ms(10), || format!("a receipt took {longest:?}, and {calm:?} before"))

@@ -98,7 +98,8 @@ pub(crate) fn a_server_reads_the_chains_of_a_scope_as_soon_as_it_may_host_that()
         let order = Order::Move(scope("north"), ids(&[1, 2, 5]));
         for _ in 0..40 {
             ids(&[1, 2, 4]).into_iter().for_each(|voter| drop(world.give_order(voter, &order)));
-            world.block_store(newcomer, world.now + ms(80));
+            // That leaves it time for about one turn.
+            world.block_store(newcomer, world.now + ms(90) - Duration::from_micros(250));
             trade_everywhere(&mut world, ms(90))?;
         }
         insist(&mut world, ServerId(1), &order, |it| {
