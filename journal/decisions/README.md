@@ -152,6 +152,7 @@
 - [Scripts that print their messages, and assertions that nobody outside can trip](traces-and-invariants.md)
 - [Transfers and voids](transfers.md)
 - [Which limits are bugs, and which promises go back](true-documents.md)
+- [Two levels of lanes, for ten times the size](two-levels-of-lanes.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
 - [Two Unicode spellings are one name](unicode-spellings.md)
 - [A name is unlimited or stocked, for good](unlimited-or-stocked.md)

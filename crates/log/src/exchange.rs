@@ -55,7 +55,7 @@ pub enum LaneMessage {
     PullWithHeads { pull: PullId, held: Frontier, lacking: Frontier, headless: BTreeSet<LaneId> },
     /// The answer to this pull is on its way as bulk, which later messages may pass. Since format 35.
     Supplying(PullId),
-    /// The sender vouches that these batches, and all before them, have durable [copies](super::copied). Since format 36.
+    /// The sender declares that these batches, and all before them, have durable [copies](super::copied). Since format 36.
     Copied(Frontier),
 }
 
@@ -146,7 +146,7 @@ impl Lanes {
                 self.peers.on_supplied(from, pull, more, &self.log, context);
             }
             LaneMessage::Supplying(pull) => self.peers.on_supplying(from, pull),
-            LaneMessage::Copied(copied) => self.copied.on_vouched(from, &copied),
+            LaneMessage::Copied(copied) => self.copied.on_declared(from, &copied),
             LaneMessage::Pruned(pull, floor) => {
                 // Each floor that is agreed covers the one before.
                 if !floor.covers(&self.floor) && !self.floor.covers(&floor) {

@@ -68,7 +68,7 @@ impl Past {
         self.unwritten_bytes >= UNWRITTEN_BYTES_MAX || self.waited_ticks >= UNWRITTEN_TICKS_MAX
     }
 
-    /// Call it at every tick, if far servers keep no copies of what this one has vouched for.
+    /// Call it at every tick, if far servers keep no copies of what this one has declared.
     ///
     /// On a slow disk it does nothing. The word would come too late, and a decision would have to wait for that sync too.
     pub fn hurry(&mut self) {
@@ -89,7 +89,7 @@ impl Past {
     }
 
     pub fn durable_cut(&self) -> Option<Position> {
-        if fail_point!("unwritten-copies-are-vouched-for") {
+        if fail_point!("unwritten-copies-are-declared") {
             return self.unwritten.back().map(|(cut, _)| *cut).or(self.written_cut);
         }
         self.synced_cut

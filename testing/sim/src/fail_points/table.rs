@@ -52,12 +52,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("head-is-pruned-before-its-links", chains::an_emptied_server_joins_in_the_middle_of_the_chains, &[Progress, Soundness]),
     // So do the states' copies.
     Guard::scene("copies-go-without-their-links", chains::a_site_that_was_away_gets_its_batches_from_the_others_copies, &[Progress, Durability]),
-    // A far server copies a batch, unless others have vouched for their copies.
+    // A far server copies a batch, unless others have declared their copies.
     Guard::scene("far-batch-is-never-copied", outsiders::a_far_state_keeps_a_batch_of_which_only_one_other_disk_has_a_copy, &[Progress, Durability]),
     // It takes the word of two.
     Guard::scene("one-copy-counts-twice", outsiders::a_far_state_keeps_a_batch_of_which_only_one_other_disk_has_a_copy, &[Progress, Durability]),
-    // A server vouches only for copies that it has synced.
-    Guard::scene("unwritten-copies-are-vouched-for", outsiders::a_far_state_keeps_a_batch_of_which_only_one_other_disk_has_a_copy, &[Progress, Durability]),
+    // A server declares only copies that it has synced.
+    Guard::scene("unwritten-copies-are-declared", outsiders::a_far_state_keeps_a_batch_of_which_only_one_other_disk_has_a_copy, &[Progress, Durability]),
     // A log decompresses a scope's batches from when the store asks to replay it.
     Guard::scene("arriving-scope-is-not-read", outsiders::a_server_reads_the_chains_of_a_scope_as_soon_as_it_may_host_that, &[Soundness]),
     // A circle sends its bundles on time to all, if a batch is for a far scope.
