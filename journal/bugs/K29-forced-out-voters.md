@@ -13,4 +13,7 @@ It rests on the leader noticing silence within the 5 s that a force waits.
 
 That cost was too high, so the rule [was narrowed](encore-3-probe-gets-no-answer.md) to a silent majority. That became sound once [every force needed a majority](../decisions/majorities-and-flags.md).
 
+A force's majority could still fall apart before it had heard of the force, and leave the old voters missing no majority. So the forced epoch now restocks nothing until a majority has its charter, and 2.5 s more.
+We did not make the old voters' doubt last for as long as a host stayed silent. That misses a member that hears both sides until just before the force.
+
 **Tests.** The case `K29`, and the last four scenes of `restocks.rs`. Three of those used to require `sold_out`.

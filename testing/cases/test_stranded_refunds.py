@@ -31,8 +31,11 @@ def test_an_item_is_not_sold_out_while_a_silent_site_may_have_refunded_it() -> N
     _, office = refunded_behind_a_cut()
     time.sleep(3)  # The others miss the site.
     expect(not eventually(lambda: result(office.offer(2, CAP)) == "sold_out", 5, 0.5), "a refunded cap is sold out")
-    is_sold_out = eventually(lambda: result(office.offer(3, line("mug", scope="south"))) == "sold_out", 10)
-    expect(is_sold_out, "a site's own item never sells out while another site is away")
+    mug = line("mug", scope="south")
+    expect(result(office.offer(3, mug)) == "none_now", "any till may have refunded a site's own item")
+    pending = office.offline().pend(4, mug)
+    answer = result(office.online().settlement(pending))
+    expect(answer == "none_now", f"while another site is away, a pending sale of a site's own item ends as {answer}")
 
 
 @mark.fixed("silent-refund")
@@ -46,7 +49,7 @@ def test_a_pending_sale_waits_for_that_refund() -> None:
     expect(answer == "confirmed", f"after a refund's receipt, a pending sale of its unit ends as {answer}")
 
 
-@mark.bug("silent-refund-own")
+@mark.fixed("silent-refund-own")
 def test_nor_is_a_sites_own_item_sold_out_that_a_silent_site_has_refunded() -> None:
     cluster = Cluster(is_proxied=True, tour=[1, 2, 3], north=[4, 5, 6], south=[1, 2, 3])
     office, desk = cluster.device("operator", "office", "south"), cluster.device("operator", "desk", "north")

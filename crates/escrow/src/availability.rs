@@ -125,6 +125,28 @@ impl Availability {
         }
     }
 
+    /// The same, with so many fewer units to be had, since they are for other customers. It does not say which.
+    pub fn less(mut self, units: u64) -> Self {
+        let (mut left, free) = (units, self.free.count);
+        for pool in [&mut self.free, &mut self.idle, &mut self.recalled] {
+            let taken = left.min(pool.count);
+            pool.count -= taken;
+            left -= taken;
+        }
+        self.out.count += free - self.free.count;
+        self
+    }
+
+    /// The same, with nothing to be expected of the recall that is under way.
+    pub fn without_recall(self) -> Self {
+        Self { recalled: Lent::default(), ..self }
+    }
+
+    /// The same, with "none now" for whatever is sold.
+    pub fn with_nothing_sold(self) -> Self {
+        Self { out: Lent { count: self.out.count.max(1), seats: (0..self.seats).into() }, ..self }
+    }
+
     /// How many units are free.
     pub fn free(&self) -> u64 {
         self.free.count

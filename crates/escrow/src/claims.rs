@@ -36,11 +36,19 @@ pub enum Outcome {
 impl Draft<'_> {
     /// Decides a claim.
     pub fn claim(&mut self, claimant: Claimant, claim: &Claim) -> Outcome {
-        self.claim_beside(claimant, claim, None)
+        self.claim_beside(claimant, claim, None, None)
     }
 
     /// The same, given what the other tills of the claimant's site want, if that is known.
-    pub fn claim_beside(&mut self, claimant: Claimant, claim: &Claim, neighbours: Option<Demand>) -> Outcome {
+    ///
+    /// The lowest units are granted first. But with a `turn`, those from it onwards are, and it moves past them.
+    pub fn claim_beside(
+        &mut self,
+        claimant: Claimant,
+        claim: &Claim,
+        neighbours: Option<Demand>,
+        turn: Option<&mut u64>,
+    ) -> Outcome {
         if self.item(&claim.item).is_none() {
             return Outcome::Refused(self.refusal_of_missing(&claim.item));
         }
@@ -63,7 +71,12 @@ impl Draft<'_> {
             Ok(wanted) => wanted,
             Err(refusal) => return Outcome::Refused(refusal),
         };
-        if let Some(units) = wanted.among(&item.free).filter(|units| !units.is_empty()) {
+        let turn = turn.filter(|_| matches!(wanted, Wanted::Any(_)));
+        let in_turn = turn.as_ref().and_then(|turn| wanted.among(&(&item.free - &(0..**turn).into())));
+        if let Some(units) = in_turn.or_else(|| wanted.among(&item.free)).filter(|units| !units.is_empty()) {
+            if let Some((turn, last)) = turn.zip(units.ranges().last()) {
+                *turn = last.end;
+            }
             let terms = if claim.for_later { Terms::Firm } else { Terms::ForNow };
             self.lend(claimant, &claim.item, claim.id, units, terms);
             self.book.tallies.stir(&claim.item);

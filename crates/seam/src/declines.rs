@@ -30,10 +30,11 @@ impl Declines {
         let refusal = refunds.amend((claim, *taken_at), refusal, read)?;
         let scope = Slice::parse_name(&claim.item).map_or(claim.scope, |(root, _)| root);
         let is_sites_own = scope == claimant.home && scope != current.topology.root;
-        if !refusal.is_shortage() || is_sites_own {
+        if refusal.is_shortage() && refunds.stranded.at_silent_sites.may_be_any() {
+            let is_put_off = claim.is_pending && !is_sites_own;
+            return Ok(Some(if is_put_off { Refusal::Unavailable } else { Refusal::NoneNow }));
+        } else if !refusal.is_shortage() || is_sites_own {
             return Ok(Some(refusal));
-        } else if refunds.stranded.at_silent_sites.may_be_any() {
-            return Ok(Some(if claim.is_pending { Refusal::Unavailable } else { Refusal::NoneNow }));
         }
         let due_at = *taken_at + tuning.peer_timeout * 3 / 2;
         if !claim.is_pending || due_at <= current.now {

@@ -7,7 +7,7 @@
 //!
 //! When only a few units come free, every router with a crowd would send a claim, and most of those customers would
 //! cross the backbone to hear "no". So the leader gives *credit* for them to no more far routers than there are units
-//! to spare, and the others leave the units alone for one turn.
+//! to spare, and the others leave the units alone for one turn. Between routers that report crowds, units go by [shares](super::shares).
 //!
 //! Such units are also *contested* for a few turns, in which the leader grants them only to prompt tills' customers.
 //! A slow till would take seconds to sell one or hand it back. And the pending sales of a site that has come back would
@@ -22,6 +22,7 @@ use seamline_core::{DeviceId, Moment, ServerId};
 use seamline_escrow::{Availability, Seating};
 
 use super::message::{RequestNumber, Update};
+use super::shares::Shares;
 
 /// How often a router with subscriptions hears from the leader at least, so that it notices a lost update.
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,6 +45,8 @@ pub(super) struct Publisher {
     items: BTreeMap<String, Topic>,
     /// The items that some router must be sent, whether or not they change.
     owed: BTreeSet<String>,
+    /// Those whose free units are allotted, each with when that lapses.
+    allotted: BTreeMap<String, Moment>,
     streams: BTreeMap<ServerId, Stream>,
 }
 
@@ -56,6 +59,7 @@ struct Topic {
     contested_until: Moment,
     /// The first few slow tills whose customers have asked since the last prompt till's.
     slow_tills: BTreeSet<DeviceId>,
+    shares: Shares,
 }
 
 #[derive(Default)]
@@ -66,6 +70,8 @@ struct Subscriber {
     is_owed: bool,
     /// Whether it has been sent what was last published, and has not asked for it afresh.
     is_in_step: bool,
+    /// How many free units it was last not shown.
+    hidden: u64,
 }
 
 /// All that goes to one router.
@@ -122,8 +128,8 @@ impl Publisher {
         let subscriber =
             self.items.entry(item.to_owned()).or_default().subscribers.entry(router).or_default();
         let is_in_step = subscriber.is_in_step && seats.is_none();
-        *subscriber =
-            Subscriber { since: now, seats: seats.unwrap_or(subscriber.seats), is_owed: true, is_in_step };
+        let seats = seats.unwrap_or(subscriber.seats);
+        *subscriber = Subscriber { since: now, seats, is_owed: true, is_in_step, ..*subscriber };
         self.owed.insert(item.to_owned());
     }
 
@@ -132,8 +138,29 @@ impl Publisher {
         self.streams.entry(router).or_default().decided_through = Some(number);
     }
 
+    /// Notes how many customers a router with a crowd has refused since it last said.
+    pub fn note_crowd(&mut self, now: Moment, router: ServerId, item: &str, refused: u32) {
+        self.items.get_mut(item).into_iter().for_each(|topic| topic.shares.report(now, router, refused));
+    }
+
+    pub fn note_grant(&mut self, router: ServerId, item: &str, units: u64) {
+        self.items.get_mut(item).into_iter().for_each(|topic| topic.shares.note_grant(router, units));
+    }
+
+    /// See [`Shares::turn`].
+    pub fn turn(&mut self, now: Moment, item: &str) -> Option<&mut u64> {
+        self.items.get_mut(item)?.shares.turn(now)
+    }
+
+    /// When an item must next be published, even if it has not changed.
+    pub fn due_at(&self) -> Option<Moment> {
+        self.allotted.values().copied().min()
+    }
+
     /// The items that must be published with the decision being drafted, even if it leaves them alone.
-    pub fn take_owed(&mut self) -> BTreeSet<String> {
+    pub fn take_owed(&mut self, now: Moment) -> BTreeSet<String> {
+        self.owed.extend(self.allotted.iter().filter(|(_, at)| **at <= now).map(|(item, _)| item.clone()));
+        self.allotted.retain(|_, at| now < *at);
         std::mem::take(&mut self.owed)
     }
 
@@ -145,11 +172,18 @@ impl Publisher {
         let change = (availability.seats > 0).then(|| availability.change_since(&topic.published));
         let near_routers = topic.subscribers.keys().filter(|router| self.near.contains(router)).count();
         let mut credits = availability.free().saturating_sub(near_routers as u64);
+        match topic.shares.allot(now, availability.free()) {
+            Some(lapses_at) => self.allotted.insert(item.to_owned(), lapses_at),
+            None => self.allotted.remove(item),
+        };
         topic.subscribers.retain(|&router, subscriber| {
+            let hidden = topic.shares.hidden_from(router);
             let is_near = self.near.contains(&router);
-            let has_credit = is_near || credits > 0;
+            let has_credit = is_near || credits > 0 || hidden.is_some();
             credits = credits.saturating_sub(u64::from(!is_near));
-            if !std::mem::take(&mut subscriber.is_owed) && !has_changed {
+            let hidden = hidden.unwrap_or(0);
+            let is_news = std::mem::replace(&mut subscriber.hidden, hidden) != hidden || has_changed;
+            if !std::mem::take(&mut subscriber.is_owed) && !is_news {
                 return true;
             }
             let unsent_seating = seating.as_ref().filter(|seating| seating.size() != subscriber.seats);
@@ -160,7 +194,7 @@ impl Publisher {
             let stream = self.streams.entry(router).or_default();
             stream.updates.push(Update {
                 item: item.to_owned(),
-                availability: change.unwrap_or(&availability).clone(),
+                availability: change.unwrap_or(&availability).clone().less(hidden),
                 is_change: change.is_some(),
                 seat_map: unsent_seating.map(|seating| seating.to_map()),
                 has_credit,

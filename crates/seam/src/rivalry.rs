@@ -11,10 +11,50 @@
 //! | has forced this epoch | more than half of the members, of which one has the scope |
 //! | is the epoch that this one has overruled | two of its three voters |
 //! | was overruled, and had been forced itself | one server, since a force keeps only the voters that are present |
+//!
+//! A force's majority can fall apart before it hears of the force, and one of it may then be all that the old voters lacked. So the
+//! forced epoch [restocks nothing](Overruling) until a majority has its charter.
+
+use std::collections::BTreeSet;
 
 use seamline_cluster::{Charter, ClusterMap, is_majority};
 use seamline_core::rights::{Claim, Refusal};
-use seamline_core::{Scope, ServerId};
+use seamline_core::{Scope, ServerId, Topology, fail_point};
+
+use super::leases::LEASE_TICKS;
+
+/// A forced epoch's wait until the voters that it has overruled call nothing sold. Once a majority has its charter, those voters either
+/// hear of it, or miss a majority. Either takes a moment, as does the end of any lease that they have given.
+pub(super) struct Overruling {
+    informed: BTreeSet<ServerId>,
+    /// They are counted once a majority is informed.
+    ticks_left: u32,
+}
+
+impl Overruling {
+    pub fn new() -> Self {
+        Self { informed: BTreeSet::new(), ticks_left: LEASE_TICKS }
+    }
+
+    pub fn note_informed(&mut self, server: ServerId) {
+        self.informed.insert(server);
+    }
+
+    /// The servers to ask whether they have the charter.
+    pub fn to_ask(&self, topology: &Topology) -> Vec<ServerId> {
+        let uninformed = topology.servers.keys().copied().filter(|server| !self.informed.contains(server));
+        uninformed.filter(|_| self.ticks_left == LEASE_TICKS).collect()
+    }
+
+    /// Lets a tick pass, and says whether the wait is over.
+    pub fn tick(&mut self, topology: &Topology) -> bool {
+        let is_known = self.ticks_left < LEASE_TICKS
+            || is_majority(topology, |server| self.informed.contains(&server))
+            || fail_point!("force-restocks-unheard");
+        self.ticks_left -= u32::from(is_known);
+        self.ticks_left == 0
+    }
+}
 
 pub(super) fn may_have_rival(
     scope: Scope,

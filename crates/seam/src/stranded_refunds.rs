@@ -10,7 +10,8 @@
 //!
 //! Either takes a moment to show, so the refusal of a pending sale, which is final, waits for that long.
 //!
-//! Silence does not count against a site's own items at its own tills, or no site with a dead uplink could sell out.
+//! Any till may refund any sale, so silence counts against a site's own items too. But their pending sales are declined as "none
+//! now", and at once. Otherwise every site would wait for one that is away.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -237,6 +237,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     tuning.recall_wait = dice.millis(0..=600);
     tuning.recall_timeout = dice.millis(1500..=2500);
     tuning.offer_interval = dice.millis(10..=200);
+    tuning.lease_customers = [1, 1, 2, 8][tuning.offer_interval.subsec_millis() as usize % 4];
     tuning.peer_timeout = dice.millis(700..=1500);
     tuning.scrub_bytes_per_s = tuning.copy_bytes_per_s;
     tuning

@@ -41,6 +41,13 @@ pub struct Lease {
     pub stock: Option<LeasedStock>,
 }
 
+impl Lease {
+    /// The answer that lets a device refuse nobody.
+    pub fn none(id: RequestId) -> Self {
+        Self { id, sold_for: Duration::ZERO, stock: None }
+    }
+}
+
 /// What can be had of an item through the device's server.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeasedStock {

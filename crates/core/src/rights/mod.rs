@@ -51,6 +51,8 @@
 //! | `$withdrawn/<writer>/<item>` | the item | a forced seam | the seats that an overruled epoch had withdrawn when it was last seen |
 //! | `$added/<item> <outcome's key>` | the item | a forced seam | the units that it added for one request |
 //! | `$backfilled/<prefix>` | any | the seam | true, once it has gone through those rows for what earlier formats did not record |
+//! | `$leased/<item>` | the item | the seam | true, while routers may hold leases on the item. Since format 36. |
+//! | `$silenced/<writer>` | any | a forced seam | true, once the voters that it has overruled can call nothing sold. Since format 36. |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
 //!
 //! A `<grant>` is `<holder>/<lender>/<number>/<incarnation>/<claim>/<scope>/<item>`.

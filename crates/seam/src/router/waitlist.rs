@@ -73,8 +73,8 @@ impl Waitlist {
         self.rounds.values().map(|round| round.at).min()
     }
 
-    pub fn add(&mut self, now: Moment, session: SessionId, item: &str, want: &Want) {
-        for seat in want.shortages() {
+    pub fn add(&mut self, now: Moment, session: SessionId, item: &str, shortages: Vec<Option<String>>) {
+        for seat in shortages {
             if self.places >= PLACES_MAX || (self.items.len() >= ITEMS_MAX && !self.has(item)) {
                 self.offers.push((session, item.to_owned(), seat));
                 continue;

@@ -60,6 +60,8 @@ struct Fleet {
     /// Whether the other voters have moved on to a later term.
     is_leader_replaced: bool,
     lost_answers: Vec<Answer>,
+    /// Whether routers report their crowds. No lease can be ended here, so the item must not sell out.
+    has_leases: bool,
 }
 
 struct Customer {
@@ -124,6 +126,7 @@ impl Fleet {
             is_leader_cut_off: false,
             is_leader_replaced: false,
             lost_answers: Vec::new(),
+            has_leases: false,
         };
         let changes = vec![(ITEM.into(), StockChange::Create(supply))];
         let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false, key: None };
@@ -235,6 +238,9 @@ impl Fleet {
         for (index, router) in self.routers.iter_mut().enumerate() {
             router.advance(now, None, |_| true);
             self.woken.extend(router.take_offers().into_iter().map(|(session, ..)| session.0 as usize));
+            if self.has_leases {
+                router.renew_leases(now);
+            }
             for batch in router.take_requests(now).1 {
                 self.forwarded +=
                     batch.iter().filter(|(_, request)| matches!(request, Request::Claim(..))).count();

@@ -117,3 +117,16 @@ fn an_earlier_releases_router_is_never_told_that_an_item_has_sold_through() {
     fleet.run(150);
     assert_eq!(fleet.lost_answers, [Answer::Refused(Refusal::NoneNow)]);
 }
+
+/// Some refund is always waiting for a far claim.
+#[test]
+fn no_refund_is_passed_over_for_good_while_crowds_share_a_stream_of_lower_ones() {
+    let mut trade = Trade::new();
+    trade.run(1000);
+    trade.fleet.has_leases = true;
+    trade.run(1000);
+    trade.fleet.post_return(0, |_| (STOCK - 1..STOCK).into(), false);
+    trade.run(1000);
+    let item = Item::from_rows(&trade.fleet.rows[&Item::key(ITEM)], std::iter::empty()).unwrap();
+    assert!(!item.free.is_empty() && !item.free.contains(STOCK - 1), "{:?}", item.free);
+}

@@ -3,9 +3,9 @@
 use super::Guard;
 use crate::scenes::{
     backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks, goodput,
-    hints, last_copies, last_units, latecomers, leads, legacies, lost_cuts, lost_regions, orders, outboxes,
-    outsiders, patience, pieces, plenty, pruning, rates, rebuilding, recoveries, restocks, schisms, shifts,
-    slow_sites, slowness, standstills, starved_leaders, thin_links, turns, voters,
+    hints, last_copies, last_units, latecomers, leads, leases, legacies, lost_cuts, lost_regions, orders,
+    outboxes, outsiders, patience, pieces, plenty, pruning, rates, rebuilding, recoveries, restocks, schisms,
+    shifts, slow_sites, slowness, standstills, starved_leaders, thin_links, turns, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -275,6 +275,20 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("replaced-leader-says-sold-out", restocks::nobody_hears_sold_out_from_a_leader_that_has_been_replaced, &[TrueRefusal]),
     // Nor from a cache that may be behind.
     Guard::scene("router-says-sold-out-unchecked", restocks::nobody_hears_sold_out_from_a_router_that_is_behind, &[TrueRefusal]),
+    // New stock waits until every lease on its item has ended.
+    Guard::scene("restock-outruns-a-lease", leases::new_stock_waits_out_a_silent_lease_whatever_the_clocks_do, &[TrueRefusal]),
+    // So does a refund.
+    Guard::scene("refund-outruns-a-lease", leases::so_does_a_refund, &[TrueRefusal]),
+    // A holder that does not answer is waited out.
+    Guard::scene("silent-lease-is-not-waited-out", leases::new_stock_waits_out_a_silent_lease_whatever_the_clocks_do, &[TrueRefusal]),
+    // A new leader ends the leases of the last.
+    Guard::scene("new-leader-ignores-leases", leases::a_new_leader_waits_out_the_leases_of_the_last, &[TrueRefusal]),
+    // An item's first lease waits until the row that tells of it is committed.
+    Guard::scene("lease-outruns-its-row", leases::no_lease_is_given_that_the_next_leader_could_miss, &[TrueRefusal]),
+    // A router that has let go takes no lease that it had asked for before.
+    Guard::scene("ended-lease-comes-late", leases::a_lease_that_comes_after_its_end_is_worth_nothing, &[TrueRefusal]),
+    // A forced epoch restocks nothing until a majority has its charter.
+    Guard::scene("force-restocks-unheard", restocks::old_voters_do_not_say_sold_out_if_a_force_loses_its_majority_at_once, &[TrueRefusal]),
     // The root refuses no claim that a router has sent it for lack of the item's listing.
     Guard::scene("new-item-is-unavailable", restocks::a_new_item_sells_although_the_tills_server_has_yet_to_hear_of_its_keeper, &[TrueRefusal]),
     // A till that was refused is told when units come back.

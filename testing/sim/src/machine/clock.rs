@@ -50,7 +50,7 @@ impl Clock {
         self.set_rate(TRUE_RATE_PERMILLE, now);
     }
 
-    fn set_rate(&mut self, rate_permille: u32, now: Duration) {
+    pub fn set_rate(&mut self, rate_permille: u32, now: Duration) {
         *self = Self { reading: self.read(now).0, set_at: now, rate_permille };
     }
 }

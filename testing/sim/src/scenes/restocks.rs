@@ -14,7 +14,7 @@ use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
 /// The customer's till is in the north, and the operator in the south. The item's seam has these voters.
-fn sold_out(voters: &[u16]) -> Verdict<World> {
+pub(super) fn sold_out(voters: &[u16]) -> Verdict<World> {
     sold_out_in(Plan::calm(2), voters)
 }
 
@@ -28,7 +28,7 @@ fn sold_out_in(mut plan: Plan, voters: &[u16]) -> Verdict<World> {
     Ok(world)
 }
 
-fn ask(world: &mut World) -> Verdict<Result<(), Refusal>> {
+pub(super) fn ask(world: &mut World) -> Verdict<Result<(), Refusal>> {
     ask_for(world, 0)
 }
 
@@ -218,27 +218,40 @@ fn but_not_while_the_dead_are_a_site_that_may_have_a_refund() {
     assert_eq!(answer, Err(Refusal::NoneNow));
 }
 
-/// In the known issues. Server 6 changes sides while its last report still counts for the force.
-#[test]
-#[should_panic(expected = "TrueRefusal")]
-fn old_voters_do_not_say_sold_out_if_a_force_loses_its_majority_at_once() {
+/// Server 6 changes sides while its last report still counts for the force. So the old voters miss no majority.
+#[cfg_attr(test, test)]
+pub(crate) fn old_voters_do_not_say_sold_out_if_a_force_loses_its_majority_at_once() -> Verdict {
     let (mut plan, north) = (Plan::calm(2), scope("north"));
     plan.stock = vec![Stock::new(0, north, false, 1)];
-    let mut world = stage(plan, 0).unwrap();
-    world.run_for(ms(10_000)).unwrap();
-    assert_eq!(ask(&mut world).unwrap(), Ok(()));
-    come_to_rest(&mut world).unwrap();
+    let mut world = stage(plan, 0)?;
+    world.run_for(ms(10_000))?;
+    assert_eq!(ask(&mut world)?, Ok(()));
+    come_to_rest(&mut world)?;
     for (device, server) in [(0, 1), (1, 4)] {
         world.handhelds[device].confined_to = Some(ServerId(server));
         world.take_offline(device, world.now);
     }
     world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5, 6]), false, FOR_GOOD);
-    world.run_for(ms(10_000)).unwrap();
+    world.run_for(ms(10_000))?;
 
     world.links.rejoin();
     world.links.divide(&ids(&[1, 2, 6]), &ids(&[3, 4, 5]), false, FOR_GOOD);
-    crate::usurping::force(&mut world, north, ServerId(3)).unwrap();
-    world.run_for(ms(10_000)).unwrap();
-    restock(&mut world).unwrap();
-    assert_eq!(ask(&mut world).unwrap(), Err(Refusal::NoneNow), "TrueRefusal");
+    crate::usurping::force(&mut world, north, ServerId(3))?;
+    world.run_for(ms(10_000))?;
+    world.with_app(1, |app| app.replenish(0))?;
+    let is_restocked = |world: &mut World| world.oracle.sales.stock[0].surely_gained() > 0;
+    let require_truth = |world: &mut World| {
+        let (was_restocked, answer) = (is_restocked(world), ask(world)?);
+        let is_false = was_restocked && answer == Err(Refusal::SoldOut);
+        Rule::TrueRefusal.require(!is_false, || "the old voters say sold out of new stock".to_owned())
+    };
+    world.run_for(ms(10_000))?;
+    require_truth(&mut world)?;
+
+    // The force has its majority back.
+    world.links.rejoin();
+    world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5, 6]), false, FOR_GOOD);
+    catch_moment(&mut world, "the item is restocked", is_restocked)?;
+    assert_eq!(ask(&mut world)?, Err(Refusal::NoneNow));
+    Ok(())
 }

@@ -39,7 +39,7 @@ impl World {
     }
 
     /// Tells the oracle which refunded units any server's books show to be free.
-    pub(super) fn note_freed_units(&mut self) {
+    pub fn note_freed_units(&mut self) {
         for books in self.oracle.sales.awaited_books() {
             let (key, prefixes) = (Item::key(&books.1), vec![rights::Page::prefix(&books.1)]);
             let read = Read { scope: books.0, keys: vec![key.clone()], prefixes, after: None };
