@@ -16,6 +16,7 @@ mod legs;
 mod page;
 mod reach;
 mod refusals;
+mod resales;
 mod run;
 mod sold_out;
 mod stock;

@@ -12,7 +12,7 @@ use super::figures::Figure;
 use super::reach::{Counting, Reach};
 use super::run::{GRACE_S, waiting};
 use super::stock::StockHistory;
-use super::{Arrivals, Report, Run, percentile_ms, ratio, share_of, sold_out, worst};
+use super::{Arrivals, Report, Run, percentile_ms, ratio, resales, share_of, sold_out, worst};
 use crate::timings::{Action, Answer, Reason, Source};
 use crate::workload::Harm;
 use crate::world::{Kind, Line};
@@ -26,6 +26,7 @@ pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     let stock = StockHistory::new(run);
     report.note("stranded_units_unknown_to_their_tills", stock.unknown_to_tills);
     sold_out::add_figures(run, &stock, report);
+    resales::add_figures(run, report);
     let mut requests = replay(run, &stock);
     requests.retain(|request| request.action.kind != Kind::Backlog);
     report.note(
@@ -79,7 +80,7 @@ pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     }
 }
 
-fn is_refused(action: &Action) -> bool {
+pub(super) fn is_refused(action: &Action) -> bool {
     action.confirmed_s > action.scheduled_s + GRACE_S
 }
 
@@ -127,7 +128,7 @@ fn due_refused_by_one_shop(requests: &[Request]) -> Option<f64> {
 }
 
 /// From a tap until some time after its reply.
-fn aftermath(action: &Action) -> Range<f64> {
+pub(super) fn aftermath(action: &Action) -> Range<f64> {
     action.scheduled_s..waiting(action).end + GRACE_S
 }
 

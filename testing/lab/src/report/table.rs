@@ -8,6 +8,9 @@ use serde::Serialize;
 
 use super::Run;
 use super::arrivals::{first_sightings, timed_gates};
+use super::reach::{Counting, Reach};
+use super::refusals::{aftermath, is_refused};
+use super::stock::StockHistory;
 use crate::timings::Action;
 use crate::world::{ActionId, DeviceIndex, Line};
 
@@ -31,17 +34,24 @@ struct Row {
     other_site: Option<usize>,
     /// The ranks of the items that were asked for or given back. `s7` is any seat of section 7.
     items: String,
+    /// For a request that was not served, whether every line had units until 5 s after the reply.
+    had_units: Option<bool>,
 }
 
 pub(super) fn write(run: &Run, output: impl Write) -> Result<()> {
     let mut table = csv::Writer::from_writer(output);
     let seen = sightings(run);
+    let requests =
+        || run.devices.iter().flat_map(|timings| timings.actions.iter().chain(&timings.turned_away));
+    let lines =
+        requests().filter(|action| is_refused(action)).flat_map(|action| &action.wanted).copied().collect();
+    let reach = Reach::new(&run.world.catalog, &StockHistory::new(run), &lines, Counting::SoldOrStranded);
     for timings in &run.devices {
         for (id, action) in timings.numbered() {
-            table.serialize(row(run, timings.device, action, seen.get(&id)))?;
+            table.serialize(row(run, &reach, timings.device, action, seen.get(&id)))?;
         }
         for customer in &timings.turned_away {
-            table.serialize(row(run, timings.device, customer, None))?;
+            table.serialize(row(run, &reach, timings.device, customer, None))?;
         }
     }
     Ok(table.flush()?)
@@ -59,7 +69,7 @@ fn sightings(run: &Run) -> HashMap<ActionId, (f32, f32)> {
     seen
 }
 
-fn row(run: &Run, device: DeviceIndex, action: &Action, seen_s: Option<&(f32, f32)>) -> Row {
+fn row(run: &Run, reach: &Reach, device: DeviceIndex, action: &Action, seen_s: Option<&(f32, f32)>) -> Row {
     let milliseconds = |seconds: f64| (seconds * 1e3).round() as i64;
     let wait_ms = |until_s: f64| until_s.is_finite().then(|| milliseconds(until_s - action.scheduled_s));
     let wanted = action.wanted.iter().map(|line| match line {
@@ -84,5 +94,7 @@ fn row(run: &Run, device: DeviceIndex, action: &Action, seen_s: Option<&(f32, f3
         source: format!("{:?}", action.source),
         other_site: action.other_site.map(|site| site.0),
         items: wanted.chain(returned).collect::<Vec<_>>().join(" "),
+        had_units: (is_refused(action) && !action.wanted.is_empty())
+            .then(|| reach.had_some(&action.wanted, &aftermath(action))),
     }
 }
