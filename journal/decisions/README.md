@@ -153,6 +153,7 @@
 - [Transfers and voids](transfers.md)
 - [Which limits are bugs, and which promises go back](true-documents.md)
 - [Two levels of lanes, for ten times the size](two-levels-of-lanes.md)
+- [A group takes two syncs](two-syncs-for-a-group.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
 - [Two Unicode spellings are one name](unicode-spellings.md)
 - [A name is unlimited or stocked, for good](unlimited-or-stocked.md)

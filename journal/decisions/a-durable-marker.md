@@ -16,3 +16,5 @@ With [the early upload undone](../bugs/K17-uploaded-before-its-last-sync.md), an
 A frame that follows the head's accounts for a later `ctime`, which mends disks-2 for those folders too. The first sync moves any earlier witness to a new file, after which no earlier backup matches it.
 
 **What was guessed wrong.** The first design took a false verdict to need a `chmod`. The witness's own write moves `ctime` too.
+
+**Since then** the marker [bears the witness](two-syncs-for-a-group.md) where the file system allows, which spares the third sync.

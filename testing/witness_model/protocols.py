@@ -63,6 +63,6 @@ PROTOCOLS = {
         edit="write:marker rename sync:named copy write:ring tell sync:ring finish",
     ),
     # One sync for every group.
-    "carrier-whose-copy-drops": Protocol(CARRIED, (*BY_ANY_LOSS, *BY_A_CARRIER), is_carrier=True),
+    "carrier-whose-copy-drops": Protocol(CARRIED, (*BY_ANY_LOSS, *BY_A_CARRIER), ("lost: power cut + snapshot",), is_carrier=True),
     "carrier-whose-copy-keeps": Protocol(CARRIED, BY_A_CARRIER, GHOSTS, is_carrier=True, copy_takes_last=True),
 }
