@@ -29,6 +29,11 @@ fn has_receipts(world: &mut World) -> bool {
     world.handhelds[TILL].status(world.now).is_some_and(|status| status.unreceived_groups == 0)
 }
 
+fn time_to_receipt(world: &mut World) -> Verdict<Duration> {
+    let sold_at = world.now;
+    catch_moment(world, "the sale has a receipt", has_receipts).map(|()| world.now - sold_at)
+}
+
 fn is_at_gate(world: &World, key: &str) -> bool {
     let view = world.handhelds[GATE].run.as_ref().expect("the gate is running").replica.view();
     view.entry(scope("north"), key).is_ok_and(|entry| entry.is_some())
@@ -54,9 +59,7 @@ pub(crate) fn a_sale_that_has_claimed_is_hurried_to_the_gates() -> Verdict {
     world.run_for(ms(10))?;
     put(&mut world, OTHER_TILL, "second", 10)?;
     catch_moment(&mut world, "the customer is served", |world| !has_receipts(world))?;
-    let sold_at = world.now;
-    catch_moment(&mut world, "the sale has a receipt", has_receipts)?;
-    let to_receipt = world.now - sold_at;
+    let to_receipt = time_to_receipt(&mut world)?;
     catch_moment(&mut world, "the gate has the next cut", |world| is_at_gate(world, "second"))?;
     let between_cuts = world.now - cut_at;
     Rule::Progress.require(to_receipt <= ms(100) && between_cuts <= ms(600), || {
@@ -64,7 +67,7 @@ pub(crate) fn a_sale_that_has_claimed_is_hurried_to_the_gates() -> Verdict {
     })
 }
 
-/// One till's claims keep a slow store in a turn for most of the time. Each sale then shares a batch with the next grant.
+/// One till's claims keep a slow store in a turn for most of the time.
 #[cfg_attr(test, test)]
 pub(crate) fn a_busy_store_hurries_no_sale() -> Verdict {
     let mut plan = one_item(1);
@@ -72,19 +75,13 @@ pub(crate) fn a_busy_store_hurries_no_sale() -> Verdict {
     let mut world = stage(plan, 0)?;
     gather(&mut world)?;
     machine(&mut world, LEADER).slowness = 300;
-    let mut batches_for = |sales: usize| -> Verdict<u64> {
-        let before = counters(&world).sealed_batches;
-        for _ in 0..sales {
-            let made = world.oracle.sales.made.len();
-            world.with_app(TILL, |app| app.insist(0, 1))?;
-            catch_moment(&mut world, "the customer is served", |world| world.oracle.sales.made.len() > made)?;
-            world.run_for(ms(10))?;
-        }
-        Ok(counters(&world).sealed_batches - before)
-    };
-    batches_for(20)?;
-    let batches = batches_for(40)?;
-    Rule::Quiet.require(batches <= 50, || format!("40 sales took {batches} batches"))
+    for _ in 0..30 {
+        let made = world.oracle.sales.made.len();
+        world.with_app(TILL, |app| app.insist(0, 1))?;
+        catch_moment(&mut world, "the customer is served", |world| world.oracle.sales.made.len() > made)?;
+    }
+    let wait = time_to_receipt(&mut world)?;
+    Rule::Quiet.require(wait >= ms(200), || format!("the last sale had its receipt after {wait:?}"))
 }
 
 /// Its store stands still while a neighbour takes in 600 kB, and a customer claims.
