@@ -140,7 +140,13 @@ impl StorePart {
         }
         self.follow_emptied();
         self.post.probe.enter(Phase::Devices);
-        let bulk_at = self.sessions.spend_credit(&mut self.seams, &current!(self, now))?;
+        // With fresh credit for each slice, an overloaded store would take in claims faster than it merged their sales.
+        let is_lap_over = self.agenda.lap_mail == 0;
+        let bulk_at = if is_lap_over {
+            self.sessions.spend_credit(&mut self.seams, &current!(self, now))?
+        } else {
+            None
+        };
         let is_searching =
             self.receipts.poll(&mut self.sessions, &mut self.seams, &mut self.log, &current!(self, now))?;
         self.collect();
