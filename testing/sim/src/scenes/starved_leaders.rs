@@ -27,7 +27,7 @@ struct Site {
 
 impl Site {
     fn open() -> Verdict<Self> {
-        let stock = vec![Stock::new(0, scope("north"), false, 1_000_000)];
+        let stock = vec![Stock::new(0, scope("north"), true, 2000)];
         let mut world = stage(Plan { stock, ..one_site(3, 4) }, 0)?;
         gather(&mut world)?;
         trade(&mut world, 3, |_| Ok(()))?;

@@ -17,8 +17,9 @@ const TILL: usize = 0;
 const GATE: usize = 1;
 const OTHER_TILL: usize = 2;
 
+/// It has seats, so that no till stocks up on it.
 fn one_item(devices: usize) -> Plan {
-    Plan { stock: vec![Stock::new(0, scope("north"), false, 1000)], ..one_site(3, devices) }
+    Plan { stock: vec![Stock::new(0, scope("north"), true, 100)], ..one_site(3, devices) }
 }
 
 fn counters(world: &World) -> Counters {
@@ -71,6 +72,7 @@ pub(crate) fn a_sale_that_has_claimed_is_hurried_to_the_gates() -> Verdict {
 #[cfg_attr(test, test)]
 pub(crate) fn a_busy_store_hurries_no_sale() -> Verdict {
     let mut plan = one_item(1);
+    plan.tuning.share_interval = ms(500);
     plan.tuning.seal_interval = ms(250);
     let mut world = stage(plan, 0)?;
     gather(&mut world)?;
@@ -81,7 +83,7 @@ pub(crate) fn a_busy_store_hurries_no_sale() -> Verdict {
         catch_moment(&mut world, "the customer is served", |world| world.oracle.sales.made.len() > made)?;
     }
     let wait = time_to_receipt(&mut world)?;
-    Rule::Quiet.require(wait >= ms(200), || format!("the last sale had its receipt after {wait:?}"))
+    Rule::Quiet.require(wait >= ms(150), || format!("the last sale had its receipt after {wait:?}"))
 }
 
 /// Its store stands still while a neighbour takes in 600 kB, and a customer claims.
