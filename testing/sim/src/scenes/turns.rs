@@ -68,22 +68,22 @@ pub(crate) fn a_sale_that_has_claimed_is_hurried_to_the_gates() -> Verdict {
     })
 }
 
-/// One till's claims keep a slow store in a turn for most of the time.
+/// Its shell has told it of two seconds in which it was in a turn for nine tenths of the time.
 #[cfg_attr(test, test)]
 pub(crate) fn a_busy_store_hurries_no_sale() -> Verdict {
     let mut plan = one_item(1);
-    plan.tuning.share_interval = ms(500);
     plan.tuning.seal_interval = ms(250);
     let mut world = stage(plan, 0)?;
     gather(&mut world)?;
-    machine(&mut world, LEADER).slowness = 300;
-    for _ in 0..30 {
-        let made = world.oracle.sales.made.len();
-        world.with_app(TILL, |app| app.insist(0, 1))?;
-        catch_moment(&mut world, "the customer is served", |world| world.oracle.sales.made.len() > made)?;
+    for _ in 0..400 {
+        let host = world.hosts.get_mut(&LEADER).and_then(|host| host.server.as_mut());
+        host.expect("the leader is running").note_store_turn(Duration::from_micros(4500));
+        world.run_for(ms(5))?;
     }
+    world.with_app(TILL, |app| app.insist(0, 1))?;
+    catch_moment(&mut world, "the customer is served", |world| !has_receipts(world))?;
     let wait = time_to_receipt(&mut world)?;
-    Rule::Quiet.require(wait >= ms(150), || format!("the last sale had its receipt after {wait:?}"))
+    Rule::Quiet.require(wait >= ms(150), || format!("the sale had its receipt after {wait:?}"))
 }
 
 /// Its store stands still while a neighbour takes in 600 kB, and a customer claims.
