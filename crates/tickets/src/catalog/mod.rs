@@ -19,7 +19,8 @@ pub(crate) use listing::TITLE_BYTES_MAX;
 pub(crate) use lookup::note_stocked;
 pub(crate) use pending::{complete_offer, completed, intent_of};
 use seamline_core::limits::{GROUP_EDITS_MAX, READ_TARGETS_MAX};
-use seamline_core::rights::{CATALOG_PREFIX, Item, Switch, catalog_prefix_of};
+use seamline_core::protocol::ReadError;
+use seamline_core::rights::{CATALOG_PREFIX, Item, Slice, Switch, catalog_prefix_of};
 use seamline_core::{Scope, Shape, spelling};
 use seamline_device::{
     Commit, Device, Error as DeviceError, StockChange, StockChanges, Transaction, View, Whose,
@@ -104,12 +105,11 @@ impl Catalog {
             self.check(scope, &changes).await?.pop().expect("there is an outcome for each change")?;
         if listing.unlimited != Some(true)
             && changes[item].unlimited.is_none()
-            && self.report(scope, item).await?.is_none()
+            && !self.has_stock(scope, item).await?
         {
             self.device.hear_all_receipts(Whose::Anyone).await?;
             let listings = self.fetch(scope, changes.keys()).await?;
-            if !listings.values().any(|it| it.unlimited == Some(true))
-                && self.report(scope, item).await?.is_none()
+            if !listings.values().any(|it| it.unlimited == Some(true)) && !self.has_stock(scope, item).await?
             {
                 return Err(Error::NoSuchItem(scope, item.to_owned()));
             }
@@ -207,10 +207,15 @@ impl Catalog {
         also: impl FnOnce(&mut Transaction<'_>) -> Result<(), DeviceError>,
     ) -> Result<Commit, E> {
         self.catch_up().await;
+        let mut census = Ok(());
         if !self.has_ever_had_stock(scope, item).await? {
-            self.device.hear_all_receipts(Whose::Anyone).await?;
+            census = self.device.hear_all_receipts(Whose::Anyone).await;
         }
         let fields = self.device.fetch(scope, &[], &[&catalog_prefix_of(item)]).await?.entries;
+        // No silent server can know of stock that an unlimited item has.
+        if !Listing::read_all(&fields).values().any(|listing| listing.unlimited == Some(true)) {
+            census?;
+        }
         let remove = |transaction: &mut Transaction<'_>| {
             fields.iter().try_for_each(|field| transaction.remove_seen(field))
         };
@@ -273,6 +278,30 @@ impl Catalog {
             }
             Ok(listings)
         })
+    }
+
+    /// Whether an item was created, and is not known to be deleted. Only its keeper knows of a deletion, and a silent keeper
+    /// is done without: sites go on selling their slices, and a deleted item's listing sells nothing.
+    async fn has_stock(&self, scope: Scope, item: &str) -> Result<bool, Error> {
+        for name in spellings(item) {
+            let Some(mut outline) = self.outline(scope, &name).await? else { continue };
+            if let Some(keeper) = outline.keeper {
+                match self.outline(keeper, &Slice::name(scope, &name)).await {
+                    Ok(kept) => outline = kept.unwrap_or(outline),
+                    Err(DeviceError::Read(ReadError::Unavailable(_))) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            if !outline.is_deleted() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn outline(&self, seam: Scope, name: &str) -> Result<Option<Item>, DeviceError> {
+        let entries = self.device.fetch(seam, &[&Item::key(name)], &[]).await?.entries;
+        Ok(entries.first().and_then(|head| Item::from_rows(&head.row, [])))
     }
 
     /// A deleted item counts, since the audit would raise an alarm if it were then sold with no stock.

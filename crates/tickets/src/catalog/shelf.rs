@@ -104,7 +104,7 @@ impl Catalog {
         Ok(seats)
     }
 
-    pub(super) async fn report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
+    async fn report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
         Ok(report_on_items(&self.device, scope, &spellings(item)).await?.pop())
     }
 
