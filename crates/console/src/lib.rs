@@ -37,6 +37,7 @@ mod lost_history;
 mod patrol;
 mod recent;
 mod recovery;
+mod regions;
 mod second_scans;
 mod stock;
 mod survey;
