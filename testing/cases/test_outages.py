@@ -4,7 +4,7 @@ import json
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, expect, line, result, until
+from cases.rig import CONTROL, Cluster, expect, line, result, seat, until
 
 SOUTH = (4, 5, 6)
 SHIRT = line("shirt", scope="tour")
@@ -52,3 +52,15 @@ def test_status_names_each_region_whose_loss_would_stop_the_others() -> None:
     expect(warned() == ['region "a"'], "nothing says that one region has most of the root's voters")
     cluster.must("cluster", "move-scope", "tour", "--hosts", "1,3,4")
     expect(not warned(), "the warning outlives its cause")
+
+
+@mark.fixed("weekend-5")
+@mark.parametrize("scope", ["south", "depot"])
+def test_all_of_an_item_that_is_created_during_an_outage_sells(scope: str) -> None:
+    cluster = Cluster(is_proxied=True, spares=[7], **{scope: list(SOUTH)})  # type: ignore[arg-type]
+    office = cluster.office()
+    lose_the_south(cluster)
+    office.ask("create_items", scope="tour", items=[{"item": "hall", "seats": [["1A", "1B"]]}, {"item": "shirt", "count": 1000}], timeout_ms=60_000)
+    assert office.syncs()
+    answers = [office.offer(1, seat("1A", "hall", scope="tour")), office.offer(2, SHIRT | {"count": 900})]
+    expect([result(answer) for answer in answers] == ["confirmed"] * 2, answers)
