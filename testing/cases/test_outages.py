@@ -4,7 +4,7 @@ import json
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, expect, line, result, seat, until
+from cases.rig import CONTROL, Cluster, eventually, expect, line, result, run, seat, until
 
 SOUTH = (4, 5, 6)
 SHIRT = line("shirt", scope="tour")
@@ -64,3 +64,53 @@ def test_all_of_an_item_that_is_created_during_an_outage_sells(scope: str) -> No
     assert office.syncs()
     answers = [office.offer(1, seat("1A", "hall", scope="tour")), office.offer(2, SHIRT | {"count": 900})]
     expect([result(answer) for answer in answers] == ["confirmed"] * 2, answers)
+
+
+@mark.fixed("weekend-4")
+def test_a_till_that_has_sold_only_its_sites_items_ends_its_shift_with_no_uplink() -> None:
+    cluster = Cluster(is_proxied=True, north=list(SOUTH))
+    cluster.office(entry=5000)
+    till = cluster.device("till")
+    till.close().open()
+    lose_the_south(cluster)
+    till.sell(1, line("entry"))
+    till.ask("hand_back")
+    expect(till.syncs(40), "the end of its shift waits for the root")
+
+
+@mark.fixed("weekend-4")
+@mark.parametrize("is_killed", [False, True])
+def test_a_shift_waits_for_a_seam_that_may_have_its_claim_but_the_next_shift_syncs(is_killed: bool) -> None:
+    cluster = Cluster(is_proxied=True, north=list(SOUTH))
+    cluster.office(entry=5000).create("shirt", 5, "tour")
+    till = cluster.device("till")
+    till.sell(1, SHIRT)
+    till.kill() if is_killed else till.close()
+    cluster.split([1, 2, 3], SOUTH)
+    till.open().ask("hand_back")
+    assert "error" in till.attempt("sync", timeout_ms=5000), "the shift ended without the root's word"
+    expect(eventually(lambda: "shift" in str(till.status("waiting_for")), 40), "its status does not say what it waits for")
+    till.sell(2, line("entry"))
+    expect(till.syncs(40) and till.close().open().syncs(40), "it does not sync in its next shift")
+
+
+@mark.fixed("weekend-4")
+def test_a_shift_waits_only_for_the_stock_scopes_that_keep_what_it_claimed() -> None:
+    cluster = Cluster(is_proxied=True, spares=[*SOUTH, 7], south=[1, 2, 3])
+    office = cluster.office("tour", cap=5)
+    cluster.must("cluster", "add-scope", "depot", "--hosts", "4,5,6", "--stock")
+    cluster.hosts["depot"] = list(SOUTH)
+    cluster.wait_until_well()
+    office.create("shirt", 5, "tour")
+    lucky, unlucky = cluster.device("till", "lucky"), cluster.device("till", "unlucky")
+    lucky.sell(1, line("cap", scope="tour"))
+    unlucky.sell(2, SHIRT)
+    cluster.split([1, 2, 3, 7], SOUTH)
+    unlucky.ask("hand_back")
+    lucky.ask("hand_back")
+    expect(lucky.syncs(40), "it waits for a stock scope that never had a claim of its")
+    assert "error" in unlucky.attempt("sync", timeout_ms=5000), "the shift ended without its keeper's word"
+    moved = run(cluster.binary, "move", "--data", lucky.close().folder, "--token", cluster.token("lucky-2", "till", "south"), *cluster.network.proxy("lucky"))
+    moved.must()
+    cluster.heal()
+    assert unlucky.syncs()

@@ -77,6 +77,11 @@ impl HolderEpoch {
         self.id != stored.id && !unstruck.is_some_and(|witness| stored.is_abreast_of(witness))
     }
 
+    /// How many runs came before this one. No claim leaves a run until that is saved.
+    pub fn earlier_runs(&self) -> u64 {
+        self.earlier_runs
+    }
+
     /// Above every id that an earlier run can have used.
     pub fn first_claim(&self) -> ClaimId {
         ClaimId(self.earlier_runs << CLAIM_BITS_PER_RUN)

@@ -589,6 +589,21 @@ impl<S: Storage> Replica<S> {
         self.wallet.is_cancelling()
     }
 
+    /// The same, unless the app has asked for stock since. A device that sells again is not about to be put away.
+    pub(crate) fn is_being_put_away(&self) -> bool {
+        self.is_ending_shift() && !self.wallet.is_in_shift()
+    }
+
+    /// The seams that have yet to answer the end of a shift.
+    pub(crate) fn awaited_lenders(&self) -> Vec<Scope> {
+        self.wallet.awaited_lenders()
+    }
+
+    /// Call it before a close. It spares the next run's end of a shift the seams that have had no claim.
+    pub fn stop_claiming(&mut self) {
+        self.wallet.stop_claiming(&mut self.io, self.topology.root);
+    }
+
     /// Runs a transaction, and commits it in one group with the row that shows `pending`.
     pub fn defer<T, E: From<Error>>(
         &mut self,

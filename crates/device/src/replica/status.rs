@@ -71,6 +71,9 @@ pub enum WaitingFor {
     /// A host of the home that it has moved from, to take the edits that it made there.
     #[display("a server of the site that it has moved from")]
     FormerHome,
+    /// A seam that may have one of its claims, to say that no more rights are on their way.
+    #[display("a seam to answer the end of its shift")]
+    ShiftEnd,
 }
 
 impl Status {

@@ -333,7 +333,7 @@ impl Device {
     /// a right, so until then the units are stranded.
     ///
     /// That receipt, like [`Self::sync`], also waits until the seams have said that no more rights are on their
-    /// way, and any that were have gone back. A basket that is still waiting may be refused as unavailable. Pending
+    /// way, and any that were have gone back. A sync stops waiting for that once the device asks for stock again. A basket that is still waiting may be refused as unavailable. Pending
     /// transactions go on claiming, so let [`Self::pendings`] empty first, or their units wait for the next opening.
     pub async fn end_shift(&self) -> Result<Commit, Error> {
         Ok(self.saved(self.shared().call(Replica::end_shift)).await?.ending_shift())

@@ -307,6 +307,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("shift-forgets-earlier-runs", shifts::a_shift_ends_with_what_the_last_run_claimed_at_another_site, &[NoLeak]),
     // Such a claim waits until the disk has its site.
     Guard::scene("claim-outruns-its-entry", shifts::a_shift_ends_with_what_was_claimed_just_before_a_power_cut, &[NoLeak]),
+    // After a crash, it cancels at every seam that may keep one of the root's items.
+    Guard::scene("crash-forgets-root-claims", shifts::a_shift_ends_with_what_the_last_run_claimed_at_a_stock_scope, &[NoLeak]),
+    // It does without only those stock scopes that keep nothing that it claimed.
+    Guard::scene("shift-ends-without-the-keeper", shifts::a_shift_waits_for_the_keeper_of_what_was_claimed, &[NoLeak]),
     // A site that has cancelled leaves the list, so that later shifts can end without it.
     Guard::scene("cancelled-site-stays-listed", shifts::a_site_is_not_awaited_again_once_it_has_cancelled, &[Progress]),
     // Also with the lines that a server comes to in a later turn.

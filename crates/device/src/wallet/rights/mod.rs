@@ -1,6 +1,7 @@
 //! What the wallet holds, what it asks for, and who is waiting. All in memory, and all
 //! rebuilt from the view after a restart, so that a refusal touches no disk.
 
+mod claimed;
 mod claims;
 mod demand;
 mod holdings;
@@ -11,6 +12,7 @@ mod shortages;
 mod till;
 mod top_ups;
 
+pub(super) use claimed::Claimed;
 pub(super) use claims::RESEND_INTERVAL;
 pub use demand::{Expect, Forecast};
 pub(crate) use demand::{Forecasts, Marks};
