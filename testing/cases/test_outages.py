@@ -4,7 +4,7 @@ import json
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, eventually, expect, line, result, run, seat, until
+from cases.rig import CONTROL, Cluster, eventually, expect, line, result, run, seat, sync, until
 
 SOUTH = (4, 5, 6)
 SHIRT = line("shirt", scope="tour")
@@ -18,13 +18,14 @@ def lose_the_south(cluster: Cluster) -> None:
 @mark.fixed("weekend-1")
 @mark.parametrize("scope", ["south", "depot"])
 def test_an_item_is_repriced_closed_and_deleted_while_a_site_or_its_keeper_is_silent(scope: str) -> None:
-    cluster = Cluster(is_proxied=True, spares=[7], **{scope: list(SOUTH)})  # type: ignore[arg-type]
+    cluster = Cluster(is_proxied=True, spares=[7], **{scope: list(SOUTH)})
     office, till = cluster.office("tour", shirt=5000), cluster.device("till")
     office.ask("set_item", scope="tour", item="water", unlimited=True)
     lose_the_south(cluster)
-    answers = [office.attempt("set_item", scope="tour", item="shirt", timeout_ms=60_000, **change) for change in ({"price": 1500}, {"closed": True})]
+    changes = [{"price": 1500}, {"closed": True}]
+    answers = [office.attempt("set_item", scope="tour", item="shirt", timeout_ms=60_000, **change) for change in changes]
     answers.append(office.attempt("delete_item", scope="tour", item="water", timeout_ms=60_000))
-    expect(all("error" not in answer for answer in answers), answers)
+    expect(all("error" not in answer for answer in answers), str(answers))
     assert office.syncs() and till.syncs()
     expect(result(till.offer(1, SHIRT)) == "closed", "the shirt still sells")
 
@@ -50,20 +51,21 @@ def test_status_names_each_region_whose_loss_would_stop_the_others() -> None:
 
     cluster = Cluster(regions="aabcd", spares=[4, 5])
     expect(warned() == ['region "a"'], "nothing says that one region has most of the root's voters")
-    cluster.must("cluster", "move-scope", "tour", "--hosts", "1,3,4")
+    cluster.must("cluster", "move", "tour", "--to", "1,3,4")
     expect(not warned(), "the warning outlives its cause")
 
 
 @mark.fixed("weekend-5")
 @mark.parametrize("scope", ["south", "depot"])
 def test_all_of_an_item_that_is_created_during_an_outage_sells(scope: str) -> None:
-    cluster = Cluster(is_proxied=True, spares=[7], **{scope: list(SOUTH)})  # type: ignore[arg-type]
+    cluster = Cluster(is_proxied=True, spares=[7], **{scope: list(SOUTH)})
     office = cluster.office()
     lose_the_south(cluster)
-    office.ask("create_items", scope="tour", items=[{"item": "hall", "seats": [["1A", "1B"]]}, {"item": "shirt", "count": 1000}], timeout_ms=60_000)
+    items = [{"item": "hall", "seats": [["1A", "1B"]]}, {"item": "shirt", "count": 1000}]
+    office.ask("create_items", scope="tour", items=items, timeout_ms=60_000)
     assert office.syncs()
     answers = [office.offer(1, seat("1A", "hall", scope="tour")), office.offer(2, SHIRT | {"count": 900})]
-    expect([result(answer) for answer in answers] == ["confirmed"] * 2, answers)
+    expect([result(answer) for answer in answers] == ["confirmed"] * 2, str(answers))
 
 
 @mark.fixed("weekend-4")
@@ -110,7 +112,44 @@ def test_a_shift_waits_only_for_the_stock_scopes_that_keep_what_it_claimed() -> 
     lucky.ask("hand_back")
     expect(lucky.syncs(40), "it waits for a stock scope that never had a claim of its")
     assert "error" in unlucky.attempt("sync", timeout_ms=5000), "the shift ended without its keeper's word"
-    moved = run(cluster.binary, "move", "--data", lucky.close().folder, "--token", cluster.token("lucky-2", "till", "south"), *cluster.network.proxy("lucky"))
-    moved.must()
+    token = cluster.token("lucky-2", "till", "south")
+    run(cluster.binary, "move", "--data", lucky.close().folder, "--token", token, *cluster.network.proxy("lucky")).must()
     cluster.heal()
     assert unlucky.syncs()
+
+
+@mark.fixed("weekend-1")
+def test_a_report_names_a_silent_site_and_counts_none_of_its_units_as_free() -> None:
+    cluster = Cluster(is_proxied=True, spares=[7], south=list(SOUTH))
+    office, desk = cluster.office("tour", shirt=5000, hall=["1A", "1B"], cap=3), cluster.device("operator", "desk", "south")
+    desk.sell(1, SHIRT)
+    desk.hold("hall", scope="tour", seats=["1A"])
+    sync(desk, office)
+    cluster.split([1, 2, 3, 7], SOUTH)
+    assert result(office.attempt("stock", scope="tour", item="shirt", timeout_ms=60_000)) == "unavailable"
+
+    answer = office.attempt("stock", scope="tour", partial=True, touched=True, timeout_ms=60_000)
+    expect("items" in answer, str(answer))
+    hall, shirt = answer["items"]
+    assert (hall["missing"], hall["free"], hall["held"], hall["unknown"]) == (["south"], 1, 1, 0)
+    assert shirt["missing"] == ["south"] and shirt["unknown"] > 1000 and shirt["free"] + shirt["unknown"] == 5000
+    cap, _, shelved = office.ask("items", scope="tour", partial=True, timeout_ms=60_000)["items"]
+    assert "missing" not in cap and (shelved["free"], shelved["unknown"]) == (shirt["free"], shirt["unknown"])
+    assert office.ask("seat_map", scope="tour", item="hall", partial=True, timeout_ms=60_000)["missing"] == ["south"]
+
+    cluster.kill(*SOUTH)
+    assert not cluster.command("status", "item", "tour", "shirt", "--json").worked
+    assert "PARTIAL: shirt lacks the books of south" in cluster.must("status", "stock", "tour")
+    assert cluster.console("/api/item?scope=tour&item=shirt&partial=true")["unknown"] == shirt["unknown"]
+
+
+@mark.fixed("weekend-1")
+def test_a_report_with_a_silent_keeper_shows_nothing_as_free() -> None:
+    cluster = Cluster(is_proxied=True, spares=[7], depot=list(SOUTH))
+    office = cluster.office("tour", hall=["1A", "1B"])
+    office.sell(1, seat("1A", "hall", scope="tour"))
+    cluster.split([1, 2, 3, 7], SOUTH)
+    answer = office.attempt("stock", scope="tour", item="hall", partial=True, timeout_ms=60_000)
+    expect("items" in answer, str(answer))
+    assert [(it["missing"], it["free"], it["sold"], it["unknown"]) for it in answer["items"]] == [(["depot"], 0, 0, 2)]
+    assert result(office.attempt("seat_map", scope="tour", item="hall", partial=True, timeout_ms=60_000)) == "unavailable"

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use seamline_device::{Need, Scope, SeatMap, StockChange, StockChanges, Supply, Want};
+use seamline_device::{IfSilent, Need, Scope, SeatMap, StockChange, StockChanges, Supply, Want};
 use seamline_tickets::{Customer, Drawer, Listing, Money, Name, Offer, SaleName};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -60,11 +60,12 @@ pub enum Op {
     SetItem(SetItem),
     DeleteItem(ItemName),
     Items(ItemPage),
-    SeatMap(ItemName),
+    SeatMap(ItemQuery),
     Stock {
         scope: Option<Scope>,
         item: Option<String>,
         touched: Option<bool>,
+        partial: Option<bool>,
     },
     HeldBy {
         scope: Option<Scope>,
@@ -279,6 +280,11 @@ pub struct SetItem {
     pub change: Listing,
 }
 
+/// What a request's `partial` asks for.
+pub(crate) fn if_silent(partial: Option<bool>) -> IfSilent {
+    IfSilent::from_flag(partial == Some(true))
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ItemName {
@@ -288,9 +294,18 @@ pub struct ItemName {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct ItemQuery {
+    pub scope: Option<Scope>,
+    pub item: String,
+    pub partial: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ItemPage {
     pub scope: Option<Scope>,
     pub after: Option<String>,
+    pub partial: Option<bool>,
 }
 
 #[derive(Deserialize)]

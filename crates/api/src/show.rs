@@ -108,7 +108,13 @@ pub fn holdings(holder: HolderId, holdings: Vec<Holding>) -> Value {
     json!({ "holder": holder.to_string(), "rights": list(holdings, right) })
 }
 
+/// The fields that only a partial report has.
+pub fn gaps(ItemReport { unknown, missing, .. }: &ItemReport) -> Value {
+    if missing.is_empty() { json!({}) } else { json!({ "unknown": unknown, "missing": missing }) }
+}
+
 pub fn report(report: ItemReport) -> Value {
+    let gaps = gaps(&report);
     let holder = |HolderUnits { holder, device, name, home, units }| json!({ "holder": holder.to_string(), "device": device.to_string(), "name": name, "home": home, "units": units });
     let ItemReport {
         scope,
@@ -124,11 +130,12 @@ pub fn report(report: ItemReport) -> Value {
         alarms,
         ..
     } = report;
-    json!({
+    let figures = json!({
         "scope": scope, "item": item, "stock": stock, "free": free, "held": held, "sold": sold, "frozen": frozen,
         "free_units": free_units, "frozen_units": frozen_units,
         "holders": list(holders, holder), "alarms": list(alarms, holder),
-    })
+    });
+    merged(figures, gaps)
 }
 
 pub fn answer(answer: Answer) -> Value {

@@ -2,7 +2,7 @@
 
 import { ago, ask, card, controls, count, deviceLink, heading, leftOut, link, live, make, money, note, state, table } from "./draw.js";
 
-const PARTS = ["sold", "stranded", "held", "frozen", "free"];
+const PARTS = ["sold", "stranded", "held", "frozen", "unknown", "free"];
 const SEAT_STATES = { ".": "free", h: "held", "!": "stranded", "*": "frozen", "#": "sold", "-": "withdrawn" };
 const GLANCE_ITEMS = 6;
 const SEAT_PITCH_MAX = 64;
@@ -20,14 +20,14 @@ export function stock({ signal, cluster }, { item, ...filter }) {
   const list = card(
     heading("Items"),
     controls("stock", filter, { name: "scope", options }, "Part of a name"),
-    live(signal, ["items", filter], ({ items, listings, next }) => [
+    live(signal, ["items", { ...filter, partial: true }], ({ items, listings, next }) => [
       itemTable(items, listings, filter, item),
       make(".pager",
         filter.after && link("stock", { ...filter, after: "" }, "First"),
         next && link("stock", { ...filter, after: next }, "Next"))]),
     filter.search && elsewhere(signal, filter));
   const chosen = item
-    ? live(signal, ["item", { scope: filter.scope, item }], (it) => [...picture(it, filter.scope), ...holders(it)])
+    ? live(signal, ["item", { scope: filter.scope, item, partial: true }], (it) => [...picture(it, filter.scope), ...holders(it)])
     : note("Choose an item to see its seats, and who holds it.");
   return [make(".columns", list, make(item ? "section.card.foremost" : "section.card.wide", chosen))];
 }
@@ -58,19 +58,19 @@ export function glance(signal, cluster) {
   const scope = firstSite(cluster);
   const stack = make(".stack", card(
     heading(link("stock", { scope }, "Stock"), `the first items of ${scope}`),
-    live(signal, ["items", { scope }], ({ items, listings }) => itemTable(items.slice(0, GLANCE_ITEMS), listings, { scope }))));
+    live(signal, ["items", { scope, partial: true }], ({ items, listings }) => itemTable(items.slice(0, GLANCE_ITEMS), listings, { scope }))));
   const addSeatMap = ({ items }) => {
     const [largest] = items.filter((item) => item.seated).sort((one, other) => other.stock - one.stock);
-    if (largest) stack.prepend(card(live(signal, ["item", { scope, item: largest.item }], (it) => picture(it, scope))));
+    if (largest) stack.prepend(card(live(signal, ["item", { scope, item: largest.item, partial: true }], (it) => picture(it, scope))));
   };
   // The list beside it says what went wrong.
-  ask("items", { scope }, signal).then(addSeatMap, () => {});
+  ask("items", { scope, partial: true }, signal).then(addSeatMap, () => {});
   return stack;
 }
 
 function itemTable(items, listings, filter, chosen) {
   const figure = (part, tone) => (item) => make(item[part] ? `span${tone}` : "span.faint", item.unlimited ? "–" : count(item[part]));
-  return table(items, [
+  return [table(items, [
     ["Item", ({ item }) => [link("stock", { ...filter, item }, make(item === chosen ? "span.chosen" : "span", item)), terms(listings, item)]],
     ["~", bar],
     ["#Free", figure("free", "")],
@@ -78,20 +78,24 @@ function itemTable(items, listings, filter, chosen) {
     ["#Stranded", figure("stranded", ".warn")],
     ["#Sold", figure("sold", "")],
     ...(items.some((item) => item.frozen) ? [["#Frozen", figure("frozen", "")]] : []),
-  ], "No item matches.");
+    ...(items.some((item) => item.unknown) ? [["#Unknown", figure("unknown", ".warn")]] : []),
+  ], "No item matches."), gaps(items)];
 }
+
+const gaps = (items) => leftOut("These figures lack what was sold at the silent", [...new Set(items.flatMap((item) => item.missing))]);
 
 const bar = (item) => item.unlimited ? make("span.faint", "unlimited") : make(".bar", PARTS.map((part) => make(`.${part}`, { style: `flex: ${item[part]}` })));
 
 function picture(item, scope) {
   if (item.unlimited) return [heading(link("stock", { scope, item: item.item }, item.item), `${scope}, unlimited`), terms(item.listings, item.item)];
   const figures = { ...item, withdrawn: item.rows.reduce((sum, row) => sum + row.states.split("-").length - 1, 0) };
-  const parts = [...PARTS.toReversed(), "withdrawn"].filter((part) => !["frozen", "withdrawn"].includes(part) || figures[part]);
+  const parts = [...PARTS.toReversed(), "withdrawn"].filter((part) => !["frozen", "unknown", "withdrawn"].includes(part) || figures[part]);
   return [
     heading(link("stock", { scope, item: item.item }, item.item), `${scope}, ${count(item.stock)} ${item.seated ? "seats" : "units"}`),
     terms(item.listings, item.item),
     make(".legend", parts.map((part) => make("span", make(`i.${part}`), part, make("b", count(figures[part]))))),
-    item.seated ? seatMap(item.rows) : make("p", bar(item)),
+    item.rows.length > 0 ? seatMap(item.rows) : make("p", bar(item)),
+    gaps([item]),
   ];
 }
 

@@ -95,7 +95,7 @@ impl Console {
     pub(crate) async fn whereabouts(self: &Arc<Self>, search: &str) -> Result<Whereabouts, Error> {
         let scopes = Vec::from_iter(self.roll_call().await?.scopes());
         let look_in = |scope| async move {
-            let filter = ItemFilter { scope, search: search.to_owned(), after: None };
+            let filter = ItemFilter { scope, search: search.to_owned(), after: None, partial: true };
             (scope, self.items(&filter).await)
         };
         let mut answers = stream::iter(scopes).map(look_in).buffered(SCOPES_AT_ONCE);

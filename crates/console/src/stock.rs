@@ -3,6 +3,7 @@
 //! The console adds one distinction. Units are *stranded* if no recall can reach their holder now: its device is not
 //! connected, or is barred, or has begun a new life. They may have been sold, so only an operator frees them.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use seamline_core::protocol::{Page, Read};
 use seamline_core::rights::{self, ITEM_PREFIX, Item, SeatMap, Slice};
 use seamline_core::{Entry, Scope, ServerId, Units, codec};
 use seamline_server::{Finding, Inquiry, Search, Sieve};
-use seamline_stock_report::{HolderUnits, ItemReport, RowSource, report_on_items};
+use seamline_stock_report::{HolderUnits, IfSilent, ItemReport, RowSource, report_on_items};
 use serde::{Deserialize, Serialize};
 
 use crate::devices::Fleet;
@@ -29,6 +30,9 @@ pub struct ItemFilter {
     pub search: String,
     /// Only names after this one.
     pub after: Option<String>,
+    /// Whether to name silent scopes in [`ItemRow::missing`], rather than fail.
+    #[serde(default)]
+    pub partial: bool,
 }
 
 /// Some items, in order of name.
@@ -40,7 +44,7 @@ pub struct ItemPage {
     pub next: Option<String>,
 }
 
-/// One item: `stock = free + held + stranded + sold + frozen`.
+/// One item: `stock = free + held + stranded + sold + frozen + unknown`.
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct ItemRow {
     /// Its name.
@@ -61,6 +65,10 @@ pub struct ItemRow {
     pub sold: u64,
     /// What may have been sold after the backup that the cluster was restored from.
     pub frozen: u64,
+    /// What is with the `missing` scopes, which may have lent or sold it.
+    pub unknown: u64,
+    /// In a partial report, the silent scopes that have a part of its books.
+    pub missing: BTreeSet<Scope>,
 }
 
 /// One item, in full.
@@ -110,6 +118,10 @@ impl RowSource for Console {
         Ok(entries_of(read.scope, self.page(read.scope, Inquiry::Read(read.clone())).await?))
     }
 
+    fn is_silence(error: &Error) -> bool {
+        matches!(error, Error::Unserved(_))
+    }
+
     async fn fetch_from_one_cut(&self, read: Read) -> Result<Vec<Entry>, Error> {
         self.read_from_one_cut(self.roll_call().await?.hosts(read.scope)?, read).await
     }
@@ -152,8 +164,10 @@ impl Console {
         let mut names = self.item_names(filter, PAGE_ITEMS + 1).await?;
         let next = (names.len() > PAGE_ITEMS).then(|| names[PAGE_ITEMS - 1].clone());
         names.truncate(PAGE_ITEMS);
-        let (reports, fleet) =
-            tokio::try_join!(report_on_items(&**self, filter.scope, &names), self.fleet())?;
+        let (reports, fleet) = tokio::try_join!(
+            report_on_items(&**self, filter.scope, &names, IfSilent::from_flag(filter.partial)),
+            self.fleet()
+        )?;
         let mut items = Vec::from_iter(reports.iter().map(|report| ItemRow::new(report, &fleet)));
         let unstocked = names.iter().filter(|name| reports.iter().all(|report| report.item != **name));
         let unlimited = match self.unlimited(filter.scope, unstocked.map(String::as_str).collect()).await {
@@ -169,19 +183,29 @@ impl Console {
         Ok(ItemPage { items, next })
     }
 
-    /// Shows one item.
-    pub async fn item(self: &Arc<Self>, scope: Scope, item: &str) -> Result<ItemDetail, Error> {
+    /// Shows one item. See [`ItemFilter::partial`].
+    pub async fn item(
+        self: &Arc<Self>,
+        scope: Scope,
+        item: &str,
+        partial: bool,
+    ) -> Result<ItemDetail, Error> {
         let names = [item.to_owned()];
         let seats = Read { scope, keys: vec![SeatMap::key(item)], prefixes: Vec::new(), after: None };
-        let (mut reports, mut seats, fleet) =
-            tokio::try_join!(report_on_items(&**self, scope, &names), self.read_all(seats), self.fleet())?;
+        let (mut reports, mut seats, fleet) = tokio::try_join!(
+            report_on_items(&**self, scope, &names, IfSilent::from_flag(partial)),
+            self.read_all(seats),
+            self.fleet()
+        )?;
         let Some(report) = reports.pop() else {
             let sums = self.unlimited(scope, vec![item]).await?.pop().map(ItemRow::unlimited);
             let sums = sums.ok_or_else(|| Error::UnknownItem(scope, item.to_owned()))?;
             return Ok(ItemDetail { sums, holder_count: 0, holders: Vec::new(), rows: Vec::new() });
         };
+        // Only the keeper knows of any seat.
+        let has_seats = report.seated && !report.missing.contains(&report.keeper);
         let mut withdrawn = Units::default();
-        if report.seated {
+        if has_seats {
             let name = if report.keeper == scope { item.to_owned() } else { Slice::name(scope, item) };
             let (keys, prefixes) = (vec![Item::key(&name)], vec![rights::Page::prefix(&name)]);
             let books = self.read_all(Read { scope: report.keeper, keys, prefixes, after: None }).await?;
@@ -191,14 +215,15 @@ impl Console {
             let books = heads.first().and_then(|head| Item::from_rows(&head.row, &pages));
             withdrawn = books.map(|books| books.withdrawn).unwrap_or_default();
         }
-        if report.seated && report.keeper != scope {
+        if has_seats && report.keeper != scope {
             // A stock scope has a map of its own once seats have been added.
             let keys = vec![SeatMap::key(&Slice::name(scope, item))];
             seats.extend(
                 self.read_all(Read { scope: report.keeper, keys, prefixes: Vec::new(), after: None }).await?,
             );
         }
-        let seats = seats.last().and_then(|entry| codec::decode(entry.row.value()?).ok());
+        let seats =
+            seats.last().filter(|_| has_seats).and_then(|entry| codec::decode(entry.row.value()?).ok());
 
         let mut holders: Vec<_> = report.holders.iter().map(|holder| Holding::new(holder, &fleet)).collect();
         holders.sort_by_key(|holding| std::cmp::Reverse(holding.units));
@@ -262,10 +287,22 @@ impl Console {
 
 impl ItemRow {
     fn new(report: &ItemReport, fleet: &Fleet) -> Self {
-        let ItemReport { seated, stock, free, held, sold, frozen, .. } = *report;
+        let ItemReport { seated, stock, free, held, sold, frozen, unknown, .. } = *report;
         let stranded = units_of(report, |holder| !fleet.can_reach(holder.holder)).len();
-        let item = report.item.clone();
-        Self { item, seated, unlimited: false, stock, free, held: held - stranded, stranded, sold, frozen }
+        let (item, missing) = (report.item.clone(), report.missing.clone());
+        Self {
+            item,
+            seated,
+            unlimited: false,
+            stock,
+            free,
+            held: held - stranded,
+            stranded,
+            sold,
+            frozen,
+            unknown,
+            missing,
+        }
     }
 
     fn unlimited(item: String) -> Self {

@@ -38,6 +38,8 @@ type Answer<T> = Result<Json<T>, Error>;
 struct ItemName {
     scope: Scope,
     item: String,
+    #[serde(default)]
+    partial: bool,
 }
 
 #[derive(Deserialize)]
@@ -103,7 +105,7 @@ async fn items(State(console): Shared, Query(filter): Query<ItemFilter>) -> Answ
 
 async fn item(State(console): Shared, Query(name): Query<ItemName>) -> Answer<WithListings<ItemDetail>> {
     let (figures, listings) = tokio::try_join!(
-        console.item(name.scope, &name.item),
+        console.item(name.scope, &name.item, name.partial),
         console.listings(name.scope, vec![&name.item])
     )?;
     Ok(Json(WithListings { figures, listings }))

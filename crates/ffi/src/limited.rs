@@ -119,7 +119,7 @@ pub struct Shortage {
     pub seat: Option<String>,
 }
 
-/// One item's stock, as far as servers have heard: stock = free + held + sold.
+/// One item's stock, as far as servers have heard: stock = free + held + sold + unknown.
 #[derive(uniffi::Record)]
 pub struct ItemReport {
     pub item: String,
@@ -127,6 +127,12 @@ pub struct ItemReport {
     pub free: i64,
     pub held: i64,
     pub sold: i64,
+    /// In a partial report, the units that are with the `missing` scopes.
+    #[uniffi(default = 0)]
+    pub unknown: i64,
+    /// In a partial report, the silent scopes that have a part of its books. Their devices may have sold what is held.
+    #[uniffi(default = [])]
+    pub missing: Vec<Scope>,
 }
 
 /// The answer to a limited transaction.
@@ -248,12 +254,25 @@ impl RawDevice {
         change_stock(self.device()?, scope, key, (item, StockChange::Withdraw(want))).await
     }
 
-    async fn stock_report(&self, scope: Scope, touched_only: bool) -> Result<Vec<ItemReport>> {
-        Ok(self.device()?.stock_report(scope, touched_only).await?.into_iter().map(Into::into).collect())
+    #[uniffi::method(default(partial = false))]
+    async fn stock_report(&self, scope: Scope, touched_only: bool, partial: bool) -> Result<Vec<ItemReport>> {
+        let if_silent = device::IfSilent::from_flag(partial);
+        Ok(self
+            .device()?
+            .stock_report_with(scope, touched_only, if_silent)
+            .await?
+            .into_iter()
+            .map(Into::into)
+            .collect())
     }
 
-    async fn item_report(&self, scope: Scope, item: String) -> Result<Option<ItemReport>> {
-        Ok(self.device()?.item_report(scope, &item).await?.map(Into::into))
+    #[uniffi::method(default(partial = false))]
+    async fn item_report(&self, scope: Scope, item: String, partial: bool) -> Result<Option<ItemReport>> {
+        Ok(self
+            .device()?
+            .item_report_with(scope, &item, device::IfSilent::from_flag(partial))
+            .await?
+            .map(Into::into))
     }
 }
 
@@ -359,8 +378,18 @@ impl From<&device::Pending> for PendingTransaction {
 }
 
 impl From<device::ItemReport> for ItemReport {
-    fn from(device::ItemReport { item, stock, free, held, sold, .. }: device::ItemReport) -> Self {
-        Self { item, stock: signed(stock), free: signed(free), held: signed(held), sold: signed(sold) }
+    fn from(
+        device::ItemReport { item, stock, free, held, sold, unknown, missing, .. }: device::ItemReport,
+    ) -> Self {
+        Self {
+            item,
+            stock: signed(stock),
+            free: signed(free),
+            held: signed(held),
+            sold: signed(sold),
+            unknown: signed(unknown),
+            missing: missing.into_iter().collect(),
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
 use futures::TryFutureExt;
-use seamline_api::request::{ItemName, ItemPage};
+use seamline_api::request::{ItemName, ItemPage, ItemQuery};
 use seamline_core::rights::StockChange;
 
 use super::Gateway;
@@ -18,13 +18,12 @@ pub(super) async fn items(
     State(gateway): State<Arc<Gateway>>,
     query: Result<Query<ItemPage>, QueryRejection>,
 ) -> Answer {
-    let Query(ItemPage { scope, after }) = query?;
-    Ok(Json(gateway.commands.items(scope, after).await?))
+    Ok(Json(gateway.commands.items(query?.0).await?))
 }
 
 pub(super) async fn seat_map(
     State(gateway): State<Arc<Gateway>>,
-    query: Result<Query<ItemName>, QueryRejection>,
+    query: Result<Query<ItemQuery>, QueryRejection>,
 ) -> Answer {
     Ok(Json(gateway.commands.seat_map(query?.0).await?))
 }

@@ -70,6 +70,7 @@ struct TakingsQuery {
 struct StockQuery {
     scope: Option<Scope>,
     item: String,
+    partial: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -232,8 +233,8 @@ async fn stock(
     State(gateway): State<Arc<Gateway>>,
     query: Result<Query<StockQuery>, QueryRejection>,
 ) -> Answer {
-    let Query(StockQuery { scope, item }) = query?;
-    Ok(Json(gateway.commands.stock(scope, Some(item), false).await?))
+    let Query(StockQuery { scope, item, partial }) = query?;
+    Ok(Json(gateway.commands.stock(scope, Some(item), false, partial).await?))
 }
 
 async fn add_stock(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {

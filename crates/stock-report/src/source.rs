@@ -19,6 +19,11 @@ pub trait RowSource: Sync {
     /// All the pages, from one cut. A host must hold that meanwhile, and holds only a few.
     fn fetch_from_one_cut(&self, read: Read) -> impl Future<Output = Result<Vec<Entry>, Self::Error>> + Send;
 
+    /// Whether an error means that no host of the scope that was read answers.
+    fn is_silence(_: &Self::Error) -> bool {
+        false
+    }
+
     /// Whether its hosts work summaries out, so that one costs far less than its rows.
     fn has_summaries(&self) -> bool {
         false

@@ -30,13 +30,13 @@ export class Stock {
     await this.#native.ask({ ...options, ...units, op: "release" });
   }
 
-  /** Where an item's units are. It throws `not_found` if there is no such item. */
-  async item(scope: string, item: string, options?: Timeout): Promise<ItemReport> {
+  /** Where an item's units are. It throws `not_found` if there is no such item. A `partial` one names silent scopes instead of failing. */
+  async item(scope: string, item: string, options?: Timeout & { partial?: boolean }): Promise<ItemReport> {
     return (await this.#native.ask<{ items: [ItemReport] }>({ ...options, op: "stock", scope, item })).items[0];
   }
 
   /** The same for all of a scope's items, or with `touched` for those that are not wholly free. */
-  async report(scope: string, options?: Timeout & { touched?: boolean }): Promise<ItemReport[]> {
+  async report(scope: string, options?: Timeout & { touched?: boolean; partial?: boolean }): Promise<ItemReport[]> {
     return (await this.#native.ask<{ items: ItemReport[] }>({ ...options, op: "stock", scope })).items;
   }
 }

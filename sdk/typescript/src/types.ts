@@ -183,6 +183,10 @@ export interface ItemReport {
   held: number;
   sold: number;
   frozen: number;
+  /** Only with `missing`: the units that are with those scopes, and in no other count. */
+  unknown?: number;
+  /** Only in a `partial` report: the silent scopes, whose devices may have sold what is held. */
+  missing?: string[];
   free_units: Units;
   frozen_units: Units;
   /** Who may still sell which units. */

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::{Commands, Reply};
 use crate::failure::Failure;
-use crate::request::{ItemName, SetItem};
+use crate::request::{ItemName, ItemPage, ItemQuery, SetItem, if_silent};
 use crate::show;
 
 impl Commands {
@@ -55,20 +55,29 @@ impl Commands {
         ))
     }
 
-    pub async fn items(&self, scope: Option<Scope>, after: Option<String>) -> Reply {
+    pub async fn items(&self, ItemPage { scope, after, partial }: ItemPage) -> Reply {
         let scope = self.scope(scope);
-        let (items, next) = self.till.catalog().items(scope, after.as_deref()).await?;
+        let (items, next) =
+            self.till.catalog().items_with(scope, after.as_deref(), if_silent(partial)).await?;
         let item = |Shelved { item, listing, stock }| {
-            let counts = stock.map(
-                |it| json!({ "seated": it.seated, "stock": it.stock, "free": it.free, "held": it.held }),
-            );
+            let counts = stock.map(|it| {
+                let counts =
+                    json!({ "seated": it.seated, "stock": it.stock, "free": it.free, "held": it.held });
+                show::merged(counts, show::gaps(&it))
+            });
             show::merged(shown(scope, &item, &listing), counts.unwrap_or_default())
         };
         Ok(json!({ "items": show::list(items, item), "next": next }))
     }
 
-    pub async fn seat_map(&self, ItemName { scope, item }: ItemName) -> Reply {
-        Ok(json!({ "rows": self.till.catalog().seat_map(self.scope(scope), &item).await? }))
+    pub async fn seat_map(&self, ItemQuery { scope, item, partial }: ItemQuery) -> Reply {
+        let (rows, missing) =
+            self.till.catalog().seat_map_with(self.scope(scope), &item, if_silent(partial)).await?;
+        Ok(if missing.is_empty() {
+            json!({ "rows": rows })
+        } else {
+            json!({ "rows": rows, "missing": missing })
+        })
     }
 }
 

@@ -65,14 +65,20 @@ impl Commands {
         Ok(json!({ "devices": show::list(devices, |lives| show::list(lives, life)) }))
     }
 
-    pub async fn stock(&self, scope: Option<Scope>, item: Option<String>, touched_only: bool) -> Reply {
-        let scope = self.scope(scope);
+    pub async fn stock(
+        &self,
+        scope: Option<Scope>,
+        item: Option<String>,
+        touched_only: bool,
+        partial: Option<bool>,
+    ) -> Reply {
+        let (scope, if_silent) = (self.scope(scope), crate::request::if_silent(partial));
         let reports = match item {
             Some(item) => {
                 let missing = || Failure::new(Code::NotFound, format!("{scope} has no item {item:?}"));
-                vec![self.device.item_report(scope, &item).await?.ok_or_else(missing)?]
+                vec![self.device.item_report_with(scope, &item, if_silent).await?.ok_or_else(missing)?]
             }
-            None => self.device.stock_report(scope, touched_only).await?,
+            None => self.device.stock_report_with(scope, touched_only, if_silent).await?,
         };
         Ok(json!({ "items": show::list(reports, show::report) }))
     }

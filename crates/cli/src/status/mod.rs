@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Print JSON
     #[arg(long, global = true)]
     json: bool,
+    /// With --json, show stock although a site or a stock scope is silent, and name that in `missing`. Text always does
+    #[arg(long, global = true)]
+    partial: bool,
     /// Reach the servers through socks5://[USER:PASSWORD@]HOST:PORT
     #[arg(long, global = true, value_name = "URL")]
     proxy: Option<Proxy>,
@@ -77,7 +80,8 @@ struct Summary {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<()> {
+pub async fn run(Arguments { view, cluster, json, partial, proxy }: Arguments) -> Result<()> {
+    let partial = partial || !json;
     let directory = ClusterDirectory(&cluster);
     let dialer = directory.dialer(proxy)?;
     let console = Console::new(dialer, directory.topology()?);
@@ -94,9 +98,11 @@ pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<
             print(&page, json, |page| text::devices(page, skip))
         }
         Some(View::Stock { scope, search, after }) => {
-            print(&console.items(&ItemFilter { scope, search, after }).await?, json, text::items)
+            print(&console.items(&ItemFilter { scope, search, after, partial }).await?, json, text::items)
         }
-        Some(View::Item { scope, item }) => print(&console.item(scope, &item).await?, json, text::item),
+        Some(View::Item { scope, item }) => {
+            print(&console.item(scope, &item, partial).await?, json, text::item)
+        }
         Some(View::Alarms) => {
             print(&search_alarms(&console, &Terminal, |_| false).await?, json, text::attention)
         }

@@ -172,7 +172,13 @@ fn stock_table(items: &[ItemRow]) -> String {
         };
         figures.map(ToString::to_string)
     };
-    table(["item", "stock", "free", "held", "stranded", "sold", "frozen"], items.iter().map(row))
+    let gaps = items.iter().filter(|it| !it.missing.is_empty()).map(|ItemRow { item, missing, unknown, .. }| {
+        let silent = list(missing, ", ");
+        printable(&format!("PARTIAL: {item} lacks the books of {silent}, where no host answers. {unknown} units there are in no column."))
+    });
+    let figures =
+        table(["item", "stock", "free", "held", "stranded", "sold", "frozen"], items.iter().map(row));
+    list([figures].into_iter().chain(gaps), "\n")
 }
 
 fn need(Need { scope, item, want }: &Need) -> String {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use seamline_core::rights::{Item, Spend};
 use seamline_core::{Row, Scope, Units};
-use seamline_stock_report::report_on_items;
+use seamline_stock_report::{IfSilent, report_on_items};
 use seamline_tickets::{SaleName, Sold};
 
 use super::{Auditor, Book, CULPRITS_MAX, Flaw, Folio, Walk};
@@ -82,7 +82,7 @@ impl Auditor<'_> {
         let first_count = std::mem::take(&mut *lock(&self.unbooked));
         let mut unsold_if_exceeded = BTreeMap::new();
         for ((scope, name), units) in first_count.units {
-            match report_on_items(&**self.console, scope, std::slice::from_ref(&name)).await {
+            match report_on_items(&**self.console, scope, std::slice::from_ref(&name), IfSilent::Fail).await {
                 Ok(reports) => {
                     let unsold = reports.first().map(|report| report.stock.saturating_sub(report.sold));
                     unsold_if_exceeded.extend(unsold.filter(|&it| units > it).map(|it| ((scope, name), it)));

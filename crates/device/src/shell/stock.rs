@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX, STOCK_SEATS_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::rights::{StockChange, StockError, Supply, Want};
 use seamline_core::{Format, Scope, codec, spelling};
-use seamline_stock_report::{ItemReport, report_on_item, report_on_scope};
+use seamline_stock_report::{IfSilent, ItemReport, report_on_item, report_on_scope};
 
 use super::Device;
 use crate::Error;
@@ -25,8 +25,18 @@ impl Device {
 
     /// Reports on one item. None if there is no such item.
     pub async fn item_report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
+        self.item_report_with(scope, item, IfSilent::Fail).await
+    }
+
+    /// The same, with a choice of what to do if a site or a stock scope is silent.
+    pub async fn item_report_with(
+        &self,
+        scope: Scope,
+        item: &str,
+        if_silent: IfSilent,
+    ) -> Result<Option<ItemReport>, Error> {
         for item in [item.to_owned()].into_iter().chain(spelling::others(item)) {
-            if let Some(report) = report_on_item(self, scope, &item).await? {
+            if let Some(report) = report_on_item(self, scope, &item, if_silent).await? {
                 return Ok(Some(report));
             }
         }
@@ -36,7 +46,17 @@ impl Device {
     /// Reports on all of a scope's items in order of name, or with `touched_only` on those that are not wholly
     /// free. It reads the scope's items and loans in pages.
     pub async fn stock_report(&self, scope: Scope, touched_only: bool) -> Result<Vec<ItemReport>, Error> {
-        report_on_scope(self, scope, touched_only).await
+        self.stock_report_with(scope, touched_only, IfSilent::Fail).await
+    }
+
+    /// The same, with a choice of what to do if a site or a stock scope is silent.
+    pub async fn stock_report_with(
+        &self,
+        scope: Scope,
+        touched_only: bool,
+        if_silent: IfSilent,
+    ) -> Result<Vec<ItemReport>, Error> {
+        report_on_scope(self, scope, touched_only, if_silent).await
     }
 
     /// Creates an item. Creating it again with the same supply does nothing. Operators only, like every

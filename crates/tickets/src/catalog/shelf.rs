@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use seamline_core::protocol::ReadError;
 use seamline_core::rights::{CATALOG_PREFIX, ITEM_PREFIX, SeatMap, Slice};
 use seamline_core::{Scope, codec, spelling};
-use seamline_device::{ItemReport, Read};
+use seamline_device::{IfSilent, ItemReport, Read};
 use seamline_stock_report::report_on_items;
 use serde::Serialize;
 
@@ -52,6 +53,16 @@ impl Catalog {
         scope: Scope,
         after: Option<&str>,
     ) -> Result<(Vec<Shelved>, Option<String>), Error> {
+        self.items_with(scope, after, IfSilent::Fail).await
+    }
+
+    /// The same, with a choice of what to do if a site or a stock scope is silent.
+    pub async fn items_with(
+        &self,
+        scope: Scope,
+        after: Option<&str>,
+        if_silent: IfSilent,
+    ) -> Result<(Vec<Shelved>, Option<String>), Error> {
         let (mut names, mut ends) = (BTreeSet::new(), Vec::new());
         for prefix in [ITEM_PREFIX, CATALOG_PREFIX] {
             // A field's name follows a space, and the next item's name has none.
@@ -70,7 +81,7 @@ impl Catalog {
 
         let mut listings = self.fetch(scope, &names).await?;
         let names = Vec::from_iter(names);
-        let reports = report_on_items(&self.device, scope, &names).await?;
+        let reports = report_on_items(&self.device, scope, &names, if_silent).await?;
         let mut reports =
             BTreeMap::from_iter(reports.into_iter().map(|report| (report.item.clone(), report)));
         let shelve = |item: String| {
@@ -85,8 +96,21 @@ impl Catalog {
 
     /// An item's rows of seats. A counted item has none.
     pub async fn seat_map(&self, scope: Scope, item: &str) -> Result<Vec<Vec<Seat>>, Error> {
-        let report =
-            self.report(scope, item).await?.ok_or_else(|| Error::NoSuchItem(scope, item.to_owned()))?;
+        Ok(self.seat_map_with(scope, item, IfSilent::Fail).await?.0)
+    }
+
+    /// The same, with the silent sites whose devices may have sold the seats that they are shown to hold. The keeper must answer.
+    pub async fn seat_map_with(
+        &self,
+        scope: Scope,
+        item: &str,
+        if_silent: IfSilent,
+    ) -> Result<(Vec<Vec<Seat>>, BTreeSet<Scope>), Error> {
+        let report = report_on_items(&self.device, scope, &spellings(item), if_silent).await?.pop();
+        let report = report.ok_or_else(|| Error::NoSuchItem(scope, item.to_owned()))?;
+        if report.missing.contains(&report.keeper) {
+            return Err(seamline_device::Error::from(ReadError::Unavailable(report.keeper)).into());
+        }
         let SeatMap(rows) = self.labels(&report).await?;
         let state_of = |unit| match report.holders.iter().any(|holder| holder.units.contains(unit)) {
             _ if report.free_units.contains(unit) => SeatState::Free,
@@ -101,11 +125,7 @@ impl Catalog {
             let row = Vec::from_iter(row);
             seats.extend(is_shown.then_some(row));
         }
-        Ok(seats)
-    }
-
-    async fn report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
-        Ok(report_on_items(&self.device, scope, &spellings(item)).await?.pop())
+        Ok((seats, report.missing))
     }
 
     /// A stock scope has a map of its own only once it has added to the root's.

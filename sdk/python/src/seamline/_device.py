@@ -307,13 +307,13 @@ class Device:
         """Takes free units off sale, and with an idempotency `key` only once. Adding a withdrawn seat puts it back."""
         wait_for(self._raw.withdraw_stock(units, key))
 
-    def item_report(self, scope: str, item: str) -> ItemReport | None:
-        """Where an item's units are. `None` if there is no such item."""
-        return wait_for(self._raw.item_report(scope, item))
+    def item_report(self, scope: str, item: str, *, partial: bool = False) -> ItemReport | None:
+        """Where an item's units are. `None` if there is no such item. A `partial` one names silent scopes instead of failing."""
+        return wait_for(self._raw.item_report(scope, item, partial))
 
-    def stock_report(self, scope: str, *, touched_only: bool = False) -> list[ItemReport]:
+    def stock_report(self, scope: str, *, touched_only: bool = False, partial: bool = False) -> list[ItemReport]:
         """The same for all of a scope's items, or for those that are not wholly free."""
-        return wait_for(self._raw.stock_report(scope, touched_only))
+        return wait_for(self._raw.stock_report(scope, touched_only, partial))
 
 
 def listed(names: Sequence[str]) -> list[str]:

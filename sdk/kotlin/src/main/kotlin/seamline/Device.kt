@@ -244,10 +244,11 @@ class Device private constructor(internal val raw: RawDevice) {
     /** Takes free units off sale, and with an idempotency [key] only once. Adding a withdrawn seat puts it back. */
     suspend fun withdrawStock(units: Need, key: String? = null) = offload { raw.withdrawStock(units, key) }
 
-    /** Where an item's units are. Null if there is no such item. */
-    suspend fun itemReport(scope: Scope, item: String): ItemReport? = offload { raw.itemReport(scope, item) }
+    /** Where an item's units are. Null if there is no such item. A [partial] one names silent scopes instead of failing. */
+    suspend fun itemReport(scope: Scope, item: String, partial: Boolean = false): ItemReport? =
+        offload { raw.itemReport(scope, item, partial) }
 
     /** The same for all of a scope's items, or for those that are not wholly free. */
-    suspend fun stockReport(scope: Scope, touchedOnly: Boolean = false): List<ItemReport> =
-        offload { raw.stockReport(scope, touchedOnly) }
+    suspend fun stockReport(scope: Scope, touchedOnly: Boolean = false, partial: Boolean = false): List<ItemReport> =
+        offload { raw.stockReport(scope, touchedOnly, partial) }
 }
