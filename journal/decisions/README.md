@@ -98,6 +98,7 @@
 - [One beat, and no waiting for far batches](one-beat.md)
 - [One floor, by a majority of all members](one-floor.md)
 - [One gateway for each key](one-gateway-for-each-key.md)
+- [What a silent region may hold up](one-silent-region.md)
 - [One sync for a sale](one-sync-for-a-sale.md)
 - [One way to start over](one-way-to-start-over.md)
 - [One way to write a file](one-way-to-write-a-file.md)

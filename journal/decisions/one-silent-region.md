@@ -1,0 +1,30 @@
+# What a silent region may hold up
+
+**The problem.** A weekend's drills cut off one region of several, and four things stopped elsewhere. `set_item` built a stock report, which reads every site. The steward put two of the root's voters in one region.
+An end of shift waited for the root and every stock scope, and so did every later `sync`. New items were hashed to the dead stock scope. Each has its cases in `testing/cases/test_outages.py`.
+
+## Reports
+
+- *Answer with what is there.* A silent site's slice would show as free, and a program of the last release would believe it.
+- *Read an old copy at a far host.* That has true, older figures, but needs a new kind of read, and is still not whole.
+- **A report fails unless it is asked to be partial.** Then it names the silent scopes, and moves their units from `free` to `unknown`. The hosts' summaries have only the union of all slices, and their encoding is permanent, so the deals are read again, and only during an outage.
+
+## The root's voters
+
+Replacing a silent voter from a region that has one already would survive one more dead server, but nothing would move the voter back. Spreading them again by itself would overrule an operator who chose the hosts.
+So **spread hosts stay spread**: with no spare in a region of its own, the silent voter keeps its place until it is drained.
+
+## New items
+
+The keeper is still picked by the name's hash, unless that seam is silent. The listing names the keeper, so nothing else depends on the hash. The price is that what is created during an outage stays where it went, at the root if no stock scope answered.
+And a forced root that creates an overruled item again may now pick another keeper, as it already could after a stock scope was added.
+
+## The end of a shift
+
+Promise 53 needs the word of every seam that may have a claim. The question is which those are.
+
+- *Save each item's name before its first claim,* as for other sites. That puts a disk sync on the path of most claims for seats.
+- *Let the home hand late rights back in the device's place.* No other seam would then be needed. But a pending sale may be using such a right, so it takes a new rule on both sides, and a new format. It was not built, and is the way to close the rest of K74.
+- **Keep the names in memory, and save them at a close.** The record has its run's number, so a crash, or a run of an older release, makes it void with no write. If a seam has not answered in a second, the device reads the items' listings, and stops waiting for those that keep none of them.
+
+That alone would leave a till that has sold one of the tour's items without `sync` for the whole outage. But `sync` waits for the end of a shift only so that the device can be put away, and a device that asks for stock again is not. So it then stops waiting, and the cancellation goes on behind it.
