@@ -41,13 +41,14 @@ impl Draft<'_> {
 
     /// The same, given what the other tills of the claimant's site want, if that is known.
     ///
-    /// The lowest units are granted first. But with a `turn`, those from it onwards are, and it moves past them.
+    /// The lowest units are granted first. But any that are among the `oldest` go before those. When none of these is left, all
+    /// that are free become the oldest.
     pub fn claim_beside(
         &mut self,
         claimant: Claimant,
         claim: &Claim,
         neighbours: Option<Demand>,
-        turn: Option<&mut u64>,
+        oldest: Option<&mut Units>,
     ) -> Outcome {
         if self.item(&claim.item).is_none() {
             return Outcome::Refused(self.refusal_of_missing(&claim.item));
@@ -71,12 +72,15 @@ impl Draft<'_> {
             Ok(wanted) => wanted,
             Err(refusal) => return Outcome::Refused(refusal),
         };
-        let turn = turn.filter(|_| matches!(wanted, Wanted::Any(_)));
-        let in_turn = turn.as_ref().and_then(|turn| wanted.among(&(&item.free - &(0..**turn).into())));
-        if let Some(units) = in_turn.or_else(|| wanted.among(&item.free)).filter(|units| !units.is_empty()) {
-            if let Some((turn, last)) = turn.zip(units.ranges().last()) {
-                *turn = last.end;
+        let oldest = oldest.filter(|_| matches!(wanted, Wanted::Any(_))).and_then(|oldest| {
+            *oldest = &*oldest & &item.free;
+            if oldest.is_empty() {
+                oldest.clone_from(&item.free);
             }
+            let first = oldest.lowest(claim.want.count());
+            wanted.among(&(&first | &(&item.free - &first).lowest(claim.want.count() - first.len())))
+        });
+        if let Some(units) = oldest.or_else(|| wanted.among(&item.free)).filter(|units| !units.is_empty()) {
             let terms = if claim.for_later { Terms::Firm } else { Terms::ForNow };
             self.lend(claimant, &claim.item, claim.id, units, terms);
             self.book.tallies.stir(&claim.item);

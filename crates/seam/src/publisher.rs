@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{DeviceId, Moment, ServerId};
+use seamline_core::{DeviceId, Moment, ServerId, Units};
 use seamline_escrow::{Availability, Seating};
 
 use super::message::{RequestNumber, Update};
@@ -147,9 +147,9 @@ impl Publisher {
         self.items.get_mut(item).into_iter().for_each(|topic| topic.shares.note_grant(router, units));
     }
 
-    /// See [`Shares::turn`].
-    pub fn turn(&mut self, now: Moment, item: &str) -> Option<&mut u64> {
-        self.items.get_mut(item)?.shares.turn(now)
+    /// See [`Shares::oldest`].
+    pub fn oldest(&mut self, now: Moment, item: &str) -> Option<&mut Units> {
+        self.items.get_mut(item)?.shares.oldest(now)
     }
 
     /// When an item must next be published, even if it has not changed.

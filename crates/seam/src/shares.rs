@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use seamline_core::{Moment, ServerId};
+use seamline_core::{Moment, ServerId, Units};
 
 /// How long a router has to claim its units: a round trip between continents, and the wait for a customer.
 const CLAIM_TIME: Duration = Duration::from_millis(500);
@@ -27,7 +27,7 @@ const REPORTS: i64 = 8;
 pub(super) struct Shares {
     routers: BTreeMap<ServerId, Share>,
     open_until: Moment,
-    turn: u64,
+    oldest: Units,
 }
 
 #[derive(Default)]
@@ -48,11 +48,11 @@ impl Shares {
         share.weight += i64::from(refused) * REPORTS - share.weight / REPORTS;
     }
 
-    /// The unit from which to grant next, while units are shared. In a stream of refunds some are always waiting for a far
+    /// The free units to grant first, while units are shared. In a stream of refunds some are always waiting for a far
     /// claim, so if the lowest went first, the highest would never be sold.
-    pub fn turn(&mut self, now: Moment) -> Option<&mut u64> {
+    pub fn oldest(&mut self, now: Moment) -> Option<&mut Units> {
         let crowds = self.routers.values().filter(|share| share.has_crowd(now)).count();
-        (crowds >= 2).then_some(&mut self.turn)
+        (crowds >= 2).then_some(&mut self.oldest)
     }
 
     pub fn note_grant(&mut self, router: ServerId, count: u64) {
