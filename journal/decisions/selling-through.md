@@ -79,3 +79,10 @@ A small world shows the cost at its worst: 48 devices, 12 items that all run out
 | told `sold_out` | 621 | 456 |
 
 The second build also [waits for stuck refunds](../bugs/refunds-that-the-seam-had-not-heard-of.md), which starved servers have more of. We did not measure the two apart. `smoke.toml` went from 0.5% to 1.2%, in one run each on a busy machine.
+
+## Measured again, on a quiet machine
+
+The 1.2% was the busy machine's. `smoke.toml` on own disks, with seeds 1 to 3, three times each, gave 0 to 0.73% on the release that took selling through out, and 0 to 0.43% with [leases](sold-out-by-a-lease.md). Most were customers turned away in the run's last 5 s.
+On a machine with three times more work than cores, the same release gave 1.7 and 11.6%.
+
+A stream of refunds still gives no moment at which `sold_out` is true. What is left to try is to wake more tills in the waitlist's first rounds, so that each refund lies for less long.
