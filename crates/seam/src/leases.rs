@@ -31,7 +31,8 @@ pub(super) const LEASE_TIME: Duration = Duration::from_millis(250);
 pub(super) const LEASE_TICKS: u32 = 10 * (LEASE_TIME.as_millis() / TICK.as_millis()) as u32;
 /// How often a holder that has not let go is asked again.
 const REMINDER_TICKS: u32 = 4;
-/// An item is restless if two decisions within this time have restocked it.
+/// An item is restless if so many decisions within this time have restocked it.
+const RESTLESS_DECISIONS: usize = 5;
 const RESTLESS_TIME: Duration = Duration::from_secs(1);
 /// Any more items get no leases.
 const ITEMS_MAX: usize = 1024;
@@ -69,8 +70,8 @@ struct Leased {
     /// The round in which its leases are being ended. None is given meanwhile.
     ending: Option<u64>,
     is_recorded: bool,
-    /// The last two decisions that have restocked it, the latest first.
-    restocked_at: [Option<Moment>; 2],
+    /// The last few decisions that have restocked it, the latest first.
+    restocked_at: [Option<Moment>; RESTLESS_DECISIONS],
     /// Since a router last asked. No holder is left once that is [`LEASE_TICKS`].
     idle_ticks: u32,
 }
@@ -165,7 +166,8 @@ impl Leases {
             } else if let Some(Leased { restocked_at, .. }) = self.items.get_mut(item)
                 && restocked_at[0] != Some(now)
             {
-                *restocked_at = [Some(now), restocked_at[0]];
+                restocked_at.rotate_right(1);
+                restocked_at[0] = Some(now);
             }
         }
         must_wait
@@ -217,7 +219,7 @@ impl Leases {
             }
             let leased = self.items.entry(item.clone()).or_default();
             leased.idle_ticks = 0;
-            if leased.restocked_at[1].is_some_and(|at| now - at < RESTLESS_TIME) {
+            if leased.restocked_at[RESTLESS_DECISIONS - 1].is_some_and(|at| now - at < RESTLESS_TIME) {
                 replies.push((asked, Reply::Refusal));
                 continue;
             }

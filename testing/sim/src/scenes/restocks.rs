@@ -222,12 +222,15 @@ fn but_not_while_the_dead_are_a_site_that_may_have_a_refund() {
 #[cfg_attr(test, test)]
 pub(crate) fn old_voters_do_not_say_sold_out_if_a_force_loses_its_majority_at_once() -> Verdict {
     let (mut plan, north) = (Plan::calm(2), scope("north"));
+    // A site that is mostly silent would end "sold out" by itself.
+    plan.topology.scopes.insert(scope("south"), ids(&[1, 2, 6]));
+    plan.homes = vec![north; 2];
     plan.stock = vec![Stock::new(0, north, false, 1)];
     let mut world = stage(plan, 0)?;
     world.run_for(ms(10_000))?;
     assert_eq!(ask(&mut world)?, Ok(()));
     come_to_rest(&mut world)?;
-    for (device, server) in [(0, 1), (1, 4)] {
+    for (device, server) in [(0, 1), (1, 3)] {
         world.handhelds[device].confined_to = Some(ServerId(server));
         world.take_offline(device, world.now);
     }
