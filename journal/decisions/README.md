@@ -130,6 +130,7 @@
 - [A best-seller's end: selling through, and gathering later](selling-through.md)
 - [A crate for each of the server's parts](server-crates.md)
 - [The server's storage engine](server-storage.md)
+- [Far sites get their share of resold seats](shares-of-resold-seats.md)
 - [Sharing a discount](sharing-a-discount.md)
 - [Shelves, and figures that refusing cannot improve](shelves-and-due-customers.md)
 - [A short turn before each merge (not kept)](short-turns.md)
@@ -140,6 +141,7 @@
 - [The simulator: how it knows what a view shows, and what it found](simulator.md)
 - [A decision's size follows what it changes](size-of-a-decision.md)
 - [When every machine is slow](slow-everywhere.md)
+- ["Sold out" by a lease that can be ended](sold-out-by-a-lease.md)
 - [One standing for a sale, which may be in doubt](standing-of-a-sale.md)
 - [Stock scopes](stock-scopes.md)
 - [Telling the store from the machine](store-or-machine.md)

@@ -28,7 +28,7 @@ We began with two. But at that rate an item is really sold out most of the time,
 
 ## Measured
 
-Six servers, 240 devices on own disks, 3,000 requests a second for 1,500 seats, and a backbone of 80 ms. The last release and this one ran in turn, on 23 cores of a quiet machine, with no link-time optimisation. Servers were starved for 6 to 9% of the time. The limit on restocking was still two.
+Six servers, 240 devices on own disks, 3,000 requests a second for 1,500 seats, and a backbone of 80 ms. The last release and this one ran in turn, on 23 cores of a quiet machine, with no link-time optimisation. Servers were starved for 6 to 9% of the time. The limit on restocking was still two, and was not timed at five.
 
 | | the last release | with leases and [shares](shares-of-resold-seats.md) |
 | --- | ---: | ---: |
