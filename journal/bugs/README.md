@@ -104,6 +104,7 @@
 - [boxoffice-7: an expired reservation passes for confirmed](boxoffice-7-expired-passes-for-confirmed.md)
 - [boxoffice-8, outside-12, stress-10: a search missed names in capitals](boxoffice-8-folding-names.md)
 - [boxoffice-9: an empty `matching` erased everybody](boxoffice-9-empty-matching.md)
+- [busy-1: a busy till fell behind, and stayed there](busy-1-till-falls-behind.md)
 - [census-1: after going back and a later restore, a restarted till never delivered again](census-1-till-stuck-at-a-stand-in.md)
 - [census-2: a reinstated importer was refused for good](census-2-reinstated-importer-refused.md)
 - [census-3: a till that was upgraded offline refused what it held](census-3-upgraded-till-refuses-holdings.md)
@@ -888,6 +889,7 @@
 - [uploads-10: a salvage or a move that ran out of room left the disk full](uploads-10-scratch-fills-the-disk.md)
 - [uploads-11: a shift with many scattered seat maps could not end](uploads-11-shift-of-seat-maps.md)
 - [uploads-12: an outbox waited if a restore had lost its edition or its scope altogether](uploads-12-edition-lost-twice.md)
+- [user-5: one photo made an online till refuse stock](user-5-claim-behind-a-backlog.md)
 - [usher-2: a gate that lacked a sale admitted the loser of two transfers](usher-2-rival-transfers.md)
 - [usher: four wrong answers at gates and tills](usher-gates-and-tills.md)
 - [versions-1: a restart dropped the alarm for lost history](versions-1-alarm-lost-in-a-restart.md)

@@ -4,7 +4,9 @@
 
 - [A birthmark where files have no creation times](a-birthmark.md)
 - [A busy server, and how it stayed busy](a-busy-server.md)
+- [A busy till](a-busy-till.md)
 - [The witness's marker is synced with each sale](a-durable-marker.md)
+- [A head start for a first sync](a-head-start-for-a-first-sync.md)
 - [A hot site: the cost of each sale](a-hot-site.md)
 - [A rush through a gateway](a-rush-through-a-gateway.md)
 - [A tampered till, and the rights that it can lie about](a-tampered-till.md)
@@ -29,6 +31,7 @@
 - [Changing the cluster while it sells](changing-the-cluster.md)
 - [Checks side by side](checks-side-by-side.md)
 - [Uploads keep the beat, and claims go ahead of it](claims-ahead-of-the-beat.md)
+- [Claims pass a backlog](claims-pass-a-backlog.md)
 - [Claims that outlive their customers](claims-that-outlive.md)
 - [What a device hands back as it is closed](closing-a-device.md)
 - [Takings and tap to gate, with no trusted clock](console-charts.md)
