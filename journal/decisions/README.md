@@ -61,6 +61,7 @@
 - [An exit follows its entry, whatever the clocks say](exits-and-clocks.md)
 - [Fail points and scenes, in place of mutants and kept seeds](fail-points.md)
 - [A thousand devices fail over at once](failing-over-together.md)
+- [A far host parks a dark region's sales](far-hosts.md)
 - [Filing a turn in steps](filing-in-steps.md)
 - [Slowness costs time, and no sales](flat-goodput.md)
 - [Forgetting, and coming back from below the floor](floor-and-rebuild.md)

@@ -17,6 +17,8 @@ pub enum Whose {
     Anyone,
     /// Those of the devices of one home. Silent servers do not matter then, as long as none has ever hosted it.
     DevicesOf(Scope),
+    /// The same, but for those that a far host gave. That is all of a device's that never calls one. Since format 36.
+    GivenByHostsOf(Scope),
 }
 
 /// Why some edits that had receipts may be missing.

@@ -102,6 +102,8 @@ pub async fn run<Stop: Future<Output = ()>>(
     let directory = device.directory.clone();
     let desk = Arc::new(Desk::open()?);
     let device = desk.run(Box::pin(Device::open(device))).await?;
+    // A start must find every key that was answered, also while the far host is out of reach.
+    device.refuse_far_receipts()?;
     let stop = stop()?;
     let bearers_path = bearer_tokens.unwrap_or_else(|| directory.join("bearer-tokens"));
     let serving = async {

@@ -174,7 +174,7 @@ impl Owners {
         timeout(RECEIPT_TIME, so_far.received()).await.map_err(|_| Error::TimedOut)??;
         // A device may have answered until it was revoked, so the receipts are heard after that.
         let revoked = self.revoked()?;
-        self.device.hear_all_receipts(Whose::DevicesOf(self.device.home())).await?;
+        self.device.hear_all_receipts(Whose::GivenByHostsOf(self.device.home())).await?;
         let mut unheeding = self.unheeding(&own.bid).await?;
         unheeding.retain(|id, _| !revoked.contains(id));
         *self.awaited.lock().unwrap_or_else(PoisonError::into_inner) =

@@ -48,6 +48,16 @@ impl Unnamed {
         self.bytes
     }
 
+    /// What those weigh that a server must merge to be level. Deferred and empty batches wait here as a matter of course.
+    pub fn due_bytes(&self) -> usize {
+        let is_due = |cause: &&Cause| cause.has_groups && cause.deferred_until.is_none();
+        if self.is_backlog() {
+            self.bytes
+        } else {
+            self.causes.iter().filter(is_due).map(|it| it.bytes).sum()
+        }
+    }
+
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Cause> {
         self.causes.iter()
     }

@@ -94,8 +94,10 @@ impl OwnLane {
         if self.named.includes(*position) {
             return;
         }
-        let is_news = contents.touches(|scope| state.hosts(scope));
-        let may_have_grant = batch.may_have_grant_for(self.id.server, state.cluster_map.topology());
+        let (me, topology) = (self.id.server, state.cluster_map.topology());
+        // Nobody waits for a far host's cuts, and whatever it names at once, all its neighbours must.
+        let is_news = contents.touches(|scope| state.hosts(scope) && !topology.is_far_host(me, scope));
+        let may_have_grant = batch.may_have_grant_for(me, topology);
         self.last_news = is_news.then_some(*position).or(self.last_news);
         self.last_grant = may_have_grant.then_some(*position).or(self.last_grant);
         self.unnamed.push(Cause {
@@ -296,7 +298,7 @@ impl OwnLane {
 
     /// Whether the next batch could name all the groups that the log holds.
     pub fn is_current(&self) -> bool {
-        self.credit.covers(self.unnamed.bytes())
+        self.credit.covers(self.unnamed.bytes()) || self.credit.covers(self.unnamed.due_bytes())
     }
 
     /// For how long the oldest batch that is not yet safe has been sealed.

@@ -256,7 +256,7 @@ impl<'a> Operator<'a> {
     /// Gives all further orders to a server that has a scope.
     pub fn turn_to_host_of(&mut self, scope: Scope) {
         self.switchboard.scope = scope;
-        self.switchboard.line.take_if(|line| !self.overview.serves(line.server, scope));
+        self.switchboard.line.take_if(|line| !self.overview.answers_for(line.server, scope));
     }
 
     /// Has every later answer come from a cut with all that had a receipt when the command began. The inner error says why
@@ -677,7 +677,7 @@ impl Switchboard<'_> {
             && overview.keeper_of_set_aside(self.scope) == Some(line.server)
             && !overview.present.values().any(|standing| standing.hosted.contains(&self.scope));
         ensure!(
-            (is_current && overview.serves(line.server, self.scope)) || is_last_resort,
+            (is_current && overview.answers_for(line.server, self.scope)) || is_last_resort,
             "server {} is not ready",
             line.server
         );

@@ -21,6 +21,6 @@ pub use frontier::Frontier;
 pub use records::{Place, Records, Spot, Unchecked};
 pub use state::{
     Absence, Applied, Blanker, Copies, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Meter,
-    Readiness, Recount, Remarks, ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, Sweep,
-    UNWATCHABLE_PREFIXES, Unread, late_marker, may_be_lost, with_late_sales, write_off,
+    PARKED_PREFIX, Readiness, Recount, Remarks, ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow,
+    Surcharge, Sweep, UNWATCHABLE_PREFIXES, Unread, late_marker, may_be_lost, with_late_sales, write_off,
 };

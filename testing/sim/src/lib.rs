@@ -24,6 +24,7 @@ mod afterlife;
 mod box_office;
 mod churn;
 mod coverage;
+mod darkness;
 mod dice;
 mod disaster;
 mod fail_points;

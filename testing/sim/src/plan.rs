@@ -118,6 +118,18 @@ impl Plan {
         Self { topology, homes, ..self }
     }
 
+    /// The same with a third region and its site. The root has a voter in each.
+    pub fn in_three_regions(self) -> Self {
+        let mut plan = self.in_two_regions();
+        let info = |id| ServerInfo { address: format!("server-{id}"), region: "region-2".into() };
+        plan.topology.servers.extend((7..=9).map(|id| (ServerId(id), info(id))));
+        for (name, hosts) in [("root", [1, 4, 7]), (SITES[2], [7, 8, 9])] {
+            plan.topology.scopes.insert(scope(name), hosts.map(ServerId).to_vec());
+        }
+        plan.homes.iter_mut().zip(SITES.iter().cycle()).for_each(|(home, site)| *home = scope(site));
+        plan
+    }
+
     /// Six servers in two regions, each region with one site, and devices that do nothing by themselves.
     pub fn calm(devices: usize) -> Self {
         let server = |id: u16| {

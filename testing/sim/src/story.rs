@@ -36,8 +36,8 @@ use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{DEVICE_NAMED, HOSTS_DIFFERED, World};
 use crate::{
-    afterlife, box_office, churn, forgery, ousting, parting, revival, rot, stranding, swindle, thinning,
-    usurping,
+    afterlife, box_office, churn, darkness, forgery, ousting, parting, revival, rot, stranding, swindle,
+    thinning, usurping,
 };
 
 /// For a router to notice a lost update, ask afresh, and wake its whole waitlist.
@@ -100,6 +100,7 @@ fn live(world: &mut World) -> Verdict {
     match world.plan.theme {
         Theme::Ousting => ousting::oust(world)?,
         Theme::Usurping => usurping::usurp(world)?,
+        Theme::Regions => darkness::darken(world)?,
         Theme::Thin => thinning::thin(world)?,
         Theme::Forgery if world.plan.has_desertion => forgery::desertion(world)?,
         _ => {}

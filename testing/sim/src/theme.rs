@@ -11,7 +11,7 @@ use crate::dice::Dice;
 use crate::oracle::Stock;
 use crate::plan::{Plan, STOCK_SCOPES, scope, some_of};
 use crate::workload::Action;
-use crate::world::{AccessChange, Change, Fault, Siege};
+use crate::world::{AccessChange, Change, Eclipse, Fault, Siege};
 
 const SEEDS_PER_THEME: u64 = 1_000_000_000;
 
@@ -60,10 +60,12 @@ pub enum Theme {
     Parting,
     /// Devices have links of 2 to 1,000 kbit/s, first amid faults and then with large groups. Its script is `thinning`.
     Thin,
+    /// Whole regions are down, cut off or flapping, and their devices park at far hosts. Its script is `darkness`.
+    Regions,
 }
 
 impl Theme {
-    const ALL: [Self; 21] = [
+    const ALL: [Self; 22] = [
         Self::General,
         Self::Access,
         Self::Chase,
@@ -85,6 +87,7 @@ impl Theme {
         Self::Purge,
         Self::Parting,
         Self::Thin,
+        Self::Regions,
     ];
 
     /// The first of its seeds.
@@ -121,6 +124,7 @@ impl Theme {
             Self::Purge => plan = for_purge(plan, dice),
             Self::Parting => plan = for_parting(plan, dice),
             Self::Thin => plan = widened(plan, dice),
+            Self::Regions => plan = with_regions(plan, dice),
         }
         plan
     }
@@ -152,6 +156,32 @@ fn with_sieges(plan: Plan, dice: &mut Dice) -> Plan {
         plan.tuning.seal_interval = dice.millis(1..=10);
     }
     plan
+}
+
+/// Mostly three regions, each with a site. Half of the runs have logs so small that the floor passes a region.
+fn with_regions(plan: Plan, dice: &mut Dice) -> Plan {
+    let mut plan = if dice.percent(75) { plan.in_three_regions() } else { plan.in_two_regions() };
+    let scopes = Vec::from_iter(plan.topology.scopes.keys().copied());
+    for stock in &mut plan.stock {
+        stock.scope = dice.pick(&scopes).filter(|_| dice.percent(30)).unwrap_or(stock.scope);
+    }
+    if dice.percent(50) {
+        plan.stock.push(Stock::draw_dealt(plan.stock.len(), &plan.topology, dice));
+        plan.actions.extend(Action::LIMITED.into_iter().chain([Action::Sell; 4]));
+    }
+    plan.faults = dice.shuffled(plan.faults).into_iter().take(dice.one_of([0, 3, 12])).collect();
+    plan.faults.extend(Eclipse::ALL.map(Fault::Eclipse));
+    plan.faults.extend(some_of(&[Fault::Ambush, Fault::DeviceWiped, Fault::DeviceKilled], dice));
+    plan.fault_gap = dice.millis(500..=6000);
+    plan.turmoil_time = dice.millis(10_000..=30_000);
+    plan.action_gap = dice.millis(60..=400);
+    if dice.percent(50) {
+        plan.tuning.checkpoint_interval = dice.millis(200..=2000);
+        plan.tuning.segment_bytes = dice.scale(512..=4096);
+        plan.tuning.log_bytes_min = dice.scale(1..=2048);
+        plan.tuning.log_bytes_max = dice.scale(4096..=32_768);
+    }
+    Plan { famine: None, ..plan }
 }
 
 /// Five regions of three. The scopes stay where they were.

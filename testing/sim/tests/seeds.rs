@@ -203,3 +203,13 @@ fn nothing_starts_again_for_good_on_a_thin_link() {
     let paths = ["thin: a large group got through", "thin: a large row got through", "thin: under 8 kbit/s"];
     assert_theme(Theme::Thin, 24, &paths);
 }
+
+#[test]
+fn devices_get_receipts_while_their_region_is_down_and_none_is_lost() {
+    let paths = [
+        "region: a far host gave a receipt",
+        "region: a till died with its groups parked",
+        "fault: a region flaps",
+    ];
+    assert_theme(Theme::Regions, 24, &paths);
+}

@@ -87,7 +87,7 @@ impl Scratch {
         drop(sync);
         let folder_of = |server| directory_of(server).as_ref().join(STATE_FOLDER);
         for &server in topology.servers.keys() {
-            let others = topology.scopes.keys().copied().filter(|&scope| !topology.is_host(server, scope));
+            let others = topology.scopes.keys().copied().filter(|&scope| !topology.is_keeper(server, scope));
             storage::link_state(&folder, &folder_of(server), others)?;
             let (store, sync) = open_store(&folder_of(server))?;
             keep_own_scopes(server, topology, store)?;

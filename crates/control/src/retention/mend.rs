@@ -73,7 +73,14 @@ impl Mender {
     }
 
     fn begin(&mut self, log: &LogLink, reports: Reports<'_>, current: &Current) {
-        let outvoted = |scope| Some((scope, winner_over(current.me, &poll(scope, log, reports, current)?)?));
+        let outvoted = |scope| {
+            let digests = poll(scope, log, reports, current)?;
+            let winner = match current.far_host(scope) == Some(current.me) {
+                true => agreed_against(current.state.digest(scope)?, &digests),
+                false => winner_over(current.me, &digests),
+            };
+            Some((scope, winner?))
+        };
         let Some((scope, source)) = current.state.scopes().find_map(outvoted) else { return };
         tracing::error!(%scope, %source, "alarm: this host's rows are outvoted; copying the scope afresh");
         self.pause.begin(PAUSE_MIN, current.now);
@@ -139,6 +146,12 @@ fn winner_over(me: ServerId, digests: &BTreeMap<ServerId, Digest>) -> Option<Ser
     let (&winner, rows) = digests.iter().min_by_key(|(_, digest)| Reverse(votes(digest)))?;
     let (&loser, _) = digests.iter().rfind(|(_, digest)| *digest != rows)?;
     (loser == me && !fail_point!("outvoted-host-never-yields")).then_some(winner)
+}
+
+/// The host that a far host should copy from. It has no vote, so it yields once all the hosts agree on other rows.
+fn agreed_against(own: Digest, digests: &BTreeMap<ServerId, Digest>) -> Option<ServerId> {
+    let (&first, rows) = digests.first_key_value()?;
+    (*rows != own && digests.values().all(|other| other == rows)).then_some(first)
 }
 
 #[cfg(test)]

@@ -268,7 +268,20 @@ impl<S: Storage> Replica<S> {
     pub fn request_all_receipts(&mut self, now: Moment, whose: Whose) -> Result<RequestId, Error> {
         self.uplink.check_not_barred()?;
         let id = RequestId(self.random.random());
+        let whose = match whose {
+            // Before there are far hosts, that is all.
+            Whose::GivenByHostsOf(home) if self.format < seamline_core::Format::V36 => Whose::DevicesOf(home),
+            whose => whose,
+        };
         self.uplink.request(now, id, ToServer::HearAll(id, whose))
+    }
+
+    /// Calls no far host from now on.
+    pub fn refuse_far_receipts(&mut self, now: Moment) {
+        self.takes_far_receipts = false;
+        if self.uplink.is_parking() {
+            self.leave(now, "this device takes no receipts from a far host");
+        }
     }
 
     /// Asks a scope's seam to make some changes to stock, all or none, and once for each idempotency `key`.

@@ -95,7 +95,7 @@ pub(super) fn waiting_for(
         (!outbox.has_begun(), WaitingFor::Disk),
         (uplink.bar().is_some() && shown_bar.is_none(), WaitingFor::Disk),
         (uplink.bar().is_some(), WaitingFor::Reinstatement),
-        (!uplink.is_connected(), WaitingFor::Connection),
+        (!uplink.is_connected() || uplink.is_parking(), WaitingFor::Connection),
         (!uplink.is_welcome(), WaitingFor::Welcome),
         (outbox.received() < outbox.saved(), WaitingFor::Receipt),
         (outbox.saved() < outbox.committed() || outbox.sync_failure().is_some(), WaitingFor::Disk),

@@ -15,6 +15,16 @@ impl Device {
         self.request(|replica, now| replica.request_all_receipts(now, whose)).await.map(drop)
     }
 
+    /// Takes receipts only from the hosts of its home, so none while their region is down. Call it after each open.
+    ///
+    /// It is for a program that must find all its received edits after losing its disk, by asking those hosts alone.
+    pub fn refuse_far_receipts(&self) -> Result<(), Error> {
+        self.shared().call(|replica, now| {
+            replica.refuse_far_receipts(now);
+            Ok(())
+        })
+    }
+
     /// The name of the last cut that the device has taken. A backup that includes that cut has all that the device has seen.
     pub fn last_cut(&self) -> Result<Option<Position>, Error> {
         self.shared().look(|replica| Ok(replica.last_cut()))

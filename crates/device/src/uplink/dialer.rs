@@ -10,6 +10,9 @@
 //! A host that is cut off from the other hosts may show cuts that they lack, and the device could then go on nowhere
 //! else. So such a host turns it away, and the device *insists* only after it has tried all the others again.
 //!
+//! A device that has got nowhere for a second also calls its [far host](super::far_host). While its groups are parked there, it
+//! goes on dialling its hosts.
+//!
 //! A device's home may have moved while it was away. So when none of its hosts will have it, it now and then calls
 //! one of the other servers that it knows of. Any of them answers with the latest topology. It likewise calls
 //! its *fallbacks*: addresses that it knew before a topology which may be false.
@@ -22,6 +25,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use seamline_core::{Identity, Moment, ServerId, Topology};
 
+use super::far_host::FarHost;
 use crate::Output;
 
 /// A few times as long as a handshake takes, so that a device seldom costs two servers one.
@@ -62,6 +66,7 @@ pub(super) struct Dialer {
     guides: VecDeque<(ServerId, String)>,
     /// In the same order. A host may be among them, at another address.
     fallbacks: VecDeque<(ServerId, String)>,
+    pub far_host: FarHost,
     /// When the attempt began that last got through.
     called_at: Moment,
     ask_at: Moment,
@@ -143,6 +148,7 @@ impl Dialer {
             hosts: Vec::new(),
             guides: VecDeque::new(),
             fallbacks: VecDeque::new(),
+            far_host: FarHost::new(now),
             called_at: now,
             ask_at: now,
             attempts: Vec::new(),
@@ -165,6 +171,7 @@ impl Dialer {
         fallbacks: Vec<(ServerId, String)>,
     ) {
         self.fallbacks = fallbacks.into();
+        self.far_host.follow(identity.home, topology);
         let host = |server| Some(Host::new(server, topology.servers.get(&server)?.address.clone()));
         let mut order = topology.succession(identity.home, &topology.hosts(identity.home));
         let leaders = order.len().min(usize::from(identity.home != topology.root));
@@ -200,6 +207,9 @@ impl Dialer {
         }
         if let Some((host, _)) = self.next_probe().filter(|&(_, at)| at <= now) {
             self.attempt((host.server, host.address.clone()), now, ATTEMPT_TIME, outputs);
+        }
+        if let Some((far_host, _)) = self.next_far_call().filter(|&(_, at)| at <= now) {
+            self.attempt(far_host.clone(), now, ATTEMPT_TIME, outputs);
         }
         if self.next_ask_at().is_some_and(|at| at <= now) {
             for next in [&mut self.guides, &mut self.fallbacks].map(take_turn).into_iter().flatten() {
@@ -264,7 +274,7 @@ impl Dialer {
     fn candidates(&self) -> impl Iterator<Item = (&Host, Moment)> {
         let has_choice = self.hosts.iter().any(|host| !host.has_had_chance && host.insist_at.is_none());
         self.idle_hosts().filter_map(move |host| {
-            let not_before = match self.current {
+            let not_before = match self.current.filter(|_| !self.far_host.is_parking()) {
                 Some(_) if self.is_staying || self.lead != Some(host.server) => return None,
                 Some(_) => host.return_at,
                 None => host.insist_at.filter(|_| has_choice).unwrap_or_default().max(self.hedge_at),
@@ -302,6 +312,13 @@ impl Dialer {
         Some((self.hosts.iter().find(|host| host.server == oldest)?, moved_at + LONG_ATTEMPT_TIME))
     }
 
+    /// A handshake with a host that is moving, however slowly, needs the link more.
+    fn next_far_call(&self) -> Option<(&(ServerId, String), Moment)> {
+        let moved_at = self.attempts.iter().filter(|it| it.has_reached).map(|it| it.moved_at).max();
+        let is_idle = |server| self.current.is_none() && self.attempts.iter().all(|it| it.server != server);
+        self.far_host.next_call(moved_at).filter(|((server, _), _)| is_idle(*server))
+    }
+
     fn next_ask_at(&self) -> Option<Moment> {
         let is_lost = self.hosts.iter().all(|host| host.failures >= FAILURES_BEFORE_ASKING);
         let knows_others = !self.guides.is_empty() || !self.fallbacks.is_empty();
@@ -311,6 +328,7 @@ impl Dialer {
     /// When [`Self::dial`] next has something to do.
     pub fn dial_at(&self) -> Option<Moment> {
         let starts = self.candidates().chain(self.next_probe()).map(|(_, ready_at)| ready_at);
+        let starts = starts.chain(self.next_far_call().map(|(_, at)| at));
         starts.chain(self.attempts.iter().map(|attempt| attempt.deadline)).chain(self.next_ask_at()).min()
     }
 
@@ -318,16 +336,18 @@ impl Dialer {
     ///
     /// A server that is only asked for the way ends none that has reached a host, unless it welcomes the device. Otherwise a
     /// slow host would never get through. The rest may date from when there was no network, and had better begin again.
+    /// The far host ends no attempt on a host. It is called so often that none would run out, and the device would never insist.
     pub fn connected(&mut self, connection: ConnectionId, outputs: &mut Vec<Output>) -> Option<ServerId> {
         let Attempt { server, began_at, .. } = self.take_attempt(connection)?;
         self.called_at = began_at;
         let is_host = |server| self.hosts.iter().any(|host| host.server == server);
-        let losers = self
-            .attempts
-            .extract_if(.., |other| is_host(server) || !(other.has_reached && is_host(other.server)));
+        let spares_all = self.far_host.is(server);
+        let losers = self.attempts.extract_if(.., |other| {
+            is_host(server) || !((other.has_reached || spares_all) && is_host(other.server))
+        });
         outputs.extend(losers.map(|loser| Output::Close(loser.connection)));
-        if let Some(host) = self.hosts.iter_mut().find(|host| host.server == server && self.current.is_some())
-        {
+        let is_moving = self.has_host();
+        if let Some(host) = self.host(server).filter(|_| is_moving) {
             host.moves = RETURN_DOUBLINGS_MAX.min(host.moves + 1);
         }
         Some(server)
@@ -336,14 +356,19 @@ impl Dialer {
     /// A session has begun. Returns whether the device should insist on being served there.
     pub fn arrived(&mut self, server: ServerId) -> bool {
         self.current = Some(server);
-        self.host(server).is_some_and(|host| host.insist_at.is_some())
+        self.far_host.is(server) || self.host(server).is_some_and(|host| host.insist_at.is_some())
+    }
+
+    fn has_host(&self) -> bool {
+        self.current.is_some() && !self.far_host.is_parking()
     }
 
     /// Returns the server, unless the device has a session. A failure to move says nothing of whether it is offline.
     pub fn attempt_failed(&mut self, now: Moment, connection: ConnectionId) -> Option<ServerId> {
         let server = self.take_attempt(connection)?.server;
         self.back_off(now, server);
-        if self.current.is_some() {
+        self.far_host.note_failure(now, server);
+        if self.has_host() {
             return None;
         }
         // Only if no host can even be reached is there no point in waiting out a failover. One that was late, or
@@ -362,6 +387,12 @@ impl Dialer {
     pub fn left(&mut self, now: Moment, server: ServerId, served: Option<Duration>) {
         self.current = None;
         self.lead = None;
+        // A host is probably back, and calls from before that would take seconds to run out.
+        if self.far_host.is_parking() {
+            self.attempts.iter_mut().filter(|it| !it.has_reached).for_each(|it| it.deadline = now);
+            self.hosts.iter_mut().for_each(|host| (host.failures, host.retry_at) = (0, now));
+        }
+        self.far_host.note_left(now, server, served.is_some());
         let was_healthy = served >= Some(HEALTHY_TIME);
         if served.is_some() {
             self.offline_at = now + FAILOVER_TIME;

@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_cluster::{Current, Epoch, TICK_INTERVAL};
-use seamline_core::receipts::{Turnout, Whose};
-use seamline_core::{Moment, ServerId};
+use seamline_cluster::{Current, Epoch, Notice, TICK_INTERVAL};
+use seamline_core::receipts::{Shortfall, Turnout, Whose};
+use seamline_core::{Moment, Scope, ServerId};
 use seamline_log::LogLink;
 use seamline_store::Frontier;
+use seamline_store::disk::Result;
 use seamline_sync::Hearing;
 
 use super::{Outbox, ReceiptsMessage, Round};
@@ -137,7 +138,13 @@ impl Census {
     }
 
     /// Whether the cut has every receipt from before a ticket. The rounds go on for as long as somebody asks for a verdict that is open.
-    pub fn verdict(&mut self, ticket: Ticket, whose: Whose, log: &LogLink, current: &Current) -> Hearing {
+    pub fn verdict(
+        &mut self,
+        ticket: Ticket,
+        whose: Whose,
+        log: &LogLink,
+        current: &Current,
+    ) -> Result<Hearing> {
         let members = || current.topology.servers.keys().copied();
         let answer = |member| {
             let answer = self.merged.get(&member).filter(|answer| answer.round >= ticket.first_round)?;
@@ -148,20 +155,41 @@ impl Census {
         let removed = current.cluster_map.placement.removed.keys().copied();
         let removed = removed.filter(|&server| current.cluster_map.knows(server)).collect();
         let turnout = Turnout { heard, silent, removed };
-        let Some(shortfall) = turnout.shortfall(|server| may_have_given(server, whose, current)) else {
-            return Some(Ok(()));
-        };
+        let has_notices =
+            Notice::is_known_without(turnout.silent.len() + turnout.removed.len(), current.topology);
+        let may_have_parked =
+            !has_notices && matches!(whose, Whose::DevicesOf(home) if current.far_host(home).is_some());
+        let shortfall =
+            match turnout.shortfall(|server| may_have_parked || may_have_given(server, whose, current)) {
+                Some(shortfall) => shortfall,
+                None => match parked_home(whose, current)? {
+                    Some(home) => Shortfall::Silent(silent_keepers(home, &turnout, current)),
+                    None => return Ok(Some(Ok(()))),
+                },
+            };
         let is_coming = |&server: &ServerId| server == current.me || log.is_present(server, current.now);
         let patience = if turnout.silent.iter().any(is_coming) { PRESENT_PATIENCE } else { ABSENT_PATIENCE };
         let is_over = current.now - ticket.taken_at >= patience;
         self.is_wanted |= !is_over;
-        is_over.then_some(Err(shortfall))
+        Ok(is_over.then_some(Err(shortfall)))
     }
+}
+
+/// A home of which some of the wanted receipts may be for groups that are still parked.
+fn parked_home(whose: Whose, current: &Current) -> Result<Option<Scope>> {
+    let is_wanted = |&home: &Scope| whose == Whose::Anyone || whose == Whose::DevicesOf(home);
+    Ok(current.parked_homes()?.into_iter().find(is_wanted))
+}
+
+/// Who is to blame that a home's groups stay parked: its far host if that is silent, and otherwise its hosts.
+fn silent_keepers(home: Scope, turnout: &Turnout, current: &Current) -> Vec<ServerId> {
+    let far_host = current.far_host(home).filter(|far_host| turnout.silent.contains(far_host));
+    far_host.map_or_else(|| current.topology.hosts(home), |far_host| vec![far_host])
 }
 
 /// If a home has ever had other hosts, they may have been any.
 fn may_have_given(server: ServerId, whose: Whose, current: &Current) -> bool {
-    let Whose::DevicesOf(home) = whose else { return true };
+    let (Whose::DevicesOf(home) | Whose::GivenByHostsOf(home)) = whose else { return true };
     let charter = current.cluster_map.charters.get(&home);
     current.topology.is_host(server, home)
         || charter.is_none_or(|it| it.epoch != Epoch::default() || it.voters.contains(&server))

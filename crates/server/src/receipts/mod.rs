@@ -77,6 +77,8 @@ pub(crate) struct Receipts {
     /// Each with when it last called.
     callers: BTreeMap<Caller, (Ticket, Moment)>,
     listeners: BTreeMap<SessionId, Vec<(RequestId, Whose, Ticket)>>,
+    /// The salvaged devices, each with its home. They wait for as long as it takes.
+    canvassers: BTreeMap<SessionId, (Scope, Ticket)>,
     /// Whether the log has reported what it holds since the last poll.
     pub has_word_from_log: bool,
     pub outbox: Outbox,
@@ -85,23 +87,31 @@ pub(crate) struct Receipts {
 impl Receipts {
     /// `start` must differ from that of the server's every other start.
     pub fn new(start: u64) -> Self {
-        let (callers, listeners, has_word_from_log, outbox) = Default::default();
+        let (callers, listeners, canvassers, has_word_from_log, outbox) = Default::default();
         Self {
             census: Census::new(start),
             releases: Releases::new(start),
             callers,
             listeners,
+            canvassers,
             has_word_from_log,
             outbox,
         }
     }
 
     /// Whether the cut has every receipt from before this caller's first call.
-    pub fn verdict(&mut self, caller: Caller, whose: Whose, log: &LogLink, current: &Current) -> Hearing {
+    pub fn verdict(
+        &mut self,
+        caller: Caller,
+        whose: Whose,
+        log: &LogLink,
+        current: &Current,
+    ) -> Result<Hearing> {
         let now = current.now;
         self.callers.retain(|_, (_, called_at)| now - *called_at < CALLER_PAUSE_MAX);
         let known = self.callers.get(&caller).map(|&(ticket, _)| ticket);
-        let ticket = known.or_else(|| (self.callers.len() < CALLERS_MAX).then(|| self.census.ticket(now)))?;
+        let ticket = known.or_else(|| (self.callers.len() < CALLERS_MAX).then(|| self.census.ticket(now)));
+        let Some(ticket) = ticket else { return Ok(None) };
         self.callers.insert(caller, (ticket, now));
         self.census.verdict(ticket, whose, log, current)
     }
@@ -142,6 +152,7 @@ impl Receipts {
                     let requests = self.listeners.entry(session).or_default();
                     requests.extend((requests.len() < READS_MAX).then_some((request, whose, ticket)));
                 }
+                Referral::Canvass(home) => _ = self.canvassers.entry(session).or_insert((home, ticket)),
                 Referral::Release(identity, request) if self.releases.is_cleared(session, request.id) => {
                     judged.push((session, identity, request, None))
                 }
@@ -154,16 +165,9 @@ impl Receipts {
             self.census.on_word_from_log(log, current, &mut self.outbox);
         }
         self.census.poll(log, current, &mut self.outbox);
-        self.listeners.retain(|&session, requests| {
-            requests.retain(|&(request, whose, ticket)| {
-                let Some(outcome) = self.census.verdict(ticket, whose, log, current) else { return true };
-                sessions.answer_hearing(session, request, outcome, current.now);
-                false
-            });
-            !requests.is_empty() && sessions.contains(session)
-        });
+        self.answer_sessions(sessions, log, current)?;
         self.releases.retain(|session| sessions.contains(session));
-        judged.extend(self.releases.judge(&mut self.census, log, current, &mut self.outbox));
+        judged.extend(self.releases.judge(&mut self.census, log, current, &mut self.outbox)?);
         for (session, identity, request, refusal) in judged {
             let answer = match refusal {
                 Some(reason) => Some(ToDevice::Stock(request.id, Err(StockError::NotYet(reason)))),
@@ -172,5 +176,26 @@ impl Receipts {
             answer.into_iter().for_each(|answer| self.outbox.tell_device(session, answer));
         }
         self.releases.search(current, &mut self.outbox)
+    }
+
+    fn answer_sessions(&mut self, sessions: &mut Sessions, log: &LogLink, current: &Current) -> Result<()> {
+        self.listeners.retain(|&session, requests| !requests.is_empty() && sessions.contains(session));
+        for (&session, requests) in &mut self.listeners {
+            for open @ (request, whose, ticket) in std::mem::take(requests) {
+                match self.census.verdict(ticket, whose, log, current)? {
+                    Some(outcome) => sessions.answer_hearing(session, request, outcome, current.now),
+                    None => requests.push(open),
+                }
+            }
+        }
+        self.canvassers.retain(|&session, _| sessions.contains(session));
+        for (session, (home, ticket)) in std::mem::take(&mut self.canvassers) {
+            match self.census.verdict(ticket, Whose::DevicesOf(home), log, current)? {
+                Some(Ok(())) => sessions.start_canvass(session, home, current),
+                Some(Err(_)) => _ = self.canvassers.insert(session, (home, self.census.ticket(current.now))),
+                None => _ = self.canvassers.insert(session, (home, ticket)),
+            }
+        }
+        Ok(())
     }
 }

@@ -169,11 +169,11 @@ impl Releases {
         log: &LogLink,
         current: &Current,
         outbox: &mut Outbox,
-    ) -> Vec<Judged> {
+    ) -> Result<Vec<Judged>> {
         let (now, mut judged) = (current.now, Vec::new());
         self.cleared_at.retain(|_, at| now - *at < CLEARANCE_LIFE);
         for (key, mut release) in std::mem::take(&mut self.held_back) {
-            let verdict = census.verdict(release.ticket, Whose::Anyone, log, current);
+            let verdict = census.verdict(release.ticket, Whose::Anyone, log, current)?;
             let refusal = match release.next_step(&verdict, log, current) {
                 Step::Refuse(reason) => Some(reason),
                 Step::LetThrough => None,
@@ -194,7 +194,7 @@ impl Releases {
             self.cleared_at.extend(refusal.is_none().then_some((key, now)));
             judged.push((key.0, release.identity, release.request, refusal));
         }
-        judged
+        Ok(judged)
     }
 
     /// Others search only what this server cannot, and the keeper's scope. Whichever of its hosts leads must have the cuts.

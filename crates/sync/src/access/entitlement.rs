@@ -72,8 +72,18 @@ impl Entitlement {
         presented: Presented,
         current: &Current,
     ) -> disk::Result<Result<Self, Goodbye>> {
+        Ok(bar(identity, presented, current)?.map(|bar| Self::with_bar(bar, identity, presented, current)))
+    }
+
+    /// The entitlement that a device had on some earlier connection, on which it was not barred.
+    pub fn of_unbarred(identity: &Identity, issuance: Issuance, link: Negotiated, current: &Current) -> Self {
+        let presented = Presented { issuance, unix_s: issuance.issued_unix_s, link, ..Presented::default() };
+        Self::with_bar(None, identity, presented, current)
+    }
+
+    fn with_bar(bar: Option<Bar>, identity: &Identity, presented: Presented, current: &Current) -> Self {
         let age = Duration::from_secs(presented.unix_s.saturating_sub(presented.issuance.issued_unix_s));
-        Ok(bar(identity, presented, current)?.map(|bar| Self {
+        Self {
             bar,
             edition: current.topology.roles.edition(identity.role),
             age: (age, current.now),
@@ -82,7 +92,11 @@ impl Entitlement {
             has_renewed: false,
             presented,
             connected_at: current.now,
-        }))
+        }
+    }
+
+    pub fn issuance(&self) -> Issuance {
+        self.presented.issuance
     }
 
     /// Whether they still hold under a new placement. A device that is being served gets renewed, not expired.

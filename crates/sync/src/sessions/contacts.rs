@@ -9,6 +9,7 @@ use seamline_core::{DeviceId, Format, HolderId, Moment};
 use seamline_seam::Seams;
 use serde::{Deserialize, Serialize};
 
+use super::parking::is_courier;
 use super::{Phase, Session, Sessions};
 
 /// Several times a whole fleet. Past it, a server no longer notes when further devices left.
@@ -67,12 +68,13 @@ impl Departures {
 impl Sessions {
     /// One for each session, and one for each device that has ever ended one.
     pub fn contacts(&self, seams: &Seams, now: Moment) -> Vec<Contact> {
-        let connected = self.sessions.iter().map(|(&id, session)| Contact {
-            device: session.identity.device,
-            silence: now - session.heard_at,
-            presence: Some(self.presence(id, session, seams, now)),
-            format: Some(session.link.offered),
-        });
+        let connected =
+            self.sessions.iter().filter(|(id, _)| !is_courier(**id)).map(|(&id, session)| Contact {
+                device: session.identity.device,
+                silence: now - session.heard_at,
+                presence: Some(self.presence(id, session, seams, now)),
+                format: Some(session.link.offered),
+            });
         let departed = self.departures.0.iter();
         let departed = departed.map(|(&device, &(heard_at, format))| Contact {
             device,

@@ -55,9 +55,13 @@ impl Forgers {
         let Some(identity) = self.devices.get(&dot.writer) else { return };
         let Identity { device, name, .. } = identity;
         tracing::error!(%device, name, %dot, "alarm: this device gave one dot to two groups: revoke it");
+        self.catch_device(&identity.clone(), outbox);
+    }
+
+    pub fn catch_device(&mut self, identity: &Identity, outbox: &mut Outbox) {
         outbox.counts.forged_groups += 1;
         if self.caught.len() < CAUGHT_MAX {
-            self.caught.insert(*device, identity.clone());
+            self.caught.insert(identity.device, identity.clone());
         }
     }
 

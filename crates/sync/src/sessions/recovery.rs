@@ -18,6 +18,7 @@ use seamline_core::roll::{Memory, Report};
 use seamline_core::{Dot, Edit, Group, Identity, Op, codec, fail_point};
 use seamline_store::disk::Result;
 
+use super::parking::is_courier;
 use super::past::{Verdict, last_of_runs};
 use super::{Phase, Session, Sessions};
 
@@ -120,7 +121,7 @@ impl Sessions {
     /// Takes that back if the session is of a copy from before the move. Call it at each upload too, since that may have called first.
     pub(super) fn note_unmoved_copy(&mut self, id: SessionId, current: &Current) -> Result<()> {
         let (Session { identity, report, .. }, scope) = (&self.sessions[&id], current.topology.root);
-        if report.has_moved || !current.state.hosts(scope) {
+        if report.has_moved || is_courier(id) || !current.state.hosts(scope) {
             return Ok(());
         }
         let key = format!("{MOVED_PREFIX}{}", identity.device);
@@ -241,7 +242,7 @@ impl Sessions {
         if awaited.is_none() {
             *awaited = current.first_missing(None)?;
         }
-        Ok(awaited.is_none())
+        Ok(awaited.is_none() && current.parked_homes()?.is_empty())
     }
 
     /// Writes a row unless there is one, so that no device can make more than one for each reason.

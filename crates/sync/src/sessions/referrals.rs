@@ -4,7 +4,7 @@ use seamline_cluster::{Current, SessionId};
 use seamline_core::protocol::{Page, ReadError, RequestId, ToDevice};
 use seamline_core::receipts::{Shortfall, Whose};
 use seamline_core::rights::StockRequest;
-use seamline_core::{Identity, Moment};
+use seamline_core::{Identity, Moment, Scope};
 use seamline_seam::Seams;
 
 use super::Sessions;
@@ -12,6 +12,8 @@ use crate::access::is_release;
 
 pub enum Referral {
     HearAll(RequestId, Whose),
+    /// A salvaged device's home, if that has a far host. Its stand-ins must not take the place of groups that are parked.
+    Canvass(Scope),
     /// A request that would release frozen units, from a device that may change stock.
     Release(Identity, StockRequest),
 }
@@ -40,6 +42,11 @@ impl Sessions {
             let refusal = seams.on_stock(id, identity, request, current);
             self.answer(id, refusal);
         }
+    }
+
+    /// Goes on with a [`Referral::Canvass`], once the cut has every receipt of its home.
+    pub fn start_canvass(&mut self, id: SessionId, home: Scope, current: &Current) {
+        self.canvasses.start(id, home, current);
     }
 
     pub fn answer_hearing(

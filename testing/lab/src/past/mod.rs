@@ -72,8 +72,9 @@ impl<'a> Past<'a> {
         for (index, lots) in fleet.site_indices().zip(Lots::of_all_sites(self, &shared)?) {
             let mut site = Site::new(self, index, scratch.path());
             site.sell_from_afar(&mut shared, &lots.far)?;
-            if fleet[index].hosts.iter().any(|host| servers.contains_key(host)) {
-                sites.push((site, lots.near, shared.branch(self.scope_of(Owner::Site(index)))));
+            let scope = self.scope_of(Owner::Site(index));
+            if servers.keys().any(|&server| self.topology.is_keeper(id_of(server), scope)) {
+                sites.push((site, lots.near, shared.branch(scope)));
             }
         }
         let mut written = BTreeMap::new();
@@ -99,7 +100,7 @@ impl<'a> Past<'a> {
 
     fn equip(&self, server: ServerIndex, data: &Path, written: &BTreeMap<Scope, Written>) -> Result<()> {
         let path = data.join(STATE_FOLDER);
-        let hosted = || written.iter().filter(|&(&scope, _)| self.topology.is_host(id_of(server), scope));
+        let hosted = || written.iter().filter(|&(&scope, _)| self.topology.is_keeper(id_of(server), scope));
         let digests = ingest(&path, hosted().flat_map(|(_, written)| &written.runs))?;
         let database = Database::open_at(&path, Format::LATEST)?;
         let sync = database.syncer();
@@ -157,12 +158,15 @@ fn topology(fleet: &Fleet) -> Result<Topology> {
     for (name, hosts) in sites.chain(kept).chain([(ROOT, &fleet.root_voters)]) {
         scopes.insert(name.parse()?, hosts.iter().copied().map(id_of).collect());
     }
-    let nowhere = ServerInfo { address: String::new(), region: String::new() };
+    let info = |server: ServerIndex| ServerInfo {
+        address: String::new(),
+        region: format!("region{}", fleet.servers[server.0].region),
+    };
     Ok(Topology {
         incarnation: Incarnation::FIRST,
         version: FOUNDING_VERSION,
         root: ROOT.parse()?,
-        servers: fleet.server_indices().map(|server| (id_of(server), nowhere.clone())).collect(),
+        servers: fleet.server_indices().map(|server| (id_of(server), info(server))).collect(),
         scopes,
         stock_scopes: fleet
             .stock_scopes

@@ -179,7 +179,14 @@ impl Arrivals {
 
     /// The p99 of sales in the worst few seconds of a window, at the worst site.
     fn worst_span(&self, window: &Range<f64>, duration_s: f64) -> Option<f64> {
-        let last_start_s = (window.end.min(duration_s) - WORST_SPAN_S).max(window.start);
+        let window = window.start..window.end.min(duration_s);
+        let sites = (0..self.by_site.len()).into_par_iter();
+        worst(sites.map(|site| self.worst_span_at(site, &window)).collect::<Vec<_>>())
+    }
+
+    /// The same at one site.
+    pub fn worst_span_at(&self, site: usize, window: &Range<f64>) -> Option<f64> {
+        let last_start_s = (window.end - WORST_SPAN_S).max(window.start);
         let steps = ((last_start_s - window.start) / WORST_SPAN_STEP_S).ceil() as usize;
         let in_span = |arrivals: &[Arrival], step: usize| {
             let start_s = (window.start + step as f64 * WORST_SPAN_STEP_S).min(last_start_s);
@@ -192,8 +199,7 @@ impl Arrivals {
             };
             percentile_ms(waits_s(arrivals[from..to].iter().filter(is_caught)), 0.99)
         };
-        let at_site = |arrivals: &Vec<Arrival>| worst((0..=steps).map(|step| in_span(arrivals, step)));
-        worst(self.by_site.par_iter().map(at_site).collect::<Vec<_>>())
+        worst((0..=steps).map(|step| in_span(&self.by_site[site], step)))
     }
 }
 

@@ -7,7 +7,8 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 
 use super::{
-    Arrivals, Run, catch_up, cost, dark, effort, gateways, legs, refusals, sold_out, strain, tills, timeline,
+    Arrivals, Run, catch_up, cost, dark, effort, gateways, legs, outage, refusals, sold_out, strain, tills,
+    timeline,
 };
 use crate::workload::Bound;
 
@@ -32,6 +33,9 @@ pub struct Report {
     pub served_p99_ms: Figure,
     pub scan_to_gate_p99_ms: Figure,
     pub fault_window_p99_ms: Figure,
+    pub outage_receipt_p99_ms: Figure,
+    pub other_regions_p99_ms: Figure,
+    pub outage_visible_s: Figure,
     pub catch_up_p99_ms: Figure,
     pub offline_fill: Figure,
     pub due_fill: Figure,
@@ -102,6 +106,7 @@ impl Report {
         arrivals.add_figures(run, &mut report);
         legs::add_figures(run, arrivals, &mut report);
         refusals::add_figures(run, arrivals, &mut report);
+        outage::add_figures(run, arrivals, &mut report);
         catch_up::add_figures(run, &mut report);
         dark::add_figures(run, &mut report);
         cost::add_figures(run, &mut report);

@@ -13,6 +13,7 @@ mod effort;
 mod figures;
 mod gateways;
 mod legs;
+mod outage;
 mod page;
 mod reach;
 mod refusals;

@@ -272,6 +272,7 @@ mod tests {
             "slow-disks",
             "doors-open",
             "region-cut",
+            "region-down",
             "dark-gates",
             "web-rush",
             "web-rush-failover",

@@ -2,16 +2,35 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks, goodput,
-    hints, last_copies, last_units, latecomers, leads, leases, legacies, lost_cuts, lost_regions, orders,
-    outboxes, outsiders, patience, pieces, plenty, pruning, rates, rebuilding, recoveries, restocks, schisms,
-    shifts, slow_sites, slowness, standstills, starved_leaders, thin_links, turns, voters,
+    backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks,
+    far_hosts, goodput, hints, last_copies, last_units, latecomers, leads, leases, legacies, lost_cuts,
+    lost_regions, orders, outboxes, outsiders, patience, pieces, plenty, pruning, rates, rebuilding,
+    recoveries, restocks, schisms, shifts, slow_sites, slowness, standstills, starved_leaders, thin_links,
+    turns, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
 
 #[rustfmt::skip]
 pub(super) const GUARDS: &[Guard] = &[
+    // == A region that is down ==
+    // A device that gets nowhere with its hosts calls its far host.
+    Guard::scene("far-host-is-never-called", far_hosts::a_dark_regions_tills_have_receipts_within_five_seconds, &[Progress]),
+    // A host merges parked groups by itself.
+    Guard::scene("parked-groups-wait-for-their-till", far_hosts::a_parked_group_outlives_its_till_and_its_far_host, &[Durability]),
+    // A parked group waits for the cut that its device had seen.
+    Guard::scene("parked-group-forgets-its-causes", far_hosts::a_parked_group_is_not_merged_before_its_causes, &[Causality]),
+    // And for its device's earlier runs.
+    Guard::scene("parked-runs-merge-in-any-order", far_hosts::parked_runs_are_merged_oldest_first, &[Causality]),
+    // A census has no verdict while groups are parked.
+    Guard::scene("parked-groups-go-uncounted", far_hosts::a_census_waits_for_parked_groups, &[Durability]),
+    // Most members know that a far host parks before it gives a receipt.
+    Guard::scene("parks-before-notice-has-spread", far_hosts::a_census_misses_nothing_that_a_cut_off_far_host_has_parked, &[Durability]),
+    // A salvaged device's stand-ins wait for its parked groups.
+    Guard::scene("salvage-ignores-the-far-host", far_hosts::a_stand_in_does_not_replace_a_parked_group, &[Durability]),
+    // Logs are pruned past a scope's hosts only when two far hosts have it.
+    Guard::scene("prunes-to-one-far-host", far_hosts::logs_are_not_pruned_past_a_region_that_has_one_far_copy, &[Durability, Progress]),
+
     // == Replication ==
     // A receipt waits for a peer's acknowledgement.
     Guard::seeds("receipt-from-one-disk", General, &[Durability]),

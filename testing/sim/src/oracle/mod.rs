@@ -76,6 +76,10 @@ impl Oracle {
         }
     }
 
+    pub fn has_receipt(&self, dot: Dot) -> bool {
+        self.history.is_in(dot, &self.promised)
+    }
+
     pub fn had_receipt_before_a_restore(&self, dot: Dot) -> bool {
         self.received_before_restores.contains(&dot)
     }

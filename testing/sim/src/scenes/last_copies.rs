@@ -162,7 +162,7 @@ fn servers_that_have_all_lost_their_states_go_by_their_files() -> Verdict {
 
 /// Returns once server 6 is down, and below the floor.
 fn leave_host_behind() -> Verdict<World> {
-    let mut world = stage(two_sites(16 << 10), 0)?;
+    let mut world = stage(super::without_far_south(two_sites(16 << 10)), 0)?;
     write_at_site(&mut world)?;
     world.stop_server(ServerId(6), FOR_GOOD);
     write_for(&mut world, 15)?;

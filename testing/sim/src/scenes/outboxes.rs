@@ -23,19 +23,19 @@ fn rule(world: &mut World, ruling: Ruling) -> Verdict {
     catch_moment(world, "the ruling is known", |world| world.rule_on(device, ruling).is_none())
 }
 
-fn until_received(world: &mut World) -> Verdict {
+pub(super) fn until_received(world: &mut World) -> Verdict {
     let is_received = |world: &mut World| {
         world.handhelds[TILL].status(world.now).is_some_and(|it| it.unreceived_groups == 0)
     };
     catch_moment(world, "the whole outbox has receipts", is_received)
 }
 
-fn go_online(world: &mut World) {
+pub(super) fn go_online(world: &mut World) {
     world.handhelds[TILL].offline_until = world.now;
 }
 
 /// Saves some groups, each of which adds one to a counter, and writes a row of its own.
-fn sell(world: &mut World, sales: std::ops::Range<usize>, bytes: usize) -> Verdict {
+pub(super) fn sell(world: &mut World, sales: std::ops::Range<usize>, bytes: usize) -> Verdict {
     for sale in sales {
         world.with_app(TILL, |app| {
             let outcome = app.run.replica.commit::<_, Error>(app.now, |tx| {
@@ -49,7 +49,7 @@ fn sell(world: &mut World, sales: std::ops::Range<usize>, bytes: usize) -> Verdi
 }
 
 /// Requires all hosts to have so many sales, and never to have suspected a forgery.
-fn require_sold(world: &mut World, expected: i64) -> Verdict {
+pub(super) fn require_sold(world: &mut World, expected: i64) -> Verdict {
     let scopes = agreed_scopes(copies(world)?)?;
     let sold = scopes[&scope("north")].get("sold").map_or(0, |row| row.count);
     Rule::Durability.require(sold == expected, || format!("the hosts have {sold} of {expected} sales"))?;
@@ -81,12 +81,12 @@ pub(crate) fn late_groups_stay_in_the_outbox_until_they_are_merged() -> Verdict 
     Ok(())
 }
 
-fn records(world: &World) -> Vec<Record> {
+pub(super) fn records(world: &World) -> Vec<Record> {
     world.handhelds[TILL].memory.disk.borrow().records().clone().into_iter().collect()
 }
 
 /// Starts the device again on a salvage of these records, of which those with this text in them are lost.
-fn salvage(world: &mut World, mut records: Vec<Record>, lost: &str) -> Verdict {
+pub(super) fn salvage(world: &mut World, mut records: Vec<Record>, lost: &str) -> Verdict {
     let count = records.len();
     records.retain(|(_, value)| !value.windows(lost.len()).any(|it| it == lost.as_bytes()));
     assert!(records.len() < count, "nothing was lost");

@@ -83,7 +83,8 @@ fn busy_servers_copy_little_but_their_own_circles_batches() -> Verdict {
         let state = host.volumes.state.borrow();
         let copies = state.records().iter().filter(|(key, _)| key.starts_with(b"copies/"));
         let sizes = [seams, copies.map(|(_, batches)| batches.len()).sum()];
-        assert_eq!(sizes.map(|bytes| bytes > 200_000), [server.0 <= 3; 2], "server {server} has {sizes:?}");
+        // North's far host merges its batches too.
+        assert_eq!(sizes.map(|bytes| bytes > 200_000), [server.0 <= 4; 2], "server {server} has {sizes:?}");
     }
     Ok(())
 }

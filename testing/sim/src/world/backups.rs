@@ -50,7 +50,7 @@ impl World {
             self.oracle.on_backup_begun();
             let (asked, _) = attempt.lines[&self.plan.topology.root];
             let census = self.take_census(asked);
-            if census.shortfall().is_some() {
+            if census.shortfall().is_some() && !self.accepts_shortfall {
                 self.coverage.note("backup: might have lacked edits");
                 return self.begin_backup();
             }

@@ -11,7 +11,7 @@ use seamline_device::WaitingFor;
 
 use super::links::Weather;
 use super::servers::Volumes;
-use super::{Happening, Node, Siege, World};
+use super::{Eclipse, Happening, Node, Siege, World};
 use crate::machine::SlowLink;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,6 +56,7 @@ pub(crate) enum Fault {
     DeviceSalvaged,
     /// Only in their themes.
     Siege(Siege),
+    Eclipse(Eclipse),
 }
 
 impl Fault {
@@ -164,6 +165,13 @@ impl World {
         self.coverage.add("device: lost unsynced writes", u64::from(is_harmed));
     }
 
+    pub fn wipe_device(&mut self, device: usize, down_time: Duration) {
+        self.cut_device_power(device, down_time);
+        self.handhelds[device].memory.wipe();
+        // A real one would have lost its key too, so no recovery could end without the flag.
+        self.oracle.excuse_losses_of(&self.handhelds[device].memory.writers);
+    }
+
     /// Springs an ambush, if one is set. Often the other servers lose power too, and with it what they have not synced.
     pub(super) fn after_receipt(&mut self, server: ServerId, device: usize) {
         if !(self.has_faults && self.is_ambush_set && self.claim_casualty(server)) {
@@ -228,6 +236,7 @@ impl World {
                 self.reset_wires(device);
                 "fault: device chased from host to host"
             }
+            Fault::Eclipse(eclipse) => self.eclipse(eclipse, server),
             Fault::Siege(siege) => self.besiege(siege, server, device),
             Fault::FrayedWire => {
                 self.fray_wires(device, time);
@@ -332,10 +341,7 @@ impl World {
                 "fault: device lost power"
             }
             Fault::DeviceWiped => {
-                self.cut_device_power(device, time);
-                self.handhelds[device].memory.wipe();
-                // A real one would have lost its key too, so no recovery could end without the flag.
-                self.oracle.excuse_losses_of(&self.handhelds[device].memory.writers);
+                self.wipe_device(device, time);
                 "fault: device wiped"
             }
             Fault::DeviceRestored => return self.restore(device, time / 4),
@@ -419,7 +425,7 @@ impl World {
     }
 
     /// Whether this server may lose data now. If so, no other may until it is whole again.
-    pub(super) fn claim_casualty(&mut self, server: ServerId) -> bool {
+    pub fn claim_casualty(&mut self, server: ServerId) -> bool {
         let is_free = self.casualty.is_none_or(|last| last == server || self.hosts[&last].is_whole(self.now));
         let may = is_free && self.hosts.len() > 1;
         self.casualty = if may { Some(server) } else { self.casualty };

@@ -1,6 +1,7 @@
 //! Reads all that one server holds, through the device protocol and with no time passing.
 
 use seamline_core::protocol::{Hello, KeyedRow, Page, Read, RequestId, ToDevice, ToServer};
+use seamline_core::receipts::Whose;
 use seamline_core::rights::{self, Item};
 use seamline_core::{DeviceId, Identity, LifeId, Role, Scope, ServerId, key};
 use seamline_server::{Action, Event, Finding, Inquiry, Presented, RecoveryStage, SessionId};
@@ -36,6 +37,15 @@ impl World {
         let read = Read { scope, keys: Vec::new(), prefixes, after: None };
         let rows = read_whole(read, |read| server.inquire(&Inquiry::Read(read), now).ok())?;
         Some(rows.iter().map(|keyed| (**keyed).clone()).collect())
+    }
+
+    /// Asks a server, as an operator does again and again under one name, whether it has all of some receipts.
+    pub fn has_all_receipts(&mut self, id: ServerId, name: u64, whose: Whose) -> Option<bool> {
+        let now = self.hosts[&id].machine.clock.read(self.now);
+        let finding = self.host(id).server.as_mut()?.inquire(&Inquiry::Receipts(name, whose), now);
+        self.wake(super::Node::Server(id), self.now);
+        let Ok(Finding::Receipts(verdict)) = finding else { return None };
+        verdict.map(|it| it.is_ok())
     }
 
     /// Tells the oracle which refunded units any server's books show to be free.

@@ -7,6 +7,7 @@ mod access;
 mod agenda;
 mod backups;
 mod devices;
+mod eclipses;
 mod faults;
 mod forger;
 mod inspector;
@@ -25,6 +26,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 pub(crate) use access::AccessChange;
+pub(crate) use eclipses::Eclipse;
 pub(crate) use faults::Fault;
 pub(crate) use forger::FORGER;
 pub(crate) use operator::Change;
@@ -103,6 +105,8 @@ enum Happening {
     Amnesia(plots::Cast),
     /// The next write of a burst.
     Rush(sieges::Rush),
+    /// A region that flaps fails again, and so many more times.
+    Flap(ServerId, u32),
     /// The next round of a backup.
     Backup(Box<backups::Attempt>),
     /// The operator's next look at a recovery.
@@ -134,6 +138,8 @@ pub(crate) struct World {
     pub is_torn: bool,
     /// The server from which a backup reads every scope, if that is not to be drawn.
     pub backup_host: Option<ServerId>,
+    /// Whether a backup is taken although too few members answer.
+    pub accepts_shortfall: bool,
     wires: Vec<Wire>,
     /// The server that has lost data and is not yet whole again. While there is one, no other loses any.
     casualty: Option<ServerId>,
@@ -162,6 +168,7 @@ impl World {
             is_restored: false,
             is_torn: false,
             backup_host: None,
+            accepts_shortfall: false,
             wires: Vec::new(),
             casualty: None,
             is_ambush_set: false,
@@ -243,6 +250,7 @@ impl World {
             }
             Happening::Amnesia(cast) => self.finish_amnesia(cast),
             Happening::Rush(rush) => self.continue_rush(rush),
+            Happening::Flap(server, times) => self.flap(server, times),
             Happening::Backup(attempt) => self.continue_backup(attempt),
             Happening::Recovery => self.look_at_recovery()?,
             Happening::Action if self.has_traffic => {

@@ -259,6 +259,8 @@ impl World {
             {
                 let device = self.wires[wire_of(session).0].device;
                 self.note_receipt(device, dot);
+                let is_far = self.plan.topology.is_far_host(id, self.handhelds[device].identity.home);
+                self.coverage.add("region: a far host gave a receipt", u64::from(is_far));
                 receipt_for = Some(device);
             }
             self.carry_out(id, action)?;

@@ -137,8 +137,12 @@ fn choose_sources(course: &mut Course, overview: &Overview, concession: Concessi
     for &scope in topology.scopes.keys() {
         // A server reads for all its lines on one thread.
         let lines_to = |server: &ServerId| sources.by_scope.values().filter(|it| *it == server).count();
-        let host =
-            topology.servers.keys().copied().filter(|&it| overview.serves(it, scope)).min_by_key(lines_to);
+        let host = topology
+            .servers
+            .keys()
+            .copied()
+            .filter(|&it| overview.answers_for(it, scope))
+            .min_by_key(lines_to);
         match (host, overview.keeper_of_set_aside(scope), concession) {
             (Some(host), ..) => drop(sources.by_scope.insert(scope, host)),
             (None, _, Concession::Partial) if scope != topology.root => course.leave_out(scope),

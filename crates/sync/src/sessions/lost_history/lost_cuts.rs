@@ -36,7 +36,8 @@ const SHOWN_TIME_MIN: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
 pub(crate) struct LostCuts {
-    waits: BTreeMap<DeviceId, Wait>,
+    /// By device, and whether it is that device's courier which waits.
+    waits: BTreeMap<(DeviceId, bool), Wait>,
     /// For each lane, the latest cut that a device has had to wait for here, with the device's name and when.
     awaited: BTreeMap<LaneId, (u64, String, Moment)>,
     /// The devices that have lost a cut, or say so.
@@ -147,12 +148,18 @@ impl LostCuts {
     }
 
     /// Whether a waiting device has seen what no server will ever have.
-    pub fn judge(&mut self, device: DeviceId, hello: &Hello, census: &Census, current: &Current) -> bool {
+    pub fn judge(
+        &mut self,
+        waiter: (DeviceId, bool),
+        hello: &Hello,
+        census: &Census,
+        current: &Current,
+    ) -> bool {
         let mut wanted = seen(hello).map(Awaited::Cut).chain([Awaited::Topology(hello.topology_version)]);
         let Some(awaited) = wanted.find(|it| it.is_nowhere(census, current)) else { return false };
         let now = current.now;
         let fresh = || Wait { awaited, since: now, asked_at: now };
-        let wait = self.waits.entry(device).or_insert_with(fresh);
+        let wait = self.waits.entry(waiter).or_insert_with(fresh);
         if wait.awaited != awaited {
             *wait = fresh();
         }

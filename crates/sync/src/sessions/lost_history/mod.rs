@@ -33,6 +33,7 @@ use self::lost_cuts::LostCuts;
 pub(super) use self::lost_cuts::seen;
 use self::shortages::Shortages;
 use self::witnesses::{Finding, Witness, Witnesses};
+use super::parking::is_courier;
 use super::recovery::root_group;
 use super::{Phase, Session, Sessions};
 use crate::access::Clerk;
@@ -284,8 +285,8 @@ impl Sessions {
             if let Some(shown) = hello.shown.as_ref().filter(|_| entitlement.bar.is_none()) {
                 history.witnesses.hear(identity, shown, &history.doubt, current);
             }
-            if whole_census.is_some_and(|census| history.cuts.judge(identity.device, hello, census, current))
-            {
+            let waiter = (identity.device, is_courier(id));
+            if whole_census.is_some_and(|census| history.cuts.judge(waiter, hello, census, current)) {
                 bereft.push((id, identity.device));
             }
         }

@@ -121,6 +121,31 @@ fn a_sale_that_a_server_fault_catches_on_its_way_belongs_to_the_window() {
 }
 
 #[test]
+fn an_outage_is_judged_by_its_worst_seconds_and_its_last_sale() {
+    let mut workload = example("region-down");
+    (workload.fleet.devices, workload.catalog.items) = (240, 2000);
+    let world = World::new(workload, 1).unwrap();
+    let mut region = world.fleet.server_indices().map(crate::world::Node::Server).collect::<Vec<_>>();
+    region.retain(|&server| world.fleet.region_of(server) == 0);
+    let mut run = Run::new(world, vec![HostTimings { targets: vec![region], ..HostTimings::default() }]);
+    let is_dark = |site: &usize| {
+        run.targets()[0].contains(&crate::world::Node::Server(run.world.fleet.sites[*site].hosts[0]))
+    };
+    let (dark, others): (Vec<_>, Vec<_>) = (0..run.world.fleet.sites.len()).partition(is_dark);
+    let (till, other) = (run.till(dark[0], 0), run.till(others[0], 0));
+    run.sell(till, 30.99, 62.0).confirmation_received_s = 34.0;
+    for _ in 0..500 {
+        run.sell(till, 50.0, 41.0);
+    }
+    run.sell(other, 31.0, 2.0);
+    run.sell(other, 60.0, 0.2);
+    let report = run.report();
+    let figures = [report.outage_receipt_p99_ms, report.other_regions_p99_ms, report.outage_visible_s];
+    assert_eq!(figures.map(rounded), [Some(3000.0), Some(200.0), Some(3.0)]);
+    assert_eq!(empty_run().report().outage_receipt_p99_ms.0, None);
+}
+
+#[test]
 fn a_returning_device_is_excused_only_until_its_backlog_has_receipts() {
     let mut run = empty_run();
     let till = run.till(0, 0);

@@ -1,0 +1,95 @@
+//! What the root says of parked groups: those that have a receipt from a far host, and that their home has yet to merge.
+//!
+//! A far host *opens* a notice before it parks anything, and *closes* it behind the last group. A host of the home removes a
+//! closed notice once it has merged every parked group. So a cut with no notice lacks no parked group from before any notice
+//! that it has ever had. And an open notice is in most members' logs before the first receipt, so a census that hears enough of
+//! them need not hear the far host. A region that is down therefore holds up no census of the sites that lean on it.
+//!
+//! | key in the root, since format 36 | value |
+//! | --- | --- |
+//! | `$parking/<home>/<far host>` | a [`Notice`] |
+
+#[cfg(test)]
+mod model;
+
+use seamline_core::{Dot, Edit, Format, Incarnation, Op, Scope, ServerId, Topology, codec, fail_point};
+use seamline_store::disk::{Result, Volume};
+use serde::{Deserialize, Serialize};
+
+use crate::Current;
+
+const PREFIX: &str = "$parking/";
+
+/// A far host's word on one home.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub home: Scope,
+    pub far_host: ServerId,
+    pub incarnation: Incarnation,
+    /// Tells this opening from the others of its lane. None once it is closed.
+    pub opening: Option<u64>,
+}
+
+impl Notice {
+    /// The edit that puts it in place of its server's earlier ones.
+    pub fn write(&self, current: &Current) -> Result<Edit> {
+        let (scope, key) = (current.topology.root, self.key());
+        let replaces = current.state.row(scope, &key)?.dots();
+        Ok(Edit { scope, key, op: Op::Write { replaces, value: codec::encode(self).into() } })
+    }
+
+    pub fn removal(&self, version: Dot, current: &Current) -> Edit {
+        Edit { scope: current.topology.root, key: self.key(), op: Op::Remove { replaces: vec![version] } }
+    }
+
+    /// Whether more groups may be parked under it.
+    pub fn is_open(&self, current: &Current) -> bool {
+        self.opening.is_some()
+            && self.incarnation == current.topology.incarnation
+            && current.cluster_map.knows(self.far_host)
+    }
+
+    /// Whether a far host must wait until most members have its notice. With two regions, most may be those that are down.
+    pub fn needs_majority(topology: &Topology) -> bool {
+        topology.outlives_any_region()
+    }
+
+    /// Whether all but so many members are sure to have every open notice between them, even if one has lost its disk.
+    pub fn is_known_without(unheard: usize, topology: &Topology) -> bool {
+        Self::needs_majority(topology) && unheard < topology.servers.len() / 2
+    }
+
+    fn key(&self) -> String {
+        format!("{PREFIX}{}/{}", self.home, self.far_host)
+    }
+}
+
+impl Current<'_> {
+    /// The server that may park a home's groups now.
+    pub fn far_host(&self, home: Scope) -> Option<ServerId> {
+        self.topology.far_host(home).filter(|_| self.format() >= Format::V36)
+    }
+
+    /// Whether this server has a scope, and not only as a far host. Those lag, and for long if the scope's region is cut off.
+    pub fn answers_for(&self, scope: Scope) -> bool {
+        self.state.hosts(scope) && !self.topology.is_far_host(self.me, scope)
+    }
+
+    /// Every notice in the latest cut, with its version.
+    pub fn parking_notices(&self) -> Result<Vec<(Dot, Notice)>> {
+        let mut notices = Vec::new();
+        for (_, row) in self.state.rows(self.topology.root, PREFIX, None, usize::MAX)? {
+            for version in row.versions {
+                notices.push((version.dot, codec::decode(&version.value).map_err(Volume::State.damaged())?));
+            }
+        }
+        Ok(notices)
+    }
+
+    /// The homes that may have parked groups.
+    pub fn parked_homes(&self) -> Result<Vec<Scope>> {
+        let notices =
+            if fail_point!("parked-groups-go-uncounted") { Vec::new() } else { self.parking_notices()? };
+        Ok(notices.into_iter().map(|(_, notice)| notice.home).collect())
+    }
+}
