@@ -26,6 +26,18 @@ A site's three hosts share a region. While that was down, its tills got no recei
 | A device is revoked after its receipts. | Its parked groups are merged, as they would have been at a host. One that is revoked already is not parked. |
 | A device that was only out of coverage calls its far host. | That takes devices only while it finds no host serving. The device asks ever less often, down to every 20 s. |
 
+## Giving a region up
+
+[The command](../../crates/operator/src/cluster/recovery/lost_region.rs) adds one state: a member that is shut out. The rest is a doubt and some forces.
+
+| option | result |
+| --- | --- |
+| Hand the scopes over at once, and withhold only their cuts | Late groups also edit other sites' scopes, where they would show before their causes. |
+| A row for each ended lane, so that its cuts prove nothing | The end of a doubt voids every proof already. |
+| Park until the tills are heard, and merge under one doubt | Chosen. Without the flag, all sites pause while the parked groups are merged. |
+
+Nothing is frozen, since only a restore can freeze. With the flag, a unit that an absent till sold on a lost grant can sell again.
+
 ## Wrong guesses
 
 - That a site's census must hear its far host. One region's outage would then have stopped `release` and `confirm` at the sites of another.

@@ -1,6 +1,8 @@
 """All the servers of one region are down, or lost."""
 
-from cases.rig import BEER, Cluster, Device, eventually, expect, seat
+from cases.rig import BEER, Cluster, Device, eventually, expect, result, seat, until
+
+SURVIVORS = range(4, 10)
 
 
 def three_regions() -> tuple[Cluster, Device]:
@@ -22,3 +24,44 @@ def test_a_till_gets_receipts_while_its_region_is_down_and_its_sales_outlive_it(
     cluster.start(1, 2, 3)
     cluster.wait_until_well()
     expect(cluster.confirmed() == {sale["sale"] for sale in sales}, "a received sale is lost")
+
+
+def lose_a_sale(cluster: Cluster, till: Device) -> str:
+    """Seat 14C is granted, sold and received in the last moments of north's region."""
+    cluster.network.split({1, 2, 3, "till"}, {4, 5, 6, 7, 8, 9})
+    sale = till.sell(1, seat("14C"))["sale"]
+    till.sync().offline()
+    cluster.kill(1, 2, 3)
+    cluster.network.split()
+    until(lambda: "tour" in cluster.leaders(*SURVIVORS))
+    return str(sale)
+
+
+def test_a_lost_region_is_given_up_once_its_tills_have_called_and_no_seat_sells_twice():
+    cluster, till = three_regions()
+    expect("is running" in cluster.command("cluster", "give-up-region", "a").said, "a region that runs is given up")
+    expect("no server is in" in cluster.command("cluster", "give-up-region", "x").said, "a mistyped region is not refused")
+    south = cluster.device("till", "south", "south")
+    sale = lose_a_sale(cluster, till)
+    said = cluster.command("cluster", "give-up-region", "a").said
+    expect("north/till" in said and "--accept-selling-twice" in said, "the absent till is not waited for")
+    south.sell(1, BEER)
+    expect(south.syncs(30), "another site waits too")
+    till.online()
+    expect(eventually(lambda: "is given up" in cluster.command("cluster", "give-up-region", "a").said, 90), "the till is never heard")
+    till.kill()
+    other = cluster.device("till", "other")
+    expect(sale in cluster.confirmed(), "a received sale is lost")
+    expect(result(other.offer(2, seat("14C"))) != "confirmed", "a seat is sold twice")
+    expect(result(other.offer(3, seat("14D"))) == "confirmed", "the site sells nothing")
+
+
+def test_a_till_that_calls_after_its_region_was_given_up_brings_its_sale_and_stops_nobody():
+    cluster, till = three_regions()
+    sale = lose_a_sale(cluster, till)
+    expect("north/till" in cluster.must("cluster", "give-up-region", "a", "--accept-selling-twice"), "the absent till is not named")
+    other = cluster.device("till", "other")
+    expect(result(other.offer(2, seat("14D"))) == "confirmed", "the site sells nothing")
+    expect(till.online().syncs(90) and sale in cluster.confirmed(), "the till's sale is lost")
+    expect(not cluster.recovery().get("history"), "the till has stopped the cluster")
+    expect(result(other.offer(3, seat("14C"))) != "confirmed", "a seat is sold again after its sale has come")

@@ -116,6 +116,13 @@ enum Command {
         #[arg(long)]
         accept_selling_twice: bool,
     },
+    /// Go on without a region that is lost for good. This cannot be undone. Read docs/incidents.md first
+    GiveUpRegion {
+        region: String,
+        /// Go ahead without the tills that have not called, although units that they sold may be sold again
+        #[arg(long)]
+        accept_selling_twice: bool,
+    },
     /// Remove every version of a register, however many and large. This cannot be undone
     RemoveRow {
         scope: Scope,
@@ -240,6 +247,9 @@ fn change(command: Command) -> Change {
         Command::ReplaceAfter { seconds, .. } => Change::ReplaceAfter(seconds.map(Duration::from_secs)),
         Command::Vouch { ids: servers, accept_selling_twice: it } => {
             Change::Vouch(ids(servers), SellTwice(it))
+        }
+        Command::GiveUpRegion { region, accept_selling_twice: it } => {
+            Change::GiveUpRegion(region, SellTwice(it))
         }
         Command::ForceSeam { scope, accept_selling_twice: it } => Change::ForceSeam(scope, SellTwice(it)),
         Command::RemoveRow { scope, key, accept_losing_edits: it } => {

@@ -93,11 +93,11 @@ impl ClusterMap {
         duties.all(|(&scope, _)| self.voters(scope).contains(&server))
     }
 
-    /// Whether a server is a member, or once was and has not been shut out.
+    /// Whether a server is or once was a member, and has not been shut out.
     pub fn knows(&self, server: ServerId) -> bool {
         let Placement { removed, shut_out, .. } = &self.placement;
-        self.topology().servers.contains_key(&server)
-            || (removed.contains_key(&server) && !shut_out.contains(&server))
+        (self.topology().servers.contains_key(&server) || removed.contains_key(&server))
+            && !shut_out.contains(&server)
     }
 
     pub fn edition(&self) -> Edition {

@@ -98,6 +98,7 @@ impl ToServer {
             | Self::Insist
             | Self::MoreRuns
             | Self::Canvass
+            | Self::AllParked
             | Self::Ping
             | Self::Past(_)
             | Self::IsBackedUp(_)

@@ -6,6 +6,11 @@
 use crate::{Scope, ServerId, Topology};
 
 impl Topology {
+    /// The members that are in a region.
+    pub fn servers_in(&self, region: &str) -> Vec<ServerId> {
+        self.servers.iter().filter(|(_, info)| info.region == region).map(|(&id, _)| id).collect()
+    }
+
     /// The one region that has all of a scope's hosts. The root has none, since every server hosts it.
     pub fn region_of(&self, scope: Scope) -> Option<&str> {
         let mut regions = self.voters(scope).iter().filter_map(|host| Some(&*self.servers.get(host)?.region));

@@ -48,6 +48,8 @@ pub enum Change {
     Vouch(Vec<ServerId>, SellTwice),
     /// Restart a seam that has lost its quorum.
     ForceSeam(Scope, SellTwice),
+    /// Go on without a region that is lost.
+    GiveUpRegion(String, SellTwice),
     /// Remove every version of the register with this key.
     RemoveRow(Scope, String, LoseEdits),
     /// List what a recovery lacks, and give that up if the risk is accepted.

@@ -24,7 +24,7 @@ mod vouch;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use seamline_core::{Distrust, Topology};
+use seamline_core::{Distrust, Scope, Topology};
 use seamline_link::Proxy;
 use seamline_server::{AccessOrder, OperatorChange, Order, OrderRefusal, Overview, Ruling};
 
@@ -254,12 +254,9 @@ async fn agree(
             return vouch::run(operator, ids, is_accepted).await.map(|()| None);
         }
         Change::ForceSeam(_, SellTwice(false)) => bail!(FORCE_WARNING),
-        Change::ForceSeam(scope, _) => {
-            let charter = operator.overview().charters.get(&scope);
-            let epoch = charter.with_context(|| format!("the cluster has no scope named {scope}"))?.epoch;
-            operator.turn_to_host_of(scope);
-            operator.ensure_majority().await?;
-            Order::ForceSeam(scope, epoch)
+        Change::ForceSeam(scope, _) => order_to_force(operator, scope).await?,
+        Change::GiveUpRegion(region, flag) => {
+            return recovery::give_up_region(operator, region, flag).await.map(|()| None);
         }
         Change::Recovery(edits, stock, json) => {
             return recovery::run(operator, edits, stock, json).await.map(|()| None);
@@ -284,6 +281,15 @@ async fn agree(
     }
     give(&order, operator).await?;
     Ok(Some(order))
+}
+
+/// Turns to a server that can force a seam, and returns the order for it.
+async fn order_to_force(operator: &mut Operator<'_>, scope: Scope) -> Result<Order> {
+    let charter = operator.overview().charters.get(&scope);
+    let epoch = charter.with_context(|| format!("the cluster has no scope named {scope}"))?.epoch;
+    operator.turn_to_host_of(scope);
+    operator.ensure_majority().await?;
+    Ok(Order::ForceSeam(scope, epoch))
 }
 
 /// Repeats an order until it is agreed.

@@ -2,6 +2,7 @@
 
 mod admissions;
 mod lost_history;
+mod lost_region;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use self::admissions::LostAdmissions;
 use self::lost_history::LostHistory;
+pub use self::lost_region::give_up_region;
 use crate::cluster::change::{Json, LoseEdits, SellTwice};
 use crate::operator::{Operator, POLL_INTERVAL};
 use crate::terminal::printable;

@@ -3,10 +3,10 @@
 use super::Guard;
 use crate::scenes::{
     backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks,
-    far_hosts, goodput, hints, last_copies, last_units, latecomers, leads, leases, legacies, lost_cuts,
-    lost_regions, orders, outboxes, outsiders, patience, pieces, plenty, pruning, rates, rebuilding,
-    recoveries, restocks, schisms, shifts, slow_sites, slowness, standstills, starved_leaders, thin_links,
-    turns, voters,
+    far_hosts, giving_up, goodput, hints, last_copies, last_units, latecomers, leads, leases, legacies,
+    lost_cuts, lost_regions, orders, outboxes, outsiders, patience, pieces, plenty, pruning, rates,
+    rebuilding, recoveries, restocks, schisms, shifts, slow_sites, slowness, standstills, starved_leaders,
+    thin_links, turns, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -30,6 +30,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("salvage-ignores-the-far-host", far_hosts::a_stand_in_does_not_replace_a_parked_group, &[Durability]),
     // Logs are pruned past a scope's hosts only when two far hosts have it.
     Guard::scene("prunes-to-one-far-host", far_hosts::logs_are_not_pruned_past_a_region_that_has_one_far_copy, &[Durability, Progress]),
+    // While a region is being given up, a far host has a device start over that has seen a cut which is lost.
+    Guard::scene("lost-regions-receipts-are-not-asked-for", giving_up::a_till_that_is_heard_has_parked_all_that_its_region_lost, &[Durability]),
 
     // == Replication ==
     // A receipt waits for a peer's acknowledgement.

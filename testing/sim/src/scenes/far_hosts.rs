@@ -20,7 +20,7 @@ const TILL: usize = 0;
 const LOG_BYTES_MAX: u64 = 32 << 10;
 
 /// Servers 1 to 3 host north, which is every device's home. Its far hosts are 4 and then 5.
-fn three_regions(devices: usize) -> Plan {
+pub(super) fn three_regions(devices: usize) -> Plan {
     Plan { homes: vec![scope("north"); devices], ..Plan::calm(0).in_three_regions() }
 }
 

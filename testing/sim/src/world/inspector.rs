@@ -29,7 +29,6 @@ impl World {
     }
 
     /// The same as an operator reads them, who is answered even while no device is.
-    #[cfg(test)]
     pub fn inquire_rows(&mut self, id: ServerId, scope: Scope) -> Option<Rows> {
         let now = self.hosts[&id].machine.clock.read(self.now);
         let server = self.host(id).server.as_mut()?;

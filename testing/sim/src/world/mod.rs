@@ -140,6 +140,8 @@ pub(crate) struct World {
     pub backup_host: Option<ServerId>,
     /// Whether a backup is taken although too few members answer.
     pub accepts_shortfall: bool,
+    /// Whether some cuts are lost with all the servers of a region.
+    pub has_lost_a_region: bool,
     wires: Vec<Wire>,
     /// The server that has lost data and is not yet whole again. While there is one, no other loses any.
     casualty: Option<ServerId>,
@@ -169,6 +171,7 @@ impl World {
             is_torn: false,
             backup_host: None,
             accepts_shortfall: false,
+            has_lost_a_region: false,
             wires: Vec::new(),
             casualty: None,
             is_ambush_set: false,

@@ -326,8 +326,8 @@ impl World {
                     Rule::Soundness.broken(format!("server {id} rejected an honest device: {reason}"))
                 );
             }
-            // No run loses both of a cut's disks.
-            ToDevice::StartOver(_) => {
+            // No other run loses both of a cut's disks.
+            ToDevice::StartOver(_) if !self.has_lost_a_region => {
                 return Err(
                     Rule::Durability.broken(format!("server {id} told a device that its cut is lost"))
                 );

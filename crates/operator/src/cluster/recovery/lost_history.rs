@@ -93,14 +93,14 @@ impl LostHistory {
     }
 }
 
-async fn read(operator: &mut Operator<'_>) -> Result<Doubt> {
+pub(super) async fn read(operator: &mut Operator<'_>) -> Result<Doubt> {
     let Topology { root, incarnation, .. } = operator.overview().placement.topology;
     let rows = operator.read_all(Doubt::read(root, incarnation)).await?;
     Ok(Doubt::of_rows(incarnation, rows.iter().map(|it| (it.key.as_str(), &it.row))))
 }
 
 /// Waits until the cut of each server that is present has some news, and names any that is slow to get it.
-async fn until_all_have(operator: &Operator<'_>, has_news: impl Fn(&Doubt) -> bool) {
+pub(super) async fn until_all_have(operator: &Operator<'_>, has_news: impl Fn(&Doubt) -> bool) {
     let overview = operator.overview();
     let Topology { root, incarnation, ref servers, .. } = overview.placement.topology;
     let call = OperatorCall::Inquiry(Inquiry::Read(Doubt::read(root, incarnation)));

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_cluster::{BEREFT_PREFIX, Current};
+use seamline_cluster::{BEREFT_PREFIX, Current, Placement};
 use seamline_core::protocol::Hello;
 use seamline_core::{DeviceId, Dot, Edit, Group, Identity, LaneId, Moment, Op, Position, WriterId, codec};
 use seamline_log::Census;
@@ -101,8 +101,14 @@ impl Sessions {
 
 /// For how long a cut, or else a topology, must be nowhere.
 pub(super) fn patience_for(cut: Option<Position>, census: &Census, current: &Current) -> Duration {
-    let is_members = cut.is_some_and(|cut| current.topology.servers.contains_key(&cut.lane.server));
-    census.timeout * if is_members { TIMEOUTS } else { TIMEOUTS_FOR_REMOVED }
+    let Placement { topology, shut_out, .. } = &current.cluster_map.placement;
+    let is_accounted_for = |server| topology.servers.contains_key(&server) || shut_out.contains(&server);
+    census.timeout
+        * if cut.is_some_and(|cut| is_accounted_for(cut.lane.server)) {
+            TIMEOUTS
+        } else {
+            TIMEOUTS_FOR_REMOVED
+        }
 }
 
 impl LostCuts {

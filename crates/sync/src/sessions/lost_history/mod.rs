@@ -302,7 +302,7 @@ impl Sessions {
 }
 
 /// The group that writes an empty row in the root.
-fn note(key: String, current: &Current) -> Group {
+pub(super) fn note(key: String, current: &Current) -> Group {
     root_group(key, Op::Write { replaces: Vec::new(), value: Default::default() }, current)
 }
 

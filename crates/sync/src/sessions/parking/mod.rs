@@ -8,6 +8,9 @@
 //! not, a host runs a [`courier`], which says to that host just what the device would have said.
 //!
 //! Whoever must have every receipt goes by the root's [`Notice`].
+//!
+//! Once the hosts [are being given up](seamline_cluster::Placement::is_ending), no more of their history can come. A device that
+//! has seen some which is missing then starts over, and so parks again what it had delivered to them.
 
 mod courier;
 mod rows;
@@ -22,8 +25,10 @@ use seamline_store::disk::Result;
 
 pub(super) use self::courier::{Couriers, is_courier};
 use self::rows::{Greeting, Parked};
+use super::lost_history::{note, seen};
 use super::past::{self, Verdict};
 use super::{Phase, Session, Sessions, Trouble};
+use crate::cuts::marks_to_skip;
 
 /// What the log knows of the other servers.
 pub struct Peers<'a> {
@@ -40,6 +45,8 @@ pub struct Peers<'a> {
 pub(super) struct Parking {
     /// The homes whose far host this is, and that no host serves.
     unserved: BTreeMap<Scope, Stage>,
+    /// Those of them whose hosts are being given up. Each of their sessions has greeted since.
+    ending: BTreeSet<Scope>,
     openings: u64,
 }
 
@@ -107,20 +114,26 @@ impl Sessions {
         let is_given_up = matches!(past::judge(session, &hello, current)?, Verdict::GivenUp(_));
         if !session.insists || is_given_up || hello.topology_version > current.topology.version {
             self.send_on(id, current);
+        } else if self.parking.ending.contains(&home) && has_seen_lost_cut(&hello, current) {
+            self.start_over(id, current);
+            if self.contains(id) {
+                self.dismiss(id, Goodbye::CatchingUp);
+            }
         } else if self.open_notice(home, current)? {
-            self.begin_parking(id, hello);
+            self.begin_parking(id, hello, current)?;
         } else {
             self.dismiss(id, Goodbye::CatchingUp);
         }
         Ok(())
     }
 
-    fn begin_parking(&mut self, id: SessionId, hello: Hello) {
+    fn begin_parking(&mut self, id: SessionId, hello: Hello, current: &Current) -> Result<()> {
         let session = self.sessions.get_mut(&id).expect("the session has just spoken");
         session.phase = Phase::Delivering;
         session.has_more_runs = false;
         let Session { identity, entitlement, .. } = session;
         let writers = Vec::from_iter(hello.runs.iter().map(|&run| WriterId::of_run(identity.device, run)));
+        let marks = marks_to_skip(&writers, &hello.late_runs, identity.home, current.state)?;
         let greeting = Greeting {
             identity: identity.clone(),
             issuance: entitlement.issuance(),
@@ -131,11 +144,34 @@ impl Sessions {
         self.uploads.open(id, &writers, hello.late_runs.len(), None);
         self.uploads.park(id, Attendant { greeting, last: None });
         self.outbox.tell_device(id, ToDevice::Parking);
+        self.answer(id, (!marks.is_empty()).then_some(ToDevice::Marks(marks)));
+        Ok(())
+    }
+
+    pub(super) fn on_all_parked(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        let Session { identity, phase, .. } = &self.sessions[&id];
+        let counts = matches!(phase, Phase::Delivering) && self.parking.ending.contains(&identity.home);
+        let key = current.key_of_survivor(identity.home, identity.device).filter(|_| counts);
+        key.map_or(Ok(()), |key| self.uploads.clerk.submit_once(note(key, current), current))
+    }
+
+    /// A home that has other hosts too needs no far host. A device that one of those serves has seen nothing that is lost.
+    fn note_served_survivors(&mut self, current: &Current) -> Result<()> {
+        if current.ending_host(current.topology.root).is_none() {
+            return Ok(());
+        }
+        for Session { identity, .. } in self.sessions.values().filter(|it| matches!(it.phase, Phase::Open(_)))
+        {
+            if let Some(key) = current.key_of_survivor(identity.home, identity.device) {
+                self.uploads.clerk.submit_once(note(key, current), current)?;
+            }
+        }
+        Ok(())
     }
 
     /// Writes the notice for a home, unless that is done. Returns whether groups may be parked under it.
     fn open_notice(&mut self, home: Scope, current: &Current) -> Result<bool> {
-        let Parking { unserved, openings } = &mut self.parking;
+        let Parking { unserved, openings, .. } = &mut self.parking;
         let Some(stage) = unserved.get_mut(&home) else { return Ok(false) };
         if *stage == Stage::Unasked {
             tracing::warn!(%home, "no host serves this home, so its devices' groups are parked here");
@@ -162,14 +198,19 @@ impl Sessions {
             }
         }
         self.follow_unserved(&unserved, current);
+        self.note_served_survivors(current)?;
         self.tend_notices(peers, current)?;
         self.tend_couriers(&to_deliver, current)
     }
 
     fn follow_unserved(&mut self, unserved: &BTreeSet<Scope>, current: &Current) {
-        for home in Vec::from_iter(self.parking.unserved.keys().copied().filter(|it| !unserved.contains(it)))
-        {
-            self.parking.unserved.remove(&home);
+        let ending =
+            BTreeSet::from_iter(unserved.iter().copied().filter(|&it| current.ending_host(it).is_some()));
+        let mut changed = Vec::from_iter(ending.difference(&self.parking.ending).copied());
+        changed.extend(self.parking.unserved.keys().filter(|it| !unserved.contains(it)));
+        self.parking.unserved.retain(|home, _| unserved.contains(home));
+        self.parking.ending = ending;
+        for home in changed {
             let of_home = self.sessions.iter().filter(|(_, session)| session.identity.home == home);
             for id in Vec::from_iter(of_home.map(|(&id, _)| id)) {
                 self.send_on(id, current);
@@ -213,6 +254,13 @@ impl Sessions {
         }
         Ok(())
     }
+}
+
+fn has_seen_lost_cut(hello: &Hello, current: &Current) -> bool {
+    let is_lost = |cut: Position| {
+        !current.state.frontier().includes(cut) && current.cluster_map.placement.is_ending(cut.lane.server)
+    };
+    seen(hello).any(is_lost) && !fail_point!("lost-regions-receipts-are-not-asked-for")
 }
 
 fn notice(home: Scope, opening: Option<u64>, current: &Current) -> Notice {
