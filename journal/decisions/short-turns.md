@@ -1,5 +1,7 @@
 # A short turn before each merge (not kept)
 
+A [later try](the-path-of-a-claim.md#short-turns-slices-and-rounds) kept the throughput, and was adopted.
+
 **The problem.** At full size, the five sites that missed their p99 had busy leaders that lost CPU to the hypervisor, and the wait for rights was mostly the longest leg.
 A near claim meets its leader's store about five times. Each turn merges first, and nothing leaves a turn before its end.
 
