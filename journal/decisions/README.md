@@ -147,10 +147,12 @@
 - [When every machine is slow](slow-everywhere.md)
 - ["Sold out" by a lease that can be ended](sold-out-by-a-lease.md)
 - [One standing for a sale, which may be in doubt](standing-of-a-sale.md)
+- [A starved leader hands over](starved-leaders.md)
 - [Stock scopes](stock-scopes.md)
 - [Telling the store from the machine](store-or-machine.md)
 - [Reports that do not pay for history](summaries.md)
 - [A device syncs only for a reason](syncing-for-a-reason.md)
+- [The path of a claim](the-path-of-a-claim.md)
 - [Three answers, given at once](three-answers.md)
 - [An audit of the tickets against the rights](ticket-audit.md)
 - [Races between refunds, upgrades and scans](ticket-races.md)
