@@ -15,7 +15,7 @@ use seamline_store::Frontier;
 use super::Batch;
 
 /// Causes are kept at hand, and may be deferred, while they weigh less than this in all. A backlog is read back from the log.
-const AT_HAND_BYTES_MAX: usize = 512 << 10;
+const AT_HAND_BYTES_MAX: usize = 1 << 20;
 
 /// A batch of another lane, in the log and not yet applied.
 pub(super) struct Cause {

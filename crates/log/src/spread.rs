@@ -69,12 +69,15 @@ impl Spread {
         self.punctual = may_hold_back.then(|| self.sharing_regions(context.topology));
     }
 
-    /// The patient peers in the circle's region, and in those with a host of one of its scopes.
+    /// The patient peers in the circle's region, and in those with a voter or the far host of one of its scopes.
     fn sharing_regions(&self, topology: &Topology) -> Vec<ServerId> {
-        let is_shared = |voters: &&Vec<ServerId>| voters.iter().any(|voter| self.circle.contains(voter));
-        let sharers: BTreeSet<_> =
-            topology.scopes.values().filter(is_shared).flatten().chain(&self.circle).collect();
-        let shares = |&peer: &ServerId| sharers.iter().any(|&&sharer| topology.are_near(sharer, peer));
+        let mut sharers = self.circle.clone();
+        for (&scope, voters) in &topology.scopes {
+            if voters.iter().any(|voter| self.circle.contains(voter)) {
+                sharers.extend(voters.iter().copied().chain(topology.far_host(scope)));
+            }
+        }
+        let shares = |&peer: &ServerId| sharers.iter().any(|&sharer| topology.are_near(sharer, peer));
         self.patient.iter().copied().filter(shares).collect()
     }
 
