@@ -46,8 +46,8 @@ fn key_prefix(text: &str) -> Result<String, &'static str> {
     if is_of_a_key { Ok(text.to_owned()) } else { Err("a key has at most 255 ASCII characters") }
 }
 
-/// They share the device's lock, so more would only wait for each other.
-const HTTP_THREADS_MAX: usize = 3;
+/// They share the device's lock, so more cost CPU, and many are slower: see `journal/decisions/a-rush-through-a-gateway.md`.
+const HTTP_THREADS_MAX: usize = 2;
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let threads = std::thread::available_parallelism()?.get().min(HTTP_THREADS_MAX);

@@ -8,7 +8,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 use std::{io, panic};
@@ -21,11 +21,20 @@ use tokio::runtime::{Builder, Runtime};
 const SLICE_TIME: Duration = Duration::from_millis(1);
 /// After so many turns of its tasks, the thread looks at its sockets and timers.
 const EVENT_INTERVAL_TURNS: u32 = 2;
+/// With so much work under way, the desk has the device's lock for most of the time.
+const BUSY_WORK_MIN: usize = 16;
+const ERRANDS_IN_TURN_MAX: usize = 128;
+
+type Errand = Box<dyn FnOnce() + Send>;
 
 pub struct Desk {
     runtime: Option<Runtime>,
     /// The [places](super::places) bound it.
     queue: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
+    /// Each connection has at most one here.
+    errands: mpsc::UnboundedSender<Errand>,
+    /// Each piece of work has a clone, so it counts those.
+    under_way: Arc<()>,
 }
 
 impl Desk {
@@ -34,13 +43,30 @@ impl Desk {
         builder.worker_threads(1).thread_name("desk").event_interval(EVENT_INTERVAL_TURNS).enable_all();
         let (runtime, (queue, work)) = (builder.build()?, mpsc::unbounded());
         runtime.spawn(in_slices(work));
-        Ok(Self { runtime: Some(runtime), queue })
+        let (errands, due) = mpsc::unbounded();
+        runtime.spawn(due.ready_chunks(ERRANDS_IN_TURN_MAX).for_each(async |errands: Vec<Errand>| {
+            errands.into_iter().for_each(|errand| errand());
+            tokio::task::yield_now().await;
+        }));
+        Ok(Self { runtime: Some(runtime), queue, errands, under_way: Arc::new(()) })
+    }
+
+    /// Makes a short call that takes the device's lock. While the desk is busy it is made there, after the present slice.
+    /// A thread that waited for the lock instead would hold up all its connections, and then the desk.
+    pub async fn call<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+        if Arc::strong_count(&self.under_way) <= BUSY_WORK_MIN {
+            return Some(call());
+        }
+        let (reply, outcome) = oneshot::channel();
+        self.errands.unbounded_send(Box::new(move || drop(reply.send(call())))).ok();
+        outcome.await.ok()
     }
 
     /// Does some work there. Dropping this drops the work.
     ///
     /// A sale's future has tens of kilobytes. Unboxed, every request would copy those, even one that never came here.
     pub async fn run<T: Send + 'static>(&self, work: BoxFuture<'static, T>) -> T {
+        let _counted = Arc::clone(&self.under_way);
         let (mut reply, outcome) = oneshot::channel();
         let working = async move {
             let outcome =

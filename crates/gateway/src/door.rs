@@ -1,7 +1,7 @@
 //! Where a crowd is turned away, before any routing.
 //!
 //! It answers only a plain reservation, from a caller with a token, that can be [refused at once](seamline_tickets::Till::refuse_at_once).
-//! Every other request goes on as it came. So all errors come from the routes, and the door may be left out of any argument.
+//! Or it says that there is no place for one. Every other request goes on as it came.
 
 use std::sync::Arc;
 
@@ -23,8 +23,8 @@ pub const PATH: &str = "/v1/reservations";
 /// What becomes of a request.
 pub enum Met {
     Refused(Response),
-    /// Its body did not arrive.
-    Broken(Problem),
+    /// Its body did not arrive, or it would find no place.
+    Failed(Problem),
     LetIn(Request),
 }
 
@@ -44,15 +44,21 @@ pub async fn meet(gateway: &Arc<Gateway>, request: Request) -> Met {
     let (head, body) = request.into_parts();
     let body = match timeout(BODY_TIME, to_bytes(body, usize::MAX)).await {
         Ok(Ok(body)) => body,
-        Ok(Err(error)) => return Met::Broken(Problem::bad_request(error)),
-        Err(_) => return Met::Broken(Problem::late_body()),
+        Ok(Err(error)) => return Met::Failed(Problem::bad_request(error)),
+        Err(_) => return Met::Failed(Problem::late_body()),
     };
     // A list could pass for the fields in their order.
     let sell =
         body.trim_ascii_start().starts_with(b"{").then(|| serde_json::from_slice(&body).ok()).flatten();
     let sell = sell.filter(|sell| super::routes::check_sale(sell).is_ok());
-    match sell.and_then(|sell| gateway.commands.refuse_reservation_at_once(sell)) {
+    let mut refusal = None;
+    if let Some(sell) = sell {
+        let shared = Arc::clone(gateway);
+        refusal = gateway.desk.call(move || shared.commands.refuse_reservation_at_once(sell)).await.flatten();
+    }
+    match refusal {
         Some(refusal) => Met::Refused(Json(refusal).into_response()),
+        None if gateway.places.are_sales_full() => Met::Failed(Problem::Overloaded),
         None => Met::LetIn(Request::from_parts(head, Body::from(body))),
     }
 }

@@ -75,7 +75,12 @@ impl Monitoring {
                 self.refusal_seconds.observe(began.elapsed().as_secs_f64());
                 Ok(refusal)
             }
-            Met::Broken(problem) => Ok(problem.into_response()),
+            Met::Failed(problem) => {
+                let response = problem.into_response();
+                let times = self.requests.with_label_values(&[door::PATH, response.status().as_str()]);
+                times.observe(began.elapsed().as_secs_f64());
+                Ok(response)
+            }
             Met::LetIn(request) => routes.oneshot(request).await,
         }
     }

@@ -32,6 +32,10 @@ impl Places {
         Self { device, sales, confirmations, others }
     }
 
+    pub fn are_sales_full(&self) -> bool {
+        self.sales.available_permits() == 0
+    }
+
     /// Serves a request if there is a place for it, and for as long as the disk answers.
     pub async fn serve<T>(&self, kind: Kind, request: impl Future<Output = T>) -> Result<T, Problem> {
         let places = match kind {

@@ -16,9 +16,8 @@ use seamline_api::show;
 use serde_json::Value;
 
 use super::Gateway;
-use super::once::Attempt;
 use super::problem::Problem;
-use super::routes::{Answer, at_desk, check_no_codes, check_sale, definite, keyed, unkeyed};
+use super::routes::{Answer, Keyed, at_desk, check_no_codes, check_sale, definite, unkeyed};
 
 pub(super) async fn reserve(
     State(gateway): State<Arc<Gateway>>,
@@ -41,17 +40,13 @@ pub(super) async fn confirm(
     State(gateway): State<Arc<Gateway>>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let (attempt, confirm): (_, Confirm) = keyed(&gateway, "confirm", request).await?;
-    check_no_codes(confirm.codes)?;
-    let confirming = Box::pin(confirm_once(Arc::clone(&gateway), attempt, confirm));
-    gateway.desk.run(confirming).await
+    let confirmation = Keyed::read(request).await?;
+    gateway.desk.run(Box::pin(confirm_once(Arc::clone(&gateway), confirmation))).await
 }
 
-async fn confirm_once(
-    gateway: Arc<Gateway>,
-    attempt: Attempt,
-    confirm: Confirm,
-) -> Result<Response, Problem> {
+async fn confirm_once(gateway: Arc<Gateway>, confirmation: Keyed<Confirm>) -> Result<Response, Problem> {
+    let (attempt, confirm) = confirmation.attempt(&gateway, "confirm")?;
+    check_no_codes(confirm.codes)?;
     let mut has_failed = false;
     let confirming = gateway
         .commands

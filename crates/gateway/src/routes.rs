@@ -6,8 +6,8 @@ use std::time::Duration;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, FromRequest, Path, Query, Request, State};
 use axum::handler::Handler;
-use axum::http::Method;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::{HeaderMap, Method};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{MethodRouter, get, on};
@@ -39,6 +39,13 @@ const WAIT_MS_MAX: u32 = 20_000;
 type Route = (Method, &'static str, MethodRouter<Arc<Gateway>>);
 type SalePath = Result<Path<(Scope, Name, Name, Name)>, PathRejection>;
 pub(super) type Answer = Result<Json<Value>, Problem>;
+
+/// A request that must have an idempotency key, before that key is looked up.
+pub(super) struct Keyed<T> {
+    headers: HeaderMap,
+    body: Value,
+    command: T,
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -159,12 +166,13 @@ pub(super) async fn at_desk<T: Send + 'static>(
 }
 
 async fn sell(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
-    let (attempt, sell): (_, Sell) = keyed(&gateway, "sell", request).await?;
-    check_sale(&sell)?;
-    at_desk(&gateway, |gateway| Box::pin(sell_once(gateway, attempt, sell))).await
+    let sale = Keyed::read(request).await?;
+    at_desk(&gateway, |gateway| Box::pin(sell_once(gateway, sale))).await
 }
 
-async fn sell_once(gateway: Arc<Gateway>, attempt: Attempt, sell: Sell) -> Result<Response, Problem> {
+async fn sell_once(gateway: Arc<Gateway>, sale: Keyed<Sell>) -> Result<Response, Problem> {
+    let (attempt, sell) = sale.attempt(&gateway, "sell")?;
+    check_sale(&sell)?;
     let selling = async {
         let answer = gateway
             .commands
@@ -330,10 +338,21 @@ pub(super) async fn keyed<T: DeserializeOwned>(
     operation: &str,
     request: Request,
 ) -> Result<(Attempt, T), Problem> {
-    let headers = request.headers().clone();
-    let body = body_of(request).await?;
-    let command = T::deserialize(&body).map_err(Problem::bad_request)?;
-    Ok((gateway.once.attempt(&headers, operation, body)?, command))
+    Keyed::read(request).await?.attempt(gateway, operation)
+}
+
+impl<T: DeserializeOwned> Keyed<T> {
+    pub async fn read(request: Request) -> Result<Self, Problem> {
+        let headers = request.headers().clone();
+        let body = body_of(request).await?;
+        let command = T::deserialize(&body).map_err(Problem::bad_request)?;
+        Ok(Self { headers, body, command })
+    }
+
+    /// This takes the device's lock.
+    pub fn attempt(self, gateway: &Gateway, operation: &str) -> Result<(Attempt, T), Problem> {
+        Ok((gateway.once.attempt(&self.headers, operation, self.body)?, self.command))
+    }
 }
 
 /// Reads a request that is safe to repeat as it is.

@@ -17,6 +17,7 @@ pub(crate) enum Stream {
     Targets,
     FaultSchedule,
     PastTrade,
+    Payments,
 }
 
 /// The generator for one purpose and one thing that it serves, such as a device.

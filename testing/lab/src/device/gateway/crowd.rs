@@ -6,11 +6,13 @@
 //! rule about sales applies. A 200 is recorded as a receipt too. A crowd has a thread of its own, so that it delays no proxy.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use rand::Rng;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
@@ -21,6 +23,7 @@ use super::shop::{Address, Reply, Shop};
 use crate::device::output::{Failure, Outcome, unit_of_each};
 use crate::device::trade::Trader;
 use crate::host::{Count, Venue};
+use crate::random::{Stream, seeded};
 use crate::timings::{Action, Answer, Reason};
 use crate::world::{ActionId, DeviceIndex, Schedule};
 
@@ -30,8 +33,8 @@ const WARM_UP_S: f64 = 2.0;
 const WARMED_FOR_S: f64 = 0.2;
 /// After this, a customer counts as never answered.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// Every payment takes so long. So confirmations come as densely as their reservations did, while the rush is still on.
-const PAYMENT_TIME: Duration = Duration::from_secs(1);
+/// How long a payment takes. That is short for a person, so that confirmations come densely, and while the rush is still on.
+const PAYMENT_S: Range<f64> = 1.0..3.0;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// The customers, by their numbers, and how long each winner waited for the reservation alone.
@@ -89,6 +92,7 @@ impl Counter {
         self.visits.borrow_mut().0.reserve(schedule.len());
 
         let (mut trader, mut customers) = (Trader::new(world, self.gateway), JoinSet::new());
+        let mut payments = seeded(world.workload.seed, Stream::Payments, self.gateway.0 as usize);
         for (number, (at_s, kind)) in (0..).zip(schedule) {
             if at_s > venue.clock.now_s() {
                 venue.clock.reach(at_s).await;
@@ -97,9 +101,9 @@ impl Counter {
             let (request, _) =
                 trader.act(world, &venue.noticeable, id, &mut action).context("it has no seats")?;
             self.visits.borrow_mut().0.push(action);
-            let counter = Rc::clone(&self);
+            let (counter, payment_s) = (Rc::clone(&self), payments.random_range(PAYMENT_S));
             customers.spawn_local(async move {
-                timeout(PATIENCE, counter.serve(id, request)).await.unwrap_or(Ok(()))
+                timeout(PATIENCE, counter.serve(id, request, payment_s)).await.unwrap_or(Ok(()))
             });
             while let Some(served) = customers.try_join_next() {
                 served??;
@@ -109,7 +113,7 @@ impl Counter {
         Ok(self.visits.take())
     }
 
-    async fn serve(&self, id: ActionId, mut request: Value) -> Result<()> {
+    async fn serve(&self, id: ActionId, mut request: Value, payment_s: f64) -> Result<()> {
         let (venue, address) = (&self.venue, &self.shop.address);
         request.as_object_mut().context("a request is an object")?.remove("op");
         let body = request.to_string();
@@ -124,13 +128,13 @@ impl Counter {
         let waited_s = self.change(id, |action| venue.clock.now_s() - action.scheduled_s);
         self.visits.borrow_mut().1.push(waited_s);
 
-        sleep(PAYMENT_TIME).await;
+        sleep(Duration::from_secs_f64(payment_s)).await;
         let Reserved { sale } = serde_json::from_slice(&reply.body)?;
         let body = json!({"sale": sale}).to_string();
         let confirmation = address.post("/v1/reservations/confirmations", Some(&id.to_string()), &body);
         let first = self.insist(&confirmation, |status| status != 429 && status < 500).await;
         let Some(group) = self.note_answer(id, &first)? else { return Ok(()) };
-        self.change(id, |action| action.answered_s -= PAYMENT_TIME.as_secs_f64());
+        self.change(id, |action| action.answered_s -= payment_s);
         if first.status != 200 {
             let last = self.insist(&confirmation, |status| status == 200).await;
             ensure!(last.body == first.body, "the key {id} has two answers");
