@@ -1,6 +1,9 @@
 //! A crowd at a gateway is turned away cheaply, and nobody is told anything that is untrue.
 
-use futures::future::join_all;
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::future::{join_all, select_all};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 use reqwest::Method;
@@ -12,6 +15,7 @@ use crate::harness::*;
 
 const RESERVE: &str = "/v1/reservations";
 const CONFIRM: &str = "/v1/reservations/confirmations";
+const CANCEL: &str = "/v1/reservations/cancellations";
 
 fn seats(id: &str, count: u64) -> Value {
     json!({ "sale": sale(id), "lines": [{ "item": "arena", "count": count, "price": 4500 }] })
@@ -19,6 +23,85 @@ fn seats(id: &str, count: u64) -> Value {
 
 fn named(id: &str) -> Value {
     json!({ "sale": sale(id) })
+}
+
+async fn refused_at_once(shop: &Shop) -> u64 {
+    let metrics = shop.request(Method::GET, "/metrics").send().await.unwrap().text().await.unwrap();
+    let count = metrics.lines().find_map(|line| line.strip_prefix("seamline_gateway_refused_at_once_total "));
+    count.unwrap().parse().unwrap()
+}
+
+/// Does something while a crowd asks for more seats than there ever are, once the gateway refuses it by a lease.
+async fn amid_a_crowd<T>(shop: &Shop, work: impl Future<Output = T>) -> T {
+    static CUSTOMERS: AtomicU64 = AtomicU64::new(0);
+    let ask = async || -> Infallible {
+        loop {
+            let id = format!("crowd{}", CUSTOMERS.fetch_add(1, Ordering::Relaxed));
+            assert_eq!(shop.post(RESERVE, "", &seats(&id, 99)).await.body["outcome"], "refused");
+        }
+    };
+    let before = refused_at_once(shop).await;
+    let working = async {
+        eventually("a lease", async || refused_at_once(shop).await > before + 100).await;
+        work.await
+    };
+    tokio::select! {
+        (never, ..) = select_all((0..16).map(|_| Box::pin(ask()))) => match never {},
+        outcome = working => outcome,
+    }
+}
+
+#[tokio::test]
+async fn amid_a_crowd_a_repeat_hears_of_its_first_try_and_a_bad_request_of_its_fault() {
+    let cluster = Cluster::start(3).await;
+    let _staff = Staff::open_shop(&cluster, "manager", north()).await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    let reserved = shop.post(RESERVE, "", &seats("kept", 4)).await;
+    shop.post(RESERVE, "", &seats("paid", 4)).await;
+    assert_eq!(shop.post(CONFIRM, "paid", &named("paid")).await.body["outcome"], "confirmed");
+
+    let mut too_long = seats("long", 1);
+    too_long["lasts_ms"] = u32::MAX.into();
+    let mut elsewhere = seats("far", 1);
+    elsewhere["sale"] = "south/fri/main/far".into();
+    amid_a_crowd(&shop, async {
+        for _ in 0..20 {
+            assert_eq!(shop.post(RESERVE, "", &seats("kept", 4)).await.body, reserved.body);
+            assert_eq!(shop.post(RESERVE, "", &seats("kept", 5)).await.error(), (409, "conflict"));
+            assert_eq!(shop.post(RESERVE, "", &seats("paid", 4)).await.error(), (409, "conflict"));
+            assert_eq!(shop.post("/v1/sales", "again", &seats("paid", 4)).await.error(), (409, "conflict"));
+            for bad in [&too_long, &elsewhere] {
+                assert_eq!(shop.post(RESERVE, "", bad).await.error(), (400, "bad_request"));
+            }
+            assert_eq!(shop.post(RESERVE, "", &seats("late", 1)).await.body["reason"], "none_now");
+        }
+    })
+    .await;
+
+    // The gateway knows a name that it has refused for its own, although it has written nothing.
+    cluster.let_name_reach("web", &[]);
+    assert_eq!(shop.post_once(CANCEL, "", &named("late")).await.body, json!({ "cancelled": false }));
+}
+
+#[tokio::test]
+async fn amid_a_crowd_nobody_hears_sold_out_once_new_stock_is_answered() {
+    let cluster = Cluster::start(3).await;
+    let mut staff = Staff::open_shop(&cluster, "manager", north()).await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    shop.post("/v1/sales", "all", &seats("all", 8)).await;
+    for round in 0..5 {
+        let (id, seat) = (format!("new{round}"), format!("3{round}"));
+        let reason = async || shop.post(RESERVE, "", &seats("probe", 99)).await.body["reason"].take();
+        eventually("the seats to be sold out", async || reason().await == "sold_out").await;
+        amid_a_crowd(&shop, async {
+            staff.ask(json!({ "op": "add_stock", "items": [{ "item": "arena", "seats": [[seat]] }] })).await;
+            assert_eq!(reason().await, "none_now");
+            let is_reserved = async || shop.post(RESERVE, "", &seats(&id, 1)).await.status == 201;
+            eventually("the new seat to be had", is_reserved).await;
+            assert_eq!(shop.post(CONFIRM, &id, &named(&id)).await.body["outcome"], "confirmed");
+        })
+        .await;
+    }
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use seamline_cluster::SessionId;
 use seamline_core::protocol::ToDevice;
-use seamline_core::{DeviceId, Scope, ServerId};
+use seamline_core::{DeviceId, Scope, ServerId, fail_point};
 
 use super::Post;
 use super::leases::LEASE_TICKS;
@@ -100,11 +100,12 @@ impl Sublets {
     }
 
     fn answer_leaders(&mut self, post: &mut Post) {
-        if self.ticks < LEASE_TICKS {
+        if self.ticks < LEASE_TICKS && !fail_point!("restart-forgets-devices-leases") {
             return;
         }
         self.items.retain(|&(scope, _), Sublet { holders, ending }| {
-            let have_let_go = holders.values().all(|holder| holder.told.is_none());
+            let have_let_go = holders.values().all(|holder| holder.told.is_none())
+                || fail_point!("device-is-not-waited-for");
             if let Some((leader, ending)) = ending.take_if(|_| have_let_go) {
                 post.send(leader, scope, Body::LeasesEnded(ending));
             }

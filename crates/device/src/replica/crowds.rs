@@ -1,7 +1,7 @@
 //! Turning a crowd away with no claim, no write and no wait.
 
-use seamline_core::Moment;
 use seamline_core::protocol::ToServer;
+use seamline_core::{Moment, fail_point};
 
 use super::Replica;
 use crate::storage::Storage;
@@ -36,7 +36,9 @@ impl<S: Storage> Replica<S> {
 
     /// A refund or new stock is waiting for the answer.
     pub(super) fn end_leases(&mut self, now: Moment, number: u64) {
-        self.wallet.end_leases();
+        if !fail_point!("ended-lease-is-used") {
+            self.wallet.end_leases();
+        }
         self.uplink.send(now, &mut self.io, ToServer::LeasesEnded(number));
     }
 

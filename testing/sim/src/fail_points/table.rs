@@ -308,6 +308,14 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("lease-outruns-its-row", leases::no_lease_is_given_that_the_next_leader_could_miss, &[TrueRefusal]),
     // A router that has let go takes no lease that it had asked for before.
     Guard::scene("ended-lease-comes-late", leases::a_lease_that_comes_after_its_end_is_worth_nothing, &[TrueRefusal]),
+    // A device lets go of its lease before it says that it has.
+    Guard::scene("ended-lease-is-used", leases::a_web_shop_lets_go_before_new_stock_is_answered, &[TrueRefusal]),
+    // A router lets go only once its devices have, or have been waited out.
+    Guard::scene("device-is-not-waited-for", leases::a_router_waits_out_a_web_shop_that_does_not_answer, &[TrueRefusal]),
+    // That goes for the devices of its last start too.
+    Guard::scene("restart-forgets-devices-leases", leases::a_router_waits_out_the_web_shops_of_its_last_start, &[TrueRefusal]),
+    // A device's lease ends by itself.
+    Guard::scene("lease-outlasts-its-time", leases::a_web_shops_lease_ends_by_itself_while_its_router_is_paused, &[TrueRefusal]),
     // A forced epoch restocks nothing until a majority has its charter.
     Guard::scene("force-restocks-unheard", restocks::old_voters_do_not_say_sold_out_if_a_force_loses_its_majority_at_once, &[TrueRefusal]),
     // The root refuses no claim that a router has sent it for lack of the item's listing.

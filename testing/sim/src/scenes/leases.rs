@@ -208,3 +208,69 @@ fn a_far_crowd_wins_its_share_of_the_units_that_come_free() -> Verdict {
     assert!(sales.len() > 35 && (24..=34).contains(&far), "{far} of {}", sales.len());
     finish(world)
 }
+
+/// The till is a web shop, which refuses its crowd by itself. Its clock then runs at this rate.
+fn sublet(permille: u32) -> Verdict<World> {
+    let mut world = sold_out(&SOUTH)?;
+    world.handhelds[0].run.iter_mut().for_each(|run| run.replica.expect_crowds());
+    crowd(&mut world, ms(800))?;
+    let answer = world.with_app(0, |app| {
+        app.insist(0, 1)?;
+        Ok(app.run.insistent.and_then(|(basket, _)| app.run.replica.decision(basket)))
+    })?;
+    let is_refused = answer.is_some_and(|it| it.is_err_and(|refused| refused.reason == Refusal::SoldOut));
+    Rule::Progress.require(is_refused, || format!("a web shop says {answer:?} by itself"))?;
+    world.handhelds[0].machine.clock.set_rate(permille, world.now);
+    Ok(world)
+}
+
+fn finish_sublet(mut world: World) -> Verdict {
+    world.handhelds[0].confined_to = None;
+    world.handhelds[0].machine.clock.set_rate(1000, world.now);
+    finish(world)
+}
+
+/// Its clock all but stands still, so only its router's word ends the lease.
+#[cfg_attr(test, test)]
+pub(crate) fn a_web_shop_lets_go_before_new_stock_is_answered() -> Verdict {
+    let mut world = sublet(10)?;
+    world.with_app(1, |app| app.replenish(0))?;
+    ask_until(&mut world, "the item is restocked", is_restocked)?;
+    finish_sublet(world)
+}
+
+/// No word comes, and it has yet to give its router up.
+#[cfg_attr(test, test)]
+pub(crate) fn a_web_shops_lease_ends_by_itself_while_its_router_is_paused() -> Verdict {
+    let mut world = sublet(150)?;
+    let (router, until) = (server_of(&world, 0).expect("the till is online"), world.now + ms(4000));
+    world.handhelds[0].confined_to = Some(router);
+    machine(&mut world, router).paused_until = until;
+    world.with_app(1, |app| app.replenish(0))?;
+    ask_until(&mut world, "the item is restocked", is_restocked)?;
+    ask_until(&mut world, "the router goes on", |world| until < world.now)?;
+    finish_sublet(world)
+}
+
+/// The shop hears nothing more, and its clock is so slow that its lease lasts for about a second.
+fn restock_beside_a_deaf_shop(restarts_router: bool) -> Verdict {
+    let mut world = sublet(100)?;
+    let router = server_of(&world, 0).expect("the till is online");
+    world.deafen(0);
+    if restarts_router {
+        world.stop_server(router, ms(20));
+    }
+    world.with_app(1, |app| app.replenish(0))?;
+    ask_until(&mut world, "the item is restocked", is_restocked)?;
+    finish_sublet(world)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_router_waits_out_a_web_shop_that_does_not_answer() -> Verdict {
+    restock_beside_a_deaf_shop(false)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_router_waits_out_the_web_shops_of_its_last_start() -> Verdict {
+    restock_beside_a_deaf_shop(true)
+}

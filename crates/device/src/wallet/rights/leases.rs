@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use seamline_core::protocol::RequestId;
 use seamline_core::rights::{Claim, Lease, LeaseAsk, Refusal, Want};
-use seamline_core::{Moment, codec};
+use seamline_core::{Moment, codec, fail_point};
 use seamline_escrow::{Availability, Seating, Verdict};
 
 use super::ItemId;
@@ -92,7 +92,8 @@ impl Leases {
     ) -> Option<(Refusal, Want)> {
         let crowd = self.crowds.get_mut(item)?;
         let terms = crowd.terms.as_ref()?;
-        let age = clocks.since(terms.ask.at);
+        let age =
+            if fail_point!("lease-outlasts-its-time") { Duration::ZERO } else { clocks.since(terms.ask.at) };
         let want = (age < terms.lasts).then(lacking)??;
         let claimed = crowd.claimed.wrapping_sub(terms.ask.claimed);
         let refusal = match terms.availability.judge(&want, crowd.seating.as_ref()) {
