@@ -29,6 +29,6 @@ Six servers in two regions, and 240 devices on own disks. The last release and t
 | 300 ms; 110 | the worst region's share | 0.15; 0.17; 0.18 | **0.95; 0.97; 0.95** |
 | | false refusals, % | 22; 16; 18 | **60; 60; 61** |
 
-The last two worlds were starved for 10 to 22% of the time. These runs came before the two mistakes above were mended.
+The last two worlds were starved for 10 to 22% of the time. These runs came before the two mistakes above were mended. The 300 ms world has since run twice, on a machine with several times more work than cores. Every seat sold, the shares were 0.78 and 0.72, and `idle_refusals` was 11% and 0. In the first, winners waited up to 4 s. It has not run on a quiet machine.
 
 **Cost.** A seat that a far customer wins is unsold for a round trip longer. At a hundred refunds a second, some seat is then always unsold, and most refusals count as false although no seat is idle. That measure [has a cliff](sold-out-by-a-lease.md#options), which near winners only just kept clear of.

@@ -279,8 +279,8 @@ fn the_table_has_each_action_with_its_waits_and_leaves_out_those_that_never_ende
     let mut text = Vec::new();
     table::write(&run, &mut text).unwrap();
     let text = String::from_utf8(text).unwrap();
-    let sold = format!("1,0,{},Sale,4000,0,Confirmed,10,10,10,300,300,,Assortment,,0", till.0);
-    let refused = format!("1,0,{},Sale,5000,0,Refused(NoneNow),10,,,,,,Assortment,,s0", till.0);
+    let sold = format!("1,0,{},Sale,4000,0,Confirmed,10,10,10,300,300,,Assortment,,0,", till.0);
+    let refused = format!("1,0,{},Sale,5000,0,Refused(NoneNow),10,,,,,,Assortment,,s0,true", till.0);
     assert_eq!(text.lines().skip(1).collect::<Vec<_>>(), [sold, refused]);
     let by_host = run.report().figures()["slow_sales_by_host"].to_string();
     assert!(by_host.contains("host 0: 100.00% of sales"), "{by_host}");
