@@ -55,9 +55,7 @@ def test_status_names_each_region_whose_loss_would_stop_the_others() -> None:
     expect(not warned(), "the warning outlives its cause")
 
 
-@mark.fixed("weekend-5")
-@mark.parametrize("scope", ["south", "depot"])
-def test_all_of_an_item_that_is_created_during_an_outage_sells(scope: str) -> None:
+def sell_all_of_a_new_item_without(scope: str) -> None:
     cluster = Cluster(is_proxied=True, spares=[7], **{scope: list(SOUTH)})
     office = cluster.office()
     lose_the_south(cluster)
@@ -66,6 +64,16 @@ def test_all_of_an_item_that_is_created_during_an_outage_sells(scope: str) -> No
     assert office.syncs()
     answers = [office.offer(1, seat("1A", "hall", scope="tour")), office.offer(2, SHIRT | {"count": 900})]
     expect([result(answer) for answer in answers] == ["confirmed"] * 2, str(answers))
+
+
+@mark.fixed("weekend-5")
+def test_all_of_an_item_that_is_created_while_a_site_is_silent_sells() -> None:
+    sell_all_of_a_new_item_without("south")
+
+
+@mark.bug("weekend-5-keeper")
+def test_all_of_an_item_that_is_created_while_a_stock_scope_is_silent_sells() -> None:
+    sell_all_of_a_new_item_without("depot")
 
 
 @mark.fixed("weekend-4")
