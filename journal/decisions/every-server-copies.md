@@ -17,6 +17,8 @@
 
 A far server writes each batch to its state, and to its seams' log, as well as to its lane log. Links carry no more. No format changes.
 
+Since format 36, a far server [leaves its copy out](sparing-far-servers.md) once two other disks have one.
+
 ## What the simulator no longer sees
 
 Three fail points of chains survived this change, since every server now mends itself. Two are caught again, by a new scene and by more seeds. The third, `copied-link-is-given-no-head`, survived three new scenes and 48 seeds, and was removed. Its rule in `take_back` stays, and no test is known to fail without it.

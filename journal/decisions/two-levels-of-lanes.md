@@ -5,7 +5,7 @@ Nothing here is built. The figures for 300 servers are extrapolated from runs of
 ## The problem
 
 Every server takes every batch, so what a server pays for others' batches grows with the cluster, and what the cluster pays grows with its square.
-Sparing far servers has lowered the price of a far batch, and left their number. With 300 servers, each log would still take some 26,000 batches a second, and gossip with 300 peers about 300 lanes.
+[Sparing far servers](sparing-far-servers.md) has lowered the price of a far batch, and left their number. With 300 servers, each log would still take some 26,000 batches a second, and gossip with 300 peers about 300 lanes.
 Growing the sites in place of the cluster fails too: the busiest region would need 16,000 sales a second of a store's thread that stops near 20,000.
 
 ## The design
