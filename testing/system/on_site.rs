@@ -97,9 +97,8 @@ async fn all_else_works_or_waits_as_the_guide_says_after_everything_on_site_rest
     )
     .await;
     // A seat that was sold before the power cut is still sold, and sells again once it is refunded.
-    spare
-        .until(sell("again", line("1A", 100)), json!({ "outcome": "refused", "reason": "seat_taken" }))
-        .await;
+    // A silent site may have refunded it, so only the uplink lets the site say `seat_taken`.
+    spare.until(sell("again", line("1A", 100)), json!({ "outcome": "refused", "reason": "none_now" })).await;
     office.until(json!({ "op": "refund", "sale": "south/fri/main/before" }), json!({})).await;
     till.sync().await;
     trade(&mut spare, "again", line("1A", 100)).await;
@@ -112,6 +111,7 @@ async fn all_else_works_or_waits_as_the_guide_says_after_everything_on_site_rest
 
     cluster.set_linked(ON_SITE, ELSEWHERE, true);
     office.until(far, json!({ "rows": [{ "value": "from afar" }] })).await;
+    spare.until(sell("late", line("1A", 100)), json!({ "outcome": "refused", "reason": "seat_taken" })).await;
     head_office.until(takings, json!({ "total": 230 })).await;
     head_office.until_stock("south", "arena", json!({ "sold": 2, "alarms": [] })).await;
     head_office.until_stock("tour", "shirt", json!({ "sold": 2, "alarms": [] })).await;

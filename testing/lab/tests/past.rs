@@ -61,12 +61,14 @@ impl Season {
         device
     }
 
-    /// What the audit and the other searches find.
+    /// What the audit and the other searches find. The world has only two regions, so each is vital.
     fn assert_no_alarm(&self) {
         let mut status = Command::new(&self.local.cluster.seamline);
         status.args(["status", "alarms", "--json", "--cluster"]).arg(&self.local.cluster.directory);
         let found: Value = serde_json::from_slice(&status.output().unwrap().stdout).unwrap();
-        assert!(found["alarm_count"] == 0 && found["warnings"] == serde_json::json!([]), "{found:#}");
+        let is_of_layout = |warning: &Value| warning["kind"] == "vital_region";
+        let warnings = found["warnings"].as_array().unwrap();
+        assert!(found["alarm_count"] == 0 && warnings.iter().all(is_of_layout), "{found:#}");
     }
 }
 

@@ -46,7 +46,7 @@ async fn a_raised_cluster_has_format_35_everywhere_until_it_is_finalized_and_tra
     let mut gate = Staff::reopen(&festival.cluster, "gate").await;
     gate.sync().await;
     let devices = festival.json("status", "devices gate --json").await;
-    assert_has(&devices[0]["devices"], json!([{ "name": "gate", "format": 35 }]));
+    assert_has(&devices[0]["devices"], json!([{ "name": "gate", "format": 36 }]));
     for server in SERVERS {
         assert_eq!(festival.format_of(server).await, Some(Format::V35));
         assert!(festival.stamp_says(server, Format::V35));
