@@ -60,12 +60,16 @@ pub(crate) struct Traces {
     pub(super) endings: Endings,
     /// The rows of items that must not be in the catalog.
     unlisted: BTreeSet<(Scope, String)>,
+    /// How often a round has emptied those. Every follower of the console must then have its doubt.
+    clearings: u64,
 }
 
 /// Follows the books from one moment on. A whole pass that begins after that moment answers for all that came before.
 pub struct Follower {
     console: Arc<Console>,
     topology_version: u64,
+    /// [`Traces::clearings`], as of its last round.
+    clearings: u64,
     /// For each scope, the last cut of one of its hosts that has been dealt with.
     cuts: BTreeMap<Scope, Position>,
     accounts: Option<Mutex<Accounts>>,
@@ -119,7 +123,8 @@ impl Follower {
         }
         let cuts = cuts_of(console, hosts, false).await?;
         let topology_version = roll_call.overview.placement.topology.version;
-        Ok(Self { console: console.clone(), topology_version, cuts, accounts: None })
+        let clearings = lock(&console.surveys.traces).clearings;
+        Ok(Self { console: console.clone(), topology_version, clearings, cuts, accounts: None })
     }
 
     /// Goes through all that has changed since the last round. Some doubts come only in the round after their cause.
@@ -152,9 +157,14 @@ impl Follower {
         let needs_orders = |device| fleet.get(device).is_none_or(|it| round.auditor.reach(it).is_some());
         doubts.extend(lock(&accounts).end_round(&lock(&console.surveys.traces).endings, needs_orders));
         doubts.extend((topology.version != self.topology_version).then_some(Doubt::Topology));
+        let clearings = lock(&console.surveys.traces).clearings;
+        doubts.extend((clearings != self.clearings).then_some(Doubt::Listed));
         let cuts = round.windows.iter().map(|(&scope, &(_, until))| (scope, until)).collect();
         drop(round);
-        Ok((Self { console, topology_version: topology.version, cuts, accounts: Some(accounts) }, doubts))
+        Ok((
+            Self { console, topology_version: topology.version, clearings, cuts, accounts: Some(accounts) },
+            doubts,
+        ))
     }
 
     async fn open_accounts(&self) -> Result<Mutex<Accounts>, Error> {
@@ -330,8 +340,9 @@ impl<'a> Round<'a> {
             || self.auditor.read_rows_from(&self.sources(), unlisted).await?.values().any(Row::is_written)
         {
             // The whole pass notes them again.
-            lock(traces).unlisted.clear();
-            self.doubt(Some(Doubt::Listed));
+            let mut traces = lock(traces);
+            traces.unlisted.clear();
+            traces.clearings += 1;
         }
         Ok(())
     }
