@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use seamline_core::receipts::list;
 use seamline_core::{Position, ServerId};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{DeviceAhead, Overview, Start, Testimony};
+use seamline_server::{DeviceAhead, Order, Overview, Start, Testimony};
 
 use crate::config::read_list;
 use crate::operator::{Operator, POLL_INTERVAL};
@@ -133,14 +133,26 @@ pub async fn starts_that_kept_all(
     if !overview.placement.topology.servers.contains_key(&leaver) {
         return None;
     }
-    let silence = overview.absent.get(&leaver).copied().unwrap_or_default();
+    let silence_in = |overview: &Overview| overview.absent.get(&leaver).copied().unwrap_or_default();
+    let shown = operator.ask_present_members(&OperatorCall::Order(Order::Show)).await;
+    let is_newcomer = |member: &ServerId| {
+        // The overview may be the newcomer's own, which counts only from its start.
+        let of_others = shown.iter().filter(|(other, _)| *other != member).map(|(_, answer)| match answer {
+            OperatorAnswer::Order(_, overview) => silence_in(overview),
+            _ => Duration::ZERO,
+        });
+        let silence = silence_in(overview).max(of_others.min().unwrap_or_default());
+        time_since_added(operator, *member).is_some_and(|time| time < silence)
+    };
+    // Judged once, since those silences do not grow while this waits.
+    let newcomers = Vec::from_iter(overview.placement.topology.servers.keys().copied().filter(is_newcomer));
     let began_at = Instant::now();
     loop {
         let health = operator.ask_present_members(&OperatorCall::Health).await;
         let start_of = |&member: &ServerId| {
             let Some(OperatorAnswer::Health(status, _)) = health.get(&member) else { return None };
-            let is_newcomer = time_since_added(operator, member).is_some_and(|time| time < silence);
-            (status.repaired || is_newcomer).then(|| (member, overview.present[&member].start))
+            (status.repaired || newcomers.contains(&member))
+                .then(|| (member, overview.present[&member].start))
         };
         let members = overview.placement.topology.servers.keys().filter(|&&member| member != leaver);
         let starts: Option<_> = members.map(start_of).collect();
