@@ -349,8 +349,9 @@ async fn dead_servers_a_leaderless_seam_and_a_pending_sale_all_show() {
     cluster.kill(4).await;
     cluster.kill(5).await;
     let tent = json!({ "scope": "south", "item": "tent", "count": 2, "price": 1 });
-    till.ask(json!({ "op": "sell", "sale": sale("p"), "lines": [tent], "pending": true, "wait_ms": 0 }))
-        .await;
+    // A sale that may not wait is refused until a server has told the till what a tent is.
+    let sell = json!({ "op": "sell", "sale": sale("p"), "lines": [tent], "pending": true, "wait_ms": 0 });
+    till.until(sell, json!({ "outcome": "pending" })).await;
 
     let (up, down) = (json!({ "condition": "serving" }), json!({ "condition": null }));
     let south = json!({ "scope": "south", "voters": [3, 4, 5], "serving": [3], "leader": null });

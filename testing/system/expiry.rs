@@ -1,5 +1,8 @@
 //! What an operator is shown of devices that have been away.
 
+use std::time::Duration;
+
+use futures::StreamExt;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -8,6 +11,13 @@ async fn listed(cluster: &Cluster, name: &str) -> Value {
     let lines = cluster.order("devices --json").await;
     let mut devices = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     devices.find(|device| device["name"] == name).unwrap_or_default()
+}
+
+/// One search may take longer than an alarm lasts, so the searches overlap.
+async fn until_raised(cluster: &Cluster, alarm: &str) {
+    let starts = futures::stream::repeat(Duration::from_millis(500)).then(tokio::time::sleep);
+    let searches = starts.map(|()| cluster.alarms()).buffer_unordered(16);
+    in_time(alarm, searches.any(|alarms| std::future::ready(alarms.contains(alarm)))).await;
 }
 
 #[tokio::test]
@@ -22,7 +32,7 @@ async fn a_device_in_its_box_is_listed_and_named_before_and_after_it_expires() {
     {
         let is_listed =
             eventually(standing, async || listed(&cluster, "boxed").await["standing"] == standing);
-        tokio::join!(is_listed, eventually(alarm, async || cluster.alarms().await.contains(alarm)));
+        tokio::join!(is_listed, until_raised(&cluster, alarm));
     }
     assert_eq!(listed(&cluster, "online").await["standing"], "enrolled");
 

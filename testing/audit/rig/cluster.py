@@ -192,7 +192,14 @@ class Cluster:
         self.wait_until_repaired()
         self.servers.pop(victim.number).stop()
         replace_contents(victim.data)
-        self.command("cluster", "replace", victim.number, "--with", number)
+        replace = ["cluster", "replace", victim.number, "--with", number]
+        if (done := self.command(*replace, check=False)).returncode:
+            # A server whose disk stalls stops serving, and is rightly refused meanwhile. Nothing else excuses a failure.
+            assert f"server {number} is not serving" in done.stderr, f"{replace}: {done.stderr}"
+            wait_until(lambda: self.servers[number].status().get("serving"), "the newcomer serves again", self.repair_limit_s)
+            _, _, since_serving = (self.given.folder / f"server{number}.log").read_text().partition("condition=Serving")
+            assert "a slow sync" in since_serving, f"{replace}: {done.stderr}"
+            self.command(*replace)
 
     def export(self, site):
         """One command's orders, ledger and rows, or None if it failed."""
