@@ -102,13 +102,17 @@ impl World {
             Event::Device(SESSION, ToServer::Read(RequestId(0), read)),
         ];
         let server = self.host(id).server.as_mut().expect("the server is running");
-        let polled = events
-            .into_iter()
-            .try_for_each(|event| server.handle(event, now))
-            .and_then(|()| server.poll(now));
-        let polled =
-            polled.and_then(|polled| server.handle(Event::Disconnected(SESSION), now).map(|()| polled));
-        let (actions, _) =
+        let polled = events.into_iter().try_for_each(|event| server.handle(event, now)).and_then(|()| {
+            let (mut actions, wake_at) = server.poll(now)?;
+            // A short turn serves only the seams, and asks for a full one at once.
+            let is_answered =
+                actions.iter().any(|it| matches!(it, Action::Device(SESSION, ToDevice::Read(..))));
+            if !is_answered && wake_at <= now {
+                actions.extend(server.poll(now)?.0);
+            }
+            server.handle(Event::Disconnected(SESSION), now).map(|()| actions)
+        });
+        let actions =
             polled.map_err(|error| Rule::Soundness.broken(format!("server {id} stopped: {error}")))?;
 
         let (mut page, mut said) = (None, Vec::new());
