@@ -6,7 +6,7 @@
 
 | the fork | what showed it | now |
 | --- | --- | --- |
-| turned up once hosts had forgotten the first decision's fingerprint | A decision that could not be checked, which was only logged. | That always opens a doubt. |
+| turned up once hosts had forgotten the first decision's fingerprint | A decision that could not be checked, which was only logged. | That opens a doubt, at each host that has started since it was sealed. |
 | turned up on a disk that had pruned the lost history | Two floors, neither of which covers the other. No batch could cross. | That opens a doubt too. |
 | was met only by the earlier release | The chain of forgeries, which that release keeps in the scope. | A host looks through it for its seam's dots, whenever it comes to have a scope. |
 
@@ -18,7 +18,9 @@ A restore keeps the chain. So a link counts only if its number is past the seam'
 | Keep every decision's fingerprint | About 50 bytes each, at up to 250 a second, is 1 GB a day for a busy seam. |
 | Call an unchecked decision a fork | It may be a repeat, and only a restore ends a fork. |
 
-**Cost.** One honest run now needs the operator's step. A leader dies with a decision that only its own lane has, runs on another disk for some 100,000 groups, and is then given the first disk back.
+**Cost.** One honest run now needs the operator's step. A leader dies with a decision that only its own lane has, runs on another disk for some 100,000 groups, and is then given the first disk back, after a host of that scope has restarted.
+
+At first no restart was needed, and seed 6000000028 stopped a cluster that had lost one disk. A fork needs a second voter to lose the decision, so a host that has run since before the batch was sealed now leaves the doubt to those that have not.
 
 **What is left.** A server whose disk has pruned another history never catches up, and must be emptied.
 
