@@ -55,7 +55,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // An empty batch of another lane is no reason to seal.
     Guard::seeds("seal-for-empty-batches", General, &[Quiet]),
     // Batches that come live are named without credit.
-    Guard::scene("live-batches-need-credit", catching_up::servers_that_start_together_do_not_keep_each_other_behind, &[Progress]),
+    Guard::scene("live-batches-need-credit", catching_up::a_host_catches_up_although_the_others_write_faster_than_its_credit, &[Progress]),
     // A lane's id is drawn at random at every start. A counter on the disk goes back with the disk, and the
     // server then meets its own earlier batches. Its log's assertion stops it before any device can see the harm.
     Guard::seeds("lane-id-from-disk", General, &[Soundness]),

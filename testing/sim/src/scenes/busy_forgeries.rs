@@ -4,7 +4,7 @@ use seamline_core::protocol::{ToServer, Upload};
 use seamline_core::{Edit, Op, RunId, ServerId, Shape};
 
 use super::last_copies::status;
-use super::{catch_moment, ids, ms, one_site, put, stage};
+use super::{catch_moment, ids, ms, one_site, put, stage, with_host_apart};
 use crate::forgery::outvoted;
 use crate::plan::{Plan, scope};
 use crate::steps::{FOR_GOOD, STANDOFF_SETTLING_TIME, require_spreading};
@@ -110,10 +110,11 @@ pub(crate) fn so_it_does_although_its_host_restarts_before_it_is_outvoted() -> V
     })
 }
 
-/// The logs are pruned, so it cannot replay the scope. And the pages that are on their way are too few to complete the copy.
+/// The logs are pruned, so it cannot replay the scope, and there is no far host to copy it from. And the pages that are
+/// on their way are too few to complete the copy.
 #[cfg_attr(test, test)]
 pub(crate) fn an_outvoted_host_serves_on_when_the_others_fail_amid_its_copy() -> Verdict {
-    let (mut plan, north) = (one_site(5, 1), scope("north"));
+    let (mut plan, north) = (with_host_apart(one_site(5, 1), 2), scope("north"));
     plan.tuning.page_bytes = 1024;
     plan.tuning.segment_bytes = 256;
     plan.tuning.log_bytes_min = 1;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use seamline_core::{ServerId, ServerInfo};
 
 use super::disks::rot_log;
-use super::{all_but, ids, ms, stage};
+use super::{all_but, ids, machine, ms, stage, with_host_apart};
 use crate::oracle::Bucket;
 use crate::plan::{Plan, scope};
 use crate::steps::{FOR_GOOD, audit, heal};
@@ -97,12 +97,24 @@ fn each_site_gives_its_own_batches_back_after_every_lane_log_has_rotted() -> Ver
 }
 
 /// West's states go back to the floor, so they lack the last links of the chains that it lies within. Then every lane log rots.
+/// In half the cases those copies are the only source: west has no far host, and its seams' logs have not synced the links.
 #[cfg_attr(test, test)]
 pub(crate) fn a_site_that_was_away_gets_its_batches_from_the_others_copies() -> Verdict {
-    for seed in 0..4 {
-        let mut world = stage(three_sites(), seed)?;
-        trade_everywhere(&mut world, ms(9000 + 450 * seed))?;
-        ids(&[7, 8, 9]).into_iter().for_each(|server| world.cut_server_power(server, FOR_GOOD));
+    for (seed, is_only_source) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let plan = if is_only_source { with_host_apart(three_sites(), 9) } else { three_sites() };
+        let (mut world, west) = (stage(plan, seed)?, ids(&[7, 8, 9]));
+        trade_everywhere(&mut world, ms(5000))?;
+        if is_only_source {
+            west.iter().for_each(|&server| machine(&mut world, server).seam_sync_delay = ms(10_000));
+        }
+        trade_everywhere(&mut world, ms(4000 + 450 * seed))?;
+        for server in west {
+            if is_only_source {
+                world.hosts[&server].volumes.seams.borrow_mut().lose_unsynced();
+            }
+            world.cut_server_power(server, FOR_GOOD);
+            machine(&mut world, server).seam_sync_delay = Duration::ZERO;
+        }
         trade_everywhere(&mut world, ms(3000))?;
         world.run_for(3 * world.plan.tuning.checkpoint_interval)?;
         for server in world.servers() {

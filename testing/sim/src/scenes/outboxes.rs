@@ -5,11 +5,11 @@ use seamline_core::{Dot, ServerId};
 use seamline_device::{Backing, Error, Record, salvage_records};
 use seamline_server::{DeviceAnswer, DeviceCall, Order, Overview, Progress, Ruling};
 
-use super::{catch_moment, ids, ms, one_site, put, server_of, stage};
+use super::{catch_moment, ids, ms, one_site, put, server_of, stage, with_host_apart};
 use crate::machine::OpenMap;
 use crate::oracle::agreed_scopes;
 use crate::ousting::insist;
-use crate::plan::scope;
+use crate::plan::{Plan, scope};
 use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, copies, finish_changes, heal, unfit_server, wait};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
@@ -110,17 +110,19 @@ fn replace_first_host(world: &mut World) -> Verdict {
 
 #[cfg_attr(test, test)]
 pub(crate) fn a_stand_in_does_not_replace_a_group_that_a_cut_off_host_has_received() -> Verdict {
-    salvage_in_partition(|_| Ok(()))
+    salvage_in_partition(one_site(5, 1), |_| Ok(()))?;
+    // Where there is a far host, a census comes before the canvass, and waits for the first host too.
+    salvage_in_partition(with_host_apart(one_site(5, 1), 3), |_| Ok(()))
 }
 
 #[cfg_attr(test, test)]
 pub(crate) fn a_stand_in_does_not_replace_a_group_that_a_replaced_host_has_received() -> Verdict {
-    salvage_in_partition(replace_first_host)
+    salvage_in_partition(one_site(5, 1), replace_first_host)
 }
 
 /// The first host gives receipts while only a far server hears it. The device is salvaged on the other side.
-fn salvage_in_partition(meanwhile: fn(&mut World) -> Verdict) -> Verdict {
-    let mut world = stage(one_site(5, 1), 0)?;
+fn salvage_in_partition(plan: Plan, meanwhile: fn(&mut World) -> Verdict) -> Verdict {
+    let mut world = stage(plan, 0)?;
     world.take_offline(TILL, FOR_GOOD);
     world.links.divide(&ids(&[1, 4]), &ids(&[2, 3, 5]), false, FOR_GOOD);
     world.run_for(ms(5000))?;
