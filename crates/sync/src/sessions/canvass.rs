@@ -87,8 +87,12 @@ impl Canvasses {
         }
         self.calls.retain(|&session, call| {
             let Canvass { id, home, .. } = *call;
+            // A move takes a host out of the topology before the seam has its new epoch.
+            let has_left =
+                |&voter| !topology.is_host(voter, home) && !fail_point!("salvage-overlooks-a-move");
+            let charter = current.cluster_map.charters.get(&home);
             let has_moved =
-                current.cluster_map.charters.get(&home).is_none_or(|it| it.epoch != Epoch::default());
+                charter.is_none_or(|it| it.epoch != Epoch::default() || it.voters.iter().any(has_left));
             let has_moved = has_moved && !fail_point!("salvage-forgets-old-hosts");
             let mut unheard = if has_moved { topology.hosts(topology.root) } else { topology.hosts(home) };
             unheard.retain(|server| {

@@ -117,7 +117,9 @@ pub(crate) fn a_stand_in_does_not_replace_a_group_that_a_cut_off_host_has_receiv
 
 #[cfg_attr(test, test)]
 pub(crate) fn a_stand_in_does_not_replace_a_group_that_a_replaced_host_has_received() -> Verdict {
-    salvage_in_partition(one_site(5, 1), replace_first_host)
+    salvage_in_partition(one_site(5, 1), replace_first_host)?;
+    // With no far host, the canvass is under way when the host has left the topology and the seam has no new epoch yet.
+    salvage_in_partition(with_host_apart(one_site(5, 1), 3), replace_first_host)
 }
 
 /// The first host gives receipts while only a far server hears it. The device is salvaged on the other side.
