@@ -1,6 +1,8 @@
 """All the servers of one region are down, or lost."""
 
-from cases.rig import BEER, Cluster, Device, eventually, expect, result, seat, until
+from pytest import mark, skip
+
+from cases.rig import BEER, CONTROL, Cluster, Device, eventually, expect, result, seat, until
 
 SURVIVORS = range(4, 10)
 
@@ -65,3 +67,20 @@ def test_a_till_that_calls_after_its_region_was_given_up_brings_its_sale_and_sto
     expect(till.online().syncs(90) and sale in cluster.confirmed(), "the till's sale is lost")
     expect(not cluster.recovery().get("history"), "the till has stopped the cluster")
     expect(result(other.offer(3, seat("14C"))) != "confirmed", "a seat is sold again after its sale has come")
+
+
+@mark.bug("give-up-interrupted")
+def test_giving_a_region_up_needs_no_flag_after_an_interruption() -> None:
+    cluster, till = three_regions()
+    south = cluster.device("till", "south", "south")
+    lose_a_sale(cluster, till)
+    till.online()
+    if not CONTROL:
+        # A slow link leaves time between the command's steps.
+        cluster.network.delay_s["command"] = 0.5
+        command = cluster.begin("cluster", "give-up-region", "a", *cluster.network.proxy("command"))
+        until(lambda: south.is_withheld() or command.poll() is not None, 0.02)
+        command.kill()
+        if cluster.recovery()["history"] != "lost":
+            skip("the command was not caught midway")
+    expect(eventually(lambda: cluster.command("cluster", "give-up-region", "a").worked, 60, 5), "every site stays stopped until the flag")
