@@ -30,7 +30,7 @@ def test_a_till_gets_receipts_while_its_region_is_down_and_its_sales_outlive_it(
 
 def lose_a_sale(cluster: Cluster, till: Device) -> str:
     """Seat 14C is granted, sold and received in the last moments of north's region."""
-    cluster.network.split({1, 2, 3, "till"}, {4, 5, 6, 7, 8, 9})
+    cluster.network.split({1, 2, 3, till.name}, {4, 5, 6, 7, 8, 9})
     sale = till.sell(1, seat("14C"))["sale"]
     till.sync().offline()
     cluster.kill(1, 2, 3)
@@ -84,3 +84,21 @@ def test_giving_a_region_up_needs_no_flag_after_an_interruption() -> None:
         if cluster.recovery()["history"] != "lost":
             skip("the command was not caught midway")
     expect(eventually(lambda: cluster.command("cluster", "give-up-region", "a").worked, 60, 5), "every site stays stopped until the flag")
+
+
+@mark.bug("give-up-unlisted")
+@mark.parametrize("how", ["revoked", "new"])
+def test_no_seat_sells_twice_without_the_flag_whichever_till_sold_it(how: str) -> None:
+    cluster, till = three_regions()
+    if how == "new" and not CONTROL:
+        till.close()
+        cluster.must("cluster", "revoke", "north/till")
+        token = cluster.token("late", "till")
+        cluster.network.split({1, 2, 3, "late"}, SURVIVORS)
+        till = Device("late", cluster.network.proxy("late")).open("--token", token)
+        assert till.syncs()
+    lose_a_sale(cluster, till)
+    if how == "revoked" and not CONTROL:
+        cluster.must("cluster", "revoke", "north/till")
+    if cluster.command("cluster", "give-up-region", "a").worked:
+        expect(result(cluster.device("till", "other").offer(2, seat("14C"))) != "confirmed", "a seat is sold twice")
