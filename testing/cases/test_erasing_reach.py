@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, Cluster, eventually, expect, seat, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, V35, Cluster, eventually, expect, seat, sync, until
 from cases.rig.disks import files_with, noise
 
 ADA = "ada.lovelace@example.com"
@@ -169,3 +169,20 @@ def test_an_upgrade_that_arrives_after_the_archive_can_be_refunded():
         cluster.must("archive", "fri.archive", *FRIDAY)
     refund = desk.online().sync().attempt("refund", sale=sale)
     expect("error" not in refund, str(refund))
+
+
+@mark.bug("bearer-1")
+def test_an_erasure_reaches_the_last_sale_of_a_till_that_has_gone_back_to_the_last_release() -> None:
+    cluster = Cluster.at_format_35()
+    till = cluster.device("till")
+    sale = till.sell(1, BEER, customer=BUYER)["sale"]
+    till.sync().close()
+    if not CONTROL:
+        till.binary = V35
+    till.open().sync()
+    assert files_with(ADA, till.folder)
+
+    cluster.must("erase", sale)
+    till.sync()
+    until(lambda: all(name.startswith("witness.at-") for name in files_with(ADA, till.folder)))
+    expect(eventually(lambda: not files_with(ADA, till.folder), 15), "the witness's marker keeps an erased buyer")
