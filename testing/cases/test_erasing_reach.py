@@ -171,7 +171,7 @@ def test_an_upgrade_that_arrives_after_the_archive_can_be_refunded():
     expect("error" not in refund, str(refund))
 
 
-@mark.bug("bearer-1")
+@mark.fixed("bearer-1")
 def test_an_erasure_reaches_the_last_sale_of_a_till_that_has_gone_back_to_the_last_release() -> None:
     cluster = Cluster.at_format_35()
     till = cluster.device("till")

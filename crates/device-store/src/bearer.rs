@@ -55,7 +55,7 @@ impl Bearer {
         Ok(!purge::zeros_over(&self.sectors.file, FRAME_SECTOR)?.is_empty())
     }
 
-    /// Overwrites its frames durably. The witness's own file must have a later witness, durably.
+    /// Overwrites its frames durably. The witness's own file must have a later witness, or this head be blank, durably.
     pub fn blank_frames(&mut self) -> io::Result<()> {
         let zeros = purge::zeros_over(&self.sectors.file, FRAME_SECTOR)?;
         if !zeros.is_empty() {

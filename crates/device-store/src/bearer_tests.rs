@@ -296,6 +296,13 @@ fn a_purge_leaves_no_sale_in_the_marker_or_in_the_copy() {
 }
 
 #[test]
+fn a_close_leaves_no_sale_in_the_marker() {
+    let (folder, closed) = Folder::new();
+    let marker = &folder.run(&closed, &[3, 1]).pop().unwrap().durable[MARKER];
+    assert!(sector::bodies(marker.get(SECTOR_BYTES..).unwrap_or_default()).iter().all(|&byte| byte == 0));
+}
+
+#[test]
 fn a_sale_takes_two_syncs_where_the_marker_may_bear_the_witness_and_three_elsewhere() {
     let (folder, closed) = Folder::new();
     let is_dated = folder.directory.path().metadata().unwrap().created().is_ok();
