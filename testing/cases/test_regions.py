@@ -1,10 +1,13 @@
 """All the servers of one region are down, or lost."""
 
+from pathlib import Path
+
 from pytest import mark, skip
 
 from cases.rig import BEER, CONTROL, Cluster, Device, eventually, expect, result, seat, until
 
 SURVIVORS = range(4, 10)
+GIVE_UP = ("cluster", "give-up-region", "a", "--accept-selling-twice")
 
 
 def three_regions() -> tuple[Cluster, Device]:
@@ -41,16 +44,16 @@ def lose_a_sale(cluster: Cluster, till: Device) -> str:
 
 def test_a_lost_region_is_given_up_once_its_tills_have_called_and_no_seat_sells_twice():
     cluster, till = three_regions()
-    expect("is running" in cluster.command("cluster", "give-up-region", "a").said, "a region that runs is given up")
+    expect("is running" in cluster.command(*GIVE_UP).said, "a region that runs is given up")
     expect("no server is in" in cluster.command("cluster", "give-up-region", "x").said, "a mistyped region is not refused")
     south = cluster.device("till", "south", "south")
     sale = lose_a_sale(cluster, till)
-    said = cluster.command("cluster", "give-up-region", "a").said
-    expect("north/till" in said and "--accept-selling-twice" in said, "the absent till is not waited for")
+    worked, said = cluster.command("cluster", "give-up-region", "a")
+    expect(not worked and "--accept-selling-twice" in said, "a region is given up without the flag")
     south.sell(1, BEER)
     expect(south.syncs(30), "another site waits too")
     till.online()
-    expect(eventually(lambda: "is given up" in cluster.command("cluster", "give-up-region", "a").said, 90), "the till is never heard")
+    expect("has not called" not in cluster.must(*GIVE_UP), "the till is never heard")
     till.kill()
     other = cluster.device("till", "other")
     expect(sale in cluster.confirmed(), "a received sale is lost")
@@ -69,8 +72,8 @@ def test_a_till_that_calls_after_its_region_was_given_up_brings_its_sale_and_sto
     expect(result(other.offer(3, seat("14C"))) != "confirmed", "a seat is sold again after its sale has come")
 
 
-@mark.bug("give-up-interrupted")
-def test_giving_a_region_up_needs_no_flag_after_an_interruption() -> None:
+@mark.fixed("give-up-interrupted")
+def test_giving_a_region_up_can_be_run_again_after_an_interruption() -> None:
     cluster, till = three_regions()
     south = cluster.device("till", "south", "south")
     lose_a_sale(cluster, till)
@@ -78,15 +81,17 @@ def test_giving_a_region_up_needs_no_flag_after_an_interruption() -> None:
     if not CONTROL:
         # A slow link leaves time between the command's steps.
         cluster.network.delay_s["command"] = 0.5
-        command = cluster.begin("cluster", "give-up-region", "a", *cluster.network.proxy("command"))
+        command = cluster.begin(*GIVE_UP, *cluster.network.proxy("command"))
         until(lambda: south.is_withheld() or command.poll() is not None, 0.02)
         command.kill()
         if cluster.recovery()["history"] != "lost":
             skip("the command was not caught midway")
-    expect(eventually(lambda: cluster.command("cluster", "give-up-region", "a").worked, 60, 5), "every site stays stopped until the flag")
+    expect(eventually(lambda: cluster.command(*GIVE_UP).worked, 60, 5), "the command cannot be run again")
+    south.sell(1, BEER)
+    expect(south.syncs(30) and not cluster.recovery().get("history"), "every site stays stopped")
 
 
-@mark.bug("give-up-unlisted")
+@mark.fixed("give-up-unlisted")
 @mark.parametrize("how", ["revoked", "new"])
 def test_no_seat_sells_twice_without_the_flag_whichever_till_sold_it(how: str) -> None:
     cluster, till = three_regions()
@@ -100,5 +105,19 @@ def test_no_seat_sells_twice_without_the_flag_whichever_till_sold_it(how: str) -
     lose_a_sale(cluster, till)
     if how == "revoked" and not CONTROL:
         cluster.must("cluster", "revoke", "north/till")
-    if cluster.command("cluster", "give-up-region", "a").worked:
-        expect(result(cluster.device("till", "other").offer(2, seat("14C"))) != "confirmed", "a seat is sold twice")
+    worked, said = cluster.command("cluster", "give-up-region", "a")
+    expect(not worked and "nothing was changed" in said, "a region is given up without the flag")
+    south = cluster.device("till", "south", "south")
+    south.sell(1, BEER)
+    expect(south.syncs(30), "another site waits")
+
+
+@mark.bug("short-backup")
+def test_a_backup_that_may_lack_edits_replaces_no_whole_one() -> None:
+    cluster, _ = three_regions()
+    cluster.must("backup", "fri.backup")
+    whole = Path("fri.backup").read_bytes()
+    cluster.kill(1, 2, 3)
+    until(lambda: cluster.command("backup", "short.backup", "--accept-missing-edits").worked, 1)
+    cluster.command("backup", "fri.backup", *([] if CONTROL else ["--accept-missing-edits"]))
+    expect(Path("fri.backup").read_bytes() == whole, "the whole backup is replaced")

@@ -119,7 +119,7 @@ enum Command {
     /// Go on without a region that is lost for good. This cannot be undone. Read docs/incidents.md first
     GiveUpRegion {
         region: String,
-        /// Go ahead without the tills that have not called, although units that they sold may be sold again
+        /// Go ahead, although units that were sold in its last moments may be sold again
         #[arg(long)]
         accept_selling_twice: bool,
     },

@@ -6,7 +6,7 @@
 //! 3. The far hosts take over the scopes, and merge what is parked.
 //! 4. The seams are forced. Their books then have every sale that was parked.
 //!
-//! Without the flag the doubt lasts until the end, so nothing shows before its cause. With it, the doubt ends at once.
+//! The doubt ends at once. No stock is frozen, and no list has every till that may have sold, so without the flag nothing is done.
 
 use std::time::{Duration, Instant};
 
@@ -26,10 +26,8 @@ use crate::terminal::printable;
 /// For a till that is parking to call again, start over, and deliver.
 const CALLING_TIME: Duration = Duration::from_secs(15);
 const ROLL_INTERVAL: Duration = Duration::from_millis(500);
-const UNHEARD: &str = "those tills may have sales that only the lost region had, so its scopes go on waiting. Let them call, and run \
-    this again. To go on without them, withdraw what they have sold, and add --accept-selling-twice";
-const IN_DOUBT: &str = "the cluster has stopped for lost history, or this command was interrupted. See `seamline cluster recovery`, \
-    and then add --accept-selling-twice";
+const MAY_SELL_TWICE: &str = "nothing was changed. Once a region is given up, a unit that was sold in its last moments can be sold again. \
+    Let its tills call, and then add --accept-selling-twice. That lists those which have not, so withdraw what they have sold";
 
 pub async fn give_up_region(
     operator: &mut Operator<'_>,
@@ -50,6 +48,7 @@ pub async fn give_up_region(
             "server {server} is not serving either: start or replace it first"
         );
     }
+    ensure!(is_accepted, MAY_SELL_TWICE);
     if !lost.is_empty() {
         carry_out(operator, &Order::EndRegion(region.clone())).await?;
         say!(operator, "The servers of {region} are shut out for good. Its tills are being heard.");
@@ -57,14 +56,10 @@ pub async fn give_up_region(
         for Identity { device, name, home, .. } in &unheard {
             say!(operator, "{home}/{} ({device}): It has not called.", printable(name));
         }
-        ensure!(unheard.is_empty() || is_accepted, UNHEARD);
     }
-    ensure!(is_accepted || !lost_history::read(operator).await?.stops_grants(), IN_DOUBT);
     let mut doubt = LostHistory { stage: Some(Stage::Lost), unheard: Vec::new() };
     begin_doubt(operator).await?;
-    if is_accepted {
-        doubt.give_up(operator).await?;
-    }
+    doubt.give_up(operator).await?;
     carry_out(operator, &Order::GiveUpRegion(region.clone())).await?;
     say!(operator, "Its scopes are with their far hosts, which are merging what was parked.");
     for scope in orphans(operator.overview()) {
@@ -73,9 +68,6 @@ pub async fn give_up_region(
     for scope in orphans(operator.overview()) {
         let order = order_to_force(operator, scope).await?;
         carry_out(operator, &order).await?;
-    }
-    if !is_accepted {
-        doubt.give_up(operator).await?;
     }
     say!(
         operator,
