@@ -121,3 +121,18 @@ def test_a_backup_that_may_lack_edits_replaces_no_whole_one() -> None:
     until(lambda: cluster.command("backup", "short.backup", "--accept-missing-edits").worked, 1)
     cluster.command("backup", "fri.backup", *([] if CONTROL else ["--accept-missing-edits"]))
     expect(Path("fri.backup").read_bytes() == whole, "the whole backup is replaced")
+
+
+@mark.bug("give-up-straddling")
+def test_a_till_that_calls_is_heard_although_one_host_of_its_site_is_outside_the_lost_region() -> None:
+    cluster = Cluster(is_proxied=True, tour=[1, 4, 7], north=[1, 2, 3 if CONTROL else 4], east=[1, 2, 3], south=[4, 5, 6], west=[7, 8, 9],
+                      regions="aaabbbccc")
+    till = cluster.device("operator", "till")
+    till.create("arena", ["14C"])
+    cluster.network.split({1, 2, 3, "till"}, SURVIVORS)
+    till.sell(1, seat("14C"))
+    assert till.syncs()
+    cluster.kill(1, 2, 3)
+    cluster.network.split()
+    until(lambda: "tour" in cluster.leaders(*SURVIVORS))
+    expect("has not called" not in cluster.must(*GIVE_UP), "a till that calls is said to be absent")
