@@ -59,3 +59,75 @@ The hosts meet after loading (472 s) and after the final reads (234 s), so those
 | 9, and the median site | 1,235; 790 | A slower machine of devices. Of their slowest 1%, 70 and 55% waited on the one host that lost 45% of its cores. |
 
 **What follows.** The servers' machines are half idle, but one thread on each is over half busy, so stolen time fills it. So that thread needs less to do, and a lead must leave a starved server. Half of all CPU is the kernel's, on servers and devices alike, so fewer syncs, sends and wake-ups count for more than faster code. The median site's p99 is the lab's: each machine has a thirty-sixth of every site's devices, so the worst one sets it.
+
+## After
+
+One run of `f43f8bc9`, seed 6, for 170 core-hours. It has two syncs at the till, short turns, leases, fewer far copies, and far hosts. **Most sites were faster, but the busiest region was overloaded from the rush on, and the run FAILED its check.**
+Some machines had older processors than in the first run, and the hypervisor took less. The server that was killed was 1, and not 2. So the two runs are no benchmark.
+
+| sales, at all sites | leg, ms | floor | p50 | p90 | p99 |
+| --- | --- | ---: | ---: | ---: | ---: |
+| held: 82% | tap to answer | 10 | 24 | 37 | 207 |
+| | answer to receipt | 22 | 58 | 144 | 7,956 |
+| | receipt to gate | 10 | 16 | 39 | 280 |
+| | **tap to gate** | **42** | **105** | **242** | **9,404** |
+| claimed at the site: 7% | tap to answer | 32 | 125 | 392 | 48,152 |
+| | **tap to gate** | **64** | **210** | **552** | **48,522** |
+| claimed of the tour: 11% | tap to answer | 32 | 119 | 331 | 59,162 |
+| | **tap to gate** | **64** | **200** | **492** | **59,386** |
+
+| phase | half had finished | 90% | the last | the long tail |
+| --- | ---: | ---: | ---: | ---: |
+| a site's p50, ms | 109 | 147 | 324 | 177 |
+| a site's p99, ms | 482 | 2,816 | 162,467 | 159,651 |
+
+| % of the time while traffic ran | the median machine | 90% | the most |
+| --- | ---: | ---: | ---: |
+| servers' machines: computing | 18 | 22 | 27 |
+| in the kernel | 21 | 25 | 26 |
+| waiting for the disk | 2 | 2 | 2 |
+| idle, waiting for messages | 52 | 61 | 63 |
+| taken by the hypervisor | 4 | 11 | 33 |
+| devices' machines: computing | 28 | 31 | 33 |
+| in the kernel | 28 | 31 | 33 |
+| idle | 36 | 43 | 49 |
+| taken by the hypervisor | 5 | 15 | 32 |
+| **a server's store thread, of one core** | **61** | **78** | **91** |
+| of that: merging; seams; devices; cuts; sending | 25; 11; 10; 5; 4 | 36; 17; 16; 8; 5 | 45; 18; 24; 9; 5 |
+| its log thread; its sync threads | 28; 15 | 32; 18 | 36; 21 |
+
+In both runs, the rows of the kernel and of the sync threads add up their parts' percentiles.
+
+| | before | after | limit |
+| --- | ---: | ---: | ---: |
+| violations | 0 | **110, and not at rest** | 0 |
+| edits a second | **59,971** | **59,467** | 60,000 |
+| the rush: winners' p99; losers', ms | **1,345; 1,190** | **4,010; 4,012** | 500; 100 |
+| false refusals in trade; in the rush, % | **3.9**; 0 | **6.1; 26** | 1 |
+| sales that were left pending | 28,197 | 92,469 | |
+| lead changes; devices that changed servers | 59; 33,141 | 119; 51,248 | |
+| device syncs for an action | 7.4 | 6.3 | |
+| for each sale: servers' CPU, ms; writes, kB; links, kB | 3.1; 39; 9.2 | 3.0; 38; 12.7 | |
+
+**Why the last were last: more work.** Sites 0 and 30 share servers 1 to 3, and server 1's store thread was 91% busy over the whole run. It lost only 10% of its time to starvation. Sites 15 and 25 came next, at 4 s, behind a thread that was 78% busy.
+
+| site 0, by the time of the tap | a held sale's receipt, p50, ms | sales left pending |
+| --- | ---: | ---: |
+| 0 to 90 s | 85, rising to 124 | none but one |
+| 90 to 165 s: the rush's 15 s, and a minute after | 1,000 to 3,700 | 5,000 to 8,600 in each 15 s |
+| 180 to 240 s: server 1 was down until 210 s | 141 to 484 | none |
+| 255 to 300 s, with no rush and no fault | 2,600 to 6,000 | 4,300 to 5,200 in each 15 s |
+
+- **The overload lasts once it has begun, and it ended while server 1 was dead.** Two servers carried what three did not. So the region had the CPU, and the work was on the wrong server. Server 1 logged 635 slow turns, many with 100 ms of CPU, and server 3 logged 19. The leads went back to server 1 again and again.
+- We suspect a loop: a claim that is not answered in 2 s becomes a pending sale, which costs more groups and is served behind live claims. That was not isolated.
+- **Merging rose from 19 to 25% of the thread.** That is the third which far hosts add, although the processors differed too.
+- Fewer far copies should have cut the servers' writes, and did not. On one machine they fell from 33 to 11 kB. A fourth state and whole pages on a real disk may explain that. It was not traced.
+
+**The 110 violations** are 102 pending sales with no outcome, six items with 287 leaked units, one pair of reads that differed, and one decline that a final read lacked. Site 0 was still settling, and saved 434 edits after the final reads had begun. All those that the checker printed cite a final read, so they fit mere lag, but that is not proved. No rule about receipts, whole sales, causes or selling twice was broken. The record's 2 GB could not be kept.
+
+## What stands in the way
+
+1. **One thread for each server does all merging, deciding and sending,** and is 61% busy at the median while half of the machine idles. Merging a far host's scopes, which nobody waits for, should leave that thread first.
+2. **A region's leads and devices gather on its first server.** A lead leaves a starved server, but not a full one, and it returns.
+3. **Turns of 100 ms remain** on such a server. Which phase they are in is not known.
+4. **The way to a second disk takes 58 ms at the median in both runs,** over a floor of 22. Inside the server it takes 22 ms, over a floor of 3.
