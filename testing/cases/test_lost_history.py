@@ -42,6 +42,18 @@ def go_back_without_the_fourth(cluster: Cluster, has_early_grant: bool, has_orde
     return till, other
 
 
+@mark.fixed("missed-pending")
+def test_a_pending_sale_outlasts_a_missed_cut() -> None:
+    cluster = Cluster(spares=[4])
+    till, other = go_back_without_the_fourth(cluster, has_early_grant=False)
+    sale = other.sync().offline().pend(2, line("cap"))
+    till.open()
+    cluster.until_history_is("missed")
+    eventually(lambda: other.online().heard("settled", sale=sale), 5)
+    cluster.start(4)
+    expect(result(other.settlement(sale)) == "confirmed", "a pending sale is declined although there is stock")
+
+
 def fork_a_seam(has_witness: bool, has_early_grant: bool, has_order: bool = True) -> tuple[Cluster, Device, Device]:
     """The fourth server then brings the history."""
     cluster = Cluster(spares=[4])

@@ -21,12 +21,14 @@ impl Shortages {
     /// Refuses claims and top-ups. Returns any other message.
     pub fn refuse(&mut self, id: SessionId, message: ToServer, outbox: &mut Outbox) -> Option<ToServer> {
         let (mut wanted, mut evicted) = (Vec::new(), Vec::new());
-        let claims = match message {
+        let refusals = match message {
             ToServer::Claims(claims) => {
                 wanted.extend(claims.iter().flat_map(shortages_of).take(SHORTAGES_IN_MESSAGE_MAX));
-                Vec::from_iter(claims.iter().map(|it| it.id))
+                // "None now" would decline a pending sale for good, and the cut may yet turn up.
+                let reason = |it: &Claim| if it.is_pending { Refusal::Unavailable } else { Refusal::NoneNow };
+                Vec::from_iter(claims.iter().map(|it| (it.id, reason(it))))
             }
-            ToServer::TopUps(top_ups) => Vec::from_iter(top_ups.iter().map(|it| it.id)),
+            ToServer::TopUps(top_ups) => Vec::from_iter(top_ups.iter().map(|it| (it.id, Refusal::NoneNow))),
             other => return Some(other),
         };
         for shortage in wanted {
@@ -36,8 +38,7 @@ impl Shortages {
                 evicted.extend(shortages.pop_first());
             }
         }
-        let refusals = claims.into_iter().map(|claim| (claim, Refusal::NoneNow));
-        outbox.tell_device(id, ToDevice::Refused(refusals.collect()));
+        outbox.tell_device(id, ToDevice::Refused(refusals));
         if !evicted.is_empty() {
             outbox.tell_device(id, ToDevice::OfferAgain(evicted));
         }
