@@ -2,6 +2,7 @@
 
 import contextlib
 import queue
+import errno
 import random
 import socket
 import threading
@@ -31,8 +32,15 @@ class Network(network.Network):
         self.thin_link = threading.Lock()
         self.thin_bytes_per_s = 0
         self.thin_bytes = 0
-        host = "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
-        super().__init__(host, PROXY_PORT)  # type: ignore[no-untyped-call]
+        # Every earlier case's proxy still listens, so one run in fifty draws an address twice.
+        while True:
+            host = "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
+            try:
+                super().__init__(host, PROXY_PORT)  # type: ignore[no-untyped-call]
+                return
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
 
     def proxy(self, caller: Node) -> list[str]:
         return ["--proxy", self.url(caller)]
