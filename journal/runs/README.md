@@ -36,6 +36,7 @@
 - [Every command, at a usual size and at ten times that](every-command.md)
 - [Where the promises had exceptions, at `9136af7` and at 0.1.0](exceptions-at-0.1.0.md)
 - [The first check after 0.1.0](first-check-after-0.1.0.md)
+- [Format 36 against format 35, on one machine](format-36-against-35.md)
 - [Full size, to a verdict](full-size-again.md)
 - [Full size, on own disks](full-size-on-own-disks.md)
 - [The first run at full size](full-size.md)
