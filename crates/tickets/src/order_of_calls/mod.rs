@@ -94,6 +94,7 @@ impl CallOrder {
                 polled.asking_time_left = Some(ASKING_TIME.saturating_sub(held_up));
                 polled.is_overtaken = self.last_sale.get() > number;
             }
+            let polled_at = Instant::now();
             let outer = POLLED.replace(polled);
             let poll = call.as_mut().poll(context);
             let polled = POLLED.replace(outer);
@@ -102,7 +103,9 @@ impl CallOrder {
             }
             place.take_if(|_| !polled.has_yet_to_act);
             if place.is_some() {
-                self.queue.borrow_mut().keep_turn(number, polled.is_asking, Instant::now());
+                // A question counts from before its timeout began, so one that runs out leaves no allowance.
+                let at = if polled.is_asking { polled_at } else { Instant::now() };
+                self.queue.borrow_mut().keep_turn(number, polled.is_asking, at);
             }
             poll
         })
