@@ -54,7 +54,7 @@ def test_no_sale_fails_for_the_room_of_old_edits_when_another_program_fills_the_
         expect(result(van.offer(1, BEER)) == "confirmed", "the sale fails")
 
 
-@mark.bug("no-ballast")
+@mark.bug("no-ballast", race=True)
 @mark.needs("namespaces")
 def test_no_sale_fails_for_the_room_of_a_few_megabytes_of_old_edits() -> None:
     cluster, disk = Cluster(), small_disk(256)
