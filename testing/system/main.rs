@@ -105,4 +105,5 @@ mod unsafe_commands;
 mod unwatched;
 mod up;
 mod upgraded_tickets;
+mod web_port;
 mod wrong_clocks;

@@ -147,10 +147,13 @@ pub struct Token {
     /// For how many days an unused token is good
     #[arg(long, value_name = "N", default_value_t = 30)]
     days: u16,
+    /// For a device in a browser, which finds the servers by `web_url` in cluster.toml
+    #[arg(long)]
+    browser: bool,
 }
 
-pub fn token(Token { cluster, home, name, count, role, days }: Token) -> Result<()> {
-    let tokens = token::run(&token::Options { cluster, home, name, count, role, days })?;
+pub fn token(Token { cluster, home, name, count, role, days, browser }: Token) -> Result<()> {
+    let tokens = token::run(&token::Options { cluster, home, name, count, role, days, browser })?;
     Ok(tokens.iter().try_for_each(|token| writeln!(io::stdout(), "{token}"))?)
 }
 

@@ -10,7 +10,7 @@ use seamline_console::{Console, start_patrol};
 use seamline_link::{AddressBook, Dialer, Proxy, ServerIdentity};
 use seamline_operator::{Config, HAS_PEERS_NOTE};
 use seamline_server::FOUNDING_VERSION;
-use seamline_server::shell::{self, Addresses, Admin, Options};
+use seamline_server::shell::{self, Addresses, Admin, Options, OuterCertificate, Web};
 
 use crate::open_files::allow_many_connections;
 use crate::signals::{input_closed, stop_signal};
@@ -38,6 +38,15 @@ pub struct Arguments {
     /// Where to serve the console, /metrics, /status, /healthz and /readyz, over plain HTTP
     #[arg(long, value_name = "ADDR")]
     admin: Option<SocketAddr>,
+    /// Where to take WebSockets, for devices that run in browsers
+    #[arg(long, value_name = "ADDR", env = "SEAMLINE_WEB")]
+    web: Option<SocketAddr>,
+    /// A chain of certificates that browsers trust, in PEM, for wss:// with no reverse proxy. It is read again when it changes
+    #[arg(long, value_name = "FILE", requires_all = ["web", "web_key"])]
+    web_certificate: Option<PathBuf>,
+    /// That certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", requires = "web_certificate")]
+    web_key: Option<PathBuf>,
     /// Make all outgoing connections through socks5://[USER:PASSWORD@]HOST:PORT
     #[arg(long, value_name = "URL")]
     proxy: Option<Proxy>,
@@ -66,11 +75,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
         !(found && has_peers && topology.servers.len() == 1),
         "server {id} is one of several, but this configuration lists no other, so --found would make a second cluster"
     );
+    let files = arguments.web_certificate.zip(arguments.web_key);
+    let certificate = files.map(|(chain, key)| OuterCertificate::open(chain, key)).transpose()?;
+    let scheme = if certificate.is_some() { "wss" } else { "ws" };
     allow_many_connections();
-    let announce = |Addresses { listen, admin }| {
+    let announce = |Addresses { listen, admin, web }| {
+        let browsers = web.map(|web| format!(", browsers at {scheme}://{web}")).unwrap_or_default();
         let console = admin.map(|admin| format!(", console at http://{admin}/")).unwrap_or_default();
         // Whoever started the server may have stopped reading, which is no reason to stop serving.
-        writeln!(io::stdout(), "server {id} is serving at {listen}{console}").ok();
+        writeln!(io::stdout(), "server {id} is serving at {listen}{browsers}{console}").ok();
     };
     let addresses = AddressBook::open(&data).with_members(&topology);
     let observer =
@@ -90,6 +103,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         raise_format: arguments.raise_format,
         listen,
         admin,
+        web: arguments.web.map(|address| Web { address, certificate }),
         proxy,
         addresses,
         real_time,

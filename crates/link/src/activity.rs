@@ -11,10 +11,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
-use crate::LinkError;
+use crate::{LinkError, Transport};
 
 /// When the other end of a connection was last heard from. Connections that share a link may share one, since each then
 /// waits behind the others' bytes. Clones are the same.
@@ -58,7 +57,7 @@ impl Activity {
 
 /// A socket that notes when bytes arrive.
 pub(crate) struct Socket {
-    pub stream: TcpStream,
+    pub stream: Transport,
     pub activity: Activity,
 }
 

@@ -18,7 +18,7 @@ use seamline_output::Readers;
 use tokio::net::{TcpStream, lookup_host};
 
 use crate::race::{connect_to_any, race};
-use crate::{LinkError, Proxy, proxy};
+use crate::{LinkError, Proxy, WebUrl, proxy};
 
 const FILE_NAME: &str = "addresses";
 
@@ -42,6 +42,8 @@ struct Entries {
     resolved: BTreeMap<ServerId, SocketAddr>,
     /// The address at which each last answered, which is tried first. It is not saved.
     answered: BTreeMap<ServerId, String>,
+    /// From the last token that had one.
+    web_url: Option<WebUrl>,
 }
 
 impl AddressBook {
@@ -70,6 +72,16 @@ impl AddressBook {
             return true;
         }
         false
+    }
+
+    /// Takes the pattern in a token, if it has one. Returns whether that is news, so that the book should be saved.
+    pub fn set_web_url(&self, url: Option<&WebUrl>) -> bool {
+        url.is_some_and(|url| self.entries().web_url.replace(url.clone()).as_ref() != Some(url))
+    }
+
+    /// What makes a URL of each address, for a browser.
+    pub fn web_url(&self) -> Option<WebUrl> {
+        self.entries().web_url.clone()
     }
 
     /// The hosts of the last token that had news. A device may know none of them, not even by id.
@@ -161,12 +173,16 @@ impl Entries {
         let resolved = self.resolved.iter().map(|(server, address)| format!("resolved {server} {address}\n"));
         let introduced =
             self.introduced.iter().map(|(server, address)| format!("introduced {server} {address}\n"));
-        suggested.chain(introduced).chain(resolved).collect()
+        let web_url = self.web_url.iter().map(|url| format!("web {url}\n"));
+        suggested.chain(introduced).chain(resolved).chain(web_url).collect()
     }
 
     fn parse(text: &str) -> Self {
         let mut entries = Self::default();
         for line in text.lines() {
+            if let Some(url) = line.strip_prefix("web ") {
+                entries.web_url = url.parse().ok();
+            }
             let [kind, server, address] = Vec::from_iter(line.split(' '))[..] else { continue };
             let Ok(server) = server.parse().map(ServerId) else { continue };
             match kind {

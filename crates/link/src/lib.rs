@@ -32,6 +32,8 @@ mod signature;
 mod tests;
 mod tls;
 mod token;
+mod transport;
+mod web_url;
 
 pub use activity::Activity;
 pub use addresses::AddressBook;
@@ -45,5 +47,7 @@ pub use frame::{Link, Receiver, Sender};
 pub use neighbour::{Doorway, Neighbour, Passport};
 pub use notary::{Endorsement, Notary, Signatory, Unproven};
 pub use proxy::{InvalidProxy, Proxy};
-pub use tls::{Acceptor, Dialer, HANDSHAKE_TIME_MAX, protocol};
+pub use tls::{Acceptor, Dialer, HANDSHAKE_TIME_MAX, protocol, provider};
 pub use token::{InvalidToken, ShownToken, Token, unix_seconds};
+pub use transport::{Transport, Tunnel};
+pub use web_url::{InvalidWebUrl, WebUrl};

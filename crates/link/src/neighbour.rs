@@ -156,7 +156,7 @@ impl Doorway {
     /// Calls an address, and says which of the site's devices answered.
     pub async fn call(&self, address: SocketAddr) -> Result<(Neighbour, Link), LinkError> {
         let stream = proxy::dial(&address.to_string(), self.proxy.as_ref()).await?;
-        let socket = Socket { stream, activity: Activity::default() };
+        let socket = Socket { stream: stream.into(), activity: Activity::default() };
         let stream = self.connector.connect(address.ip().into(), socket).await?;
         let session = stream.get_ref().1.export_keying_material([0; 32], SESSION_LABEL, None);
         let session = session.map_err(|_| stranger())?;
@@ -170,7 +170,8 @@ impl Doorway {
     /// Answers a call, and says which of the site's devices made it.
     pub async fn answer(&self, stream: TcpStream) -> Result<(Neighbour, Link), LinkError> {
         stream.set_nodelay(true)?;
-        let stream = self.acceptor.accept(Socket { stream, activity: Activity::default() }).await?;
+        let stream =
+            self.acceptor.accept(Socket { stream: stream.into(), activity: Activity::default() }).await?;
         let session = stream.get_ref().1.export_keying_material([0; 32], SESSION_LABEL, None);
         let session = session.map_err(|_| stranger())?;
         let mut stream = TlsStream::from(stream);

@@ -29,7 +29,7 @@ use crate::{
     Activity, AddressBook, Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender,
     ServerIdentity,
 };
-use crate::{Standing, Token, certificate, countersignature};
+use crate::{Standing, Token, Transport, certificate, countersignature};
 
 /// The name of a format in the handshake (ALPN), which agrees one before any message is read.
 pub fn protocol(format: Format) -> Vec<u8> {
@@ -90,7 +90,9 @@ impl Dialer {
 
     /// A dialer with no certificate yet, which trusts the cluster that made `token`.
     pub fn for_enrolment(token: &Token, proxy: Option<Proxy>) -> Result<Self, InvalidCredentials> {
-        Self::trusting(token.root(), None, proxy)
+        let dialer = Self::trusting(token.root(), None, proxy)?;
+        dialer.addresses.set_web_url(token.web_url());
+        Ok(dialer)
     }
 
     fn trusting(
@@ -206,9 +208,9 @@ impl Dialer {
             self.connector.config().alpn_protocols.iter().any(|name| name == countersignature::REQUEST);
         let name = ServerName::try_from(certificate::server_name(server)).expect("it is a DNS name");
         let name = &name;
-        let shake = move |stream| async move {
+        let shake = move |stream: TcpStream| async move {
             activity.note();
-            let socket = Socket { stream, activity: activity.clone() };
+            let socket = Socket { stream: stream.into(), activity: activity.clone() };
             let stream = self.connector.connect(name.clone(), socket).await?;
             agreed(stream.into(), Some(Format::LATEST), is_challenged)
         };
@@ -253,13 +255,17 @@ impl Acceptor {
 
     /// Shakes hands for a cluster of the latest format, and says who called.
     pub async fn accept(&self, stream: TcpStream) -> Result<(Caller, Link), LinkError> {
-        self.accept_at(Format::LATEST, stream).await
+        self.accept_at(Format::LATEST, stream.into()).await
     }
 
     /// The same for a cluster of any spoken format. The link gets the latest that both the caller and the cluster have. It gets
     /// a later one only if the caller [offers no other](Dialer::at_least), and it is for the server to judge that.
-    pub async fn accept_at(&self, cluster: Format, stream: TcpStream) -> Result<(Caller, Link), LinkError> {
-        stream.set_nodelay(true)?;
+    pub async fn accept_at(
+        &self,
+        cluster: Format,
+        mut stream: Transport,
+    ) -> Result<(Caller, Link), LinkError> {
+        stream.socket().set_nodelay(true)?;
         let activity = Activity::default();
         let socket = Socket { stream, activity: activity.clone() };
         let handshake = async {
@@ -310,11 +316,12 @@ fn agreed(
     Ok(Link(stream, Negotiated { agreed, offered }, challenge))
 }
 
+/// The ciphers of every TLS connection.
 #[allow(
     deprecated,
     reason = "ring has no post-quantum key exchange, but it is small and builds for any handheld"
 )]
-pub(crate) fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     // The default's first choice is P-384, which is most of a handshake's cost. It adds nothing to keys of P-256.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })

@@ -5,9 +5,10 @@
 //!
 //! ```text
 //! seamline2-SECRET.SHOWN
+//! seamline2-SECRET.URL.SHOWN      for a browser
 //! ```
 //!
-//! Servers are shown only the second part. The first is a key that the root has signed, with which the device
+//! Servers are shown only the last part. The first is a key that the root has signed, with which the device
 //! [endorses](crate::Notary) its badge. So a server's key alone can sign no statement for any device.
 
 use std::fmt;
@@ -22,9 +23,9 @@ use seamline_core::{Identity, Incarnation, Role, Scope, ServerId, Topology, code
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
-use crate::Credentials;
 use crate::notary::{Badge, Endorsement, Mandate};
 use crate::signature::{Pair, PublicKey, Scalar, SecretKey};
+use crate::{Credentials, WebUrl};
 
 /// Starts a token's text, and gives its format's version. It is signed with the contents, so that a token's
 /// signature can never be taken for a certificate's.
@@ -39,6 +40,7 @@ const NAME_BYTES_MAX: usize = 64;
 pub struct Token {
     shown: ShownToken,
     secret: Scalar,
+    web_url: Option<WebUrl>,
 }
 
 /// The part of a [`Token`] that servers see.
@@ -124,7 +126,7 @@ impl Token {
             hosts,
         };
         let signature = root_key.sign(&contents.signed_bytes()).expect("a loaded key can sign");
-        Ok(Self { shown: ShownToken { contents, signature }, secret })
+        Ok(Self { shown: ShownToken { contents, signature }, secret, web_url: None })
     }
 
     /// Who the device will be.
@@ -140,6 +142,17 @@ impl Token {
     /// The servers to enrol at, with their addresses.
     pub fn hosts(&self) -> &[(ServerId, String)] {
         &self.shown.contents.hosts
+    }
+
+    /// The same token, which also tells a browser where the servers take WebSockets. Releases of format 35 cannot read it.
+    #[must_use]
+    pub fn for_browser(self, url: WebUrl) -> Self {
+        Self { web_url: Some(url), ..self }
+    }
+
+    /// Where the servers take WebSockets, if it was made for a browser.
+    pub fn web_url(&self) -> Option<&WebUrl> {
+        self.web_url.as_ref()
     }
 
     /// What to send to them.
@@ -215,9 +228,17 @@ impl FromStr for Token {
 
     fn from_str(text: &str) -> Result<Self, InvalidToken> {
         let encoded = text.trim().strip_prefix(PREFIX).ok_or(InvalidToken::UnknownFormat)?;
-        let token = encoded.split_once('.').and_then(|(secret, shown)| {
-            let secret = BASE64_URL_SAFE_NO_PAD.decode(secret).ok()?.try_into().ok()?;
-            Some(Self { shown: codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(shown).ok()?).ok()?, secret })
+        let token = encoded.split_once('.').and_then(|(secret, rest)| {
+            let bytes = |part| BASE64_URL_SAFE_NO_PAD.decode(part).ok();
+            let (web_url, shown) = match rest.split_once('.') {
+                Some((url, shown)) => (Some(String::from_utf8(bytes(url)?).ok()?.parse().ok()?), shown),
+                None => (None, rest),
+            };
+            Some(Self {
+                shown: codec::decode(&bytes(shown)?).ok()?,
+                secret: bytes(secret)?.try_into().ok()?,
+                web_url,
+            })
         });
         token.filter(Self::is_whole).ok_or(InvalidToken::Damaged)
     }
@@ -226,7 +247,9 @@ impl FromStr for Token {
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let shown = BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&self.shown));
-        write!(f, "{PREFIX}{}.{shown}", BASE64_URL_SAFE_NO_PAD.encode(self.secret))
+        let url = self.web_url.as_ref().map(|url| BASE64_URL_SAFE_NO_PAD.encode(url.to_string()) + ".");
+        let url = url.unwrap_or_default();
+        write!(f, "{PREFIX}{}.{url}{shown}", BASE64_URL_SAFE_NO_PAD.encode(self.secret))
     }
 }
 

@@ -12,7 +12,7 @@ use seamline_core::{
     Binding, DeviceId, Distrust, EditionId, Generation, Identity, Incarnation, Issuer, KeyPrint, Permissions,
     Revocation, Role, Roles, RollDay, Scope, ServerId, ServerInfo, Topology, codec,
 };
-use seamline_link::{AddressBook, Authority, Dialer, Proxy, Token};
+use seamline_link::{AddressBook, Authority, Dialer, Proxy, Token, WebUrl};
 use seamline_output::Readers;
 use seamline_server::shell::{Logins, Secrets};
 use seamline_server::{FOUNDING_VERSION, Heritage, Placement, Ruling, Rulings, Tuning};
@@ -57,6 +57,9 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) bound_in: Option<Incarnation>,
     pub(crate) root: Scope,
+    /// Where browsers find the servers. Only tokens carry it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) web_url: Option<WebUrl>,
     #[serde(rename = "server")]
     pub(crate) servers: Vec<ServerEntry>,
     #[serde(rename = "scope")]
@@ -269,6 +272,7 @@ impl From<&Topology> for Config {
             bound_in: None,
             shut_out: Vec::new(),
             root,
+            web_url: None,
             servers,
             scopes,
             roles,
@@ -420,8 +424,8 @@ impl ClusterDirectory<'_> {
         let discarded = rulings.discarded().map(|device| device.to_string()).collect();
         let counts = rulings.revoked().into_iter().map(|it| (it.to_string(), rulings.revocations_of(it)));
         let revocations = counts.filter(|(_, count)| *count > 1).collect();
-        let Config { logins, tuning, .. } = Config::read(&self.config_path())?;
-        let mut config = Config { logins, tuning, discarded, revocations, ..Config::from(topology) };
+        let Config { logins, tuning, web_url, .. } = Config::read(&self.config_path())?;
+        let mut config = Config { logins, tuning, web_url, discarded, revocations, ..Config::from(topology) };
         for ServerEntry { id, address, .. } in &mut config.servers {
             if let Some(kept) = addresses.get(id) {
                 address.clone_from(kept);
@@ -529,6 +533,18 @@ impl ClusterDirectory<'_> {
         let (authority, topology) = (self.authority()?, self.topology()?);
         let identity = Identity { device: self.new_devices(1)?[0], name: name.to_owned(), home, role };
         Ok(authority.token_for(&topology, identity, expires)?)
+    }
+
+    /// What a token for a browser must say of the servers.
+    pub fn web_url(&self) -> Result<WebUrl> {
+        let path = self.config_path();
+        Config::read(&path)?.web_url.with_context(|| {
+            format!(
+                "browsers could not find the servers. Start each with --web ADDR, and begin {} with a line such as \
+                web_url = \"wss://tills.example.com/seamline/{{id}}\"",
+                path.display()
+            )
+        })
     }
 
     /// Takes over the tags and the names that the directory of an earlier incarnation has given out.

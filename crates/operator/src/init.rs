@@ -18,6 +18,8 @@ const STOCK_SCOPE: &str = "tour-stock";
 const HOSTS_PER_SCOPE: usize = 3;
 /// Below the ports that the system gives to outgoing connections, so they are still free on the next run.
 const PORTS: Range<u16> = 10_000..30_000;
+/// Each server of a cluster on this machine takes WebSockets at the port after its own.
+const LOCAL_WEB_URL: &str = "ws://{host}:{port+1}";
 
 /// Why a cluster of one server is refused.
 pub const ONE_DISK_WARNING: &str = "that cluster would have one server, so a receipt would mean one disk: lose it, and all that \
@@ -100,16 +102,32 @@ pub fn local_config(server_count: u16, sites: &[Scope]) -> Result<Config> {
         logins: None,
         tuning: toml::Table::new(),
         root,
+        web_url: Some(LOCAL_WEB_URL.parse()?),
         servers: servers.collect(),
         scopes: scopes.collect(),
     })
 }
 
+/// Where a server of such a cluster takes WebSockets. None if the configuration has no `web_url`.
+pub fn local_web_address(config: &Config, server: ServerId) -> Option<SocketAddr> {
+    let entry = config.servers.iter().find(|entry| entry.id == server && config.web_url.is_some())?;
+    next_port(entry.address.parse().ok()?)
+}
+
+fn next_port(address: SocketAddr) -> Option<SocketAddr> {
+    Some(SocketAddr::new(address.ip(), address.port().checked_add(1)?))
+}
+
+/// Each has an even port, and the next is free too.
 fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
     let first = rand::random_range(PORTS);
-    let ports = (first..PORTS.end).chain(PORTS.start..first);
+    let ports = (first..PORTS.end).chain(PORTS.start..first).filter(|port| port.is_multiple_of(2));
     let addresses = ports.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    let free: Vec<_> = addresses.filter(|address| TcpListener::bind(address).is_ok()).take(count).collect();
+    let is_free = |address| TcpListener::bind(address).is_ok();
+    let free: Vec<_> = addresses
+        .filter(|&address| is_free(address) && next_port(address).is_some_and(is_free))
+        .take(count)
+        .collect();
     ensure!(free.len() == count, "cannot find {count} free ports on this machine");
     Ok(free)
 }

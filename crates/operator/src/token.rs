@@ -29,18 +29,25 @@ pub struct Options {
     pub role: Role,
     /// For how many days an unused token is good.
     pub days: u16,
+    /// Whether they are for devices in browsers.
+    pub browser: bool,
 }
 
 /// Makes tokens, and notes their names and ids in the directory.
-pub fn run(&Options { ref cluster, home, ref name, count, role, days }: &Options) -> Result<Vec<Token>> {
+pub fn run(
+    &Options { ref cluster, home, ref name, count, role, days, browser }: &Options,
+) -> Result<Vec<Token>> {
     let cluster = ClusterDirectory(cluster);
     let (authority, topology) = (cluster.authority()?, cluster.topology()?);
     ensure!(!topology.stock_scopes.contains(&home), "{home} is a stock scope: choose a site as the home");
+    let web_url = browser.then(|| cluster.web_url()).transpose()?;
     let expires = SystemTime::now() + DAY * days.into();
     let names = if count == 1 { vec![name.clone()] } else { cluster.next_names(home, name, count)? };
     let devices = cluster.new_devices(count as usize)?;
-    let sign =
-        |(name, device)| authority.token_for(&topology, Identity { device, name, home, role }, expires);
+    let sign = |(name, device)| {
+        let token = authority.token_for(&topology, Identity { device, name, home, role }, expires);
+        token.map(|token| web_url.iter().cloned().fold(token, Token::for_browser))
+    };
     let tokens = names.iter().cloned().zip(devices).map(sign).collect::<Result<Vec<_>, _>>()?;
     cluster.note_names(home, &names)?;
     cluster.note_ids(tokens.iter().map(|token| token.identity()))?;

@@ -29,6 +29,7 @@ impl Server {
             data,
             listen: None,
             admin: None,
+            web: None,
             proxy: None,
             addresses: Default::default(),
             real_time: false,

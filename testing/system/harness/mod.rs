@@ -19,6 +19,7 @@ use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 pub use self::cluster::{Cluster, free_addresses, listen_within};
+pub use self::network::Network;
 pub use self::raw::{RUN, RawDevice, RawSession, add, blind_write, hello};
 pub use self::shop::{Answer, BEARER_TOKEN, Events, Gateway, Shop};
 pub use self::staff::{Staff, assert_has, disconnect, has, line, sale, unstamped};

@@ -11,7 +11,7 @@ async fn is_shown_a_token(cluster: &Cluster, stolen: &ServerIdentity, token: &To
         loop {
             let (stream, _) = listener.accept().await.unwrap();
             if let Ok((Caller::Stranger, link)) =
-                Acceptor::new(stolen).unwrap().accept_at(format, stream).await
+                Acceptor::new(stolen).unwrap().accept_at(format, stream.into()).await
             {
                 let standing =
                     link.challenge().map(|it| Standing::Countersigned(stolen.countersign(ServerId(3), it)));

@@ -122,6 +122,10 @@ fn options_of(directory: &Path, device: DeviceId) -> Options {
 /// Has a device that was just replaced tell its home so. The next backup then excuses it from the roll, and `revoke` spares it.
 pub(super) async fn announce_move(successor: &Options, device: DeviceId) -> Result<(), Error> {
     let options = Options { proxy: successor.proxy.clone(), ..options_of(&successor.directory, device) };
+    let book = AddressBook::open(&options.directory);
+    if book.set_web_url(AddressBook::open(&successor.directory).web_url().as_ref()) {
+        book.save().map_err(StorageError::from)?;
+    }
     let former = Device::open_alone(options).await?;
     let announced = timeout(ANNOUNCING_TIME, until_move_is_shown(&former)).await;
     former.close_alone().await;
@@ -164,10 +168,11 @@ pub(super) fn folders(directory: &Path, own: Option<DeviceId>) -> Result<Vec<Pat
 
 /// Gives each the addresses of the successor's latest token, which may be the only ones at which servers still answer.
 fn prepared_folders(directory: &Path, own: DeviceId) -> Result<Vec<PathBuf>, Error> {
-    let (folders, hosts) = (folders(directory, Some(own))?, AddressBook::open(directory).introduced());
+    let (folders, latest) = (folders(directory, Some(own))?, AddressBook::open(directory));
+    let hosts = latest.introduced();
     for book in folders.iter().map(|folder| AddressBook::open(folder)) {
         if !hosts.is_empty()
-            && book.suggest(&hosts)
+            && book.suggest(&hosts) | book.set_web_url(latest.web_url().as_ref())
             && let Err(error) = book.save()
         {
             tracing::warn!(%error, "could not give a former device the token's addresses");
