@@ -8,6 +8,7 @@
 
 pub mod commands;
 pub mod dialogue;
+pub mod embedded;
 pub mod failure;
 pub mod numbers;
 pub mod output;

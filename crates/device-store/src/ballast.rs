@@ -3,11 +3,10 @@
 //! Such a device may keep months of old groups, and deleting those needs room too. So a write that finds the disk full deletes
 //! this file and is tried again, and the device then drops old groups in the room that is left.
 
-use std::fs;
 use std::io;
 use std::path::Path;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use seamline_platform::fs;
 
 use super::database::Database;
 use super::open_private;
@@ -23,12 +22,12 @@ const ROOM_BYTES_MIN: u64 = 2 * BYTES;
 /// Takes the room, if the database is large and the disk can spare it.
 pub(super) fn take(database: &Database, database_path: &Path) -> io::Result<()> {
     let path = database_path.with_file_name(FILE_NAME);
-    let is_taken = path.metadata().is_ok_and(|file| file.len() == BYTES);
+    let is_taken = fs::metadata(&path).is_ok_and(|file| file.len() == BYTES);
     if !is_taken
         && database.bytes() > Some(DATABASE_BYTES_MIN)
         && database.room_bytes() > Some(ROOM_BYTES_MIN)
     {
-        fallocate(open_private(&path)?, FallocateFlags::empty(), 0, BYTES)?;
+        fs::allocate(&open_private(&path)?, 0, BYTES)?;
     }
     Ok(())
 }

@@ -17,10 +17,10 @@
 //!
 //! If the bearer's head is damaged, the copy stands in. The marker's name gives away a copy that is behind, as it does any witness.
 
-use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use seamline_platform::fs::{File, FileExt};
 
 use super::head::FRAME_SECTOR;
 use super::marker::Mark;

@@ -8,13 +8,11 @@
 //! A `chmod` or `chown` of that file therefore counts as a restore.
 
 use std::ffi::OsString;
-use std::fs::{self, File, Metadata};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::renameat;
 use seamline_core::codec;
+use seamline_platform::fs::{self, File, Metadata, MetadataExt};
 
 use super::witness::with_suffix;
 use super::{create_private_directory, marker, open_private};
@@ -35,8 +33,9 @@ impl Birthmark {
     pub fn find(witness_path: &Path) -> io::Result<Self> {
         let stem = with_suffix(witness_path, INFIX);
         let mut folders = marker::numbered(&stem)?;
-        let file =
-            folders.last().and_then(|(number, path)| Some((*number, path.join(FILE_NAME).metadata().ok()?)));
+        let file = folders
+            .last()
+            .and_then(|(number, path)| Some((*number, fs::metadata(path.join(FILE_NAME)).ok()?)));
         let latest = file.map(|(number, file)| (number, digest(&file)));
         folders.truncate(folders.len() - usize::from(latest.is_some()));
         Ok(Self { stem, latest, others: folders.into_iter().map(|(number, _)| number).collect() })
@@ -70,7 +69,7 @@ impl Birthmark {
         for other in std::mem::take(&mut self.others) {
             fs::remove_dir_all(self.path(other)).ok();
         }
-        match renameat(directory, self.name(old), directory, self.name(number)) {
+        match fs::rename_in(directory, &self.name(old), &self.name(number)) {
             Ok(()) => self.latest = Some((number, digest)),
             Err(_) => self.others.push(old),
         }

@@ -3,10 +3,12 @@
 use std::io;
 use std::path::Path;
 
+use seamline_platform::fs;
+
 /// Whether a file is on one of those, or would be once it was made.
 pub fn is_on_fat(path: &Path) -> bool {
-    let Ok(path) = std::path::absolute(path) else { return false };
-    path.ancestors().find(|it| it.exists()).is_some_and(|nearest| is_fat(nearest).unwrap_or(false))
+    let Ok(path) = fs::absolute(path) else { return false };
+    path.ancestors().find(|it| fs::is_there(it)).is_some_and(|nearest| is_fat(nearest).unwrap_or(false))
 }
 
 #[cfg(any(target_os = "linux", target_os = "android"))]
@@ -30,7 +32,12 @@ fn is_fat(path: &Path) -> io::Result<bool> {
     Ok(matches!(made, Err(Errno::PERM | Errno::NOSYS | Errno::OPNOTSUPP)))
 }
 
-#[cfg(not(any(target_os = "linux", target_os = "android")))]
+#[cfg(target_family = "wasm")]
+fn is_fat(_: &Path) -> io::Result<bool> {
+    Ok(false)
+}
+
+#[cfg(not(any(target_os = "linux", target_os = "android", target_family = "wasm")))]
 fn is_fat(path: &Path) -> io::Result<bool> {
     let name = rustix::fs::statfs(path)?.f_fstypename.map(|letter| letter as u8);
     Ok(name.starts_with(b"msdos") || name.starts_with(b"exfat"))

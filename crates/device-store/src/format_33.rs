@@ -8,10 +8,10 @@
 //! journal is a copy's, whose unsaved sales the original may have lost and sold again.
 
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use seamline_core::Bytes;
+use seamline_platform::fs::FileExt;
 
 use super::journal::{NOTE_NAME, read_note};
 use super::records::{self, distance};

@@ -4,9 +4,7 @@
 //! in place can therefore match the marker. Only the witness's `ctime` shows that restore, so the witness recorded the boot
 //! and the time of its write. A `chmod` looks the same, and is taken for a restore too, since that sells nothing twice.
 
-use std::fs::{self, Metadata};
-use std::os::unix::fs::MetadataExt;
-
+use seamline_platform::fs::{self, Metadata, MetadataExt};
 use serde::{Deserialize, Serialize};
 
 /// More than lies between reading the clock and writing the file, and less than a reboot takes.

@@ -9,9 +9,9 @@
 //! backup that still has the rights which were sold since.
 
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use seamline_core::{Bytes, codec};
+use seamline_platform::fs::FileExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -1,14 +1,11 @@
 //! Keeping other opens out of a device's directory, and away from its witness.
-//!
-//! The lock is `flock`, called directly: before Rust 1.98 the standard library's file locks always fail on Android.
 
-use std::fs::File;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::{io, process};
 
-use rustix::fs::{FlockOperation, flock};
-use rustix::io::Errno;
+use seamline_platform::fs::{self, File};
+use seamline_platform::process;
 
 use super::database::Database;
 use super::store::DATABASE_NAME;
@@ -37,10 +34,10 @@ impl Lock {
 
     pub fn of(file: io::Result<File>, path: &Path, guarded: &Path) -> Result<Self, Error> {
         let file = file.map_err(|error| failed(path, error))?;
-        match flock(&file, FlockOperation::NonBlockingLockExclusive) {
-            Ok(()) => Ok(Self { file, process: process::id() }),
-            Err(Errno::WOULDBLOCK) => Err(Error::InUse(guarded.to_owned())),
-            Err(error) => Err(failed(path, error.into()).into()),
+        match fs::try_lock(&file) {
+            Ok(true) => Ok(Self { file, process: process::id() }),
+            Ok(false) => Err(Error::InUse(guarded.to_owned())),
+            Err(error) => Err(failed(path, error).into()),
         }
     }
 
@@ -55,7 +52,7 @@ impl Lock {
 impl Drop for Lock {
     fn drop(&mut self) {
         if self.is_own() {
-            flock(&self.file, FlockOperation::Unlock).ok();
+            fs::unlock(&self.file).ok();
         }
     }
 }

@@ -19,14 +19,11 @@
 //! The marker is empty, unless it [bears](super::bearer) the witness itself. It can then be one number ahead.
 
 use std::ffi::OsString;
-use std::fs::{self, File, Metadata};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{io, mem};
 
-use rustix::fs::{AtFlags, renameat, unlinkat};
-use rustix::io::Errno;
 use seamline_core::codec;
+use seamline_platform::fs::{self, File, Metadata, MetadataExt};
 
 use super::birthmark::Birthmark;
 use super::sector::SectorFile;
@@ -111,7 +108,7 @@ impl Marker {
         if let Some((number, path)) = markers.pop() {
             // An overlay gives a file of its image a new identity when that is first changed, or opened to be written.
             let opened = File::options().write(true).open(&path);
-            let file = opened.and_then(|file| file.metadata()).or_else(|_| path.symlink_metadata())?;
+            let file = opened.and_then(|file| file.metadata()).or_else(|_| fs::symlink_metadata(&path))?;
             let own = fingerprint(&file);
             let is_from_before = birthmark.is_unused() && recorded.is_some_and(|it| it.fingerprint == own);
             let fingerprint = if is_from_before { own } else { own ^ birthmark.digest() };
@@ -232,17 +229,17 @@ impl Marker {
         }
         self.rename_to(mark)?;
         for number in mem::take(&mut self.others) {
-            unlinkat(&self.directory, self.name(number), AtFlags::empty()).ok();
+            fs::remove_in(&self.directory, &self.name(number)).ok();
         }
         self.sync()
     }
 
     fn rename_to(&mut self, mark: Mark) -> io::Result<()> {
         let Some(latest) = self.latest.filter(|latest| *latest != mark) else { return Ok(()) };
-        match renameat(&self.directory, self.name(latest.number), &self.directory, self.name(mark.number)) {
+        match fs::rename_in(&self.directory, &self.name(latest.number), &self.name(mark.number)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             // If the marker was deleted while the device ran, the next open takes the files for a copy.
-            Ok(()) | Err(Errno::NOENT) => self.latest = Some(mark),
-            Err(error) => return Err(error.into()),
+            _ => self.latest = Some(mark),
         }
         Ok(())
     }

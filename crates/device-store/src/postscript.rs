@@ -4,11 +4,12 @@
 //! marker stands at its mark. Whoever loses it, or knows of none, finds the marker ahead of the witness, and so takes the
 //! files for a copy. No restore therefore brings the earlier witness back.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use itertools::Itertools;
 use seamline_core::RunId;
+use seamline_platform::fs;
 
 use super::marker::Mark;
 use super::open_private;

@@ -4,10 +4,10 @@
 //! The thread that files a turn then empties the log, and blanks the turn's ring and the frame. The database has all of
 //! their records by then, and a blank sector is an intact one, so a power cut at any point loses nothing.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
+
+use seamline_platform::fs::{File, FileExt};
 
 use super::database::Database;
 use super::journal::Journal;

@@ -1,10 +1,10 @@
 //! Reading what an earlier run has left in its [journal](super::journal), and ending that run's last sync.
 
-use std::fs::File;
 use std::io;
 use std::path::Path;
 
 use seamline_core::Bytes;
+use seamline_platform::fs::File;
 
 use super::journal::{self, FILE_NAMES, NOTE_NAME, Place};
 use super::records::{self, RECORDS_MAX, Records};

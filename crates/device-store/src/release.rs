@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use seamline_core::Format;
+use seamline_platform::fs;
 
 use super::open_private;
 use super::store::DATABASE_NAME;
@@ -20,5 +21,5 @@ pub fn note_release(directory: &Path) -> io::Result<()> {
 
 /// Whether a directory has a device that only earlier releases have opened.
 pub fn is_of_earlier_release(directory: &Path) -> bool {
-    directory.join(DATABASE_NAME).exists() && !mark(directory).exists()
+    fs::is_there(directory.join(DATABASE_NAME)) && !fs::is_there(mark(directory))
 }

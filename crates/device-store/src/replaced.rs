@@ -9,17 +9,17 @@
 //! | overwrites the database | its tag, which each flush draws afresh |
 //! | overwrites a ring | the tag of the last sector that was saved |
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+
+use seamline_platform::fs::{self, File, MetadataExt};
 
 use super::SyncFailure;
 
 /// Whether no other file has taken an open file's name. Its directory may have been renamed, but not deleted.
 pub(super) fn keeps_name(file: &File, path: &Path) -> io::Result<bool> {
     let open = file.metadata()?;
-    match path.metadata() {
+    match fs::metadata(path) {
         Ok(named) => Ok((named.dev(), named.ino()) == (open.dev(), open.ino())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(open.nlink() > 0),
         Err(error) => Err(error),

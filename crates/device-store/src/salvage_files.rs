@@ -4,10 +4,10 @@
 //! is deleted: each is renamed into a folder that is kept until an erasure. While some are there and the new database has yet to leave that
 //! folder, the device does not open, and the next salvage begins by putting them back.
 
-use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+use seamline_platform::fs::{self, File, FileExt};
 
 use super::journal::{FILE_NAMES, NOTE_NAME};
 use super::sector::SECTOR_BYTES;
@@ -47,7 +47,7 @@ pub(super) fn copy(from: &Path, to: &Path, unreadable: Unreadable) -> io::Result
     create_private_directory(to)?;
     let mut is_whole = true;
     for name in ORIGINALS.into_iter().chain([spare::FILE_NAME]) {
-        if !from.join(name).try_exists()? {
+        if !fs::exists(from.join(name))? {
             continue;
         }
         let (source, mut copy) =
@@ -101,16 +101,16 @@ pub(super) fn exchange(directory: &Path, new_database: &Path) -> io::Result<Path
 /// Undoes an [`exchange`] that was interrupted, unless its new database is in place.
 pub(super) fn recover(directory: &Path) -> io::Result<()> {
     let keeping = directory.join(KEEPING_NAME);
-    if keeping.join(NEW_DATABASE_NAME).try_exists()? {
+    if fs::exists(keeping.join(NEW_DATABASE_NAME))? {
         for name in ORIGINALS {
             // A backup may have taken the name since.
-            if !directory.join(name).try_exists()? {
+            if !fs::exists(directory.join(name))? {
                 move_if_there(&keeping.join(name), &directory.join(name))?;
             }
         }
         super::remove_durably(&keeping.join(NEW_DATABASE_NAME))?;
     }
-    if keeping.try_exists()? && fs::remove_dir(&keeping).is_err() {
+    if fs::exists(&keeping)? && fs::remove_dir(&keeping).is_err() {
         number_kept_folder(directory)?;
     }
     Ok(())
@@ -118,7 +118,7 @@ pub(super) fn recover(directory: &Path) -> io::Result<()> {
 
 /// Keeps a device from opening with only some of its files.
 pub(super) fn check_none_interrupted(directory: &Path) -> Result<(), StorageError> {
-    if directory.join(KEEPING_NAME).join(NEW_DATABASE_NAME).try_exists()? {
+    if fs::exists(directory.join(KEEPING_NAME).join(NEW_DATABASE_NAME))? {
         return Err(StorageError::Damaged("their salvage was interrupted".into()));
     }
     Ok(())
@@ -142,12 +142,12 @@ pub(super) fn delete_kept(directory: &Path) -> io::Result<()> {
 
 fn number_kept_folder(directory: &Path) -> io::Result<PathBuf> {
     let mut folders = (1..).map(|number| directory.join(format!("{KEPT_PREFIX}{number}")));
-    let kept = folders.find(|folder| !folder.exists()).expect("the numbers never end");
+    let kept = folders.find(|folder| !fs::is_there(folder)).expect("the numbers never end");
     move_if_there(&directory.join(KEEPING_NAME), &kept).map(|()| kept)
 }
 
 fn move_if_there(from: &Path, to: &Path) -> io::Result<()> {
-    if from.try_exists()? {
+    if fs::exists(from)? {
         fs::rename(from, to)?;
         sync_directory_of(to)?;
         sync_directory_of(from)?;

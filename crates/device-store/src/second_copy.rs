@@ -6,13 +6,12 @@
 //! Groups are appended to two files in turn, and a file is emptied once servers have all of its groups.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io::{self, Write};
 use std::mem;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use seamline_core::{Bytes, codec};
+use seamline_platform::fs::{self, File, OpenOptionsExt};
 
 use super::block::{compress, decompress};
 use super::{Record, StorageError, open_private, read_if_there, records};
@@ -51,7 +50,7 @@ impl SecondCopy {
     ) -> Result<(Self, BTreeSet<u64>), StorageError> {
         let mut copied = BTreeSet::new();
         let [first, second] = FILE_NAMES.map(|name| -> Result<Part, StorageError> {
-            let mut part = Part { path: std::path::absolute(directory.join(name))?, bytes: 0, last_group: 0 };
+            let mut part = Part { path: fs::absolute(directory.join(name))?, bytes: 0, last_group: 0 };
             if super::journal::has_bytes(&part.path) {
                 let file = open_private(&part.path)?;
                 // A copy that cannot be read is of no use, and must not keep the device from opening.
@@ -106,11 +105,10 @@ impl SecondCopy {
         part.last_group = part.last_group.max(last_group);
         let mut file = part.open()?;
         file.write_all(&bytes)?;
-        if self.parts.iter().map(|part| part.bytes).sum::<usize>() > SPARED_BYTES {
-            let disk = rustix::fs::fstatvfs(file)?;
-            if disk.f_bavail.saturating_mul(disk.f_frsize) < SPARED_BYTES as u64 {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
+        if self.parts.iter().map(|part| part.bytes).sum::<usize>() > SPARED_BYTES
+            && fs::room_bytes(&file)? < SPARED_BYTES as u64
+        {
+            return Err(io::ErrorKind::StorageFull.into());
         }
         Ok(())
     }

@@ -7,10 +7,10 @@
 //! an older tag. Damage leaves a sector that fails its checksum, or the end of the file. One sync therefore both saves a
 //! frame and makes its loss noticeable.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
+
+use seamline_platform::fs::{File, FileExt};
 
 use super::leaves::PAGE_BYTES;
 use super::lock;

@@ -3,9 +3,10 @@
 //! A small database is one block under one checksum, and a new device has its key in one record of the journal. So
 //! only a file of its own is sure to outlast any one harm. Nothing but a salvage goes by it.
 
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::path::Path;
-use std::{fs, io};
+
+use seamline_platform::fs::{self, FileExt};
 
 use super::open_private;
 

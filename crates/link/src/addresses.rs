@@ -5,17 +5,15 @@
 //! at which a name last answered.
 
 use std::collections::BTreeMap;
-use std::fs::{self, Permissions};
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use seamline_core::{ServerId, Topology};
-use seamline_output::Readers;
-use tokio::net::{TcpStream, lookup_host};
+use seamline_platform::fs::{self, Permissions, PermissionsExt};
+use seamline_platform::net::{TcpStream, lookup_host};
 
 use crate::race::{connect_to_any, race};
 use crate::{LinkError, Proxy, WebUrl, proxy};
@@ -94,7 +92,7 @@ impl AddressBook {
         let Some(path) = &self.0.path else { return Ok(()) };
         let path = path.lock().unwrap_or_else(PoisonError::into_inner);
         let text = self.entries().text();
-        seamline_output::write(&path, &text, Readers::Owner)
+        fs::replace(&path, &text)
     }
 
     /// The first connection whose handshake succeeds. `shake` must check that `server` is who answers.
@@ -140,7 +138,7 @@ impl AddressBook {
         if resolved.is_some_and(|resolved| entries.resolved.insert(server, resolved) != Some(resolved)) {
             let book = self.clone();
             // A full or read-only disk must not keep anybody from connecting.
-            tokio::task::spawn_blocking(move || book.save().ok());
+            seamline_platform::task::spawn_blocking(move || book.save().ok());
         }
     }
 

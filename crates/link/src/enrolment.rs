@@ -14,15 +14,16 @@
 //! A host may have been shut out since the token was made. So if the root says that its servers all can, a second one must
 //! countersign the connection before the token is shown.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use rcgen::SubjectPublicKeyInfo;
 use seamline_core::limits::time_on_a_thin_link;
 use seamline_core::rights::Enrolment;
 use seamline_core::{Issuance, ServerId, Topology, codec};
+use seamline_platform::time::SystemTime;
+use seamline_platform::timer::timeout;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tokio::time::timeout;
 
 use crate::notary::Endorsement;
 use crate::signature::SecretKey;

@@ -51,8 +51,8 @@ impl From<io::Error> for LinkError {
     }
 }
 
-impl From<tokio::time::error::Elapsed> for LinkError {
-    fn from(_: tokio::time::error::Elapsed) -> Self {
+impl From<seamline_platform::timer::error::Elapsed> for LinkError {
+    fn from(_: seamline_platform::timer::error::Elapsed) -> Self {
         Self::TimedOut
     }
 }

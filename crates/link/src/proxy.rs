@@ -4,8 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use percent_encoding::percent_decode_str;
-use tokio::net::{TcpStream, lookup_host};
-use tokio_socks::tcp::Socks5Stream;
+use seamline_platform::net::{TcpStream, lookup_host};
 
 use crate::LinkError;
 use crate::race::connect_to_any;
@@ -56,10 +55,24 @@ impl fmt::Debug for Proxy {
 pub(crate) async fn dial(address: &str, proxy: Option<&Proxy>) -> Result<TcpStream, LinkError> {
     let stream =
         connect_to_any(lookup_host(proxy.map_or(address, |proxy| &proxy.address)).await?.collect()).await?;
-    let tunnel = match proxy.map(|proxy| &proxy.login) {
-        None => return Ok(stream),
-        Some(None) => Socks5Stream::connect_with_socket(stream, address).await,
-        Some(Some((user, password))) => {
+    match proxy {
+        Some(proxy) => tunnel(stream, address, proxy).await,
+        None => Ok(stream),
+    }
+}
+
+#[cfg(target_family = "wasm")]
+async fn tunnel(_: TcpStream, _: &str, _: &Proxy) -> Result<TcpStream, LinkError> {
+    Err(LinkError::Proxy("a browser uses its own proxy settings".into()))
+}
+
+#[cfg(not(target_family = "wasm"))]
+async fn tunnel(stream: TcpStream, address: &str, proxy: &Proxy) -> Result<TcpStream, LinkError> {
+    use tokio_socks::tcp::Socks5Stream;
+
+    let tunnel = match &proxy.login {
+        None => Socks5Stream::connect_with_socket(stream, address).await,
+        Some((user, password)) => {
             Socks5Stream::connect_with_password_and_socket(stream, address, user, password).await
         }
     };

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::net::TcpStream;
-use tokio::time::sleep;
+use seamline_platform::net::TcpStream;
+use seamline_platform::timer::sleep;
 
 /// How long an attempt has before the next starts beside it.
 const HEAD_START: Duration = Duration::from_millis(250);

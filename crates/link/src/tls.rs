@@ -19,8 +19,8 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use seamline_core::limits::{DEVICE_RECORD_BYTES_MAX, FRAME_BYTES_MAX};
 use seamline_core::{Format, Incarnation, Issuer, Negotiated, ServerId, codec};
+use seamline_platform::net::TcpStream;
 use serde::de::DeserializeOwned;
-use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::activity::Socket;

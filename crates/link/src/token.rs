@@ -13,13 +13,13 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use rcgen::{KeyPair, SigningKey};
 use rustls::pki_types::CertificateDer;
 use seamline_core::{Identity, Incarnation, Role, Scope, ServerId, Topology, codec};
+use seamline_platform::time::{SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 

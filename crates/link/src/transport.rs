@@ -4,8 +4,8 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use seamline_platform::net::TcpStream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 
 /// A stream of bytes inside another protocol, such as a WebSocket.
 pub trait Tunnel: AsyncRead + AsyncWrite + Send + Sync + Unpin {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use seamline_core::Scope;
 use seamline_device::{Device, Entry, View};
-use tokio::time::timeout;
+use seamline_platform::timer::timeout;
 
 use crate::books::heads_of;
 use crate::{Broken, Error, SaleName, Ticket};

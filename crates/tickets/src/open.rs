@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use seamline_core::{Shape, Units};
 use seamline_device::{DetachedRows, Device, Entry, View};
-use tokio::time::timeout;
+use seamline_platform::timer::timeout;
 
 use crate::archive::{is_marked, marker_of_day};
 use crate::books::hints::{end_as_hinted, with_hints};

@@ -13,7 +13,7 @@ use seamline_core::protocol::Read;
 use seamline_core::summary::{ANSWER_BYTES, Parts, Summary};
 use seamline_core::{Entry, codec};
 use seamline_device::{Basket, Device, Error as DeviceError, Whose};
-use tokio::time::{sleep, timeout};
+use seamline_platform::timer::{sleep, timeout};
 
 use crate::books::{Book, Details, Slot, parse};
 use crate::marks::Marks;

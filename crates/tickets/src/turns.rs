@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use seamline_core::DeviceId;
 use seamline_device::{Basket, Device};
+use seamline_platform::time::Instant;
 use tokio::sync::watch;
 
 use crate::{Name, SaleName, before_acting};

@@ -45,7 +45,7 @@ pub async fn within<T>(
     time: Duration,
     work: impl Future<Output = Result<T, impl Into<Failure>>>,
 ) -> Result<T, Failure> {
-    tokio::time::timeout(time, work).await.map_err(|_| Error::TimedOut)?.map_err(Into::into)
+    seamline_platform::timer::timeout(time, work).await.map_err(|_| Error::TimedOut)?.map_err(Into::into)
 }
 
 pub fn done((): ()) -> Value {

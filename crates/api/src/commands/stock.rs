@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use seamline_device::{Need, Scope, StockChange, StockChanges, Supply, Want};
+use seamline_platform::timer::Instant;
 use seamline_tickets::Name;
 use serde_json::json;
-use tokio::time::Instant;
 
 use super::{Commands, Reply, done, within};
 use crate::failure::{Code, Failure};

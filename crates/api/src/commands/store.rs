@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use seamline_core::codec;
 use seamline_device::{Entry, Error, Fetched, Scope, Shape, Spend, Transaction};
+use seamline_platform::timer::Instant;
 use seamline_tickets::before_acting;
 use serde_json::json;
-use tokio::time::Instant;
 
 use super::{Commands, Reply, done, within};
 use crate::failure::Failure;

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use seamline_core::codec;
 use seamline_device::Error;
+use seamline_platform::timer::{sleep, timeout};
 use serde_json::json;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
 
 use super::Dialogue;
 use crate::failure::Failure;

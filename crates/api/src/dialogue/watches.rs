@@ -6,9 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_device::{Changes, Entry, LiveQuery, Scope, Shape};
+use seamline_platform::task::{AbortHandle, spawn_local};
 use seamline_tickets::{GateList, News, Newsreader, Parts, SaleName, Sample, lost_sales};
 use serde_json::{Value, json};
-use tokio::task::{AbortHandle, spawn_local};
 
 use super::Dialogue;
 use crate::commands::{Reply, done};

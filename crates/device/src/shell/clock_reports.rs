@@ -1,9 +1,10 @@
 //! Tells the server what this device's wall clock says, so that an operator learns of one that is far off.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use seamline_core::Moment;
 use seamline_core::protocol::ToServer;
+use seamline_platform::time::SystemTime;
 
 use crate::{ConnectionId, Output};
 

@@ -10,9 +10,9 @@ use std::pin::pin;
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::{Format, Moment, ServerId, Topology};
 use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
+use seamline_platform::task::{AbortHandle, JoinSet};
+use seamline_platform::timer::{Instant, sleep_until};
 use tokio::sync::mpsc;
-use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep_until};
 
 use super::doubt::Doubt;
 use super::pieces::Pieces;

@@ -6,7 +6,6 @@
 
 mod running;
 
-use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -15,7 +14,8 @@ use seamline_core::DeviceId;
 use seamline_core::roll::MOVED_PREFIX;
 use seamline_device_store::{Disk, Store};
 use seamline_link::AddressBook;
-use tokio::time::timeout;
+use seamline_platform::fs::{self, File};
+use seamline_platform::timer::timeout;
 
 pub(super) use self::running::Formers;
 use super::open::sync;
@@ -160,7 +160,7 @@ pub(super) fn folders(directory: &Path, own: Option<DeviceId>) -> Result<Vec<Pat
         }
     }
     folders.sort_by_cached_key(|folder| {
-        let backed_up_at = folder.join(BACKED_UP_NAME).metadata().and_then(|file| file.modified()).ok();
+        let backed_up_at = fs::metadata(folder.join(BACKED_UP_NAME)).and_then(|file| file.modified()).ok();
         (number_of_move(folder), backed_up_at.is_none(), backed_up_at)
     });
     Ok(folders)

@@ -3,7 +3,7 @@
 use std::sync::{Mutex, PoisonError};
 
 use seamline_core::Shape;
-use tokio::task::yield_now;
+use seamline_platform::task::yield_now;
 
 use super::Device;
 use crate::{Entry, Error, Indexer, Lookup, QueryId, Signal};

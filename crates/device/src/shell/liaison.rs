@@ -18,9 +18,9 @@ use seamline_device_store::Store;
 use seamline_link::{Enrolled, Passport, Proxy};
 use seamline_nearby::shell::{Neighbourhood, Options, SYNC_INTERVAL};
 use seamline_nearby::{CHANNELS_MAX, Hint};
+use seamline_platform::task::{JoinSet, yield_now};
+use seamline_platform::timer::{Instant, sleep, sleep_until};
 use tokio::sync::mpsc;
-use tokio::task::{JoinSet, yield_now};
-use tokio::time::{Instant, sleep, sleep_until};
 
 use super::hints::{MEMO_PREFIX, Nearby};
 use super::past_hints::{TopicOf, publish_past};
@@ -66,7 +66,7 @@ impl Liaison {
         is_cut_off: bool,
     ) -> Result<Option<Self>, Error> {
         let revocations = replica.revocations_on_site()?;
-        let may_have_file = directory.join(FILE_NAME).try_exists().unwrap_or(true);
+        let may_have_file = seamline_platform::fs::exists(directory.join(FILE_NAME)).unwrap_or(true);
         if address.is_none() && revocations.is_empty() && !may_have_file {
             return Ok(None);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use seamline_core::{Bytes, Moment, Row, Scope};
 use seamline_device_store::Store;
-use tokio::time::timeout;
+use seamline_platform::timer::timeout;
 
 use super::{Commit, Device};
 use crate::{

@@ -1,7 +1,7 @@
 //! Live queries, as an app awaits them.
 
 use seamline_core::Shape;
-use tokio::task::yield_now;
+use seamline_platform::task::yield_now;
 
 use super::Device;
 use crate::{Changes, Error, QueryId, QueryStep, Signal};

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use seamline_core::{Op, Scope, register};
 use seamline_nearby::Hint;
+use seamline_platform::task::yield_now;
+use seamline_platform::timer::sleep;
 use tokio::sync::mpsc::Receiver;
-use tokio::task::yield_now;
-use tokio::time::sleep;
 
 use super::hints::Nearby;
 use super::shared::Shared;

@@ -22,7 +22,7 @@ impl Device {
             let mut last_sync = None;
             let mut steps = 0;
             while steps < STEPS_IN_DOUBT {
-                tokio::time::sleep(STEP).await;
+                seamline_platform::timer::sleep(STEP).await;
                 let sync = self.shared().lock().replica.as_ref().and_then(Replica::sync_under_way);
                 steps = if sync.is_some() && sync == last_sync { steps + 1 } else { 0 };
                 last_sync = sync;

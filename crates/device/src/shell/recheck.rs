@@ -8,10 +8,11 @@
 
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::sync::{Mutex, PoisonError, Weak};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use seamline_device_store::{Disk, Written};
+use seamline_platform::thread;
+use seamline_platform::time::Instant;
 
 use super::files::Files;
 use crate::Witness;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use seamline_platform::timer::Instant;
 
 use crate::GroupNumber;
 

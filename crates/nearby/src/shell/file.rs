@@ -3,12 +3,12 @@
 //! It holds nothing that cannot be had again. So reading just stops at the first frame that is torn or damaged, and a file of
 //! another device or layout is started afresh.
 
-use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufReader, Read, Write};
 use std::iter;
 use std::path::PathBuf;
 
 use seamline_core::{DeviceId, codec};
+use seamline_platform::fs::{self, File, OpenOptions, OpenOptionsExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -103,14 +103,10 @@ impl RecordFile {
 
     fn write_snapshot(&mut self, neighbourhood: &Neighbourhood) -> io::Result<File> {
         let draft = self.path.with_extension("new");
-        let mut options = OpenOptions::new();
-        #[cfg(unix)]
-        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-        let mut file = options.write(true).create(true).truncate(true).open(&draft)?;
+        let mut file = OpenOptions::new().mode(0o600).write(true).create(true).truncate(true).open(&draft)?;
         let written = self.fill(&mut file, neighbourhood).and_then(|()| fs::rename(&draft, &self.path));
         // Half a snapshot must not take the room that sales need.
         written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
-        #[cfg(unix)]
         self.path.parent().map_or(Ok(()), |directory| File::open(directory)?.sync_all())?;
         self.is_synced = true;
         Ok(file)

@@ -1,10 +1,15 @@
 //! The thin shell that does the I/O for a [`Mesh`].
 #![allow(clippy::disallowed_methods, reason = "this is where real clocks, threads and randomness come in")]
+#![cfg_attr(target_family = "wasm", allow(dead_code, reason = "a browser has no neighbours"))]
 
+#[cfg(not(target_family = "wasm"))]
 mod driver;
 mod file;
+#[cfg(not(target_family = "wasm"))]
 mod interfaces;
+#[cfg(not(target_family = "wasm"))]
 mod listener;
+#[cfg(not(target_family = "wasm"))]
 mod multicast;
 
 use std::collections::BTreeSet;
@@ -13,17 +18,17 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use seamline_core::nearby::CheckIn;
 use seamline_core::{DeviceId, Identity, Moment, Revocation, Topology};
 use seamline_link::{Doorway, Passport, Proxy};
+use seamline_platform::task::{JoinSet, spawn_blocking};
+use seamline_platform::time::{Instant, SystemTime};
+use seamline_platform::timer::{sleep, timeout};
 use tokio::runtime;
 use tokio::sync::{Notify, watch};
-use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{sleep, timeout};
 
-use self::driver::Driver;
 use self::file::RecordFile;
 pub use self::file::read_records;
 use crate::{Heard, Mesh, Setup};
@@ -92,25 +97,15 @@ impl Neighbourhood {
         let doorway = Doorway::new(passport.clone(), proxy).map_err(io::Error::other)?;
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let setup = Setup { identity, topology, papers: passport.clone(), seed: rand::random(), unix_time };
-        let (mut file, mut mesh) = spawn_blocking(move || RecordFile::open(path, setup)).await?;
+        let (file, mut mesh) = spawn_blocking(move || RecordFile::open(path, setup)).await?;
         revocations.into_iter().for_each(|revocation| _ = mesh.revoke(revocation));
 
-        let last_port = file.port();
-        let listener = match address.map(|address| listener::listen(address, last_port)) {
-            Some(Err(error)) if error.kind() == io::ErrorKind::AddrNotAvailable => {
-                tracing::warn!(?address, "this device has no neighbours until it has its `nearby` address");
-                None
-            }
-            outcome => outcome.transpose()?,
-        };
-        let bound = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
-        bound.inspect(|bound| file.set_port(bound.port()));
         let neighbourhood = Arc::new(Self {
             standing: watch::Sender::new(standing_of(&mesh)),
             saved_revoked: Mutex::new(standing_of(&mesh).revoked),
             mesh: Mutex::new(mesh),
             file: Mutex::new(Some(file)),
-            address: Mutex::new(bound.or(address)),
+            address: Mutex::new(address),
             started: Instant::now(),
             is_cut_off: is_cut_off.into(),
             poke_driver: Notify::new(),
@@ -120,13 +115,42 @@ impl Neighbourhood {
         neighbourhood.poke_keeper.notify_one();
         let mut tasks = JoinSet::new();
         match address {
-            Some(_) => {
-                tasks.spawn(Driver::new(neighbourhood.clone(), doorway, passport, listener, last_port).run())
-            }
-            None => tasks.spawn(neighbourhood.clone().age_alone()),
-        };
+            Some(address) => neighbourhood.take_calls(address, doorway, passport, &mut tasks)?,
+            None => _ = tasks.spawn(neighbourhood.clone().age_alone()),
+        }
         tasks.spawn(neighbourhood.clone().keep_records());
         Ok((neighbourhood, tasks))
+    }
+
+    #[cfg(not(target_family = "wasm"))]
+    fn take_calls(
+        self: &Arc<Self>,
+        address: SocketAddr,
+        doorway: Doorway,
+        passport: Arc<Passport>,
+        tasks: &mut JoinSet<()>,
+    ) -> io::Result<()> {
+        let mut file = lock(&self.file);
+        let file = file.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        let last_port = file.port();
+        let listener = match listener::listen(address, last_port) {
+            Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+                tracing::warn!(?address, "this device has no neighbours until it has its `nearby` address");
+                None
+            }
+            outcome => Some(outcome?),
+        };
+        if let Some(bound) = listener.as_ref().map(|listener| listener.local_addr()).transpose()? {
+            file.set_port(bound.port());
+            *lock(&self.address) = Some(bound);
+        }
+        tasks.spawn(driver::Driver::new(self.clone(), doorway, passport, listener, last_port).run());
+        Ok(())
+    }
+
+    #[cfg(target_family = "wasm")]
+    fn take_calls(&self, _: SocketAddr, _: Doorway, _: Arc<Passport>, _: &mut JoinSet<()>) -> io::Result<()> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "a browser cannot take calls: leave out `nearby`"))
     }
 
     /// Where it takes calls, or will once the device has that address.
@@ -207,7 +231,7 @@ impl Neighbourhood {
         let work = move || {
             work(lock(&neighbourhood.file).as_mut().ok_or(io::ErrorKind::NotConnected)?, &neighbourhood)
         };
-        self.runtime.spawn_blocking(work).await?
+        self.runtime.spawn(async { spawn_blocking(work).await? }).await?
     }
 
     /// Lets hints expire in a mesh that has no driver. The calls that it asks for are not made.

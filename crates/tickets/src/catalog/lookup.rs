@@ -11,7 +11,7 @@ use std::time::Duration;
 use seamline_core::rights::{Claim, Refusal, catalog_prefix_of};
 use seamline_core::{Scope, spelling};
 use seamline_device::{Basket, Error as DeviceError, Need, Outcome, Refused, Spends, Transaction, Want};
-use tokio::time::{Instant, timeout_at};
+use seamline_platform::timer::{Instant, timeout_at};
 
 use super::pending::last_known;
 use super::{Catalog, Listing, PATIENCE, held};

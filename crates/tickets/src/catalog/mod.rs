@@ -25,9 +25,9 @@ use seamline_core::{Scope, Shape, spelling};
 use seamline_device::{
     Commit, Device, Error as DeviceError, StockChange, StockChanges, Transaction, View, Whose,
 };
+use seamline_platform::timer::timeout;
 pub use shelf::{Seat, SeatState, Shelved};
 use tokio::sync::OnceCell;
-use tokio::time::timeout;
 
 use crate::Error;
 use crate::sale::ITEM_BYTES_MAX;

@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use queue::{CallNumber, Queue};
 use seamline_device::{Device, Need};
+use seamline_platform::timer::{Instant, timeout};
 pub use subject::Subject;
-use tokio::time::{Instant, timeout};
 
 /// A little longer than a sale waits for a listing.
 pub(crate) const ASKING_TIME: Duration = Duration::from_millis(1250);

@@ -9,7 +9,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use seamline_device::Need;
-use tokio::time::Instant;
+use seamline_platform::timer::Instant;
 
 use super::Subject;
 

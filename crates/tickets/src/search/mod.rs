@@ -14,8 +14,8 @@ use std::{fmt, slice};
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Scope, Shape, codec};
 use seamline_device::{Device, Entry, LiveQuery, Read};
+use seamline_platform::task::yield_now;
 use tokio::sync::Mutex;
-use tokio::task::yield_now;
 
 use self::index::Index;
 pub(crate) use self::index::Words;

@@ -13,9 +13,9 @@ use seamline_core::Incarnation;
 use seamline_core::protocol::Goodbye;
 use seamline_core::roll::MOVED_PREFIX;
 use seamline_link::Proxy;
+use seamline_platform::task::JoinSet;
+use seamline_platform::timer::{Instant, timeout};
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
 
 use super::{bytes_in, delete, id_of, prepared_folders};
 use crate::replica::Tally;

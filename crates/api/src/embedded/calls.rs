@@ -11,12 +11,6 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use futures::FutureExt;
-use seamline_api::commands::{Commands, Reply, done, within};
-use seamline_api::dialogue::Dialogue;
-use seamline_api::failure::{Code, Failure};
-use seamline_api::output::Output;
-use seamline_api::request::{Op, Request, Units, milliseconds};
-use seamline_api::show;
 use seamline_device::{
     Device, Error, Index, LiveQuery, Options, Outcome, Salvage, Scope, Shape, Transaction,
 };
@@ -25,7 +19,13 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use tokio::sync::{Mutex, Notify};
 
-use crate::closure::{self, lend_transaction, lend_view, row};
+use super::closure::{self, lend_transaction, lend_view, row};
+use crate::commands::{Commands, Reply, done, within};
+use crate::dialogue::Dialogue;
+use crate::failure::{Code, Failure};
+use crate::output::Output;
+use crate::request::{Op, Request, Units, milliseconds};
+use crate::show;
 
 pub struct Calls {
     pub output: Output,

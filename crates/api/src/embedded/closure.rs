@@ -3,29 +3,25 @@
 //! The borrow stays in a thread-local for just as long as the closure runs, so nothing that JavaScript keeps can
 //! outlive it. The device is locked meanwhile: the SDK refuses any call on a device until the closure has returned.
 
-use napi::bindgen_prelude::{FnArgs, Function};
 use scoped_tls_hkt::scoped_thread_local;
-use seamline_api::commands::{Commands, Reply, done};
-use seamline_api::failure::Failure;
-use seamline_api::request::Edit;
-use seamline_api::show;
 use seamline_core::{Bytes, Dot, Row, Scope, Version, codec};
 use seamline_device::{Entry, Transaction, View};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-/// Runs the closure of the request with that id, given some JSON. It returns JSON, or nothing if the closure threw.
-pub type Closures<'a> = Function<'a, FnArgs<(i64, String)>, Option<String>>;
+use crate::commands::{Commands, Reply, done};
+use crate::failure::Failure;
+use crate::request::Edit;
+use crate::show;
 
-trait Run {
-    fn run(&self, id: i64, given: &Value) -> Option<String>;
-}
+/// Runs the closure of the request with that id, given some JSON. It returns JSON, or nothing if the closure threw.
+pub type Closures<'a> = &'a (dyn Fn(i64, String) -> Option<String> + 'a);
 
 trait Loan {
     fn call(&mut self, call: Call) -> Reply;
 }
 
-scoped_thread_local!(static CLOSURES: for<'a> &'a (dyn Run + 'a));
+scoped_thread_local!(static CLOSURES: for<'a> &'a (dyn Fn(i64, String) -> Option<String> + 'a));
 scoped_thread_local!(static mut LOAN: for<'a> &'a mut (dyn Loan + 'a));
 
 /// Each is the method of that name on `View` or `Transaction`.
@@ -58,12 +54,6 @@ struct Seen {
     version: String,
 }
 
-impl Run for Closures<'_> {
-    fn run(&self, id: i64, given: &Value) -> Option<String> {
-        self.call((id, given.to_string()).into()).ok().flatten()
-    }
-}
-
 impl<F: FnMut(Call) -> Reply> Loan for F {
     fn call(&mut self, call: Call) -> Reply {
         self(call)
@@ -71,13 +61,13 @@ impl<F: FnMut(Call) -> Reply> Loan for F {
 }
 
 /// Does some work that may run closures.
-pub fn with<T>(closures: &Closures<'_>, work: impl FnOnce() -> T) -> T {
+pub fn with<T>(closures: Closures<'_>, work: impl FnOnce() -> T) -> T {
     CLOSURES.set(closures, work)
 }
 
 /// Runs a request's closure. If that throws this fails, and the SDK throws what the closure did.
 pub fn run(id: i64, given: &Value) -> Result<String, Failure> {
-    let result = CLOSURES.with(|closures| closures.run(id, given));
+    let result = CLOSURES.with(|closures| closures(id, given.to_string()));
     result.ok_or_else(|| Failure::bad_request("the closure threw, so nothing was written"))
 }
 
