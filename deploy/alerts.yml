@@ -119,3 +119,8 @@ groups:
         expr: min(seamline_audit_age_seconds) > 6 * 3600 or absent(seamline_audit_age_seconds)
         for: 15m
         labels: { severity: ticket }
+      # Two runs of seamline-backup.timer. A date far in the future is from a wrong clock, and must not hide that.
+      - alert: BackupTooOld
+        expr: abs(time() - max(seamline_last_backup_timestamp_seconds)) > 13 * 3600
+        for: 15m
+        labels: { severity: ticket }

@@ -38,7 +38,7 @@ The gateway empties that file only when `may_be_erased` holds for a row, and an 
 
 ## The documents
 
-Every command of [past days](../../docs/past-days.md) and of [partial backups](../../docs/incidents.md#partial-backups) was run on six servers.
+Every command of [past days](../../docs/past-days.md) and of [partial backups](../../docs/backups.md#partial-backups) was run on six servers.
 
 | promise | result |
 | --- | --- |

@@ -67,9 +67,9 @@ def test_commands_that_only_read_work_from_a_read_only_directory_after_the_clust
 @mark.fixed("user-3")
 def test_nothing_that_must_be_a_file_seems_to_go_to_standard_output() -> None:
     cluster, name = cluster_with_a_sale(), "file" if CONTROL else "-"
-    for words in (["backup", name], ["archive", name + ("2" if CONTROL else ""), *FRIDAY]):
-        worked, said = cluster.command(*words)
-        expect(CONTROL or (not worked and "standard output" in said), said)
+    expect(CONTROL or cluster.must("backup", name).startswith("seamline backup, format"), "the pipe has no backup")
+    worked, said = cluster.command("archive", name, *FRIDAY)
+    expect(CONTROL or (not worked and "standard output" in said), said)
     expect(not Path("-").exists(), "there is a file named -")
 
 

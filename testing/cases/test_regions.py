@@ -112,7 +112,7 @@ def test_no_seat_sells_twice_without_the_flag_whichever_till_sold_it(how: str) -
     expect(south.syncs(30), "another site waits")
 
 
-@mark.bug("short-backup")
+@mark.fixed("short-backup")
 def test_a_backup_that_may_lack_edits_replaces_no_whole_one() -> None:
     cluster, _ = three_regions()
     cluster.must("backup", "fri.backup")
@@ -121,6 +121,27 @@ def test_a_backup_that_may_lack_edits_replaces_no_whole_one() -> None:
     until(lambda: cluster.command("backup", "short.backup", "--accept-missing-edits").worked, 1)
     cluster.command("backup", "fri.backup", *([] if CONTROL else ["--accept-missing-edits"]))
     expect(Path("fri.backup").read_bytes() == whole, "the whole backup is replaced")
+
+
+def test_a_backup_needs_no_flag_while_one_region_is_down_and_says_that_it_is_short() -> None:
+    cluster, till = three_regions()
+    cluster.must("backup", "fri.backup")
+    whole, date = Path("fri.backup").read_bytes(), until(lambda: cluster.status(4)["backed_up_unix_s"])
+    cluster.kill(1, 2, 3)
+    sale = till.sell(1, BEER)
+    until(lambda: till.has_receipt(sale["group"]))
+    said = [cluster.must("backup", "short.backup", *flags) for flags in ([], [], ["--verify"])]
+    worked, refusal = cluster.command("backup", "fri.backup")
+    expect(not worked and "short" in refusal and Path("fri.backup").read_bytes() == whole, refusal)
+    expect(cluster.status(4)["backed_up_unix_s"] == date, "a short backup quiets the alert")
+    cluster.kill(9)
+    worked, refusal = cluster.command("backup", "shorter.backup")
+    expect(not worked and "--accept-missing-edits" in refusal, "more than a region is silent, and no flag is needed")
+    till.kill()
+    said.append(cluster.restore("short.backup"))
+    expect(all("SHORT" in it and "region a" in it for it in said), said)
+    cluster.recovery("--accept-losing-edits")
+    expect(eventually(lambda: cluster.confirmed() == {sale["sale"]}, 60, 1), "a parked sale is not in the backup")
 
 
 @mark.bug("give-up-straddling")

@@ -92,6 +92,10 @@ async fn a_backup_of_one_side_of_a_partition_fails_or_says_what_it_may_lack() {
     }
     assert_fails(&mut cluster.command("backup", "backup.bin --cluster ."), "--accept-missing-edits").await;
     assert_eq!(fs::read(cluster.path("backup.bin")).unwrap(), before);
+    let mut regardless = cluster.command("backup", "backup.bin --cluster . --accept-missing-edits");
+    assert_fails(&mut regardless, "this backup is short").await;
+    assert_eq!(fs::read(cluster.path("backup.bin")).unwrap(), before);
+    fs::remove_file(cluster.path("backup.bin")).unwrap();
     assert!(back_up_regardless(&cluster).await.contains("may lack edits"));
 }
 

@@ -7,11 +7,11 @@ use anyhow::{Result, ensure};
 use clap::ArgGroup;
 use seamline_device::{Proxy, Role, Scope};
 use seamline_operator::{
-    DEFAULT_DIRECTORY, archive, backup, erase, export, import, init, release_frozen, restore, token,
+    DEFAULT_DIRECTORY, Reporter, archive, backup, erase, export, import, init, release_frozen, restore, token,
 };
 use seamline_tickets::{Name, SaleName};
 
-use crate::reporter::Terminal;
+use crate::reporter::{StandardError, Terminal};
 
 /// An action's options, from the arguments of the same names, and a variable after any semicolon.
 macro_rules! options {
@@ -42,9 +42,15 @@ pub fn init(Init { directory, config, accept_one_disk }: Init) -> Result<()> {
 
 #[derive(clap::Args)]
 pub struct Backup {
-    /// The file to write. One that exists is replaced only if it is a backup, all of which the new one has
-    #[arg(value_name = "FILE")]
-    file: PathBuf,
+    /// The file to write, or `-` for standard output. One that exists is replaced only if it is a backup, all of which the new one has
+    #[arg(value_name = "FILE", required_unless_present = "pipe_to")]
+    file: Option<PathBuf>,
+    /// Instead of a file: feed the backup to this bash command line. The backup counts only if all of that succeeds
+    #[arg(long, value_name = "COMMAND", conflicts_with = "file")]
+    pipe_to: Option<String>,
+    /// Only check that FILE is an intact backup, and say what it lacks. That needs no cluster. `-` is standard input
+    #[arg(long, conflicts_with_all = ["pipe_to", "accept_missing_edits", "partial"])]
+    verify: bool,
     /// The cluster's directory, from `seamline init`
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
     cluster: PathBuf,
@@ -64,15 +70,25 @@ pub struct Backup {
     side_of: Option<u16>,
 }
 
-#[tokio::main(flavor = "current_thread")]
-pub async fn backup(it: Backup) -> Result<()> {
-    let options = options!(backup from it: file cluster proxy accept_missing_edits partial side_of);
-    backup::run(options, &Terminal).await
+pub fn backup(it: Backup) -> Result<()> {
+    let destination = match it.file {
+        Some(file) if it.verify => return backup::verify(&file, &Terminal),
+        Some(file) => file.into(),
+        None => backup::Destination::Command(it.pipe_to.unwrap_or_default()),
+    };
+    let is_output_taken = matches!(destination, backup::Destination::StandardOutput);
+    let reporter: &dyn Reporter = if is_output_taken { &StandardError } else { &Terminal };
+    let options = options!(backup from it: cluster proxy accept_missing_edits partial side_of; destination);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(backup::run(options, reporter));
+    // A write to a pipe that nobody reads cannot be cancelled, so it must not be waited for.
+    runtime.shutdown_background();
+    outcome
 }
 
 #[derive(clap::Args)]
 pub struct Restore {
-    /// The file that `seamline backup` wrote. Beside a partial backup, name one or more that have the scopes which it lacks
+    /// The file that `seamline backup` wrote, or `-` for standard input. Beside a partial backup, name one or more that have the scopes which it lacks
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     /// The directory of the cluster that was backed up. It is only read
@@ -95,10 +111,11 @@ pub struct Restore {
     go_back: bool,
 }
 
-pub fn restore(it: Restore) -> Result<()> {
+#[tokio::main(flavor = "current_thread")]
+pub async fn restore(it: Restore) -> Result<()> {
     ensure!(!it.go_back, NO_GOING_BACK);
     let options = options!(restore from it: files cluster into config accept_one_disk accept_another_cluster);
-    restore::run(options, &Terminal)
+    restore::run(options, &Terminal).await
 }
 
 #[derive(clap::Args)]

@@ -15,6 +15,8 @@ use crate::Current;
 const BACKED_UP_KEY: &str = "$backed-up";
 /// The same of the latest that was begun, which may never end.
 const BEGUN_KEY: &str = "$backing-up";
+/// When the latest whole backup that was stored began, in seconds since 1970 by its command's clock. Since format 36.
+const DATE_KEY: &str = "$backed-up-at";
 /// The latest [`Incarnation`] that began with an earlier release's `restore --go-back`. Nothing writes it now. A backup
 /// carries the row into later incarnations, so a device that was away for several restores still hears of it.
 const WENT_BACK_KEY: &str = "$went-back";
@@ -63,9 +65,23 @@ impl Current<'_> {
             BackupStage::Begun => BEGUN_KEY,
             BackupStage::Written => BACKED_UP_KEY,
         };
+        self.record(key, backup)
+    }
+
+    /// When the latest whole backup that was stored began.
+    pub fn date_of_backup(&self) -> Result<Option<u64>> {
+        self.root_value(DATE_KEY)
+    }
+
+    /// The edit that records that.
+    pub fn record_of_date(&self, unix_s: u64) -> Result<Edit> {
+        self.record(DATE_KEY, &unix_s)
+    }
+
+    fn record(&self, key: &str, value: &impl Serialize) -> Result<Edit> {
         let scope = self.topology.root;
         let replaces = self.state.dots(scope, key, GROUP_DOTS_MAX)?;
-        let value = Bytes::from(codec::encode(backup));
+        let value = Bytes::from(codec::encode(value));
         Ok(Edit { scope, key: key.into(), op: Op::Write { replaces, value } })
     }
 

@@ -19,7 +19,7 @@ pub use backup::{
     RowsPage, Shortfall, Stage, genesis, keep_own_scopes, list,
 };
 #[cfg(feature = "rocksdb")]
-pub use backup::{Packed, Scratch, Writer};
+pub use backup::{Packed, Scratch, Writer, verify_backup};
 pub use bulk::{BulkJob, BulkResult};
 pub use placement::{
     Order, OrderRefusal, Overview, PlacementMessage, Placing, Standing, Start, Verdict, has_news,

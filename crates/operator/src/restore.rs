@@ -2,24 +2,29 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::thread;
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use seamline_core::{DeviceId, Distrust, Incarnation, Permissions, Topology};
 use seamline_link::Authority;
 use seamline_server::shell::{Scratch, Secrets, reserve};
 use seamline_server::{Backup, Heritage, Ruling, Stage, has_quarantine};
 use tempfile::TempDir;
+use tokio::sync::oneshot;
 
 use crate::Reporter;
 use crate::archive::list::ARCHIVES;
+use crate::backup::flaws;
 use crate::config::{ClusterDirectory, Config, EditionEntry};
 use crate::init::ONE_DISK_WARNING;
 use crate::lists::ERASURES;
 use crate::progress::Bar;
 
+const EMPTYING_ROUNDS_MAX: usize = 100;
+const EMPTYING_PAUSE: Duration = Duration::from_millis(20);
 const UNREADABLE_ORDERS: &str =
     "the old cluster.toml may have the only record of revocations and roles since the backup: mend it";
 const RECOVERY: &str = "LET EVERY DEVICE SYNC. Each brings back the edits that it still keeps. Until all have, the cluster shows nobody's
@@ -28,7 +33,7 @@ with `seamline cluster recovery --accept-losing-edits`.";
 
 /// What to do.
 pub struct Options {
-    /// The backup, or partial ones that have every scope between them.
+    /// The backup, or partial ones that have every scope between them. `-` is standard input.
     pub files: Vec<PathBuf>,
     /// The directory of the cluster that was backed up.
     pub cluster: PathBuf,
@@ -42,8 +47,23 @@ pub struct Options {
     pub accept_another_cluster: bool,
 }
 
-/// Makes the new directory, with data for each server.
-pub fn run(
+/// Makes the new directory, with data for each server. If it fails or is stopped, it leaves that empty.
+///
+/// After a stop a thread may be left blocked, so the process must then end.
+pub async fn run(options: Options, reporter: &'static dyn Reporter) -> Result<()> {
+    let (stop, into) = (reporter.interruption()?, options.into.clone());
+    create_empty(&into)?;
+    let (done, outcome) = oneshot::channel();
+    thread::spawn(move || done.send(make(options, reporter)));
+    let outcome = tokio::select! {
+        biased;
+        outcome = outcome => outcome.unwrap_or_else(|_| Err(anyhow!("the restore has crashed"))),
+        () = stop => Err(anyhow!("the restore was stopped, and has left nothing: run it again")),
+    };
+    outcome.inspect_err(|_| empty(&into))
+}
+
+fn make(
     Options { files, cluster, into, config, accept_one_disk, accept_another_cluster }: Options,
     reporter: &dyn Reporter,
 ) -> Result<()> {
@@ -55,7 +75,6 @@ pub fn run(
     // A restore is no time for the monitors to be locked out.
     let has_secrets = old.password_path().try_exists()? || old.monitor_token_path().try_exists()?;
     let secrets = if has_secrets { old.secrets()? } else { Secrets::generate() };
-    create_empty(&into)?;
 
     let scratch = TempDir::new_in(&into)?;
     let bar = Bar::new(reporter);
@@ -72,24 +91,14 @@ pub fn run(
     );
     let is_accepted = accept_one_disk || backup.label().topology.servers.len() == 1;
     ensure!(config.topology()?.servers.len() > 1 || is_accepted, ONE_DISK_WARNING);
+    // Several backups make up for each other.
+    let flaws = if files.len() == 1 { flaws(backup.label()) } else { Vec::new() };
     let (cut, backed_up) = (backup.label().cut, backup.label().topology.incarnation);
     let latest = [config.incarnation, last.as_ref().and_then(|old| old.incarnation)];
     let incarnation =
         latest.into_iter().flatten().fold(backed_up, Ord::max).next(SystemTime::UNIX_EPOCH.elapsed()?);
     let inherited = heritage_of(backed_up, &old, last.as_ref());
-    let lost = lost_orders(&old, &config, backup)?;
-    let distrust = all_distrust(backup, last.iter().chain(&lost).chain([&config]))?;
-    config.set_distrust(&distrust);
-    backup.later_distrust = distrust;
-    backup.records = old.records(backup)?;
-    backup.later_erasures = ERASURES.read(&old)?;
-    let doubted = last.as_ref().map_or(Ok(Vec::new()), |last| repeat_reinstatements(last, backup))?;
-    keep_access(&mut config, last, &backup.label().topology)?;
-    if let Some(lost) = lost {
-        add_lost_orders(&mut config, lost, &backup.label().topology);
-    }
-    add_unlisted_roles(&mut config, &backup.label().topology);
-    let mut undecided = repeat_rulings(&config, backup)?;
+    let (doubted, mut undecided) = repeat_orders(&old, last, &mut config, backup)?;
     (config.incarnation, config.version) = (Some(incarnation), None);
     let topology = sealed_topology(&config, &authority, &backup.label().topology)?;
     // The next restore may be of an earlier backup, and come before any command has brought this file up to date.
@@ -97,7 +106,7 @@ pub fn run(
     let Config { revoked, editions, .. } = Config::from(&placement.topology);
     (config.revoked, config.editions) = (revoked, editions);
     config.discarded = placement.rulings.discarded().map(|device| device.to_string()).collect();
-    let data_of = |server| into.join(format!("data-{server}"));
+    let data_of = |server| new.data_path(server);
     // First, so that a restore which is interrupted leaves no data without an owner either.
     for &server in topology.servers.keys() {
         reserve(&data_of(server), &authority.server_identity(server, incarnation).to_string())?;
@@ -114,6 +123,9 @@ pub fn run(
         reporter,
         "Restored cut {cut} as incarnation {incarnation}, in {into}. Use that directory from now on."
     );
+    for flaw in flaws {
+        say!(reporter, "{flaw}");
+    }
     report_next_steps(items, reporter);
     if !has_secrets {
         say!(reporter, "\nThe old directory had no console.password or monitor.token, so both are new.");
@@ -123,11 +135,51 @@ pub fn run(
     Ok(())
 }
 
+/// Gives the backup and the configuration all that the directory knows of later orders. Returns the devices whose
+/// [reinstatements](repeat_reinstatements), and whose [discards](repeat_rulings), it cannot repeat.
+fn repeat_orders(
+    old: &ClusterDirectory,
+    last: Option<Config>,
+    config: &mut Config,
+    backup: &mut Backup,
+) -> Result<(Vec<DeviceId>, Vec<DeviceId>)> {
+    let lost = lost_orders(old, config, backup)?;
+    let distrust = all_distrust(backup, last.iter().chain(&lost).chain([&*config]))?;
+    config.set_distrust(&distrust);
+    backup.later_distrust = distrust;
+    backup.records = old.records(backup)?;
+    backup.later_erasures = ERASURES.read(old)?;
+    let doubted = last.as_ref().map_or(Ok(Vec::new()), |last| repeat_reinstatements(last, backup))?;
+    keep_access(config, last, &backup.label().topology)?;
+    if let Some(lost) = lost {
+        add_lost_orders(config, lost, &backup.label().topology);
+    }
+    add_unlisted_roles(config, &backup.label().topology);
+    Ok((doubted, repeat_rulings(config, backup)?))
+}
+
 fn create_empty(path: &Path) -> Result<()> {
     let directory = path.display();
     fs::create_dir_all(path).with_context(|| format!("cannot create {directory}"))?;
-    ensure!(fs::read_dir(path)?.next().is_none(), "{directory} is not empty: name a new directory");
+    ensure!(contents(path)?.is_empty(), "{directory} is not empty: name a new directory");
     Ok(())
+}
+
+/// A new volume has `lost+found`, which is the file system's.
+fn contents(path: &Path) -> io::Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    Ok(paths.into_iter().filter(|path| !path.ends_with("lost+found")).collect())
+}
+
+/// The work may still be making files, until it misses one of those that are removed.
+fn empty(path: &Path) {
+    for _ in 0..EMPTYING_ROUNDS_MAX {
+        let Some(left) = contents(path).ok().filter(|left| !left.is_empty()) else { return };
+        for path in left {
+            fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path)).ok();
+        }
+        thread::sleep(EMPTYING_PAUSE);
+    }
 }
 
 /// What an incarnation began with, if the directory is its own. Without that, `backup` only refuses to replace more files.
@@ -187,10 +239,10 @@ fn report_next_steps(items: u64, reporter: &dyn Reporter) {
     say!(
         reporter,
         "
-Stop any of the old servers that still run. Give each server cluster.toml, its own server-N.pem and its
-own data-N, and start it with:
+Stop any of the old servers that still run. Give each server cluster.toml and its own server-N.pem, MOVE its
+data-N there in place of the old data, and start it as always:
 
-  seamline server --config cluster.toml --identity server-N.pem --data data-N --found
+  seamline server --config cluster.toml --identity server-N.pem --data data-N
 
 {RECOVERY}
 

@@ -92,6 +92,11 @@ impl Census {
         self.members.iter().copied().filter(|it| !self.answered.contains_key(it)).collect()
     }
 
+    /// The silent members, and the removed servers that may hold what no member has.
+    pub(super) fn unheard(&self) -> Vec<ServerId> {
+        [self.silent(), self.removed.clone()].concat()
+    }
+
     pub(super) fn held(&self) -> impl Iterator<Item = Position> {
         let answers = self.answered.values().filter(|_| !fail_point!("backup-of-any-cut"));
         answers.flat_map(|(held, _)| held.positions())

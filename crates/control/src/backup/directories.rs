@@ -1,8 +1,7 @@
 //! A restore on a real disk: from backups' files to a scratch state, and from that to the servers' data directories.
 
 use std::cell::Cell;
-use std::fs::{self, DirBuilder, File};
-use std::io::Seek;
+use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -15,8 +14,8 @@ use seamline_store::{Frontier, Readiness};
 use super::assemble::Assembly;
 use super::restore::open_state;
 use super::runs::Runs;
-use super::stream::Reader;
-use super::{Backup, BackupError, Label, Stage, keep_own_scopes};
+use super::sources::Source;
+use super::{Backup, BackupError, Label, Piece, Stage, keep_own_scopes};
 
 /// A backup that is loaded into a scratch directory.
 pub struct Scratch {
@@ -26,29 +25,23 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    /// Loads one or more backups. The directory must be empty, and is the caller's to delete.
+    /// Loads one or more backups, of which `-` is standard input. The directory must be empty, and is the caller's to delete.
     pub fn load(
         paths: &[PathBuf],
         key: FingerprintKey,
         directory: &Path,
         show: &dyn Fn(Stage, u64, u64),
     ) -> Result<Self, BackupError> {
-        let (mut labels, mut all_bytes) = (Vec::new(), 0);
-        for path in paths {
-            let (file, _, label) = open(path).map_err(in_file(path))?;
-            // A partial backup is read again for its log.
-            all_bytes += file.metadata()?.len() * (1 + u64::from(label.extent.partial.is_some()));
-            labels.push(label);
-        }
+        // Only one of several is ever read again, for its log.
+        let spool = |place| (paths.len() > 1).then(|| directory.join(format!("piped-{place}")));
+        let opened = paths.iter().zip(0..).map(|(path, place)| Source::open(path, spool(place)));
+        let (sources, labels): (Vec<_>, Vec<_>) = opened.collect::<Result<_, _>>()?;
+        let all_bytes = labels.iter().map(Label::live_bytes).fold(0, u64::saturating_add);
         let read_bytes = &Cell::new(0);
         let pieces = |place: usize| {
-            let path = &paths[place];
-            let (mut file, reader, _) = open(path).map_err(in_file(path))?;
-            let start = read_bytes.get();
-            Ok(reader.pieces().map(move |piece| {
-                read_bytes.set(start + file.stream_position()?);
-                show(Stage::Reading, read_bytes.get(), all_bytes);
-                piece.map_err(in_file(path))
+            Ok(sources[place].pieces()?.inspect(move |piece| {
+                read_bytes.set(read_bytes.get() + piece.as_ref().map_or(0, Piece::live_bytes));
+                show(Stage::Reading, read_bytes.get().min(all_bytes), all_bytes);
             }))
         };
         let mut assembly = Assembly::new(&labels, pieces)?;
@@ -69,7 +62,8 @@ impl Scratch {
             let digest = digests.remove(&scope).unwrap_or_default();
             state.adopt_scope(scope, digest, Readiness::Replaying(Frontier::default()))?;
         }
-        Ok(Self { backup: assembly.merge_groups(state, key)?, folder, sync })
+        let backup = assembly.merge_groups(state, key)?;
+        Ok(Self { backup, folder, sync })
     }
 
     /// [Refounds](Backup::refound) the cluster, and gives each server's data directory its share of the scratch state's files.
@@ -100,17 +94,6 @@ impl Scratch {
         }
         Ok(items)
     }
-}
-
-/// The file that it returns shares its position with the reader.
-pub(super) fn open(path: &Path) -> Result<(File, Reader<File>, Label), BackupError> {
-    let file = File::open(path)?;
-    let (reader, label) = Reader::open(file.try_clone()?)?;
-    Ok((file, reader, label))
-}
-
-fn in_file(path: &Path) -> impl Fn(BackupError) -> BackupError {
-    move |error| BackupError::InFile(path.to_owned(), error.into())
 }
 
 fn open_store(folder: &Path) -> disk::Result<(Box<dyn Store>, Syncer)> {

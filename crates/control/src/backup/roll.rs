@@ -85,7 +85,7 @@ pub enum OperatorChange {
     BeganAfterTag(String),
     /// A reinstatement answers the device's signed revocation of this number.
     Lifted(DeviceId, u32),
-    /// A backup was taken at this cut although servers were away, which its file does not say.
+    /// An earlier release took a backup at this cut although servers were away, which its file does not say.
     BackedUpInPart(LaneId, u64),
 }
 

@@ -24,6 +24,10 @@ pub enum Irreplaceable {
     OldRows,
     #[error("a partial backup replaces only an earlier partial one, all of which it has")]
     Partial,
+    #[error(
+        "this backup is short, since it may lack edits that had receipts, so it replaces only another short one"
+    )]
+    Short,
     #[error("that backup may have edits which this one lacks, as after the restore of an earlier backup")]
     Fuller,
 }
@@ -54,6 +58,8 @@ impl Label {
             Err(Irreplaceable::OtherCluster)
         } else if self.extent.has_old_rows {
             Err(Irreplaceable::OldRows)
+        } else if self.is_short() && !other.is_short() {
+            Err(Irreplaceable::Short)
         } else if !has_its_scopes {
             Err(Irreplaceable::Partial)
         } else if self.cut != other.cut && !self.extent.frontier.includes(other.cut) && !is_inherited {

@@ -71,6 +71,16 @@ impl Intake {
     }
 }
 
+impl Digest {
+    /// Counts a page of a scope, without storing it.
+    pub fn add_entries(&mut self, scope: Scope, entries: &super::Entries) -> Result<()> {
+        let mut intake = Intake { digest: *self, ..Intake::new(scope) };
+        entries.iter().try_for_each(|(key, value)| intake.take(key, value).map(drop))?;
+        *self = intake.digest;
+        Ok(())
+    }
+}
+
 impl State {
     /// Keeps a scope whose entries are in the store already, and add up to `digest`.
     pub fn adopt_scope(&mut self, scope: Scope, digest: Digest, readiness: Readiness) -> Result<()> {

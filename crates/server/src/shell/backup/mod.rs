@@ -3,18 +3,19 @@
 mod pages;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::io;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
 use seamline_control::{
-    BackupAnswer, BackupError, BackupRequest, Census, Course, Heritage, Label, Overview, Shortfall, Writer,
+    BackupAnswer, BackupError, BackupRequest, Census, Course, Label, Overview, Packed, Shortfall,
 };
 use seamline_core::limits::time_on_a_thin_link;
-use seamline_core::{Format, Scope, ServerId};
-use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender};
+use seamline_core::{Format, Scope, ServerId, Topology};
+use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender, unix_seconds};
 use tokio::time::{Instant, sleep};
 
+use crate::net::today;
 use crate::{OperatorAnswer, OperatorCall};
 
 /// How long nothing at all may arrive. It is less than a server waits on an idle connection, so that one slow host is named before the others hang up.
@@ -35,6 +36,15 @@ struct Line {
     answers: Receiver<OperatorAnswer>,
 }
 
+/// Where a backup's bytes go, after its [head](Packed::head).
+pub trait Sink {
+    /// Takes the next bytes.
+    fn append(&mut self, packed: &Packed) -> impl Future<Output = io::Result<()>>;
+
+    /// Fails unless all of them are stored, as far as it can tell.
+    fn finish(self) -> impl Future<Output = io::Result<()>>;
+}
+
 /// A backup that was written.
 pub struct BackedUp {
     /// What it is of.
@@ -45,6 +55,8 @@ pub struct BackedUp {
     pub set_aside: Vec<(Scope, ServerId)>,
     /// Whether it is partial, and its log reaches back to the latest whole backup.
     pub meets_latest_backup: bool,
+    /// Whether it is whole, and the cluster should have noted its date, but has not.
+    pub is_undated: bool,
 }
 
 /// What a backup may settle for, if some of the cluster is out of reach.
@@ -52,6 +64,8 @@ pub struct BackedUp {
 pub enum Concession {
     /// Nothing: it fails.
     None,
+    /// A short backup, if all that is silent is one region. Its far hosts have its scopes, and the rest must not go without backups.
+    OneRegion,
     /// Every scope, whatever edits that lacks.
     MissingEdits,
     /// A partial backup.
@@ -65,24 +79,26 @@ struct Sources {
     set_aside: Vec<(Scope, ServerId)>,
 }
 
-/// Writes a backup of a running cluster to `path`. `dialer` must be an operator's, and `cluster` its authority's name.
+/// Writes a backup of a running cluster to the sink that `begin` opens. `dialer` must be an operator's, and `cluster` its authority's name.
 /// It tells `show` how many bytes of rows it has written, and how many there are.
-pub async fn take_backup(
+pub async fn take_backup<S: Sink>(
     dialer: &Dialer,
-    (cluster, heritage, format): (&str, &Heritage, Format),
+    (cluster, format): (&str, Format),
     overview: &Overview,
-    path: &Path,
+    begin: impl AsyncFnOnce(Format, &Label) -> Result<S>,
     bytes_per_s: u64,
     concession: Concession,
     show: impl Fn(u64, u64),
 ) -> Result<BackedUp> {
-    let topology = &overview.placement.topology;
+    let (topology, began_unix_s) = (&overview.placement.topology, unix_seconds(today()));
     let mut course = Course::new(topology.clone());
     let Sources { mut by_scope, set_aside } = choose_sources(&mut course, overview, concession)?;
     let may_be_partial = concession == Concession::Partial;
     let mut census = take_census(dialer, overview, may_be_partial).await;
     let judge = |census: &Census| match census.shortfall() {
-        Some(shortfall) if concession == Concession::None => Err(BackupError::Incomplete(shortfall)),
+        Some(shortfall) if !concession.allows(&shortfall, topology) => {
+            Err(BackupError::Incomplete(shortfall))
+        }
         shortfall => Ok(shortfall),
     };
     judge(&census)?;
@@ -101,12 +117,13 @@ pub async fn take_backup(
     let shortfall = judge(&census)?;
 
     let is_partial = may_be_partial && (by_scope.len() < topology.scopes.len() || shortfall.is_some());
-    let is_recorded = !is_partial && set_aside.is_empty();
+    let is_whole = !is_partial && shortfall.is_none() && set_aside.is_empty();
     let root_line = lines.get_mut(&topology.root).expect("the root has a source");
     match &longest_log {
         Some((_, reach)) if is_partial => course.make_partial(&census, reach),
         None if is_partial => return Err(root_line.failed("it did not answer")),
-        _ if is_recorded => drop(root_line.ask(course.request_to_keep_logs()).await?),
+        _ if shortfall.is_some() => course.make_short(&census),
+        _ if is_whole => drop(root_line.ask(course.request_to_keep_logs()).await?),
         _ => {}
     }
     let mut label = course.label().expect("the snapshots are taken");
@@ -116,11 +133,10 @@ pub async fn take_backup(
         written_bytes += bytes;
         show(written_bytes, label.live_bytes());
     };
-    pages::write_all(course, lines, Writer::create(path, format, &label, heritage)?, bytes_per_s, show)
-        .await?;
+    pages::write_all(course, lines, begin(format, &label).await?, bytes_per_s, show).await?;
     // The backup is whole either way. Without the record, servers only keep more log. It takes a new line, since a server hangs up on
     // one that has been idle while larger scopes were read.
-    if is_recorded
+    if is_whole
         && let Some(request) =
             take_census(dialer, overview, false).await.request_to_record(&label.extent.frontier)
         && let Ok(mut line) = open(&recorder).await
@@ -128,7 +144,46 @@ pub async fn take_backup(
         line.ask(request).await.ok();
     }
     let meets_latest_backup = is_partial && longest_log.is_some_and(|(_, reach)| reach.meets_latest_backup);
-    Ok(BackedUp { label, shortfall, set_aside, meets_latest_backup })
+    let is_undated = is_whole && format >= Format::V36 && !note_date(dialer, overview, began_unix_s).await;
+    Ok(BackedUp { label, shortfall, set_aside, meets_latest_backup, is_undated })
+}
+
+impl Concession {
+    fn allows(self, shortfall: &Shortfall, topology: &Topology) -> bool {
+        match (self, shortfall) {
+            (Self::MissingEdits | Self::Partial, _) => true,
+            (Self::OneRegion, Shortfall::Silent(silent)) => {
+                2 * silent.len() < topology.servers.len() && whole_region(silent, topology).is_some()
+            }
+            (Self::None | Self::OneRegion, _) => false,
+        }
+    }
+}
+
+/// The region whose members are just these servers.
+pub fn whole_region<'a>(servers: &[ServerId], topology: &'a Topology) -> Option<&'a str> {
+    let region = &topology.servers.get(servers.first()?)?.region;
+    let members = topology.servers.iter().filter(|(_, info)| info.region == *region).map(|(id, _)| id);
+    (!region.is_empty() && members.eq(servers)).then_some(region)
+}
+
+/// Returns whether some server has noted it.
+async fn note_date(dialer: &Dialer, overview: &Overview, unix_s: u64) -> bool {
+    let root = overview.placement.topology.root;
+    for &server in overview.present.keys().filter(|&&server| overview.serves(server, root)) {
+        let Ok(mut line) = Line::open(dialer, overview, server, &Activity::default()).await else { continue };
+        let (started, mut rounds) = (Instant::now(), 0);
+        while (started.elapsed() < CENSUS_PATIENCE || rounds < ROUNDS_MIN)
+            && let Ok(answer) = line.ask(BackupRequest::to_date(unix_s)).await
+        {
+            if answer.is_dated() {
+                return true;
+            }
+            rounds += 1;
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+    false
 }
 
 fn choose_sources(course: &mut Course, overview: &Overview, concession: Concession) -> Result<Sources> {

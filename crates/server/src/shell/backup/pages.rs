@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::{TryStreamExt, stream};
-use seamline_control::{Course, Packed, Piece, Writer};
+use seamline_control::{Course, Packed, Piece};
 use seamline_core::{Scope, codec};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Line, Lines, Result};
+use super::{Line, Lines, Result, Sink};
 
 /// Each compresses about 200 MB a second.
 const PACKERS: usize = 6;
@@ -38,7 +38,7 @@ struct Fetcher<'a> {
 pub(super) async fn write_all(
     course: Course,
     lines: Lines,
-    mut writer: Writer,
+    mut sink: impl Sink,
     bytes_per_s: u64,
     mut show: impl FnMut(u64),
 ) -> Result<()> {
@@ -54,12 +54,14 @@ pub(super) async fn write_all(
     };
     let mut pages = stream::select_all(lines.into_iter().map(fetch)).map_ok(pack).try_buffered(PACKERS);
     while let Some((packed, live_bytes)) = pages.try_next().await? {
-        writer.append(&packed)?;
+        sink.append(&packed).await?;
         show(live_bytes);
     }
     drop(pages);
-    course.into_inner().finish().try_for_each(|piece| writer.write(&piece))?;
-    Ok(writer.finish()?)
+    for piece in course.into_inner().finish() {
+        sink.append(&Packed::of(&piece)?).await?;
+    }
+    Ok(sink.finish().await?)
 }
 
 impl Fetcher<'_> {

@@ -1,20 +1,27 @@
-//! `seamline backup`: writes the cluster, or the part of it that is in reach, as of one cut to a file.
+//! `seamline backup`: writes the cluster, or the part of it that is in reach, as of one cut. It also checks a backup.
 
+mod outlet;
+
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use seamline_core::ServerId;
 use seamline_link::Proxy;
-use seamline_server::shell::{BackedUp, Concession, OperatorAnswer, OperatorCall, take_backup};
-use seamline_server::{BackupError, OperatorChange, Order, Overview, list};
+use seamline_server::shell::{
+    BackedUp, Concession, OperatorAnswer, OperatorCall, take_backup, verify_backup, whole_region,
+};
+use seamline_server::{BackupError, Label, Order, Overview, list};
 use tokio::time::sleep;
 
+pub use self::outlet::Destination;
 use crate::Reporter;
 use crate::archive::list::note_earlier;
 use crate::config::{ClusterDirectory, Config, is_read_only};
 use crate::operator::Operator;
 use crate::progress::Bar;
+use crate::terminal::printable;
 
 /// A server that has only just started is silent in the others' reports for a moment.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
@@ -22,8 +29,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What to do.
 pub struct Options {
-    /// The file to write.
-    pub file: PathBuf,
+    /// Where it goes.
+    pub destination: Destination,
     /// The cluster's directory.
     pub cluster: PathBuf,
     /// The proxy to connect through.
@@ -37,8 +44,56 @@ pub struct Options {
 }
 
 /// Takes a backup.
-pub async fn run(
-    Options { file, cluster, proxy, accept_missing_edits, partial, side_of }: Options,
+pub async fn run(options: Options, reporter: &dyn Reporter) -> Result<()> {
+    options.destination.check()?;
+    let stop = reporter.interruption()?;
+    tokio::select! {
+        outcome = take(options, reporter) => outcome,
+        () = stop => bail!("the backup was stopped"),
+    }
+}
+
+/// Checks a backup, with no cluster, and says what it is of. `-` is standard input.
+pub fn verify(file: &Path, reporter: &dyn Reporter) -> Result<()> {
+    let bar = Bar::new(reporter);
+    let label = verify_backup(file, &|done, all| bar.show("reading", done, all))?;
+    drop(bar);
+    let scopes = label.topology.scopes.len() - label.missing_scopes().len();
+    let (cluster, cut, bytes) =
+        (printable(&label.cluster), label.cut, indicatif::DecimalBytes(label.live_bytes()));
+    say!(
+        reporter,
+        "The backup is intact: {scopes} scopes of cluster {cluster} at cut {cut}, with {bytes} of rows."
+    );
+    for flaw in flaws(&label) {
+        say!(reporter, "{flaw}");
+    }
+    Ok(())
+}
+
+/// What a backup's label says that it lacks, a sentence for each.
+pub(crate) fn flaws(label: &Label) -> Vec<String> {
+    let mut flaws = Vec::new();
+    if let Some(partial) = &label.extent.partial {
+        let kind = if label.is_short() { "SHORT" } else { "PARTIAL" };
+        let region = whole_region(&partial.away, &label.topology);
+        let region =
+            region.map(|region| format!(", which are region {}", printable(region))).unwrap_or_default();
+        let away = if partial.away.is_empty() { "that were removed".to_owned() } else { list(&partial.away) };
+        flaws.push(format!(
+            "The backup is {kind}: it may lack edits that had receipts from servers {away}{region}."
+        ));
+    }
+    let missing = label.missing_scopes();
+    flaws.extend((!missing.is_empty()).then(|| format!("It lacks these scopes: {}.", list(&missing))));
+    flaws.extend(
+        label.has_old_rows().then(|| "Of some scope it has only old rows, and no later edit.".to_owned()),
+    );
+    flaws
+}
+
+async fn take(
+    Options { destination, cluster, proxy, accept_missing_edits, partial, side_of }: Options,
     reporter: &dyn Reporter,
 ) -> Result<()> {
     let directory = ClusterDirectory(&cluster);
@@ -49,24 +104,30 @@ pub async fn run(
     let concession = match (partial, accept_missing_edits) {
         (true, _) => Concession::Partial,
         (_, true) => Concession::MissingEdits,
-        _ => Concession::None,
+        _ => Concession::OneRegion,
     };
     let mut operator = Operator::open_to_read(&directory, proxy, true, reporter).await?;
     let started = Instant::now();
     let bar = Bar::new(reporter);
     let show = |done, all| bar.show("backing up", done, all);
+    // What has gone down a pipe cannot be taken back.
+    let is_past_retrying = Cell::new(false);
+    let begin = async |format, label: &Label| {
+        is_past_retrying.set(!matches!(destination, Destination::File(_)));
+        destination.open(format, label, &heritage).await
+    };
     let backed_up = loop {
         let overview = match side_of {
             Some(server) => overview_of(ServerId(server), &operator).await?,
             None => operator.overview().clone(),
         };
         let is_patient = started.elapsed() < SILENCE_PATIENCE;
-        let concession = if partial && is_patient { Concession::None } else { concession };
+        let concession = if is_patient && !accept_missing_edits { Concession::None } else { concession };
         match take_backup(
             &dialer,
-            (&name, &heritage, operator.format()),
+            (&name, operator.format()),
             &overview,
-            &file,
+            begin,
             bytes_per_s,
             concession,
             show,
@@ -79,28 +140,18 @@ pub async fn run(
                 sleep(RETRY_INTERVAL).await
             }
             // A partition or a death may be too recent for the overview to show it.
-            Err(BackupError::Interrupted(..)) if is_patient => sleep(RETRY_INTERVAL).await,
+            Err(BackupError::Interrupted(..)) if is_patient && !is_past_retrying.get() => {
+                sleep(RETRY_INTERVAL).await
+            }
             outcome => break outcome,
         }
         operator.refresh().await?;
     };
     drop(bar);
-    let backed_up = backed_up.with_context(|| format!("cannot back up to {}", file.display()))?;
-    report(&backed_up, &file, reporter);
-    if let BackedUp { label, shortfall: Some(_), .. } = &backed_up
-        && label.extent.partial.is_none()
-    {
-        let change = OperatorChange::BackedUpInPart(label.cut.lane, label.cut.number);
-        // The backup may be the last that can be taken, so a directory that cannot be written must not fail it.
-        if let Err(error) = directory.note_change(&change, label.topology.incarnation, Some(label.cut)) {
-            warn!(
-                reporter,
-                "A restore will not wait for revoked devices that those servers still served: {error:#}"
-            );
-        }
-    }
-    // With those flags the root may be out of reach.
-    if !partial && !accept_missing_edits {
+    let backed_up = backed_up.with_context(|| format!("cannot back up to {destination}"))?;
+    report(&backed_up, &destination, reporter);
+    // Otherwise the root, or some site, may be out of reach.
+    if !partial && !accept_missing_edits && !backed_up.label.is_short() {
         let lists = async {
             operator.note_erasures().await?;
             note_earlier(&mut operator).await
@@ -124,16 +175,29 @@ async fn overview_of(server: ServerId, operator: &Operator<'_>) -> Result<Overvi
 }
 
 fn report(
-    BackedUp { label, shortfall, set_aside, meets_latest_backup }: &BackedUp,
-    file: &Path,
+    BackedUp { label, shortfall, set_aside, meets_latest_backup, is_undated }: &BackedUp,
+    file: &Destination,
     reporter: &dyn Reporter,
 ) {
-    let (scopes, cut, file) = (label.topology.scopes.len(), label.cut, file.display());
+    let (scopes, cut) = (label.topology.scopes.len(), label.cut);
     if let Some(shortfall) = shortfall {
         warn!(reporter, "The backup may lack edits that had receipts: {shortfall}.");
     }
-    let Some(partial) = &label.extent.partial else {
+    if *is_undated {
+        warn!(
+            reporter,
+            "No server has noted this backup's date, so the alert BackupTooOld does not know of it."
+        );
+    }
+    let Some(partial) = label.extent.partial.as_ref().filter(|_| !label.is_short()) else {
         say!(reporter, "Backed up {scopes} scopes at cut {cut} to {file}.");
+        if label.is_short() {
+            say!(
+                reporter,
+                "{} Keep the last whole backup too, and take another once they are back.",
+                flaws(label)[0]
+            );
+        }
         for (scope, server) in set_aside {
             warn!(
                 reporter,
