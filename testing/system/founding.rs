@@ -59,6 +59,8 @@ async fn an_emptied_server_learns_the_cluster_although_its_file_once_listed_no_o
 async fn no_server_of_several_founds_a_cluster_of_its_own() {
     let cluster = Cluster::configure(3).await;
     list_only_the_first_server(&cluster);
+    assert_fails(cluster.server_command(1).arg("--supervised"), "a second cluster").await;
+    fs::remove_dir_all(cluster.path("data-1")).unwrap();
     assert_fails(cluster.server_command(1).args(["--found", "--supervised"]), "a second cluster").await;
     assert!(!cluster.path("data-1").exists());
 }

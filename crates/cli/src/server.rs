@@ -10,7 +10,7 @@ use seamline_console::{Console, start_patrol};
 use seamline_link::{AddressBook, Dialer, Proxy, ServerIdentity};
 use seamline_operator::{Config, HAS_PEERS_NOTE};
 use seamline_server::FOUNDING_VERSION;
-use seamline_server::shell::{self, Addresses, Admin, Options, OuterCertificate, Web};
+use seamline_server::shell::{self, Addresses, Admin, Mark, Options, OuterCertificate, Web};
 
 use crate::open_files::allow_many_connections;
 use crate::signals::{input_closed, stop_signal};
@@ -26,7 +26,8 @@ pub struct Arguments {
     /// Where this server keeps its data
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// This is the first start of a new cluster. Never give it again, least of all after losing a disk
+    /// Found a new cluster on an empty directory. The data-N that `init` or `restore` made needs no flag. Never give it
+    /// again, least of all after losing a disk
     #[arg(long)]
     found: bool,
     /// Raise data of format 33 or 34 to format 35, for good. Stop every server first, and give this to each
@@ -71,9 +72,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         !found || topology.version == FOUNDING_VERSION,
         "this cluster was founded long ago: leave out --found"
     );
+    let mark = Mark::of(&data);
+    ensure!(
+        mark != Some(Mark::Bare) || !topology.incarnation.is_restored(),
+        "{} lacks the restored rows: copy all of data-{id} from the restore's directory",
+        data.display()
+    );
+    // A server that is first started after the cluster has changed learns it from the others.
+    let found = found || (mark.is_some() && topology.version == FOUNDING_VERSION);
     ensure!(
         !(found && has_peers && topology.servers.len() == 1),
-        "server {id} is one of several, but this configuration lists no other, so --found would make a second cluster"
+        "server {id} is one of several, but this configuration lists no other, so founding would make a second cluster"
     );
     let files = arguments.web_certificate.zip(arguments.web_key);
     let certificate = files.map(|(chain, key)| OuterCertificate::open(chain, key)).transpose()?;

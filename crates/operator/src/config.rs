@@ -14,7 +14,7 @@ use seamline_core::{
 };
 use seamline_link::{AddressBook, Authority, Dialer, Proxy, Token, WebUrl};
 use seamline_output::Readers;
-use seamline_server::shell::{Logins, Secrets};
+use seamline_server::shell::{Logins, Secrets, reserve};
 use seamline_server::{FOUNDING_VERSION, Heritage, Placement, Ruling, Rulings, Tuning};
 use serde::{Deserialize, Serialize};
 
@@ -309,6 +309,11 @@ impl ClusterDirectory<'_> {
         self.0.join(format!("server-{server}.pem"))
     }
 
+    /// Of the data directory that a server founds the cluster on.
+    pub(crate) fn data_path(&self, server: ServerId) -> PathBuf {
+        self.0.join(format!("data-{server}"))
+    }
+
     /// Of the console's password.
     pub fn password_path(&self) -> PathBuf {
         self.0.join("console.password")
@@ -394,6 +399,18 @@ impl ClusterDirectory<'_> {
         }
         fs::rename(draft, self.authority_path())?;
         Ok(seamline_output::sync_name(&self.authority_path())?)
+    }
+
+    /// Gives each server of a new cluster a data directory that is good for one founding. One that is there already may be in use.
+    pub(crate) fn mark_for_founding(&self) -> Result<()> {
+        let (authority, topology) = (self.authority()?, self.topology()?);
+        for &server in topology.servers.keys().filter(|&&server| !self.data_path(server).exists()) {
+            let (path, owner) =
+                (self.data_path(server), authority.server_identity(server, topology.incarnation));
+            reserve(&path, &owner.to_string())
+                .with_context(|| format!("cannot create {}", path.display()))?;
+        }
+        Ok(())
     }
 
     fn has_identities(&self) -> Result<bool> {

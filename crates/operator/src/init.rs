@@ -47,16 +47,18 @@ pub fn run(options: &Options, reporter: &dyn Reporter) -> Result<()> {
     config.roles = shipped_roles()?.into_iter().chain(config.roles).collect();
     ensure!(config.topology()?.servers.len() > 1 || options.accept_one_disk, ONE_DISK_WARNING);
     cluster.create(&config)?;
+    cluster.mark_for_founding()?;
     say!(
         reporter,
         "Made a cluster in {directory}.
 
 Keep {authority} to yourself: it makes tokens, and no server needs it.
-Give each server cluster.toml and its own server-N.pem, and start it with:
+Give each server cluster.toml and its own server-N.pem. MOVE its data-N there too: that founds the cluster, once,
+so keep no copy of it. Then start it, now and ever after, with:
 
-  seamline server --config cluster.toml --identity server-N.pem --data DIR --found
+  seamline server --config cluster.toml --identity server-N.pem --data data-N
 
-Leave out --found on every start after the first. With --admin ADDR a server also serves the console,
+With --admin ADDR a server also serves the console,
 whose password is in {password}.",
         password = cluster.password_path().display(),
         directory = options.directory.display(),

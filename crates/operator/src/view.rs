@@ -1,7 +1,10 @@
 //! An overview of the cluster, in words.
 
 use seamline_core::{Scope, ServerId};
-use seamline_server::{Order, Overview};
+use seamline_server::{FOUNDING_VERSION, Order, Overview};
+
+const UNFOUNDED_ADVICE: &str = "\nIf this cluster has never had a leader, some server has not started, or started on an empty directory. \
+Give that one the data-N that `seamline init` made, in place of its data.";
 
 /// What `seamline cluster show` prints.
 pub fn tables(overview: &Overview) -> String {
@@ -29,6 +32,10 @@ pub fn tables(overview: &Overview) -> String {
             scope.to_string()
         };
         lines.push(format!("{name:<24} {hosts:<12} {}", scope_state(overview, scope)));
+    }
+    let is_new = topology.version <= FOUNDING_VERSION && !topology.incarnation.is_restored();
+    if is_new && topology.scopes.keys().all(|&scope| overview.leader(scope).is_none()) {
+        lines.push(UNFOUNDED_ADVICE.to_owned());
     }
     lines.join("\n")
 }

@@ -12,6 +12,7 @@ mod stdio;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::Result;
 use seamline_api::dialogue::Dialogue;
@@ -19,9 +20,13 @@ use seamline_device::{Device, Options, Proxy, Token};
 use seamline_operator::import;
 use tokio::runtime;
 use tokio::task::{LocalSet, spawn_local};
+use tokio::time::timeout;
 
 use self::stdio::Input;
 use crate::reporter::Terminal;
+use crate::signals::stop_signal;
+
+const LAST_OUTPUT_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -77,6 +82,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 async fn serve(Arguments { opening, json, post }: Arguments) -> Result<()> {
     let device = Device::open(opening.options()).await?;
+    let stop = stop_signal()?;
     let (output, writing) = stdio::open_output(json);
     let mut writing = spawn_local(writing);
     let dialogue = Dialogue::start(device.clone(), output.clone()).await?;
@@ -88,13 +94,20 @@ async fn serve(Arguments { opening, json, post }: Arguments) -> Result<()> {
             prompt::serve(Rc::clone(&dialogue), Input::open(), post).await
         }
     };
+    let mut is_stopped = false;
     tokio::select! {
         outcome = reading => outcome?,
         // Nobody is listening any more.
         _ = &mut writing => {}
+        () = stop => is_stopped = true,
     }
     dialogue.stop_settling().await;
-    output.flush().await;
+    if is_stopped {
+        // Whoever sent the signal may have stopped reading.
+        timeout(LAST_OUTPUT_TIME, output.flush()).await.ok();
+    } else {
+        output.flush().await;
+    }
     // Whatever is still waiting is about to fail, and that is not news.
     writing.abort();
     device.close().await;

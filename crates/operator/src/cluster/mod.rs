@@ -319,7 +319,7 @@ async fn give(order: &Order, operator: &mut Operator<'_>) -> Result<()> {
         directory.create_identity(id)?;
         say!(
             operator,
-            "Give the new server {} and {}, and start it (never with --found):\n\n  \
+            "Give the new server {} and {}, and start it on an empty directory:\n\n  \
              seamline server --config cluster.toml --identity server-{id}.pem --data DIR\n",
             directory.config_path().display(),
             directory.identity_path(id).display(),
