@@ -111,6 +111,7 @@
 - [Packages, and one RocksDB for a clone](packages.md)
 - [A backup of one side of a partition](partial-backups.md)
 - [The server's parts, and their threads](parts-and-threads.md)
+- [Payments that an earlier till can still refund](payments-in-trailing-fields.md)
 - [Settling a backlog of pending sales](pending-backlogs.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
 - [Rationing the root's stock to the end, and how much offline fill can be had](rations.md)

@@ -30,7 +30,7 @@
 | caveat | verdict | why |
 | --- | --- | --- |
 | Python and Kotlin raise `Offline` for a sale that may stand. | fixed | They raise `InDoubt`: `a_sale_that_may_stand_is_in_doubt`. |
-| A refund is booked to the sale's day. | contract | Trading days are the app's names, and a till does not know which is today. The payment is in one day's takings, once, and the till's and the site's agree: `test_defaults.py`. A refund on a later day names that `day`. See [takings](../../docs/tickets.md#takings). |
+| A refund is booked to the sale's day. | contract | Trading days are the app's names, and a till does not know which is today. The payment is in one day's takings, once, and the till's and the site's agree: `test_defaults.py`. A refund on a later day names that `day`. See [takings](../../docs/payments.md#takings). |
 | Importing again overwrites `set_item`. | contract | It is a later write by an operator, and promise 75. It writes only the cells that are filled, and reopens nothing: `test_defaults.py`. Refusing would end changing prices by spreadsheet. |
 | Counters wrap. | fixed | One addition is at most 2⁴⁰: `unseen-21`. It now takes four million of those that have not seen each other. |
 | Blind writes lose to a fast clock. | proof | `test_limits.py` |

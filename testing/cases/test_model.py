@@ -27,6 +27,7 @@ WEIGHTS = {
     faults.restart_servers: 0.7, faults.empty_a_servers_disk: 0.4, faults.copy_till: 3, faults.restore_till: 4,
     faults.back_up: 3, faults.restore_cluster: 1.5,
 }
+WEIGHTS_WITH_PAYMENTS = WEIGHTS | {changing.correct: 10, changing.correct_anothers_sale: 2}
 
 
 def seeds():
@@ -39,8 +40,9 @@ def take_a_step(venue):
     till = venue.pick(venue.tills)
     if not till.offline_since:
         till.device.sync()
+    weights = WEIGHTS_WITH_PAYMENTS if venue.has_payments else WEIGHTS
     while True:
-        [step] = venue.random.choices(list(WEIGHTS), list(WEIGHTS.values()))
+        [step] = venue.random.choices(list(weights), list(weights.values()))
         with contextlib.suppress(Impossible):
             began = time.monotonic()
             step(venue, till)
@@ -53,7 +55,15 @@ def take_a_step(venue):
 
 @mark.parametrize("seed", seeds())
 def test_a_box_office_answers_as_its_model_does(seed):
-    venue = Venue(seed)
+    trade(Venue(seed, has_payments=False))
+
+
+@mark.parametrize("seed", seeds())
+def test_the_money_adds_up_with_discounts_tax_tenders_tips_and_corrections(seed):
+    trade(Venue(seed, has_payments=True))
+
+
+def trade(venue):
     while venue.step < STEPS:
         for _ in range(STEPS_BETWEEN_JUDGEMENTS):
             take_a_step(venue)

@@ -84,16 +84,19 @@ async fn orders_and_the_ledger_are_decoded() {
     let read = |name| fs::read_to_string(cluster.path(name)).unwrap();
     let ledger = read("ledger.csv");
     let [header, taken, paid] = ledger.lines().collect::<Vec<_>>()[..] else { panic!("{ledger}") };
-    assert_eq!(header, "\u{feff}sale,amount,till,site,day,cashier,tender,clock_ms,group,added,ended,broken");
+    assert_eq!(
+        header,
+        "\u{feff}sale,amount,till,site,day,cashier,tender,clock_ms,group,added,ended,broken,currency,tip,tax,taxes,correction"
+    );
     assert!(taken.starts_with(&format!("{name},7500,manager,north,")), "{taken}");
     assert!(paid.starts_with(&format!("{name},-3000,manager,north,")), "{paid}");
-    assert!(paid.ends_with(r#",{},"{""2"":-3000}","#), "{paid}");
+    assert!(paid.ends_with(r#",{},"{""2"":-3000}",,,0,,,"#), "{paid}");
     let orders = read("orders.csv");
     let [_header, _first, second] = orders.lines().collect::<Vec<_>>()[..] else { panic!("{orders}") };
     assert_eq!(
         second,
         name.to_owned()
-            + r#",confirmed,,north,fri,2,,north,arena,1,"[""1B""]",3000,true,,"[[2,1]]",true,"[[2,1]]","{""name"":""Ada, Countess""}",{},,"#
+            + r#",confirmed,,north,fri,2,,north,arena,1,"[""1B""]",3000,true,,"[[2,1]]",true,"[[2,1]]","{""name"":""Ada, Countess""}",{},,,,,,3000,,"#
     );
 
     let token = cluster.token("office", north()).await;

@@ -4,7 +4,7 @@ use std::panic::AssertUnwindSafe;
 
 use futures::FutureExt;
 use seamline_device::{Error as DeviceError, ReadError, StockError};
-use seamline_tickets::{Doubt, Error as TicketError};
+use seamline_tickets::{Doubt, Error as TicketError, PaymentError};
 use serde::Serialize;
 
 #[derive(Debug, Serialize)]
@@ -111,6 +111,9 @@ fn ticket_code(error: &TicketError) -> Code {
         E::Device(error) => device_code(error),
         E::MayNotSell(..) | E::MayNotVoid(_) | E::MayNotCharge { .. } | E::HasStock(_) => Code::Rejected,
         E::StaysUnlimited(_) => Code::Rejected,
+        E::Payment(PaymentError::MayNotDiscount { .. } | PaymentError::MayNotCorrect(_)) => Code::Rejected,
+        E::Payment(PaymentError::NotOwnPayment(_) | PaymentError::Voided(_)) => Code::Conflict,
+        E::Payment(_) => Code::BadRequest,
         E::NoLines
         | E::Price
         | E::TicketsOfSeveralLines

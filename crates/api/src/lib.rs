@@ -14,3 +14,4 @@ pub mod numbers;
 pub mod output;
 pub mod request;
 pub mod show;
+mod show_money;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use seamline_device::{IfSilent, Need, Scope, SeatMap, StockChange, StockChanges, Supply, Want};
-use seamline_tickets::{Customer, Drawer, Listing, Money, Name, Offer, SaleName};
+use seamline_tickets::{Currency, Customer, Drawer, Listing, Money, Name, Offer, SaleName, TaxRate, Tender};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
@@ -58,6 +58,8 @@ pub enum Op {
         scope: Option<Scope>,
     },
     SetItem(SetItem),
+    Currency(OneScope),
+    SetCurrency(SetCurrency),
     DeleteItem(ItemName),
     Items(ItemPage),
     SeatMap(ItemQuery),
@@ -93,6 +95,7 @@ pub enum Op {
     Upgrade(Upgrade),
     Transfer(Transfer),
     Void(NamedSale),
+    Correct(Correct),
     Erase(Erase),
     FindOrders(FindOrders),
     Scan(Scan),
@@ -103,6 +106,7 @@ pub enum Op {
     Takings {
         day: Name,
         site: Option<Scope>,
+        by_currency: Option<bool>,
     },
     Note {
         sale: SaleName,
@@ -275,9 +279,24 @@ pub struct SetItem {
     pub item: String,
     #[serde(default, deserialize_with = "number")]
     pub price: Option<Money>,
+    #[serde(default, deserialize_with = "number")]
+    pub tax_rate: Option<TaxRate>,
     /// The other fields.
     #[serde(flatten)]
     pub change: Listing,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OneScope {
+    pub scope: Option<Scope>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetCurrency {
+    pub scope: Option<Scope>,
+    pub currency: Currency,
 }
 
 /// What a request's `partial` asks for.
@@ -356,6 +375,14 @@ pub struct Sell {
     pub codes: Option<bool>,
     pub cashier: Option<String>,
     pub tender: Option<String>,
+    pub tenders: Option<Vec<Tender>>,
+    #[serde(default, deserialize_with = "number")]
+    pub tip: Option<Money>,
+    #[serde(default, deserialize_with = "number")]
+    pub discount: Option<Money>,
+    pub currency: Option<Currency>,
+    #[serde(default)]
+    pub edits: Vec<Edit>,
     /// Only for a reservation.
     #[serde(default, deserialize_with = "number")]
     pub lasts_ms: Option<u32>,
@@ -368,7 +395,22 @@ pub struct Confirm {
     pub customer: Option<Customer>,
     pub cashier: Option<String>,
     pub tender: Option<String>,
+    pub tenders: Option<Vec<Tender>>,
+    #[serde(default, deserialize_with = "number")]
+    pub tip: Option<Money>,
+    #[serde(default)]
+    pub edits: Vec<Edit>,
     pub codes: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Correct {
+    pub sale: SaleName,
+    pub tender: Option<String>,
+    pub tenders: Option<Vec<Tender>>,
+    #[serde(default, deserialize_with = "number")]
+    pub tip: Option<Money>,
 }
 
 #[derive(Deserialize)]
@@ -381,6 +423,10 @@ pub struct Line {
     admits: Option<bool>,
     days: Option<Vec<Name>>,
     unlimited: Option<bool>,
+    #[serde(default, deserialize_with = "number")]
+    discount: Option<Money>,
+    #[serde(default, deserialize_with = "number")]
+    tax_rate: Option<TaxRate>,
 }
 
 #[derive(Deserialize)]
@@ -391,7 +437,10 @@ pub struct Refund {
     pub places: Option<Vec<u64>>,
     pub cashier: Option<String>,
     pub tender: Option<String>,
+    pub tenders: Option<Vec<Tender>>,
     pub day: Option<Name>,
+    #[serde(default)]
+    pub edits: Vec<Edit>,
 }
 
 #[derive(Deserialize)]
@@ -407,6 +456,7 @@ pub struct Upgrade {
     pub codes: Option<bool>,
     pub cashier: Option<String>,
     pub tender: Option<String>,
+    pub tenders: Option<Vec<Tender>>,
     pub day: Option<Name>,
 }
 
@@ -536,13 +586,15 @@ impl Item {
 
 impl Line {
     pub fn offer(self, home: Scope) -> Result<Offer, Failure> {
-        let Self { units, price, admits, days, unlimited } = self;
+        let Self { units, price, admits, days, unlimited, discount, tax_rate } = self;
         Ok(Offer {
             need: units.need(home)?,
             price,
             admits,
             days: days.unwrap_or_default(),
             is_unlimited: unlimited == Some(true),
+            discount: discount.unwrap_or_default(),
+            tax_rate,
         })
     }
 }

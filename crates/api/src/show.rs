@@ -5,13 +5,15 @@ use seamline_device::{
     Dot, Entry, HolderUnits, Holding, ItemReport, Refused, Shortage, Spend, Spends, Status,
 };
 use seamline_tickets::{
-    Account, Admission, Answer, Broken, Code, Customer, Drawer, Line, Name, Order, Parts, Pass, Payment,
-    Purchase, Receipt, Reservation, Scan, Scanned, State, Sum, Taken, Takings, Ticket,
+    Account, Admission, Answer, Broken, Charge, Code, Customer, Line, Money, Name, Order, Parts, Pass,
+    Payment, Purchase, Receipt, Reservation, Scan, Scanned, State, Taken, Ticket,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
 use crate::numbers::has_huge_integer;
+use crate::show_money;
+pub use crate::show_money::{corrected, takings};
 
 /// Adds the fields of one object to another.
 pub fn merged(mut object: Value, more: Value) -> Value {
@@ -147,31 +149,40 @@ pub fn answer(answer: Answer) -> Value {
 }
 
 pub fn confirmed(receipt: &Receipt) -> Value {
-    let lines = list(&receipt.sold, purchase);
+    let lines = purchases(&receipt.sold, &receipt.sold_charges);
     let mut answer = json!({ "outcome": "confirmed", "sale": receipt.sale, "group": group(receipt.group), "total": receipt.total(), "lines": lines });
     if !receipt.ended.is_empty() {
-        answer["ended"] = list(&receipt.ended, purchase);
+        answer["ended"] = purchases(&receipt.ended, &receipt.ended_charges);
     }
-    answer
+    let answer = merged(answer, show_money::terms(None, receipt.discount, Money(0)));
+    merged(answer, show_money::breakdown(&receipt.breakdown, |amount| amount))
 }
 
 pub fn reservation(reservation: &Reservation) -> Value {
-    json!({
+    let Reservation { lines, charges, currency, discount, tip, .. } = reservation;
+    let answer = json!({
         "outcome": "reserved", "sale": reservation.sale, "total": reservation.total(),
-        "lines": list(&reservation.lines, purchase), "expires_ms": reservation.expires_ms,
-    })
+        "lines": purchases(lines, charges), "expires_ms": reservation.expires_ms,
+    });
+    let taxes = Charge::taxes(lines.iter().zip(charges.iter().copied()));
+    merged(merged(answer, show_money::terms(*currency, *discount, *tip)), show_money::taxes(&taxes))
 }
 
 pub fn refunded(receipt: &Receipt) -> Value {
-    json!({ "sale": receipt.sale, "group": group(receipt.group), "total": -receipt.total(), "lines": list(&receipt.ended, purchase) })
+    let lines = purchases(&receipt.ended, &receipt.ended_charges);
+    let answer = json!({ "sale": receipt.sale, "group": group(receipt.group), "total": -receipt.total(), "lines": lines });
+    merged(answer, show_money::breakdown(&receipt.breakdown, |amount| -amount))
 }
 
-fn purchase(Line { id, places, detail, .. }: &Line<Purchase>) -> Value {
+fn purchases(lines: &[Line<Purchase>], charges: &[Charge]) -> Value {
+    list(lines.iter().zip(charges), |(line, charge)| purchase(line, *charge))
+}
+
+fn purchase(Line { id, places, detail, .. }: &Line<Purchase>, charge: Charge) -> Value {
     let ((scope, item), units) = (detail.item().unzip(), detail.units());
     let mut line = json!({
         "line": id, "scope": scope, "item": item, "count": detail.count(), "units": units, "seats": detail.seats(),
-        "grants": list(&detail.spends, |spend| spend.grant.number.into()), "price": detail.price,
-        "admits": detail.admits, "places": places,
+        "grants": list(&detail.spends, |spend| spend.grant.number.into()), "admits": detail.admits, "places": places,
     });
     if !detail.days.is_empty() {
         line["days"] = json!(detail.days);
@@ -182,21 +193,22 @@ fn purchase(Line { id, places, detail, .. }: &Line<Purchase>) -> Value {
     if let Some(old) = &detail.replaces {
         line["replaces"] = json!(old);
     }
-    line
+    merged(line, show_money::charge(detail, charge))
 }
 
 pub fn order(order: Order) -> Value {
-    let lines = list(order.lines.iter().zip(order.holders()), |(line, held)| {
-        merged(merged(purchase(line), ending(line)), held.map(holder).unwrap_or_default())
-    });
-    let Order { sale, state, gate, customer, notes, .. } = order;
+    let lines =
+        list(order.lines.iter().zip(order.charges()).zip(order.holders()), |((line, charge), held)| {
+            merged(merged(purchase(line, charge), ending(line)), held.map(holder).unwrap_or_default())
+        });
+    let Order { sale, state, gate, customer, notes, currency, discount, .. } = order;
     let state = match state {
         State::Confirmed => json!({ "state": "confirmed" }),
         State::Pending => json!({ "state": "pending" }),
         State::Declined(reason) => json!({ "state": "declined", "reason": reason }),
     };
     let order = json!({ "sale": sale, "gate_site": gate.site, "gate_day": gate.day, "customer": customer, "lines": lines, "notes": notes });
-    merged(order, state)
+    merged(merged(order, state), show_money::terms(currency, discount, Money(0)))
 }
 
 fn holder((line, details): (&Name, Option<&Customer>)) -> Value {
@@ -247,16 +259,6 @@ pub fn ticket(ticket: Ticket) -> Value {
     })
 }
 
-pub fn takings(takings: &Takings) -> Value {
-    let sum = |((till, drawer), sum): (&(String, Drawer), &Sum)| {
-        json!({
-            "till": till, "cashier": drawer.cashier, "tender": drawer.tender, "payments": sum.payments,
-            "taken": sum.taken, "paid_out": sum.paid_out, "total": sum.total(),
-        })
-    };
-    json!({ "total": takings.total(), "takings": list(&takings.sums, sum), "unreadable": takings.unreadable })
-}
-
 pub fn parts(parts: Parts) -> Value {
     let taken = |line: Line<Taken>| {
         let Taken { scope, item, units, seats } = &line.detail;
@@ -277,10 +279,11 @@ pub fn parts(parts: Parts) -> Value {
 pub fn payment(payment: &Payment) -> Value {
     let Payment { group: dot, amount, till, tag, site, day, drawer, clock_ms, added, ended, .. } = payment;
     let ended: Value = ended.iter().map(|(line, (credit, _))| (line.as_str(), credit.0)).collect();
-    json!({
+    let fields = json!({
         "group": group(*dot), "amount": amount, "till": till, "tag": tag, "site": site, "clock_ms": clock_ms,
         "day": day, "cashier": drawer.cashier, "tender": drawer.tender, "added": added, "ended": ended,
-    })
+    });
+    merged(fields, show_money::breakdown(&payment.breakdown, |amount| amount))
 }
 
 pub fn account(account: Account) -> Value {

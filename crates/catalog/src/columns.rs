@@ -8,18 +8,23 @@ use regex::Regex;
 use seamline_core::{Scope, spelling};
 use seamline_device::Supply;
 
+use crate::currencies::SIGNS;
+use crate::sheet::SHOWN_OTHERWISE;
 use crate::{Catalog, Error, Listing, count, mangled, seats, terms};
 
 /// How far down a header may be, below a title or the like.
 pub const HEADER_LINES_MAX: u64 = 100;
-const NAMES: [&str; 8] = ["scope", "item", "stock", "seats", "title", "price", "admits", "days"];
+const NAMES: [&str; 10] =
+    ["scope", "item", "stock", "seats", "title", "price", "admits", "days", "tax_rate", "currency"];
 /// The columns in which a number means the same, however it is formatted.
-const AMOUNTS: [&str; 3] = ["stock", "price", "admits"];
+const AMOUNTS: [&str; 4] = ["stock", "price", "admits", "tax_rate"];
 /// No currency has more.
 const DECIMALS_MAX: u32 = 4;
 /// A price with a decimal comma, or with a comma before its last thousands.
 static PARTED_PRICE: LazyLock<Regex> =
     LazyLock::new(|| mangled::whole(r"[^\d.,]*(\d+,\d\d|[1-9]\d?\d?,\d{3}(\.\d+)?)\s*\p{Sc}?"));
+/// A tax rate with a decimal comma.
+static PARTED_RATE: LazyLock<Regex> = LazyLock::new(|| mangled::whole(r"\d\d?,(\d\d?|\d+\s*%)"));
 const NO_HEADER: &str = "there is no header that names the columns scope and item, and stock or seats";
 
 #[derive(Debug, Clone, Copy)]
@@ -29,6 +34,8 @@ pub enum Cell<'a> {
     Number(&'a str),
     /// The digits of a number that its spreadsheet shows in another way, such as `00417` or `101,102,103`.
     Formatted(&'a str),
+    /// A number that its spreadsheet shows as a percentage, such as `20%` for 0.2.
+    Percentage(&'a str),
     /// Why the cell has no text. That matters only in a column that is read.
     Unusable(&'static str),
 }
@@ -182,6 +189,7 @@ impl Reader {
         if let Some(mark) = count::doubtful_mark(price.trim_matches(|c: char| !c.is_ascii_digit())) {
             self.doubtful_prices.entry(mark).or_insert((line, price.to_owned()));
         }
+        let sign = price.chars().find(|c| SIGNS.contains(c));
         let mut terms = terms::read(terms, self.decimals)?;
         if supply.is_none() || terms != seamline_tickets::Listing::default() {
             terms.unlimited = Some(supply.is_none());
@@ -190,7 +198,7 @@ impl Reader {
         match self.catalog.items.entry(scope).or_default().entry(spelling::composed(item).into_owned()) {
             Entry::Occupied(earlier) => Err(format!("{item:?} is already on line {}", earlier.get().line)),
             Entry::Vacant(place) => {
-                place.insert(Listing { line, supply, terms });
+                place.insert(Listing { line, supply, terms, sign });
                 Ok(())
             }
         }
@@ -230,7 +238,7 @@ impl Header {
                  {delimiter:?} that is too many"
             ));
         }
-        let [scope, item, stock, seats, _, price, ..] = self.columns;
+        let [scope, item, stock, seats, _, price, _, _, tax_rate, _] = self.columns;
         let text = |column: usize| cells.get(column).map_or("", Cell::text);
         // A column's cell and the next as one, if neither is in quotes, and if the line makes sense without the next.
         let rejoined = |column: Option<usize>| {
@@ -251,6 +259,8 @@ impl Header {
             ))
         } else if let Some(price) = rejoined(price).filter(|it| PARTED_PRICE.is_match(it)) {
             Err(format!("the price may be {price}: write it as in 1250.00, or put it in quotes"))
+        } else if let Some(rate) = rejoined(tax_rate).filter(|it| PARTED_RATE.is_match(it)) {
+            Err(format!("the tax rate may be {rate}: write it as in 5.5%, or put it in quotes"))
         } else {
             Ok(())
         }
@@ -280,6 +290,7 @@ impl<'a> Cell<'a> {
                 Some(format!("is {number}, which is not a whole number"))
             }
             Self::Number(_) => None,
+            Self::Percentage(_) => (column != "tax_rate").then(|| SHOWN_OTHERWISE.to_owned()),
             Self::Formatted(number) => (!AMOUNTS.contains(&column)).then(|| {
                 format!(
                     "is the number {number}, shown in another way: format the cell as text, and type it again"
@@ -293,7 +304,9 @@ impl<'a> Cell<'a> {
 
     fn text(&self) -> &'a str {
         match self {
-            Self::Text(text) | Self::Number(text) | Self::Formatted(text) => trim(text),
+            Self::Text(text) | Self::Number(text) | Self::Formatted(text) | Self::Percentage(text) => {
+                trim(text)
+            }
             Self::Unusable(_) => "",
         }
     }
@@ -311,8 +324,8 @@ pub fn is_header<'a>(texts: impl Iterator<Item = &'a str>) -> bool {
 }
 
 fn name_index(text: &str) -> Option<usize> {
-    let text = trim(text);
-    NAMES.iter().position(|name| name.eq_ignore_ascii_case(text))
+    let text = trim(text).replace([' ', '-'], "_");
+    NAMES.iter().position(|name| name.eq_ignore_ascii_case(&text))
 }
 
 /// Leaves out what a spreadsheet does not show: padding, zero-width marks, and the `="007"` that keeps a leading zero.

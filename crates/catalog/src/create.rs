@@ -11,8 +11,10 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use seamline_core::{Scope, codec, spelling};
 use seamline_device::{Device, Error as DeviceError, SeatMap, StockChange, StockError, Supply};
+use seamline_tickets::Currency;
 use tokio::time::{sleep, timeout};
 
+use crate::currencies::Signs;
 use crate::{Catalog, Error, Listing};
 
 /// How long a seam may give no answer before the import is left for the operator to run again.
@@ -23,7 +25,12 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A catalog in which the seams found no fault.
 #[derive(Debug)]
 #[must_use = "nothing has been created yet"]
-pub struct Checked<'a>(&'a Catalog, &'a Device);
+pub struct Checked<'a> {
+    catalog: &'a Catalog,
+    device: &'a Device,
+    /// The scopes that have no currency, and take that of all their prices.
+    pub new_currencies: BTreeMap<Scope, Currency>,
+}
 
 impl Catalog {
     /// Asks the seams, through an operator's device, whether all the items could be created. `progress` is told
@@ -40,15 +47,24 @@ impl Catalog {
             let line = items.values().map(|listing| listing.line).min().unwrap_or_default();
             return Err(Error::Line { line, reason: StockError::UnknownScope(*scope).to_string() });
         }
+        let (mut signs, mut new_currencies) = (Signs::default(), BTreeMap::new());
         for (scope, terms) in self.terms() {
-            let outcomes = seamline_tickets::Catalog::new(device.clone()).check(scope, &terms).await?;
+            let listings = seamline_tickets::Catalog::new(device.clone());
+            let (outcomes, of_scope) =
+                (listings.check(scope, &terms).await?, listings.currency(scope).await?);
             for (item, outcome) in terms.keys().zip(outcomes) {
-                let line = self.items[&scope][item].line;
-                outcome.map_err(|error| Error::Line { line, reason: error.to_string() })?;
+                let Listing { line, sign, .. } = self.items[&scope][item];
+                let listing = outcome.map_err(|error| Error::Line { line, reason: error.to_string() })?;
+                signs.check(line, sign, listing.currency.or(of_scope))?;
+            }
+            if let Some(currency) = self.only_currency(scope).filter(|_| of_scope.is_none())
+                && self.speaks_for(scope, &listings.listings(scope).await?, currency)
+            {
+                new_currencies.insert(scope, currency);
             }
         }
         self.send(device, true, progress).await?;
-        Ok(Checked(self, device))
+        Ok(Checked { catalog: self, device, new_currencies })
     }
 
     /// Works on all the seams at once.
@@ -69,9 +85,13 @@ impl Checked<'_> {
     ///
     /// The terms go first, so that no item is on sale without them.
     pub async fn create(self, progress: impl Fn(usize)) -> Result<(), Error> {
-        let Self(catalog, device) = self;
+        let Self { catalog, device, new_currencies } = self;
         for (scope, terms) in catalog.terms() {
-            let commit = seamline_tickets::Catalog::new(device.clone()).set_all(scope, &terms).await?;
+            let listings = seamline_tickets::Catalog::new(device.clone());
+            let mut commit = listings.set_all(scope, &terms).await?;
+            if let Some(&currency) = new_currencies.get(&scope) {
+                commit = listings.set_currency(scope, currency).await?;
+            }
             timeout(SILENCE_MAX, commit.received()).await.map_err(|_| DeviceError::TimedOut)??;
         }
         catalog.send(device, false, progress).await?;

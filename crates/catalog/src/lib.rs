@@ -9,6 +9,7 @@
 mod columns;
 mod count;
 mod create;
+mod currencies;
 mod days;
 mod look;
 mod mangled;
@@ -40,6 +41,8 @@ struct Listing {
     /// None if the item has no stock limit.
     supply: Option<Supply>,
     terms: seamline_tickets::Listing,
+    /// That of a currency, beside the price.
+    sign: Option<char>,
 }
 
 /// What a file cannot say about itself.
@@ -67,7 +70,7 @@ pub enum Error {
 
 impl Catalog {
     /// Reads a whole file. Its header names the columns `scope` and `item`, and `stock` or `seats` or both.
-    /// It may also have `title`, `price`, `admits` and `days`.
+    /// It may also have `title`, `price`, `admits`, `days`, `tax_rate` and `currency`.
     pub fn read(file: &[u8], options: &Options) -> Result<Self, Error> {
         if workbook::is_workbook(file) {
             workbook::read(file, options.sheet.as_deref(), options.decimals)

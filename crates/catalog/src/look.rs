@@ -40,6 +40,8 @@ pub struct Look {
     pub is_plain: bool,
     /// Those of its format that may show a number. With none, it shows any number in full.
     sections: Vec<Section>,
+    /// If it shows a percentage, how it shows the number before the sign.
+    percent: Option<Box<Self>>,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -64,7 +66,7 @@ enum Precision {
 }
 
 impl Look {
-    pub const GENERAL: Self = Self { is_plain: true, sections: Vec::new() };
+    pub const GENERAL: Self = Self { is_plain: true, sections: Vec::new(), percent: None };
 
     /// That of a format's code, such as `#,##0.00`.
     pub fn of_format(format: &str) -> Self {
@@ -78,7 +80,8 @@ impl Look {
             first.condition = Some((">=".into(), 0.0));
             sections.truncate(2);
         }
-        Self { is_plain: format == "0", sections }
+        let number = format.strip_suffix('%').filter(|rest| !rest.contains('%') && !rest.ends_with('\\'));
+        Self { is_plain: format == "0", sections, percent: number.map(|it| Self::of_format(it).into()) }
     }
 
     /// That of a format which an xls file has only by its number.
@@ -88,7 +91,8 @@ impl Look {
             1 => "0",
             3 | 5 | 6 | 37 | 38 | 41 | 42 => "#,##0",
             2 | 4 | 7 | 8 | 39 | 40 | 43 | 44 => "#,##0.00",
-            9 | 10 => "0%",
+            9 => "0%",
+            10 => "0.00%",
             12 => "# ?/?",
             13 => "# ??/??",
             _ => "m/d/yy",
@@ -107,7 +111,15 @@ impl Look {
             Precision::Untrue
         };
         let section = Section { condition: None, precision, has_minus: before.contains(MINUS_SIGNS) };
-        Self { is_plain: stored == shown, sections: vec![section] }
+        let number = shown.strip_suffix('%').filter(|rest| !rest.contains('%')).zip(hundredfold(stored));
+        let percent = number.map(|(shown, stored)| Self::of_text(&stored, shown.trim_end()).into());
+        Self { is_plain: stored == shown, sections: vec![section], percent }
+    }
+
+    /// What it shows of a number, such as `20%`, if that is the number as an exact percentage.
+    pub fn percentage(&self, digits: &str) -> Option<String> {
+        let percent = hundredfold(digits)?;
+        self.percent.as_ref()?.shows(&percent).then(|| percent + "%")
     }
 
     /// Whether it shows a number as itself.
@@ -215,6 +227,10 @@ fn readings(shown: &str) -> [Option<f64>; 3] {
     [fraction, whole.and_then(|it| it.parse().ok()), decimal.and_then(|it| it.parse().ok())]
 }
 
+fn hundredfold(digits: &str) -> Option<String> {
+    digits_of(digits.parse::<f64>().ok()? * 100.0)
+}
+
 fn pattern(text: &str) -> Regex {
     Regex::new(text).expect("the pattern is valid")
 }
@@ -237,6 +253,19 @@ mod tests {
         }
         for format in ["0", "#,##0", r#""Fr."0"#, "0.00%", "#,##0.0,"] {
             assert!(!Look::of_format(format).shows("12.5"), "{format}");
+        }
+    }
+
+    #[test]
+    fn a_percentage_is_read_unless_it_is_rounded() {
+        let shown = |look: Look, digits| look.percentage(digits);
+        assert_eq!(shown(Look::of_built_in(9), "0.07").as_deref(), Some("7%"));
+        assert_eq!(shown(Look::of_format("0.0 %"), "0.055").as_deref(), Some("5.5%"));
+        assert_eq!(shown(Look::of_text("0.055", "5,50 %"), "0.055").as_deref(), Some("5.5%"));
+        for look in
+            [Look::of_built_in(9), Look::of_text("0.055", "6%"), Look::of_format("0.0"), Look::GENERAL]
+        {
+            assert_eq!(shown(look, "0.055"), None);
         }
     }
 

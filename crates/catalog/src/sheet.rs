@@ -11,6 +11,7 @@ use crate::columns::{Cell, Reader};
 use crate::look::{Look, digits_of};
 use crate::mangled::{FAILED_FORMULA, MADE_A_DATE};
 
+pub const SHOWN_OTHERWISE: &str = "is shown rounded, or as what may be another number, and so has two meanings: give the cell the format General";
 /// As in Excel.
 const COLUMNS_MAX: u32 = 16_384;
 
@@ -23,6 +24,7 @@ enum Content {
     Text(String),
     Number(String),
     Formatted(String),
+    Percentage(String),
     /// What a merged cell shows in a row below its first.
     Shared(Box<Self>),
     Unusable(&'static str),
@@ -120,6 +122,7 @@ impl Content {
             Self::Text(text) => Cell::Text(text),
             Self::Number(digits) => Cell::Number(digits),
             Self::Formatted(digits) => Cell::Formatted(digits),
+            Self::Percentage(text) => Cell::Percentage(text),
             Self::Shared(content) => content.as_cell(),
             Self::Unusable(why) => Cell::Unusable(why),
         }
@@ -129,9 +132,7 @@ impl Content {
         let number = |digits: String| match (look.shows(&digits), look.is_plain) {
             (true, true) => Self::Number(digits),
             (true, false) => Self::Formatted(digits),
-            (false, _) => Self::Unusable(
-                "is shown rounded, or as what may be another number, and so has two meanings: give the cell the format General",
-            ),
+            (false, _) => look.percentage(&digits).map_or(Self::Unusable(SHOWN_OTHERWISE), Self::Percentage),
         };
         Some(match value {
             Data::Empty => return None,

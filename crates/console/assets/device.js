@@ -1,9 +1,9 @@
 // One device: how it stands, what it has sold and holds, and what it has in quarantine.
 
 import { clock } from "./chart.js";
-import { ago, card, count, counted, duration, heading, link, live, make, money, note, state, table } from "./draw.js";
+import { ago, card, count, counted, duration, heading, link, live, make, money, moneyOf, note, state, table } from "./draw.js";
 import { alarmList } from "./lists.js";
-import { dayTable, ledgerCards, noPayment, spanOf, spanSwitch } from "./trade.js";
+import { currencySwitch, dayTable, ledgerCards, noPayment, spanOf, spanSwitch } from "./trade.js";
 
 const DEEDS = {
   sale: "Sale", upgrade: "Upgrade", refund: "Refund", pending_sale: "Pending sale", declined_sale: "Declined sale",
@@ -14,7 +14,7 @@ const DAY_MS = 864e5;
 
 export function device({ signal }, parameters) {
   const { id } = parameters;
-  const [request, filter] = [["device", { id }], { device: id, span: spanOf(parameters) }];
+  const [request, filter] = [["device", { id }], { device: id, span: spanOf(parameters), currency: parameters.currency }];
   // Its quarantine is shown in full just below.
   const isItsOwn = (alarm) => alarm.device === id && alarm.kind !== "quarantined_upload";
   const alarms = (found) => {
@@ -25,7 +25,7 @@ export function device({ signal }, parameters) {
     card(live(signal, request, standing)),
     live(signal, ["attention"], alarms, { isOptional: true }),
     live(signal, request, (it) => it.quarantined_count > 0 && quarantine(it), { isOptional: true }),
-    make(".toolbar", spanSwitch("device", parameters)),
+    make(".toolbar", currencySwitch(signal, "device", parameters, filter), spanSwitch("device", parameters)),
     make(".columns.even", ...ledgerCards(signal, filter)),
     make(".columns",
       card(heading("Latest payments", "by its own clock"), live(signal, ["trade", filter], payments)),
@@ -53,8 +53,7 @@ function standing({ name, id, home, role, revoked, discarded, quarantined_count,
 }
 
 function quarantine({ id, discarded, quarantined, quarantined_count }) {
-  const amounts = quarantined.flatMap((deed) => deed.payments).map((payment) => payment.amount);
-  const sum = (sign) => money(amounts.reduce((all, amount) => all + Math.max(0, sign * amount), 0));
+  const sum = (sign) => moneyOf(quarantined.flatMap((deed) => deed.payments), ({ amount }) => Math.max(0, sign * amount));
   const sales = quarantined.filter((deed) => deed.kind === "sale").length;
   const which = quarantined.length < quarantined_count ? `In the oldest ${count(quarantined.length)}:` : "In all:";
   return make("section.card.flagged",
@@ -69,7 +68,7 @@ function quarantine({ id, discarded, quarantined, quarantined_count }) {
 function deed({ group, kind, sales, lines, refunded, handed_back, payments, doubts, other_edits }) {
   const sold = ({ item, count: units, seats, cost }) =>
     make("", make("b", `${count(units)} × `, make("bdi", item)), seats.length > 0 && make("bdi", ` ${seats.join(", ")}`),
-      lines.length > 1 && make("span.faint", ` ${money(cost)}`));
+      lines.length > 1 && make("span.faint", ` ${money(cost, payments[0]?.currency)}`));
   const paid = ({ cashier, tender, clock_ms }) => make(".faint",
     cashier ? ["by ", make("bdi", cashier)] : "no cashier named", tender !== "" && [", ", make("bdi", tender)], `, at ${when(clock_ms)}`);
   return make("li",
@@ -83,7 +82,7 @@ function deed({ group, kind, sales, lines, refunded, handed_back, payments, doub
       other_edits.slice(0, EDITS_SHOWN).map((edit) => make("", make("code.warn", edit))),
       other_edits.length > EDITS_SHOWN && make(".warn", `and ${counted(other_edits.length - EDITS_SHOWN, "more edit")}`)),
     make(".names.faint", sales.slice(0, EDITS_SHOWN).map((sale) => make("", sale)), make("code", group)),
-    make("b.figure", payments.length > 0 && money(payments.reduce((all, payment) => all + payment.amount, 0))));
+    make("b.figure", payments.length > 0 && moneyOf(payments, ({ amount }) => amount)));
 }
 
 function when(ms) {
@@ -95,10 +94,10 @@ function when(ms) {
 
 const payments = (found) => table(found.latest, [
   ["Time", (payment) => make("span.unbroken", when(payment.clock_ms))],
-  ["For", ({ is_sale, sale }) => [!is_sale && "refund, void or upgrade ", make("span.faint", sale?.split("~")[0] ?? "of another day or site")]],
+  ["For", ({ is_sale, is_correction, sale }) => [is_correction ? "correction " : !is_sale && "refund, void or upgrade ", make("span.faint", sale?.split("~")[0] ?? "of another day or site")]],
   ["~Cashier", (payment) => make("bdi", payment.cashier)],
   ["~Tender", (payment) => make("bdi", payment.tender)],
-  ["#Amount", (payment) => money(payment.amount)],
+  ["#Amount", ({ amount, tip, currency }) => [money(amount, currency), tip !== 0 && make(".faint", `and a tip of ${money(tip, currency)}`)]],
 ], noPayment(found, found.days.length > 0 ? "All are archived." : "None has arrived."));
 
 const holdings = ({ holdings, holding_count }) => [

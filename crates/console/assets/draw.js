@@ -52,7 +52,26 @@ export function table(rows, columns, whenEmpty) {
 
 export const count = (number) => number.toLocaleString("en");
 export const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
-export const money = (amount) => (amount / 100).toLocaleString("en", { minimumFractionDigits: 2 }).replace("-", "−");
+/** With no currency, an amount is in hundreds of the ledger's unit. */
+export function money(amount, currency) {
+  const minimumFractionDigits = decimals(currency);
+  const figure = (amount / 10 ** minimumFractionDigits).toLocaleString("en", { minimumFractionDigits }).replace("-", "−");
+  return currency ? `${figure} ${currency}` : figure;
+}
+
+/** Those of ISO 4217, which browsers do not always keep to. */
+export function decimals(currency) {
+  if (/^(BIF|CLP|DJF|GNF|ISK|JPY|KMF|KRW|PYG|RWF|UGX|UYI|VND|VUV|XAF|XOF|XPF)$/.test(currency)) return 0;
+  return /^(BHD|IQD|JOD|KWD|LYD|OMR|TND)$/.test(currency) ? 3 : /^(CLF|UYW)$/.test(currency) ? 4 : 2;
+}
+
+/** What some payments come to in each of their currencies. */
+export function moneyOf(payments, amountOf) {
+  const sums = new Map();
+  for (const payment of payments) sums.set(payment.currency, (sums.get(payment.currency) ?? 0) + amountOf(payment));
+  return [...sums].map(([currency, sum]) => money(sum, currency)).join(" and ") || money(0);
+}
+
 export const duration = (ms) => (ms < 1000 ? `${ms} ms` : `${count(Math.round(ms / 100) / 10)} s`);
 
 export function bytes(number) {

@@ -48,8 +48,8 @@ function elsewhere(signal, { scope, search }) {
 /** What the catalog says of an item, if it has a listing. */
 function terms(listings, item) {
   if (!Object.hasOwn(listings, item.normalize())) return null;
-  const { title, price, days, closed, on_demand } = listings[item.normalize()];
-  const words = [title && make("bdi", title), price !== null && money(price), days?.join(" "), on_demand && "on demand"].filter(Boolean);
+  const { title, price, currency, tax_rate, days, closed, on_demand } = listings[item.normalize()];
+  const words = [title && make("bdi", title), price !== null && money(price, currency), tax_rate !== null && `${tax_rate}% tax`, days?.join(" "), on_demand && "on demand"].filter(Boolean);
   return make(".faint", words.map((word, index) => [index > 0 && " · ", word]), " ", closed && make("span.badge.warn", "closed"));
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::rights::{REFUND_PREFIX, Return};
 use seamline_core::{Edit, Entry, Group, Op, Row, Scope, Units, codec, key, register};
-use seamline_tickets::{Books, Listed, Money, News, Paid, SaleName, Sold};
+use seamline_tickets::{Books, Listed, Money, News, Order, Paid, SaleName, Sold};
 use serde::Serialize;
 
 use crate::PaymentLine;
@@ -73,7 +73,8 @@ impl Deed {
     pub fn of(group: &Group) -> Self {
         let entries = entries(group);
         let sales: BTreeSet<_> = entries.iter().filter_map(Books::sale_of).collect();
-        let sold = Sold::read_all(&in_book(&entries, |books| books.orders().prefix));
+        let orders = in_book(&entries, |books| books.orders().prefix);
+        let sold = Sold::read_all(&orders);
         let ledger = in_book(&entries, |books| books.ledger().prefix);
         let paid: Vec<_> = ledger.iter().filter_map(Paid::of).flatten().collect();
         let kinds = entries.iter().filter_map(News::of).map(|(_, news)| DeedKind::of(&news));
@@ -83,7 +84,8 @@ impl Deed {
         let kind = kinds.min().unwrap_or(if handed_back > 0 { DeedKind::HandBack } else { DeedKind::Other });
         let refunded = refunded(&group.edits);
 
-        let cost: Money = sold.iter().map(|sold| sold.line.detail.cost()).sum();
+        let cost: Money =
+            Order::read_all(&orders).flatten().flat_map(|it| it.charges()).map(|it| it.total).sum();
         let taken: Money = paid.iter().map(|paid| paid.amount).sum();
         let doubts = [
             (sales.len() > 1, "It writes to more than one sale."),

@@ -6,6 +6,8 @@
 //! A payment is placed in time by its till's clock, because nothing else knows when an offline sale was made. The sums
 //! for trading days use no clock. Who took a payment is told from its key, which a role makes end in the device's tag,
 //! and not from the name that the device wrote in the row.
+//!
+//! Each currency has a tally of its own, and an answer has the money of just one.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -13,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use seamline_core::{DeviceId, Entry, Scope};
 use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve, Span};
-use seamline_tickets::{Books, Money, Paid};
+use seamline_tickets::{Books, Currency, Money, Paid};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -30,6 +32,10 @@ const STEP_PAUSE: Duration = Duration::from_millis(10);
 const CLOCK_AHEAD_MAX_MS: u64 = 60_000;
 /// Devices choose the names of days and tenders. Those beyond so many in one site are added up under no name.
 const NAMES_MAX: usize = 2048;
+/// Payments in further currencies at one site are left out, as rows that make no sense are.
+const CURRENCIES_MAX: usize = 32;
+/// What a filter calls the payments that name no currency.
+const NO_CURRENCY: &str = "none";
 /// How many tills, tenders and latest payments are listed.
 const LISTED_MAX: usize = 8;
 const SITES_OR_DAYS_LISTED_MAX: usize = 100;
@@ -46,11 +52,17 @@ pub struct TradeFilter {
     pub site: Option<Scope>,
     /// Only that of the device with this id.
     pub device: Option<String>,
+    /// The money in this currency, or with `none` that in none. By default, in the one that has the most payments.
+    pub currency: Option<String>,
 }
 
 /// The payments that have reached a server. Each list of shares has only its largest.
 #[derive(Debug, Clone, Serialize)]
 pub struct Trade {
+    /// That of all the sums of money. The counts in `points` and `total` are of every currency.
+    pub currency: Option<Currency>,
+    /// All that the ledgers have.
+    pub currencies: Vec<Option<Currency>>,
     /// The times of the points.
     pub axis: Axis,
     /// The payments of each step, by their tills' clocks.
@@ -63,6 +75,8 @@ pub struct Trade {
     pub tills: Vec<Share>,
     /// The same by tender.
     pub tenders: Vec<Share>,
+    /// The part of those that has a tax rate, by that percentage.
+    pub taxes: Vec<Share>,
     /// All that the ledgers have, by trading day and whatever any clock said.
     pub days: Vec<Share>,
     /// The archived part of each day that has some in this span. A total has no one time, so only `days` counts these.
@@ -84,8 +98,12 @@ pub struct Turnover {
     pub sales: u64,
     /// How many were for refunds and upgrades.
     pub exchanges: u64,
-    /// What was taken, less what was paid out.
+    /// What was taken, less what was paid out, without tips.
     pub takings: Money,
+    /// The tips.
+    pub tips: Money,
+    /// The tax that the takings include.
+    pub tax: Money,
 }
 
 /// The turnover of one site, till, tender or day.
@@ -113,6 +131,12 @@ pub struct PaymentLine {
     pub is_sale: bool,
     /// Negative if the till paid out.
     pub amount: Money,
+    /// What was paid beyond that.
+    pub tip: Money,
+    /// None if it names none.
+    pub currency: Option<Currency>,
+    /// Whether it is one half of a correction of a sale's tenders.
+    pub is_correction: bool,
     /// As the till wrote it.
     pub cashier: String,
     /// Likewise.
@@ -124,11 +148,18 @@ type Subject = (Scope, Option<DeviceId>);
 
 #[derive(Default)]
 pub(crate) struct Tallies {
-    subjects: Mutex<BTreeMap<Subject, Survey<Tally>>>,
+    subjects: Mutex<BTreeMap<Subject, Survey<Ledger>>>,
     pace: tokio::sync::Mutex<()>,
 }
 
 /// What one pass found.
+#[derive(Default)]
+struct Ledger {
+    tallies: BTreeMap<Option<Currency>, Tally>,
+    unreadable: u64,
+}
+
+/// The payments in one currency.
 #[derive(Default)]
 struct Tally {
     spans: BTreeMap<Span, SpanTally>,
@@ -137,7 +168,7 @@ struct Tally {
     archived: ByName<(u64, Turnover)>,
     latest: Vec<PaymentLine>,
     misdated: u64,
-    unreadable: u64,
+    rows: u64,
 }
 
 #[derive(Default)]
@@ -146,6 +177,7 @@ struct SpanTally {
     steps: BTreeMap<u64, Turnover>,
     tags: ByName<ByStep>,
     tenders: ByName<ByStep>,
+    rates: ByName<ByStep>,
 }
 
 #[derive(Default)]
@@ -165,11 +197,11 @@ impl Console {
         };
         self.check_not_recovering().await?;
         let (tallies, coverage) = self.last_tallies(&subjects);
-        Ok(Trade::new(filter.span, &tallies, coverage, &fleet))
+        Ok(Trade::new(filter, &tallies, coverage, &fleet))
     }
 
     /// Starts the passes that are due.
-    fn last_tallies(self: &Arc<Self>, subjects: &[Subject]) -> (Vec<(Scope, Arc<Tally>)>, Coverage) {
+    fn last_tallies(self: &Arc<Self>, subjects: &[Subject]) -> (Vec<(Scope, Arc<Ledger>)>, Coverage) {
         self.surveys.note_look();
         let mut surveys = lock(&self.tallies.subjects);
         if surveys.keys().filter(|(_, device)| device.is_some()).count() > DEVICES_KEPT_MAX {
@@ -193,12 +225,12 @@ impl Console {
         surveys.entry(subject).or_default().finish(tally, began_at, STEP_PAUSE * steps);
     }
 
-    async fn tally(&self, (scope, device): Subject, steps: &mut u32) -> Result<Tally, Error> {
+    async fn tally(&self, (scope, device): Subject, steps: &mut u32) -> Result<Ledger, Error> {
         let tag = device.map(DeviceId::tag);
         let prefix = Books { site: scope, day: None }.ledger().prefix;
         let sieve = Sieve::KeyContains(tag.clone().unwrap_or_default());
         let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX });
-        let mut tally = Tally::default();
+        let mut tally = Ledger::default();
         loop {
             self.surveys.until_looked_at().await;
             let turn = self.tallies.pace.lock().await;
@@ -223,18 +255,32 @@ impl Console {
     }
 }
 
+impl Ledger {
+    fn add(&mut self, paid: Paid, now_ms: u64) {
+        let currency = paid.breakdown.currency;
+        if self.tallies.len() < CURRENCIES_MAX || self.tallies.contains_key(&currency) {
+            self.tallies.entry(currency).or_default().add(paid, now_ms);
+        } else {
+            self.unreadable += 1;
+        }
+    }
+}
+
 impl Tally {
     fn add(&mut self, paid: Paid, now_ms: u64) {
-        // A total has no one time, so it is on no chart.
-        if let Some(count) = paid.archived {
-            let sales = if count.are_sales { count.payments } else { 0 };
-            let turnover = Turnover { sales, exchanges: count.payments - sales, takings: paid.amount };
-            self.archived.add_until(&paid.day, (paid.clock_ms, turnover));
-            return self.days.add(&paid.day, turnover);
-        }
+        let (breakdown, is_sale) = (&paid.breakdown, paid.archived.map_or(paid.is_sale, |it| it.are_sales));
+        let count =
+            if breakdown.correction.is_some() { 0 } else { paid.archived.map_or(1, |it| it.payments) };
+        let sales = if is_sale { count } else { 0 };
+        let counts = Turnover { sales, exchanges: count - sales, ..Turnover::default() };
         let turnover =
-            Turnover { sales: paid.is_sale.into(), exchanges: (!paid.is_sale).into(), takings: paid.amount };
+            Turnover { takings: paid.amount, tips: breakdown.tip(), tax: breakdown.tax(), ..counts };
+        self.rows += 1;
         self.days.add(&paid.day, turnover);
+        // A total has no one time, so it is on no chart.
+        if paid.archived.is_some() {
+            return self.archived.add_until(&paid.day, (paid.clock_ms, turnover));
+        }
         let is_misdated = paid.clock_ms > now_ms + CLOCK_AHEAD_MAX_MS;
         self.misdated += u64::from(is_misdated);
         for span in Span::ALL.into_iter().filter(|_| !is_misdated) {
@@ -243,7 +289,14 @@ impl Tally {
                 let tally = self.spans.entry(span).or_default();
                 tally.steps.entry(axis.time_of(step)).or_default().add(turnover);
                 tally.tags.add_at(&paid.tag, axis.time_of(step), turnover);
-                tally.tenders.add_at(&paid.drawer.tender, axis.time_of(step), turnover);
+                for it in &breakdown.tenders {
+                    let part = Turnover { takings: it.takings(), tips: it.tip, ..counts };
+                    tally.tenders.add_at(&it.tender, axis.time_of(step), part);
+                }
+                for it in &breakdown.taxes {
+                    let part = Turnover { takings: it.total, tax: it.tax, ..counts };
+                    tally.rates.add_at(&it.rate.percent().to_string(), axis.time_of(step), part);
+                }
             }
         }
         let place = self.latest.partition_point(|line| line.clock_ms >= paid.clock_ms);
@@ -255,44 +308,70 @@ impl Tally {
 }
 
 impl Trade {
-    fn new(span: Span, tallies: &[(Scope, Arc<Tally>)], coverage: Coverage, fleet: &Fleet) -> Self {
-        let axis = Axis::until(unix_ms(), span);
+    fn new(
+        filter: &TradeFilter,
+        ledgers: &[(Scope, Arc<Ledger>)],
+        coverage: Coverage,
+        fleet: &Fleet,
+    ) -> Self {
+        let (span, axis) = (filter.span, Axis::until(unix_ms(), filter.span));
+        let tallies =
+            || ledgers.iter().flat_map(|(site, it)| it.tallies.iter().map(move |tally| (site, tally)));
+        let mut rows = BTreeMap::<_, u64>::new();
+        tallies().for_each(|(_, (currency, tally))| *rows.entry(*currency).or_default() += tally.rows);
+        let is_chosen = |currency: &Option<Currency>| {
+            filter.currency.as_deref() == Some(currency.as_ref().map_or(NO_CURRENCY, Currency::as_str))
+        };
+        let currency = rows.iter().max_by_key(|(it, rows)| (is_chosen(it), **rows)).and_then(|(it, _)| *it);
         let (mut points, mut total) = (vec![Turnover::default(); axis.steps], Turnover::default());
-        let [mut sites, mut tenders, mut days]: [ByName; 3] = Default::default();
+        let [mut sites, mut tenders, mut rates, mut days]: [ByName; 4] = Default::default();
         let (mut tills, mut latest) = (Vec::new(), Vec::new());
         let mut archived = ByName::<(u64, Turnover)>::default();
-        for (site, tally) in tallies {
+        for (site, (its_currency, tally)) in tallies() {
+            latest.extend_from_slice(&tally.latest);
+            let is_shown = *its_currency == currency;
+            for (&time_ms, &turnover) in tally.spans.get(&span).into_iter().flat_map(|it| &it.steps) {
+                let Some(step) = axis.step_at(time_ms) else { continue };
+                let Turnover { sales, exchanges, .. } = turnover;
+                let counted =
+                    if is_shown { turnover } else { Turnover { sales, exchanges, ..Turnover::default() } };
+                points[step].add(counted);
+                total.add(counted);
+                if is_shown {
+                    sites.add(&site.to_string(), turnover);
+                }
+            }
+            if !is_shown {
+                continue;
+            }
             tally.archived.0.iter().for_each(|(day, &part)| archived.add_until(day, part));
             days.merge(&tally.days);
-            latest.extend_from_slice(&tally.latest);
             let Some(tally) = tally.spans.get(&span) else { continue };
             tenders.merge(&tally.tenders.within(axis));
+            rates.merge(&tally.rates.within(axis));
             tills.extend(
                 tally.tags.within(axis).largest(LISTED_MAX).into_iter().map(|share| share.of_till(fleet)),
             );
-            for (&time_ms, &turnover) in &tally.steps {
-                let Some(step) = axis.step_at(time_ms) else { continue };
-                points[step].add(turnover);
-                total.add(turnover);
-                sites.add(&site.to_string(), turnover);
-            }
         }
         latest.sort_by_key(|line| std::cmp::Reverse(line.clock_ms));
         latest.truncate(LISTED_MAX);
         let archived = archived.0.into_iter().filter(|(_, (last_ms, _))| *last_ms >= axis.time_of(0));
         let archived = ByName(archived.map(|(day, (_, turnover))| (day, turnover)).collect());
         Self {
+            currency,
+            currencies: rows.into_keys().collect(),
             axis,
             points,
             total,
             sites: sites.largest(SITES_OR_DAYS_LISTED_MAX),
             tills: largest(tills, LISTED_MAX),
             tenders: tenders.largest(LISTED_MAX),
+            taxes: rates.largest(SITES_OR_DAYS_LISTED_MAX),
             days: days.largest(SITES_OR_DAYS_LISTED_MAX),
             archived: archived.largest(SITES_OR_DAYS_LISTED_MAX),
             latest,
-            misdated: tallies.iter().map(|(_, tally)| tally.misdated).sum(),
-            unreadable: tallies.iter().map(|(_, tally)| tally.unreadable).sum(),
+            misdated: tallies().map(|(_, (_, tally))| tally.misdated).sum(),
+            unreadable: ledgers.iter().map(|(_, ledger)| ledger.unreadable).sum(),
             coverage,
         }
     }
@@ -377,13 +456,27 @@ impl Turnover {
         self.sales = self.sales.saturating_add(other.sales);
         self.exchanges = self.exchanges.saturating_add(other.exchanges);
         self.takings = self.takings + other.takings;
+        self.tips = self.tips + other.tips;
+        self.tax = self.tax + other.tax;
     }
 }
 
 impl From<Paid> for PaymentLine {
-    fn from(Paid { sale, is_sale, amount, drawer, clock_ms, .. }: Paid) -> Self {
+    fn from(Paid { sale, is_sale, amount, breakdown, drawer, clock_ms, .. }: Paid) -> Self {
         let sale = sale.map(|sale| sale.to_string());
-        Self { clock_ms, sale, is_sale, amount, cashier: drawer.cashier, tender: drawer.tender }
+        let (tip, currency, is_correction) =
+            (breakdown.tip(), breakdown.currency, breakdown.correction.is_some());
+        Self {
+            clock_ms,
+            sale,
+            is_sale,
+            amount,
+            tip,
+            currency,
+            is_correction,
+            cashier: drawer.cashier,
+            tender: drawer.tender,
+        }
     }
 }
 
@@ -406,6 +499,7 @@ mod tests {
                     day,
                     tag,
                     amount: Money(5),
+                    breakdown: Default::default(),
                     drawer,
                     clock_ms,
                 },

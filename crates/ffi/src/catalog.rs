@@ -1,7 +1,7 @@
 //! The catalog, as a till reads and changes it.
 
 use seamline_core::Scope;
-use seamline_tickets::{self as tickets, Catalog, Money, Name, Seat, SeatState};
+use seamline_tickets::{self as tickets, Catalog, Currency, Money, Name, Seat, SeatState, TaxRate};
 
 use crate::error::Result;
 use crate::tickets::RawTill;
@@ -24,6 +24,12 @@ pub struct Listing {
     pub closed: bool,
     /// Whether it is lent to tills only for a sale, and never ahead of need.
     pub on_demand: bool,
+    /// The percentage of tax that the price includes.
+    #[uniffi(default = None)]
+    pub tax_rate: Option<f64>,
+    /// That of the price.
+    #[uniffi(default = None)]
+    pub currency: Option<Currency>,
 }
 
 /// Changes to a `Listing`. Fields that are left out stay as they are.
@@ -43,6 +49,10 @@ pub struct ListingChange {
     pub closed: Option<bool>,
     #[uniffi(default = None)]
     pub on_demand: Option<bool>,
+    #[uniffi(default = None)]
+    pub tax_rate: Option<f64>,
+    #[uniffi(default = None)]
+    pub currency: Option<Currency>,
 }
 
 /// One seat of a map.
@@ -76,9 +86,11 @@ impl RawTill {
     }
 
     async fn set_item(&self, scope: Scope, item: String, change: ListingChange) -> Result<()> {
-        let ListingChange { title, price, admits, days, unlimited, closed, on_demand } = change;
+        let ListingChange { title, price, admits, days, unlimited, closed, on_demand, tax_rate, currency } =
+            change;
+        let (price, tax_rate) = (price.map(Money), crate::payments::tax_rate(tax_rate)?);
         let change =
-            tickets::Listing { title, price: price.map(Money), admits, days, unlimited, closed, on_demand };
+            tickets::Listing { title, price, admits, days, unlimited, closed, on_demand, tax_rate, currency };
         Ok(self.till.get()?.catalog().set(scope, &item, change).await.map(drop)?)
     }
 
@@ -103,6 +115,8 @@ impl Listing {
             unlimited: listing.unlimited == Some(true),
             closed: listing.closed == Some(true),
             on_demand: listing.on_demand == Some(true),
+            tax_rate: listing.tax_rate.map(TaxRate::percent),
+            currency: listing.currency,
         }
     }
 }

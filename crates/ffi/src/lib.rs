@@ -10,7 +10,7 @@
 //! | `loan` | how a foreign closure borrows a transaction: the one subtle part |
 //! | `device`, `rows`, `queries` | the store |
 //! | `limited` | limited transactions, rights and stock |
-//! | `tickets`, `orders`, `catalog`, `reservations` | tills and gates, and what they read |
+//! | `tickets`, `orders`, `payments`, `catalog`, `reservations` | tills and gates, and what they read |
 
 mod catalog;
 mod device;
@@ -19,6 +19,7 @@ mod gates;
 mod limited;
 mod loan;
 mod orders;
+mod payments;
 mod queries;
 mod reservations;
 mod rows;

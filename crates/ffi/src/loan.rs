@@ -46,6 +46,8 @@ pub struct RawGiven {
     pub pending: Option<PendingTransaction>,
     /// Why that one is declined.
     pub refused: Option<Refused>,
+    /// What the till has written in this group.
+    pub receipt: Option<crate::orders::Receipt>,
 }
 
 /// A view or a transaction, while its closure runs.

@@ -4,11 +4,14 @@ use std::collections::HashMap;
 
 use seamline_core::Scope;
 use seamline_device::Refusal;
-use seamline_tickets::{self as tickets, Drawer, GateList, Money, Name, Purchase, SaleName, State};
+use seamline_tickets::{
+    self as tickets, Charge, Currency, Drawer, GateList, Money, Name, Purchase, SaleName, State, TaxRate,
+};
 
 use crate::error::{Result, SeamlineError, signed};
 use crate::gates::{Code, places};
 use crate::limited::{Need, Refused};
+use crate::payments::{Tax, Tendered, tax_rate, taxes, tendered};
 
 crate::crosses_as_text!(Name);
 crate::crosses_as_text!(SaleName);
@@ -36,6 +39,12 @@ pub struct Offer {
     /// Whether the item has no stock limit. It then needs no rights and no entry in the catalog.
     #[uniffi(default = false)]
     pub unlimited: bool,
+    /// What to take off the price of each unit.
+    #[uniffi(default = 0)]
+    pub discount: i64,
+    /// The percentage of tax that the price includes.
+    #[uniffi(default = None)]
+    pub tax_rate: Option<f64>,
 }
 
 /// Who handles a payment, and how it is paid. Either may be left empty.
@@ -50,12 +59,18 @@ pub struct Drawer {
 /// The payments of one trading day.
 #[derive(uniffi::Record)]
 pub struct Takings {
-    /// What the tills hold in all.
+    /// What the tills have taken in all, after refunds and without tips.
     pub total: i64,
     /// One for each till, cashier and tender.
     pub sums: Vec<Sum>,
     /// How many rows of the ledger make no sense, and are left out. No honest till writes one.
     pub unreadable: i64,
+    /// None unless all its payments name it.
+    pub currency: Option<Currency>,
+    pub tips: i64,
+    /// The tax that the total includes, and the same by rate.
+    pub tax: i64,
+    pub taxes: Vec<Tax>,
 }
 
 /// Some payments, added up.
@@ -68,8 +83,11 @@ pub struct Sum {
     pub payments: i64,
     pub taken: i64,
     pub paid_out: i64,
-    /// What is left in the drawer.
+    /// What was taken, less what was paid out.
     pub total: i64,
+    pub tips: i64,
+    /// What is left in the drawer: the total and the tips.
+    pub drawer: i64,
 }
 
 /// What was bought on one line of a sale.
@@ -89,7 +107,7 @@ pub struct Line {
     pub count: i64,
     /// For seats, their labels.
     pub seats: Vec<String>,
-    /// The price of each unit.
+    /// The price of each unit, before its discount.
     pub price: i64,
     /// For an upgrade, the line that it ended.
     pub replaces: Option<Name>,
@@ -98,6 +116,18 @@ pub struct Line {
     /// In an order: whom it was transferred to, if it was.
     #[uniffi(default = None)]
     pub holder: Option<HashMap<String, String>>,
+    /// What was taken off each unit.
+    #[uniffi(default = 0)]
+    pub discount: i64,
+    /// What it came to after every discount. Refunding it pays that back.
+    #[uniffi(default = 0)]
+    pub total: i64,
+    /// As a percentage.
+    #[uniffi(default = None)]
+    pub tax_rate: Option<f64>,
+    /// The tax in its total.
+    #[uniffi(default = 0)]
+    pub tax: i64,
 }
 
 /// What one group did to a sale.
@@ -109,10 +139,25 @@ pub struct Receipt {
     pub sold: Vec<Line>,
     /// The lines that it ended.
     pub ended: Vec<Line>,
-    /// What the customer pays, or if negative is paid.
+    /// What the customer pays besides the tip, or if negative is paid.
     pub total: i64,
     /// A signed code for each person whom `sold` admits. If they could not be signed, `reprint` says why.
     pub codes: Vec<Code>,
+    /// They add up to the total and the tip.
+    #[uniffi(default = [])]
+    pub tenders: Vec<Tendered>,
+    #[uniffi(default = 0)]
+    pub tip: i64,
+    /// What a sale took off the whole basket.
+    #[uniffi(default = 0)]
+    pub discount: i64,
+    /// The tax that the total includes, and the same by rate.
+    #[uniffi(default = 0)]
+    pub tax: i64,
+    #[uniffi(default = [])]
+    pub taxes: Vec<Tax>,
+    #[uniffi(default = None)]
+    pub currency: Option<Currency>,
 }
 
 /// The answer at the till.
@@ -157,6 +202,11 @@ pub struct Order {
     pub lines: Vec<Line>,
     /// Its notes, by id.
     pub notes: HashMap<String, String>,
+    /// What was taken off the whole basket. The lines' totals have it in them.
+    #[uniffi(default = 0)]
+    pub discount: i64,
+    #[uniffi(default = None)]
+    pub currency: Option<Currency>,
 }
 
 /// What a search found.
@@ -170,13 +220,24 @@ pub struct Found {
 impl TryFrom<Offer> for tickets::Offer {
     type Error = SeamlineError;
 
-    fn try_from(Offer { need, price, admits, days, unlimited }: Offer) -> Result<Self> {
-        Ok(Self { need: need.try_into()?, price: price.map(Money), admits, days, is_unlimited: unlimited })
+    fn try_from(offer: Offer) -> Result<Self> {
+        Ok(Self {
+            need: offer.need.try_into()?,
+            price: offer.price.map(Money),
+            admits: offer.admits,
+            days: offer.days,
+            is_unlimited: offer.unlimited,
+            discount: Money(offer.discount),
+            tax_rate: tax_rate(offer.tax_rate)?,
+        })
     }
 }
 
-pub(crate) fn lines(lines: Vec<tickets::Line<Purchase>>) -> Vec<Line> {
-    let line = |tickets::Line::<Purchase> { id, places: all, ended_places, ended, detail }| Line {
+pub(crate) fn lines(lines: Vec<tickets::Line<Purchase>>, charges: Vec<Charge>) -> Vec<Line> {
+    let line = |(tickets::Line::<Purchase> { id, places: all, ended_places, ended, detail }, charge): (
+        _,
+        Charge,
+    )| Line {
         id,
         ended,
         places: places(&all),
@@ -184,25 +245,39 @@ pub(crate) fn lines(lines: Vec<tickets::Line<Purchase>>) -> Vec<Line> {
         item: detail.item().map_or("", |(_, item)| item).to_owned(),
         count: signed(detail.count()),
         seats: detail.seats(),
-        price: detail.price.0,
+        price: detail.full_price().0,
+        discount: detail.discount.0,
+        total: charge.total.0,
+        tax_rate: detail.tax_rate.map(TaxRate::percent),
+        tax: charge.tax.0,
         admits: detail.admits,
         replaces: detail.replaces,
         days: detail.days,
         holder: None,
     };
-    lines.into_iter().map(line).collect()
+    lines.into_iter().zip(charges).map(line).collect()
 }
 
 impl Receipt {
     /// What is confirmed is answered so, even if its codes cannot be signed.
     pub(crate) async fn signed(receipt: tickets::Receipt, till: &tickets::Till) -> Self {
         let codes = till.sign(&receipt).await.unwrap_or_default();
+        Self { codes: codes.into_iter().map(Into::into).collect(), ..Self::unsigned(receipt) }
+    }
+
+    pub(crate) fn unsigned(receipt: tickets::Receipt) -> Self {
         Self {
             total: receipt.total().0,
             sale: receipt.sale,
-            sold: lines(receipt.sold),
-            ended: lines(receipt.ended),
-            codes: codes.into_iter().map(Into::into).collect(),
+            sold: lines(receipt.sold, receipt.sold_charges),
+            ended: lines(receipt.ended, receipt.ended_charges),
+            codes: Vec::new(),
+            tip: receipt.breakdown.tip().0,
+            discount: receipt.discount.0,
+            tax: receipt.breakdown.tax().0,
+            taxes: taxes(&receipt.breakdown.taxes),
+            currency: receipt.breakdown.currency,
+            tenders: tendered(receipt.breakdown.tenders),
         }
     }
 }
@@ -244,13 +319,16 @@ impl From<tickets::Order> for Order {
             HashMap::from_iter(details.cloned().unwrap_or_default())
         };
         let holders = Vec::from_iter(order.holders().into_iter().map(|holder| holder.map(details)));
+        let charges = order.charges();
         Self {
+            discount: order.discount.0,
+            currency: order.currency,
             sale: order.sale,
             state,
             refusal,
             gate: order.gate,
             customer: order.customer.into_iter().collect(),
-            lines: lines(order.lines)
+            lines: lines(order.lines, charges)
                 .into_iter()
                 .zip(holders)
                 .map(|(line, holder)| Line { holder, ..line })
@@ -270,9 +348,15 @@ impl From<tickets::Takings> for Takings {
             taken: sum.taken.0,
             paid_out: sum.paid_out.0,
             total: sum.total().0,
+            tips: sum.tips.0,
+            drawer: sum.drawer().0,
         };
         Self {
             total: takings.total().0,
+            currency: takings.currency,
+            tips: takings.tips().0,
+            tax: takings.tax().0,
+            taxes: taxes(&takings.taxes),
             unreadable: signed(takings.unreadable),
             sums: takings.sums.into_iter().map(sum).collect(),
         }

@@ -1,4 +1,4 @@
-//! The routes for what follows a sale: searches, transfers, voids and erasures.
+//! The routes for what follows a sale: searches, transfers, voids, corrections and erasures.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -43,6 +43,17 @@ pub(super) async fn void(State(gateway): State<Arc<Gateway>>, request: Request) 
         .commands
         .void(sale, |transaction, receipt| attempt.record(transaction, show::refunded(receipt)));
     gateway.once.answer(&attempt, voiding).await
+}
+
+pub(super) async fn correct(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let (attempt, correct) = keyed(&gateway, "correct", request).await?;
+    let correcting = gateway
+        .commands
+        .correct(correct, |transaction, corrected| attempt.record(transaction, show::corrected(corrected)));
+    gateway.once.answer(&attempt, correcting).await
 }
 
 /// It takes no idempotency key. A repeat is harmless, and a key's row would keep a digest of the person's details.

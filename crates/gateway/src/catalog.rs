@@ -7,7 +7,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
 use futures::TryFutureExt;
-use seamline_api::request::{ItemName, ItemPage, ItemQuery};
+use seamline_api::request::{ItemName, ItemPage, ItemQuery, OneScope};
 use seamline_core::rights::StockChange;
 
 use super::Gateway;
@@ -35,6 +35,23 @@ pub(super) async fn set_item(
     let (attempt, change) = keyed(&gateway, "set_item", request).await?;
     let setting =
         gateway.commands.set_item(change, |transaction, answer| attempt.record(transaction, answer));
+    gateway.once.answer(&attempt, setting).await
+}
+
+pub(super) async fn currency(
+    State(gateway): State<Arc<Gateway>>,
+    query: Result<Query<OneScope>, QueryRejection>,
+) -> Answer {
+    Ok(Json(gateway.commands.currency(query?.0.scope).await?))
+}
+
+pub(super) async fn set_currency(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let (attempt, change) = keyed(&gateway, "set_currency", request).await?;
+    let setting =
+        gateway.commands.set_currency(change, |transaction, answer| attempt.record(transaction, answer));
     gateway.once.answer(&attempt, setting).await
 }
 

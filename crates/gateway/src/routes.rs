@@ -70,6 +70,7 @@ struct CodesQuery {
 struct TakingsQuery {
     site: Option<Scope>,
     day: Name,
+    by_currency: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -101,6 +102,7 @@ fn routes() -> Vec<Route> {
         route(Method::POST, "/v1/orders/search", after_sale::search),
         route(Method::POST, "/v1/transfers", after_sale::transfer),
         route(Method::POST, "/v1/voids", after_sale::void),
+        route(Method::POST, "/v1/corrections", after_sale::correct),
         route(Method::POST, "/v1/erasures", after_sale::erase),
         route(Method::GET, "/v1/takings", takings),
         route(Method::GET, "/v1/stock", stock),
@@ -109,6 +111,8 @@ fn routes() -> Vec<Route> {
         route(Method::GET, "/v1/items", catalog::items),
         route(Method::POST, "/v1/items", catalog::set_item),
         route(Method::POST, "/v1/items/deletions", catalog::delete_item),
+        route(Method::GET, "/v1/currency", catalog::currency),
+        route(Method::POST, "/v1/currency", catalog::set_currency),
         route(Method::GET, "/v1/seats", catalog::seat_map),
         route(Method::POST, "/v1/commits", commit),
         route(Method::GET, "/v1/rows", rows),
@@ -173,6 +177,7 @@ async fn sell(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<R
 async fn sell_once(gateway: Arc<Gateway>, sale: Keyed<Sell>) -> Result<Response, Problem> {
     let (attempt, sell) = sale.attempt(&gateway, "sell")?;
     check_sale(&sell)?;
+    check_writable(&gateway, &sell.edits)?;
     let selling = async {
         let answer = gateway
             .commands
@@ -204,6 +209,7 @@ pub(super) fn definite(answer: Value) -> Result<Value, Failure> {
 
 async fn refund(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
     let (attempt, refund): (_, Refund) = keyed(&gateway, "refund", request).await?;
+    check_writable(&gateway, &refund.edits)?;
     // As with any read, a page of the order fails by itself if it does not come.
     let refunding = gateway.commands.refund(refund, Duration::MAX, |transaction, receipt| {
         attempt.record(transaction, show::refunded(receipt))
@@ -232,9 +238,9 @@ async fn takings(
     State(gateway): State<Arc<Gateway>>,
     query: Result<Query<TakingsQuery>, QueryRejection>,
 ) -> Answer {
-    let Query(TakingsQuery { site, day }) = query?;
+    let Query(TakingsQuery { site, day, by_currency }) = query?;
     let site = Some(gateway.commands.scope(site));
-    Ok(Json(gateway.commands.takings(day, site).await?))
+    Ok(Json(gateway.commands.takings(day, site, by_currency).await?))
 }
 
 async fn stock(
@@ -277,9 +283,8 @@ fn check_no_key(in_body: Option<String>) -> Result<(), Problem> {
     }
 }
 
-async fn commit(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
-    let (attempt, Edits { edits }) = keyed(&gateway, "commit", request).await?;
-    for edit in &edits {
+pub(super) fn check_writable(gateway: &Gateway, edits: &[Edit]) -> Result<(), Problem> {
+    for edit in edits {
         let scope = gateway.commands.scope(edit.scope);
         let is_writable = |key: &str| {
             gateway.writable.iter().any(|shape| shape.covers(scope, key))
@@ -291,6 +296,12 @@ async fn commit(State(gateway): State<Arc<Gateway>>, request: Request) -> Result
             return Err(Failure::new(Code::Rejected, message).into());
         }
     }
+    Ok(())
+}
+
+async fn commit(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
+    let (attempt, Edits { edits }) = keyed(&gateway, "commit", request).await?;
+    check_writable(&gateway, &edits)?;
     let committing = async {
         let commit = gateway.commands.device.commit(|transaction| {
             gateway.commands.apply(transaction, &edits)?;

@@ -149,6 +149,9 @@ async fn create(catalog: &Catalog, device: &Device, dry_run: bool, reporter: &dy
     let bar = bar.with_message("checking");
     let show = |count| bar.set_position(count as u64);
     let checked = catalog.check(device, show).await.context("nothing was imported")?;
+    for (scope, currency) in &checked.new_currencies {
+        bar.suspend(|| say!(reporter, "{scope} has no currency, and takes that of its prices: {currency}."));
+    }
     if dry_run {
         return Ok(());
     }

@@ -13,6 +13,8 @@ use std::time::Duration;
 use seamline_core::rights::catalog_prefix_of;
 use seamline_device::{Entry, Error as DeviceError, Refused, Reserve, View};
 
+use crate::catalog::{Quote, held_currency};
+use crate::payments::{Bill, check_format};
 use crate::standing::sold_as;
 use crate::till::check_customer;
 use crate::turns::Turn;
@@ -45,13 +47,16 @@ impl Till {
         }
         let limited = || sale.lines.iter().enumerate().filter(|(_, offer)| !offer.is_unlimited);
         let needs = Vec::from_iter(limited().map(|(_, offer)| offer.need.clone()));
+        let home = self.device.home();
         let read = |view: &View<'_>, was_restored| {
-            matches!(sold_as(view, &name, ""), Ok(None))
-                .then(|| Some((listing_rows(view, &sale.lines).ok()?, was_restored)))?
+            matches!(sold_as(view, &name, ""), Ok(None)).then(|| {
+                Some((listing_rows(view, &sale.lines).ok()?, held_currency(view, home).ok()?, was_restored))
+            })?
         };
         let (refused, found) = self.device.refuse_by_lease(&needs, &name.to_string(), read)?;
-        let (rows, was_restored) = found?;
-        let is_well_formed = self.is_open_and_well_formed(sale, &rows).ok()?
+        let (rows, currency, was_restored) = found?;
+        let quote = Quote { currency: sale.currency.or(currency), has_discount: sale.discount.0 != 0 };
+        let is_well_formed = self.is_open_and_well_formed(sale, &rows, quote).ok()?
             && lasts.is_none_or(|lasts| Reserve::check_time(lasts).is_ok());
         (is_well_formed && (!was_restored || self.is_surely_not_forgotten(&name).ok()?)).then_some(())?;
         refused_names.add(&name);
@@ -59,20 +64,29 @@ impl Till {
     }
 
     /// Makes the checks that come before a sale's claims. Each line has the rows of its listing.
-    fn is_open_and_well_formed(&self, sale: &Sale, rows: &[Vec<Entry>]) -> Result<bool, Error> {
+    fn is_open_and_well_formed(
+        &self,
+        sale: &Sale,
+        rows: &[Vec<Entry>],
+        mut quote: Quote,
+    ) -> Result<bool, Error> {
         self.check_sites(&sale.name, &sale.gate)?;
         sale.drawer.check()?;
         check_customer(&sale.customer)?;
-        let mut offers = sale.lines.clone();
-        for (offer, rows) in offers.iter_mut().zip(rows) {
+        if !Bill::of(sale).is_empty() {
+            check_format(&self.device)?;
+        }
+        let mut sale = sale.clone();
+        for (offer, rows) in sale.lines.iter_mut().zip(rows) {
             let (listing, scope) = (Listing::read_all(rows).into_values().next(), offer.need.scope);
             let listing = listing.unwrap_or_default();
             if listing.closed == Some(true) {
                 return Ok(false);
             }
-            listing.complete(offer, |entry| self.catalog().role_has(scope, entry))?;
+            listing.complete(offer, &mut quote, |entry| self.catalog().role_has(scope, entry))?;
         }
-        sale::basket(&self.device, &offers, sale.wait).map(|_| true)
+        sale::basket(&self.device, &sale.lines, sale.wait)?;
+        sale.check_payment().map(|()| true)
     }
 }
 

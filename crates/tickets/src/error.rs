@@ -141,6 +141,8 @@ pub enum Error {
     Search,
     #[error("sale {0} has already been refunded in full")]
     Refunded(SaleName),
+    #[error(transparent)]
+    Payment(#[from] crate::PaymentError),
 }
 
 impl From<Broken> for Error {

@@ -36,6 +36,7 @@ mod name;
 mod open;
 mod order_of_calls;
 mod party;
+mod payments;
 mod recall;
 mod reprints;
 mod reserve;
@@ -53,9 +54,9 @@ mod upgrade;
 mod void;
 
 pub use books::{
-    Account, Admission, Books, Broken, Customer, Ending, Endings, GateList, Landmark, Line, Listed, News,
-    Newsreader, Order, Paid, Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust,
-    Unlimited, Verdict, rows_around_line,
+    Account, Admission, Books, Broken, Charge, Customer, Ending, Endings, GateList, Landmark, Line, Listed,
+    News, Newsreader, Order, Paid, Parts, Payment, Purchase, Sample, Scan, Share, Sold, State, Taken, Ticket,
+    Trust, Unlimited, Verdict, rows_around_line,
 };
 pub use catalog::{Catalog, Listing, Seat, SeatState, Shelved};
 pub use code::{BadCode, Code, Pass, sale_of_code};
@@ -66,10 +67,13 @@ pub use erase::{
 pub use error::Error;
 pub use gate::{Direction, Entered, Gate, Scanned};
 pub use lost::lost_sales;
-pub use money::Money;
+pub use money::{Amounts, Money};
 pub use name::{InvalidName, Name, SaleName, TAG_BYTES};
 pub use open::OpenOrder;
 pub use order_of_calls::{CallOrder, Subject, before_acting};
+pub use payments::{
+    Breakdown, Corrected, Correction, Currency, PaymentError, Tax, TaxRate, Tender, Tendered,
+};
 pub use reserve::{Confirmation, Reservation};
 pub use roster::Roster;
 pub use sale::{Answer, Offer, Receipt, Refund, Sale, Settled, Upgrade};
@@ -81,5 +85,5 @@ pub use till::{ORDERS_INTERVAL, Till};
 pub use transfer::Transfer;
 
 /// What a server works out for tills, so that takings and searches need not fetch a whole book.
-pub const SUMMARIES: [seamline_core::summary::Summary; 3] =
-    [takings::TAKINGS, search::CUSTOMERS, recall::SALES_OF_TILL];
+pub const SUMMARIES: [seamline_core::summary::Summary; 4] =
+    [takings::TAKINGS, takings::TAKINGS_OF_FORMAT_35, search::CUSTOMERS, recall::SALES_OF_TILL];

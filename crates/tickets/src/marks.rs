@@ -46,7 +46,7 @@ impl Marks {
         for (index, sold) in basket.into_iter().map(|line| &line.detail).enumerate() {
             let item = sold.item().map(|(scope, item)| (scope, composed(item)));
             marks.insert(mark((index, "item", item, sold.count())));
-            marks.insert(mark((index, "price", sold.price)));
+            marks.insert(mark((index, "price", sold.full_price())));
             marks.insert(mark((index, "admits", sold.admits)));
             marks.insert(mark((index, "days", BTreeSet::from_iter(sold.days_at(gate)))));
             marks.extend(sold.seats().iter().map(|seat| mark((index, "seat", composed(seat)))));

@@ -1,9 +1,13 @@
 //! Money is a whole number of the currency's smallest unit.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::iter::Sum;
 use std::ops::{Add, Neg, Sub};
 
 use serde::{Deserialize, Serialize};
+
+use crate::Currency;
 
 /// An amount in pence, cents or the like. Positive amounts are paid by the customer.
 ///
@@ -29,6 +33,33 @@ impl Money {
     /// So many parts of a whole, rounded towards zero. It is never more than all.
     pub(crate) fn part(self, parts: u64, whole: u64) -> Self {
         Self((i128::from(self.0) * i128::from(parts.min(whole)) / i128::from(whole.max(1))) as i64)
+    }
+}
+
+/// Amounts in any currencies, each added up by itself.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Amounts(pub BTreeMap<Option<Currency>, Money>);
+
+impl FromIterator<(Option<Currency>, Money)> for Amounts {
+    fn from_iter<I: IntoIterator<Item = (Option<Currency>, Money)>>(amounts: I) -> Self {
+        let mut sums = BTreeMap::<_, Money>::new();
+        for (currency, amount) in amounts {
+            let sum = sums.entry(currency).or_default();
+            *sum = *sum + amount;
+        }
+        Self(sums)
+    }
+}
+
+/// As in `4500 EUR and 300 GBP`.
+impl fmt::Display for Amounts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let each = self.0.iter().map(|(currency, Money(amount))| match currency {
+            Some(currency) => format!("{amount} {currency}"),
+            None => amount.to_string(),
+        });
+        formatter
+            .write_str(&each.reduce(|all, next| format!("{all} and {next}")).unwrap_or_else(|| "0".into()))
     }
 }
 

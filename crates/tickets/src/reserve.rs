@@ -13,16 +13,18 @@ use seamline_device::{Error as DeviceError, Refused, Reserve, Transaction};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::books::Intent;
 use crate::books::row::{self, Nested};
+use crate::books::{Intent, Pricing};
 use crate::catalog::completed;
 use crate::marks::Marks;
+use crate::payments::{Bill, check_format};
 use crate::standing::{Purpose, Standing, repeat_memo, reserved_memos};
 use crate::till::{check_customer, memo_name, write_sale};
 use crate::turns::Turn;
 use crate::void::Counterfoil;
 use crate::{
-    Customer, Doubt, Error, Line, Money, Offer, Purchase, Receipt, Sale, SaleName, Till, before_acting,
+    Charge, Currency, Customer, Doubt, Error, Line, Money, Offer, Purchase, Receipt, Sale, SaleName, Tender,
+    Till, before_acting,
 };
 
 /// Before the name of a sale's memo, this makes that of its receipt's.
@@ -38,6 +40,14 @@ pub struct Reservation {
     pub sale: SaleName,
     /// The lines that it will have.
     pub lines: Vec<Line<Purchase>>,
+    /// What each of those comes to.
+    pub charges: Vec<Charge>,
+    /// What is taken off the whole basket. The charges have it in them.
+    pub discount: Money,
+    /// What to charge beyond the total, unless the confirmation says otherwise.
+    pub tip: Money,
+    /// What to charge in.
+    pub currency: Option<Currency>,
     /// When it ends by itself, in milliseconds since 1970 by the till's clock.
     pub expires_ms: u64,
 }
@@ -51,9 +61,13 @@ pub struct Confirmation {
     pub cashier: Option<String>,
     /// How it is paid, such as in cash after a card was declined.
     pub tender: Option<String>,
+    /// The same for several tenders. If there are none, and no `tender`, the reservation's stay.
+    pub tenders: Vec<Tender>,
+    /// What the customer pays beyond the total.
+    pub tip: Option<Money>,
 }
 
-/// What the device keeps with the units.
+/// What the device keeps with the units. The intent's bill follows it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Kept {
     intent: Nested<Intent>,
@@ -110,14 +124,14 @@ impl Till {
             let (Nested(intent), mut with_listings) = (&kept.intent, None);
             let reserve = Reserve {
                 name: name.to_string(),
-                intent: row::encode(&kept).into(),
+                intent: row::encode(&(&kept, &intent.bill)).into(),
                 lasts: lasts.unwrap_or(LASTS_DEFAULT),
             };
             let memo = Some((memos.as_str(), memo.as_str()));
             let reserving =
                 self.device.reserve_with_memo(basket.clone(), reserve, memo, |transaction, spends| {
                     let completed = completed(transaction, intent, &spends)?;
-                    if row::encode(&completed) != row::encode(intent) {
+                    if completed.encode() != intent.encode() {
                         with_listings = Some(completed);
                         return Err(DeviceError::Busy.into());
                     }
@@ -154,7 +168,7 @@ impl Till {
     pub async fn confirm_with(
         &self,
         sale: &SaleName,
-        Confirmation { customer, cashier, tender }: Confirmation,
+        Confirmation { customer, cashier, tender, tenders, tip }: Confirmation,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), DeviceError>,
     ) -> Result<Receipt, Error> {
         self.check_reserved_at_home(sale)?;
@@ -163,7 +177,7 @@ impl Till {
         if let Some(earlier) = earlier.map_err(|_| unsaved(sale))? {
             drop(turn);
             self.device.all_saved().await.map_err(|_| unsaved(sale))?;
-            return Ok(earlier.into_receipt());
+            return earlier.into_receipt();
         }
         let name = sale.unstamped().to_string();
         let live = self.live_intent(sale)?;
@@ -175,6 +189,9 @@ impl Till {
             drop(turn);
             return Err(Error::NameInUse(first_try));
         }
+        if live.is_some() && (!tenders.is_empty() || tip.is_some_and(|tip| tip.0 != 0)) {
+            check_format(&self.device)?;
+        }
         let fresh = live.as_ref().map(|intent| self.fresh_memo(&intent.sale)).transpose()?.flatten();
         let commit = self.device.spend_reserved(&name, |transaction, reserved| {
             drop(turn);
@@ -183,13 +200,17 @@ impl Till {
                 intent_for(reserved, sale)?.ok_or_else(|| DeviceError::NoReservation(sale.to_string()))?;
             intent.customer = customer.unwrap_or(intent.customer);
             intent.drawer.cashier = cashier.unwrap_or(intent.drawer.cashier);
-            intent.drawer.tender = tender.unwrap_or(intent.drawer.tender);
-            intent.drawer.check()?;
+            if tender.is_some() || !tenders.is_empty() {
+                intent.drawer.tender = tender.unwrap_or_default();
+                intent.bill.tenders = tenders;
+            }
+            intent.bill.tip = tip.unwrap_or(intent.bill.tip);
+            intent.bill.paying(&intent.drawer).check()?;
             check_customer(&intent.customer)?;
             let receipt = self.book(transaction, &intent, reserved.spends.clone())?;
-            let counterfoil = Counterfoil::new(&receipt, &intent.drawer);
+            let counterfoil = Counterfoil::new(&receipt, &intent);
             counterfoil.keep_unless_overtaken(transaction);
-            transaction.memo_with(&receipt_memo(&receipt.sale), &counterfoil);
+            counterfoil.keep_as(transaction, &receipt_memo(&receipt.sale));
             also(transaction, &receipt)?;
             Ok(receipt)
         });
@@ -315,17 +336,26 @@ fn of_sales(all: &[seamline_device::Reservation]) -> Vec<Reservation> {
 }
 
 impl Reservation {
-    /// What to charge.
+    /// What to charge, besides any tip.
     pub fn total(&self) -> Money {
-        self.lines.iter().map(|line| line.detail.cost()).sum()
+        self.charges.iter().map(|charge| charge.total).sum()
     }
 
     fn of(reserved: &seamline_device::Reservation) -> Result<(Self, Kept), DeviceError> {
-        let kept: Kept = row::decode(&reserved.intent)?;
-        let (Nested(intent), mut spends) = (&kept.intent, reserved.spends.iter().cloned());
-        let purchases = intent.lines.iter().map(|Nested(terms)| terms.purchase(&mut spends, None));
-        let lines = Line::basket(purchases.map(|purchase| (purchase.count(), purchase)));
-        Ok((Self { sale: intent.sale.clone(), lines, expires_ms: reserved.expires_ms }, kept))
+        let kept = Kept::of(reserved)?;
+        let Nested(intent) = &kept.intent;
+        let Bill { discount, tip, currency, .. } = intent.bill;
+        let lines = intent.basket(reserved.spends.iter().cloned());
+        let (sale, charges) = (intent.sale.clone(), Pricing::of_basket(&lines));
+        Ok((Self { sale, lines, charges, discount, tip, currency, expires_ms: reserved.expires_ms }, kept))
+    }
+}
+
+impl Kept {
+    fn of(reserved: &seamline_device::Reservation) -> Result<Self, DeviceError> {
+        let (mut kept, bill): (Self, _) = row::decode_with_rest(&reserved.intent)?;
+        kept.intent.0.bill = bill;
+        Ok(kept)
     }
 }
 
@@ -334,7 +364,7 @@ fn intent_for(
     reserved: &seamline_device::Reservation,
     sale: &SaleName,
 ) -> Result<Option<Intent>, DeviceError> {
-    let Kept { intent: Nested(intent), .. } = row::decode(&reserved.intent)?;
+    let Nested(intent) = Kept::of(reserved)?.intent;
     Ok((!sale.id.is_stamped() || intent.sale == *sale).then_some(intent))
 }
 
@@ -348,8 +378,10 @@ fn receipt_memo(sale: &SaleName) -> String {
 
 fn digest(sale: &Sale) -> [u8; 32] {
     let lines =
-        Vec::from_iter(sale.lines.iter().map(|Offer { need, price, admits, days, is_unlimited }| {
+        Vec::from_iter(sale.lines.iter().map(|Offer { need, price, admits, days, is_unlimited, .. }| {
             (need, price, admits, days, is_unlimited)
         }));
-    Sha256::digest(codec::encode(&(lines, &sale.gate, &sale.customer, &sale.drawer))).into()
+    let asked = codec::encode(&(lines, &sale.gate, &sale.customer, &sale.drawer));
+    // An empty bill takes no bytes, so a reservation from format 35 is still known by its repeat.
+    Sha256::digest([asked, row::encode(&Bill::of(sale))].concat()).into()
 }

@@ -6,8 +6,12 @@ use std::time::Duration;
 use seamline_core::rights::{Refusal, Want};
 use seamline_device::{Basket, Device, Dot, Need, Refused};
 
-use crate::books::Terms;
-use crate::{Customer, Drawer, Error, GateList, Line, Money, Name, Purchase, SaleName, Unlimited};
+use crate::books::{Pricing, Terms};
+use crate::payments::{Bill, Paying, Told};
+use crate::{
+    Breakdown, Charge, Currency, Customer, Drawer, Error, GateList, Line, Money, Name, PaymentError,
+    Purchase, SaleName, TaxRate, Tender, Unlimited,
+};
 
 pub(crate) const LINES_MAX: usize = 256;
 /// Each day is a row in the sale's group.
@@ -19,8 +23,8 @@ pub(crate) const ITEM_BYTES_MAX: usize = 128;
 pub struct Offer {
     /// The units.
     pub need: Need,
-    /// The price of each. The role must allow one that is not the catalog's. A discount or a returned deposit is a line
-    /// with no stock limit and a negative price.
+    /// The price of each. The role must allow one that is not the catalog's. A returned deposit is a line with no stock
+    /// limit and a negative price.
     pub price: Option<Money>,
     /// Whether they let their holder in at the gates. By default seats and lines with days do, and the rest do not.
     pub admits: Option<bool>,
@@ -28,6 +32,10 @@ pub struct Offer {
     pub days: Vec<Name>,
     /// Whether the item has no stock limit. It then needs no rights and no entry in the catalog.
     pub is_unlimited: bool,
+    /// What to take off the price of each. It needs the same of the role as another price does.
+    pub discount: Money,
+    /// The rate of the tax that the price includes.
+    pub tax_rate: Option<TaxRate>,
 }
 
 /// A basket to sell. It has one outcome, even if its items belong to several seams.
@@ -47,6 +55,14 @@ pub struct Sale {
     pub may_pend: bool,
     /// The cashier and the tender.
     pub drawer: Drawer,
+    /// In place of the drawer's one tender. They add up to the total and the tip.
+    pub tenders: Vec<Tender>,
+    /// What the customer pays beyond the total. It is on the last of the tenders.
+    pub tip: Money,
+    /// What to take off the whole basket. The lines share it in proportion to their costs.
+    pub discount: Money,
+    /// By default the site's, or else that of the lines' listings.
+    pub currency: Option<Currency>,
 }
 
 /// What to give back of an order. By default, all that is valid.
@@ -58,6 +74,8 @@ pub struct Refund {
     pub places: Option<Vec<u64>>,
     /// The cashier and the tender.
     pub drawer: Drawer,
+    /// In place of the drawer's one tender. They add up to what is paid back.
+    pub tenders: Vec<Tender>,
     /// The trading day on which it is paid, if not that of the sale.
     pub day: Option<Name>,
 }
@@ -85,6 +103,7 @@ pub struct Upgrade {
 /// The answer at the till.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[must_use]
+#[allow(clippy::large_enum_variant, reason = "nearly every answer is the large one")]
 pub enum Answer {
     /// Sold and saved. This is never revoked.
     Confirmed(Receipt),
@@ -108,12 +127,19 @@ pub struct Receipt {
     pub sold: Vec<Line<Purchase>>,
     /// The lines that it ended, each with just the places and units that it did.
     pub ended: Vec<Line<Purchase>>,
-    /// What the discounts on those lines' places add to the total.
-    pub(crate) discounts: Money,
+    /// What each of the lines that it sold comes to.
+    pub sold_charges: Vec<Charge>,
+    /// What each of the lines that it ended is credited with.
+    pub ended_charges: Vec<Charge>,
+    /// What a sale took off the whole basket. The charges have it in them.
+    pub discount: Money,
+    /// The payment's currency, tenders, tip and tax. It is empty for a transfer.
+    pub breakdown: Breakdown,
 }
 
 /// The end of a pending sale.
 #[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "nearly every end is the large one")]
 pub enum Settled {
     /// It went through.
     Confirmed(Receipt),
@@ -129,7 +155,15 @@ impl Offer {
 
     /// Units on the catalog's terms.
     pub fn listed(need: Need) -> Self {
-        Self { need, price: None, admits: None, days: Vec::new(), is_unlimited: false }
+        Self {
+            need,
+            price: None,
+            admits: None,
+            days: Vec::new(),
+            is_unlimited: false,
+            discount: Money(0),
+            tax_rate: None,
+        }
     }
 
     /// A counted item that admits, such as a day pass.
@@ -151,7 +185,7 @@ impl Offer {
         let Need { scope, item, want } = &self.need;
         let unlimited =
             self.is_unlimited.then(|| Unlimited { scope: *scope, item: item.clone(), count: want.count() });
-        let price = self.price.ok_or_else(|| Error::NoPrice(item.clone()))?;
+        let price = self.price.ok_or_else(|| Error::NoPrice(item.clone()))? - self.discount;
         Ok(Terms { price, admits: self.admits, days: self.days.clone(), unlimited, is_listed: None })
     }
 
@@ -159,6 +193,10 @@ impl Offer {
         let price = self.price.unwrap_or_default();
         let can_pay_out = self.is_unlimited && !self.admits.unwrap_or(!self.days.is_empty());
         (price.0 >= 0 || can_pay_out) && price.times(self.need.want.count()).is_a_line_cost()
+    }
+
+    fn has_a_possible_discount(&self) -> bool {
+        (Money(0)..=self.price.unwrap_or_default().max(Money(0))).contains(&self.discount)
     }
 
     /// No seam sees a line with no stock limit, so the till makes the checks that one would.
@@ -184,15 +222,50 @@ impl Sale {
             wait: None,
             may_pend: false,
             drawer: Drawer::default(),
+            tenders: Vec::new(),
+            tip: Money(0),
+            discount: Money(0),
+            currency: None,
         }
     }
 }
 
 impl Receipt {
-    /// What the customer pays, or if negative is paid. An ended line counts for its share of what the sale took, and not its price.
+    /// What the customer pays besides any tip, or if negative is paid. An ended line counts for its share of what the sale took.
     pub fn total(&self) -> Money {
-        let cost = |lines: &[Line<Purchase>]| lines.iter().map(|line| line.detail.cost()).sum::<Money>();
-        cost(&self.sold) - cost(&self.ended) + self.discounts
+        self.charged().map(|(_, charge)| charge.total).sum()
+    }
+
+    /// That of a group which has sold and ended nothing.
+    pub(crate) fn empty(sale: SaleName, gate: GateList, group: Dot) -> Self {
+        let (sold, ended, sold_charges, ended_charges, discount, breakdown) = Default::default();
+        Self { sale, gate, group, sold, ended, sold_charges, ended_charges, discount, breakdown }
+    }
+
+    /// Makes an empty one that of a sale.
+    pub(crate) fn of_basket(
+        self,
+        sold: Vec<Line<Purchase>>,
+        bill: &Bill,
+        drawer: &Drawer,
+    ) -> Result<Self, PaymentError> {
+        let sold_charges = Pricing::of_basket(&sold);
+        Self { sold, sold_charges, discount: bill.discount, ..self }.paid(bill.currency, bill.paying(drawer))
+    }
+
+    /// Gives one that has its lines the payment for them.
+    pub(crate) fn paid(self, currency: Option<Currency>, paying: Paying<'_>) -> Result<Self, PaymentError> {
+        let (taxes, tenders) = (Charge::taxes(self.charged()), paying.split(self.total())?);
+        Ok(Self { breakdown: Breakdown { currency, taxes, tenders, correction: None }, ..self })
+    }
+
+    pub(crate) fn told(&self, drawer: &Drawer) -> Told {
+        Told::new(self.total(), drawer, self.breakdown.clone())
+    }
+
+    fn charged(&self) -> impl Iterator<Item = (&Line<Purchase>, Charge)> {
+        let ended = self.ended.iter().zip(self.ended_charges.iter().map(|charge| charge.paid_back()));
+        self.sold.iter().zip(self.sold_charges.iter().copied()).chain(ended)
     }
 }
 
@@ -206,6 +279,9 @@ pub(crate) fn basket(device: &Device, offers: &[Offer], wait: Option<Duration>) 
     }
     if !offers.iter().all(Offer::has_a_possible_price) {
         return Err(Error::Price);
+    }
+    if !offers.iter().all(Offer::has_a_possible_discount) {
+        return Err(PaymentError::LineDiscount.into());
     }
     if offers.iter().map(|offer| offer.need.want.count()).fold(0, u64::saturating_add) > PLACES_MAX {
         return Err(seamline_device::Error::InvalidArgument(format!(

@@ -8,7 +8,7 @@ use crate::code::check_signer;
 use crate::dates::date_of_row;
 use crate::open::valid_places;
 use crate::till::{check_customer, check_line_unused};
-use crate::{Customer, Drawer, Error, Line, Name, OpenOrder, Order, Purchase, Receipt, Till};
+use crate::{Customer, Error, Line, Name, OpenOrder, Order, Purchase, Receipt, Till};
 
 /// Whoever lists one sale's endings settles its transfers, and bounds that work. See `books::crossings`.
 pub(crate) const TRANSFERS_MAX: usize = 500;
@@ -63,13 +63,7 @@ impl Till {
             let (line, places) = transfer.chosen(&order)?;
             let [line_stamp, stamp] = [(); 2].map(|()| stamp(author.device, transaction));
             let id = transfer.new_line.as_ref().map(|id| id.stamped(&line_stamp)).unwrap_or(line_stamp);
-            let mut books = Writer {
-                transaction,
-                author,
-                sale: &order.sale,
-                gate: &order.gate,
-                drawer: &Drawer::default(),
-            };
+            let mut books = Writer { transaction, author, sale: &order.sale, gate: &order.gate };
             let receipt = books.transfer(
                 &order,
                 (line, line.heir(id, &places)),

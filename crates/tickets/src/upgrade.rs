@@ -5,11 +5,21 @@
 
 use seamline_core::Units;
 use seamline_core::rights::Want;
+use seamline_device::Device;
 
 use crate::open::valid_places;
-use crate::{Error, GateList, Line, Name, Offer, Order, Purchase, Upgrade};
+use crate::payments::{Paying, PriceNote, check_format};
+use crate::{Error, GateList, Line, Money, Name, Offer, Order, Purchase, Tender, Upgrade};
 
 impl Upgrade {
+    /// Checks how it is to be paid, as far as that does not depend on the order.
+    pub(crate) fn check(&self, device: &Device, tenders: &[Tender]) -> Result<(), Error> {
+        if !tenders.is_empty() || !PriceNote::of_offer(&self.to).is_empty() {
+            check_format(device)?;
+        }
+        Paying { drawer: &self.drawer, tenders, tip: Money(0) }.check()
+    }
+
     /// The line and the places that end. `line` stands in for [`Self::line`], so that a second look finds the same line.
     /// `asked` is the offer before the catalog completed it.
     pub(crate) fn replaced<'a>(

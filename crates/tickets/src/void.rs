@@ -1,28 +1,28 @@
 //! Voiding the sale that a till has just made, as when the wrong button was pressed.
 //!
-//! A void is a refund of the whole sale, from the same drawer. A till need not watch its orders for that, since it keeps a
+//! A void is a refund of the whole sale, to the tenders that took it and with its tip. A till need not watch its orders for that, since it keeps a
 //! memo of its last receipt. Whatever else the till does to that sale ends the memo, so it never pays for a line twice.
 //! So does any change that the till is shown. A memo from before a restore proves nothing, and the order must be read.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::{Dot, HolderId, Units};
+use seamline_core::{Dot, HolderId};
 use seamline_device::{Bar, Device, Entry, Error as DeviceError, Lookout, Shape, Transaction, View};
 use serde::{Deserialize, Serialize};
 
-use crate::books::Book;
 use crate::books::hints::tell_gates;
 use crate::books::row::{self, Nested};
-use crate::books::write::stamp;
+use crate::books::write::{Exchange, Writer, stamp};
+use crate::books::{Book, Intent};
 use crate::later_rows::LaterRows;
 use crate::open::{held_rows, hinted_endings, once_saved};
 use crate::order_of_calls::{asking, note_sale};
-use crate::till::{memo_name, write_refund};
+use crate::payments::{Bill, Paying, Told};
+use crate::till::memo_name;
 use crate::turns::Turn;
 use crate::{
-    Customer, Drawer, Error, GateList, Landmark, Line, Money, News, OpenOrder, Order, Purchase, Receipt,
-    Refund, SaleName, State, Till,
+    Drawer, Error, GateList, Landmark, Line, News, OpenOrder, Order, Purchase, Receipt, SaleName, Tendered,
+    Till,
 };
 
 /// Has a till remember a change to its last sale, whichever part of its app was shown that.
@@ -47,10 +47,16 @@ pub(crate) struct Counterfoil {
     drawer: Drawer,
     /// Whether this till has since refunded, upgraded, transferred or voided any of it.
     is_changed: bool,
+    /// It follows the rest in the memo.
+    #[serde(skip)]
+    bill: Bill,
 }
 
 impl Counterfoil {
-    pub fn new(Receipt { sale, gate, group, sold, .. }: &Receipt, drawer: &Drawer) -> Self {
+    pub fn new(
+        Receipt { sale, gate, group, sold, .. }: &Receipt,
+        Intent { drawer, bill, .. }: &Intent,
+    ) -> Self {
         let basket = sold.iter().map(|line| Nested(line.detail.clone())).collect();
         Self {
             sale: sale.clone(),
@@ -59,12 +65,18 @@ impl Counterfoil {
             basket,
             drawer: drawer.clone(),
             is_changed: false,
+            bill: bill.with_notes_of(sold),
         }
     }
 
     /// The first whose memo's name has a prefix.
     pub fn read(view: &View<'_>, prefix: &str) -> Result<Option<Self>, DeviceError> {
-        Ok(view.memos(prefix, 1)?.pop().map(|(_, value)| row::decode(&value)).transpose()?)
+        let memo = view.memos(prefix, 1)?.pop().map(|(_, value)| row::decode_with_rest(&value));
+        Ok(memo.transpose()?.map(|(counterfoil, bill)| Self { bill, ..counterfoil }))
+    }
+
+    pub fn keep_as(&self, transaction: &mut Transaction<'_>, memo: &str) {
+        transaction.memo_with(memo, &(self, &self.bill));
     }
 
     /// For a sale that is being made.
@@ -75,7 +87,7 @@ impl Counterfoil {
     }
 
     fn keep_as_last(&self, transaction: &mut Transaction<'_>) {
-        transaction.memo_with(LAST_SALE_MEMO, self);
+        self.keep_as(transaction, LAST_SALE_MEMO);
     }
 
     /// For a pending sale that is now confirmed. It must not displace one that the till has made since.
@@ -90,21 +102,20 @@ impl Counterfoil {
         self.basket.iter().flat_map(|Nested(line)| &line.spends).any(|spend| spend.grant.holder == holder)
     }
 
-    pub fn into_receipt(self) -> Receipt {
-        let sold = Line::basket(self.basket.into_iter().map(|Nested(purchase)| (purchase.count(), purchase)));
-        Receipt {
-            sale: self.sale,
-            gate: self.gate,
-            group: self.group,
-            sold,
-            ended: Vec::new(),
-            discounts: Money(0),
-        }
+    pub fn into_receipt(self) -> Result<Receipt, Error> {
+        let sold = self.lines();
+        Ok(Receipt::empty(self.sale, self.gate, self.group).of_basket(sold, &self.bill, &self.drawer)?)
+    }
+
+    fn lines(&self) -> Vec<Line<Purchase>> {
+        let mut basket = Vec::from_iter(self.basket.iter().map(|Nested(purchase)| purchase.clone()));
+        self.bill.note(&mut basket);
+        Line::basket(basket.into_iter().map(|purchase| (purchase.count(), purchase)))
     }
 }
 
 impl Till {
-    /// Refunds the whole of this till's last sale, to the cashier and tender that took it. It needs no network,
+    /// Refunds the whole of this till's last sale, and its tip, to the cashier and tenders that took it. It needs no network,
     /// unless the till was restored or salvaged after that sale.
     ///
     /// The sale must be named, so that a second tap voids no other. The role needs `refund`, or `$void/` under `sell`.
@@ -125,32 +136,28 @@ impl Till {
         let commit = self.device.transact(|transaction| {
             // It was the last sale when the void was asked for, whatever has been sold since.
             let last = unchanged(transaction, last, sale)?;
-            let refund = Refund { drawer: last.drawer.clone(), ..Refund::default() };
-            let Receipt { sale, gate, sold: lines, .. } = last.into_receipt();
-            if open
-                .as_ref()
-                .map(|open| open.read(transaction))
-                .transpose()?
-                .is_some_and(|now| now.lines != lines)
-            {
-                return Err(Error::ChangedSinceSale(sale));
+            let order = Order::as_sold(last.sale.clone(), last.gate.clone(), last.lines(), &last.bill);
+            let now = open.as_ref().map(|open| open.read(transaction)).transpose()?;
+            if now.is_some_and(|now| now.lines != order.lines) {
+                return Err(Error::ChangedSinceSale(order.sale));
             }
-            let (state, customer) = (State::Confirmed, Customer::new());
-            let order = Order {
-                sale,
-                state,
-                gate,
-                customer,
-                lines,
-                notes: BTreeMap::new(),
-                transfers: BTreeMap::new(),
-                refunded_at_price: Units::default(),
-            };
             if !hinted_endings(&self.device, &order.sale, &order.gate_lists()).is_empty() {
                 return Err(Error::ChangedSinceSale(order.sale));
             }
-            let stamp = stamp(author.device, transaction);
-            let receipt = write_refund(transaction, author, &order, &refund, stamp)?;
+            let (_, Told { drawer, breakdown, .. }) = Told::of_sale(transaction, &order.sale)?;
+            let tenders = Vec::from_iter(breakdown.tenders.iter().map(Tendered::again));
+            let refund = Exchange {
+                order: &order,
+                ended: order.lines.iter().map(|line| (line, line.places.clone())).collect(),
+                sold: None,
+                paying: Paying { drawer: &drawer, tenders: &tenders, tip: -breakdown.tip() },
+                day: None,
+                stamp: stamp(author.device, transaction),
+                entries_seen: &[],
+            };
+            let receipt =
+                Writer { transaction, author, sale: &order.sale, gate: &order.gate }.exchange(refund)?;
+            Told::note_void(transaction, &order.sale);
             tell_gates(&self.device, transaction, &order.sale, &order.gate_lists());
             also(transaction, &receipt)?;
             Ok(receipt)

@@ -1,7 +1,10 @@
 /** What tills and gates are asked and answer. Money is a whole number of pence, cents or the like. */
 
 import type { ErrorCode } from "./errors.js";
+import type { Also, Breakdown, Tender } from "./payments-types.js";
 import type { Declined, Need, Refusal, Timeout, Units, Wait } from "./types.js";
+
+export type * from "./payments-types.js";
 
 /** An item's entry in the catalog. A field that is null or empty is left to each sale. */
 export interface Listing {
@@ -17,6 +20,10 @@ export interface Listing {
   closed: boolean;
   /** Whether it is lent to tills only for a sale, and never ahead of need. */
   on_demand: boolean;
+  /** The percentage of tax that the price includes. */
+  tax_rate: number | null;
+  /** That of the price. */
+  currency: string | null;
 }
 
 /** Fields that are left out stay as they are. */
@@ -38,6 +45,10 @@ export type Offer = Need & {
   days?: readonly string[];
   /** Whether the item has no stock limit, and so needs no rights. */
   unlimited?: boolean;
+  /** Off the price of each unit. The role must allow it, as it must another price. */
+  discount?: number;
+  /** The percentage of tax that the price includes. */
+  tax_rate?: number;
 };
 
 /** Whose takings a payment counts in. */
@@ -45,41 +56,50 @@ export interface Drawer {
   cashier?: string;
   /** Such as `cash` or `card`. */
   tender?: string;
+  /** In place of one `tender`. They add up to the total and any tip. */
+  tenders?: readonly Tender[];
 }
 
-export interface SellOptions extends Wait, Drawer {
+export interface SellOptions extends Wait, Drawer, Also {
+  /** Beyond the total. It is on the last of the tenders. */
+  tip?: number;
+  /** Off the whole basket. The lines share it in proportion to their costs. */
+  discount?: number;
+  /** By default the site's. */
+  currency?: string;
   /** Whether to sign a code for each person admitted. */
   codes?: boolean;
   customer?: Record<string, string>;
   /** Where and when it admits, if not at the sale's own site and on its own day. */
   gate_site?: string;
   gate_day?: string;
-  /** Whether to save it as pending if no seam can be asked, instead of refusing. */
+  /** Whether to save it as pending if no seam can be asked, instead of refusing. It cannot go with `also`. */
   pending?: boolean;
 }
 
-export interface ReserveOptions extends Omit<SellOptions, "codes" | "pending"> {
+export interface ReserveOptions extends Omit<SellOptions, "codes" | "pending" | "also"> {
   /** By default ten minutes, and at most a day. */
   lasts_ms?: number;
 }
 
 /** Each replaces what the reservation had. */
-export type ConfirmOptions = Pick<SellOptions, "codes" | "customer" | "cashier" | "tender">;
+export type ConfirmOptions = Pick<SellOptions, "codes" | "customer" | "cashier" | "tender" | "tenders" | "tip" | "also">;
 
 /** A basket whose units go to no other customer. Nothing of it is in the books. */
-export interface Reservation {
+export interface Reservation extends Omit<Breakdown, "tenders"> {
   outcome: "reserved";
   /** The whole name that the sale will have. */
   sale: string;
-  /** What to charge. */
+  /** What to charge, besides any tip. */
   total: number;
+  discount?: number;
   lines: Line[];
   /** When it ends by itself, as `Date.now()` counts on this device. */
   expires_ms: number;
 }
 
 /** By default a refund is of all that is valid. */
-export interface RefundOptions extends Timeout, Drawer {
+export interface RefundOptions extends Timeout, Drawer, Also {
   lines?: readonly string[];
   places?: readonly number[];
   /** The day whose takings it counts in. */
@@ -123,7 +143,13 @@ export interface Line {
   count: number;
   units: Units;
   seats: string[];
+  /** For one unit, before its `discount`. */
   price: number;
+  discount?: number;
+  /** What it came to after every discount. Refunding it pays that back. */
+  total: number;
+  tax_rate?: number;
+  tax?: number;
   admits: boolean;
   /** Each unit of a sale has a place, numbered from 1 through the basket. */
   places: Units;
@@ -158,13 +184,15 @@ export interface Code extends Pass {
 }
 
 /** Sold and saved. This is never revoked. */
-export interface Receipt {
+export interface Receipt extends Breakdown {
   outcome: "confirmed";
   /** Its whole name, with the till's stamp. */
   sale: string;
   group: string;
-  /** What to take from the customer. */
+  /** What to take from the customer, besides any tip. */
   total: number;
+  /** What was taken off the whole basket. */
+  discount?: number;
   lines: Line[];
   /** The line that an upgrade ended. */
   ended?: Line[];
@@ -182,7 +210,7 @@ export interface PendingSale {
 
 export type SaleSettled = Receipt | (Declined & { sale: string });
 
-export interface Refund {
+export interface Refund extends Breakdown {
   sale: string;
   group: string;
   /** What to pay the customer. */
@@ -200,14 +228,11 @@ export interface Order {
   customer: Record<string, string>;
   lines: (Line & Ending)[];
   notes: Record<string, string>;
+  /** What was taken off the whole basket. The lines' totals have it in them. */
+  discount?: number;
+  currency?: string;
   /** If it was asked for: for each day, the places that a gate has let in. */
   admitted?: Record<string, Units>;
-}
-
-export interface Takings {
-  total: number;
-  /** A sum for each till, cashier and tender. */
-  takings: { till: string; cashier: string; tender: string; payments: number; taken: number; paid_out: number; total: number }[];
 }
 
 export type Verdict = "admitted" | "duplicate" | "void" | "left" | "wrong_item";

@@ -7,6 +7,7 @@ import { type Native, WAIT_MAX_MS } from "./native.js";
 import { Handle } from "./queries.js";
 import type { Stream } from "./stream.js";
 import type * as tickets from "./tickets-types.js";
+import { editsOf } from "./transaction.js";
 import type { Refused, Timeout } from "./types.js";
 
 /** An id for a sale, a scan or a note that no other will have. */
@@ -57,8 +58,8 @@ export class Till {
   /** Sells all the offers or none, under a new name. If the name has been used, it throws `conflict` with that sale's `state`, and sells nothing more. */
   sell(sale: string, lines: readonly tickets.Offer[], options?: tickets.SellOptions & { pending?: false }): Promise<tickets.Receipt | Refused>;
   sell(sale: string, lines: readonly tickets.Offer[], options: tickets.SellOptions): Promise<tickets.Receipt | Refused | tickets.PendingSale>;
-  sell(sale: string, lines: readonly tickets.Offer[], options?: tickets.SellOptions): Promise<unknown> {
-    return this.#native.ask({ ...options, op: "sell", sale, lines });
+  async sell(sale: string, lines: readonly tickets.Offer[], options?: tickets.SellOptions): Promise<unknown> {
+    return this.#native.ask({ ...withEdits(options), op: "sell", sale, lines });
   }
 
   /**
@@ -74,8 +75,8 @@ export class Till {
    * `conflict` with the state `ended` or `lost`, or `rejected` because the till is revoked.
    * Keep it if the state is `confirmed`, and for now after `unavailable`, which says that the till cannot tell.
    */
-  confirm(sale: string, options?: tickets.ConfirmOptions): Promise<tickets.Receipt> {
-    return this.#native.ask({ ...options, op: "confirm", sale });
+  async confirm(sale: string, options?: tickets.ConfirmOptions): Promise<tickets.Receipt> {
+    return this.#native.ask({ ...withEdits(options), op: "confirm", sale });
   }
 
   /** Ends a reservation with no sale, and says whether there was one. If it was confirmed, it throws `conflict`. */
@@ -98,14 +99,34 @@ export class Till {
     return (await this.#native.ask<{ codes: tickets.Code[] }>({ ...options, op: "codes", sale })).codes;
   }
 
-  /** This till's own takings on a day, with no network. With `site`, all that site's, from a server. */
+  /** This till's own takings on a day, with no network. With `site`, all that site's, from a server. It throws if they name several currencies. */
   takings(day: string, options?: Timeout & { site?: string }): Promise<tickets.Takings> {
     return this.#native.ask({ ...options, op: "takings", day });
   }
 
+  /** The same for each currency, and for the payments that name none. */
+  async takingsByCurrency(day: string, options?: Timeout & { site?: string }): Promise<tickets.Takings[]> {
+    return (await this.#native.ask<{ currencies: tickets.Takings[] }>({ ...options, op: "takings", day, by_currency: true })).currencies;
+  }
+
+  /** Says how one of this till's sales was really paid. It needs no network, no unit moves, and a repeat changes nothing. */
+  correct(sale: string, payment: tickets.CorrectOptions): Promise<tickets.Corrected> {
+    return this.#native.ask({ ...payment, op: "correct", sale });
+  }
+
+  /** The currency of the home, or of a `scope`, if it has one. */
+  async currency(options?: Timeout & { scope?: string }): Promise<string | null> {
+    return (await this.#native.ask<{ currency: string | null }>({ ...options, op: "currency" })).currency;
+  }
+
+  /** Sets the currency that a scope's tills sell in. Prices keep theirs, and nothing is converted. */
+  async setCurrency(scope: string, currency: string): Promise<void> {
+    await this.#native.ask({ op: "set_currency", scope, currency });
+  }
+
   /** Refunds some lines or places of an order, or all of it. */
-  refund(sale: string, options?: tickets.RefundOptions): Promise<tickets.Refund> {
-    return this.#native.ask({ ...options, op: "refund", sale });
+  async refund(sale: string, options?: tickets.RefundOptions): Promise<tickets.Refund> {
+    return this.#native.ask({ ...withEdits(options), op: "refund", sale });
   }
 
   /**
@@ -121,7 +142,7 @@ export class Till {
     return this.#native.ask({ ...options, op: "transfer", sale, to });
   }
 
-  /** Refunds the whole of this till's last sale, to the tender that took it. It needs no network. */
+  /** Refunds the whole of this till's last sale and its tip, to the tenders that took it. It needs no network. */
   void(sale: string): Promise<tickets.Refund> {
     return this.#native.ask({ op: "void", sale });
   }
@@ -213,6 +234,10 @@ export class Gate {
   follow(): Stream<tickets.News> {
     return this.#native.follow({ op: "watch_gate", day: this.day });
   }
+}
+
+function withEdits({ also, ...options }: tickets.Also = {}): object {
+  return also === undefined ? options : { ...options, edits: editsOf(also) };
 }
 
 /** A watch has no timeout of its own. This ends the wait, and leaves the shape watched. */

@@ -1,6 +1,7 @@
 /** What a closure is given. Each works only inside that closure. */
 
-import { type Loan, toJson } from "./native.js";
+import { SeamlineError } from "./errors.js";
+import { type Loan, checkNotAsync, notLazy, toJson } from "./native.js";
 import { type AnyRows, type Key, type RawRow, Row, type Under, rowsOf } from "./rows.js";
 
 /** One state of all that the device holds. A read outside the held shapes throws `not_held`, so `undefined` means absent. */
@@ -136,4 +137,18 @@ export class Transaction<Rows = AnyRows> extends View<Rows> {
   memo(name: string): void {
     this.loan("memo", { name });
   }
+}
+
+/** The edits that a closure makes, as a request has them. */
+export function editsOf<Rows>(body: (edits: Edits<Rows>) => void): object[] {
+  const edits: object[] = [];
+  let isOver = false;
+  const collect = (edit: object) => {
+    if (isOver) throw new SeamlineError("misuse", "edits can be made only inside their closure");
+    edits.push(edit);
+  };
+  const value: unknown = body(new Edits(collect));
+  isOver = true;
+  checkNotAsync(notLazy(value));
+  return edits;
 }

@@ -5,21 +5,14 @@ from dataclasses import dataclass, field
 
 from cases.rig.processes import Json
 
+from .money import TAX_RATES, Tendered, count_of, line_totals, spread, tax_in
+
 SEATS = [f"A{number}" for number in range(1, 61)]
 # A poster is scarce, and is lent only for a sale. Passes never run out. Beer and entry have no limit.
 STOCK = {"arena": len(SEATS), "poster": 7, "pass": 1_000_000}
-PRICES = {"arena": 4500, "poster": 700, "pass": 12_000, "beer": 510, "entry": 3001}
 ADMITTING = {"arena", "pass", "entry"}
 
-Drawer = tuple[str, str, str, str]  # A trading day, a till, a cashier and a tender.
-
-
-def count_of(offer: Json) -> int:
-    return len(offer["seats"]) if "seats" in offer else int(offer["count"])
-
-
-def price_of(offers: list[Json]) -> int:
-    return sum(PRICES[offer["item"]] * count_of(offer) for offer in offers)
+Drawer = tuple[str, str, str, str]  # A trading day, a till, a cashier and a tender. Tips and tax have made-up tenders.
 
 
 @dataclass
@@ -28,6 +21,8 @@ class Line:
     valid: dict[int, str]  # Each valid place, with its seat if it has one.
     days: list[str]  # Those on which it admits.
     restores: int  # How often the cluster had been restored when its units were sold.
+    worth: dict[int, int]  # What ending each place pays back.
+    tax: dict[int, int]  # The tax in that. It is empty if the line has no rate.
     holder: Json = field(default_factory=dict)
     is_transferred: bool = False
 
@@ -44,6 +39,9 @@ class Sale:
     notes: dict[str, str] = field(default_factory=dict)
     balance: int = 0
     overpaid: int = 0
+    tenders: list[Tendered] = field(default_factory=list)  # Those of its own payment, as last corrected.
+    is_voided: bool = False
+    taxed: Counter[str] = field(default_factory=Counter)  # Its taxes as of its last payment.
     codes: list[Json] = field(default_factory=list)
     inside: dict[tuple[str, int], str] = field(default_factory=dict)  # The line on which each came in, by day and place.
     scans: dict[str, dict[str, str]] = field(default_factory=dict)  # Verdicts, by day and id.
@@ -59,6 +57,14 @@ class Sale:
         """The line, place and seat of each valid ticket, or of one line's."""
         lines = {id: line for id, line in self.lines.items() if line.days and line_id in ("", id)}
         return {(id, place, seat) for id, line in lines.items() for place, seat in line.valid.items()}
+
+    def taxes(self) -> Counter[str]:
+        """The tax in all that is valid, by rate."""
+        taxes: Counter[str] = Counter()
+        for line in self.lines.values():
+            if line.tax:
+                taxes[TAX_RATES[line.item]] += sum(line.tax[place] for place in line.valid)
+        return taxes
 
     def days(self) -> set[str]:
         return {self.day}.union(*(line.days for line in self.lines.values()))
@@ -76,7 +82,8 @@ class Sale:
 
 
 class Books:
-    def __init__(self) -> None:
+    def __init__(self, has_tax: bool) -> None:
+        self.has_tax = has_tax
         self.sales: list[Sale] = []
         self.takings: Counter[Drawer] = Counter()
         self.restores = 0
@@ -103,24 +110,27 @@ class Books:
         keepers = {seat: heir if its_keeper == keeper else its_keeper for seat, its_keeper in self.kept_seats.items()}
         self.kept_seats = {seat: its_keeper for seat, its_keeper in keepers.items() if its_keeper}
 
-    def add_line(self, sale: Sale, id: str, offer: Json, places: list[int]) -> None:
+    def add_line(self, sale: Sale, id: str, offer: Json, places: list[int], total: int) -> None:
         seats = offer.get("seats", [""] * len(places))
         days = offer.get("days", [sale.day]) if offer["item"] in ADMITTING else []
-        sale.lines[id] = Line(offer["item"], dict(zip(places, seats, strict=True)), days, self.restores)
+        worth = spread(total, places)
+        rate = TAX_RATES.get(offer["item"]) if self.has_tax else None
+        tax = spread(tax_in(total, rate), places) if rate else {}
+        sale.lines[id] = Line(offer["item"], dict(zip(places, seats, strict=True)), days, self.restores, worth, tax)
         for seat in seats:
             self.kept_seats.pop(seat, None)
 
     def confirm(self, sale: Sale) -> None:
         sale.state = "confirmed"
         first = 1
-        for number, offer in enumerate(sale.request["lines"], 1):
-            self.add_line(sale, str(number), offer, list(range(first, first + count_of(offer))))
+        for number, (offer, total) in enumerate(zip(sale.request["lines"], line_totals(sale.request), strict=True), 1):
+            self.add_line(sale, str(number), offer, list(range(first, first + count_of(offer))), total)
             first += count_of(offer)
 
     def end(self, line: Line, places: list[int]) -> int:
-        """Gives the units of those places back, and returns their price."""
+        """Gives the units of those places back, and returns what they are worth."""
         seats = [line.valid.pop(place) for place in places]
         if line.restores < self.restores:
             self.frozen[line.item] += len(places)
             self.kept_seats.update({seat: "frozen" for seat in seats if seat})
-        return PRICES[line.item] * len(places)
+        return sum(line.worth[place] for place in places)

@@ -6,10 +6,11 @@ from cases.rig import expect
 from cases.rig.processes import Json
 
 from .admitting import take_codes
-from .books import SEATS, Line, Sale, price_of
+from .books import SEATS, Line, Sale
 from .faults import go_offline, go_online
+from .money import price_of, split, total_of
 from .selling import use_up
-from .venue import PEOPLE, Till, Venue, error_of, require, same
+from .venue import PEOPLE, Till, Venue, error_of, require, same, tenders_in
 
 
 def visible_sales(venue: Venue, till: Till) -> list[Sale]:
@@ -29,7 +30,7 @@ def pick_tickets(venue: Venue, till: Till) -> tuple[Sale, str, list[int]]:
 
 
 def end(venue: Venue, till: Till, sale: Sale, places: list[int]) -> int:
-    """Ends places in the model, and returns their price. An offline till's refund frees no seat until it is sent."""
+    """Ends places in the model, and returns what they are worth. An offline till's refund frees no seat until it is sent."""
     sale.is_changed = True
     credit = 0
     for line in sale.lines.values():
@@ -44,10 +45,14 @@ def valid_places(*lines: Line) -> list[int]:
     return sorted(place for line in lines for place in line.valid)
 
 
+def worth_of(sale: Sale, places: list[int]) -> int:
+    return sum(line.worth[place] for line in sale.lines.values() for place in places if place in line.valid)
+
+
 def pay_back(venue: Venue, till: Till, sale: Sale, places: list[int], answer: Json, drawer: Json) -> None:
     credit = end(venue, till, sale, places)
     same(answer.get("total"), credit, answer)
-    venue.pay(till, sale, -credit, drawer)
+    same(tenders_in(answer, -1), venue.pay(till, sale, -credit, drawer), answer)
 
 
 def refund(venue: Venue, till: Till) -> None:
@@ -61,7 +66,7 @@ def refund(venue: Venue, till: Till) -> None:
     few = venue.some(places)
     parts: list[tuple[Json, list[int]]] = [({}, places), ({"places": few}, few)]
     part, places = venue.pick([*parts, ({"lines": ids}, valid_places(*(sale.lines[id] for id in ids)))])
-    drawer = {**venue.drawer(), "day": venue.today}
+    drawer = {**venue.payment(worth_of(sale, places)), "day": venue.today}
     pay_back(venue, till, sale, places, till.call("refund", sale=name_of(venue, sale), **part, **drawer), drawer)
 
 
@@ -74,7 +79,9 @@ def refund_at_two_tills(venue: Venue, till: Till) -> None:
     other.device.sync()
     go_offline(venue, till)
     sale.overpaid = end(venue, other, sale, valid_places(*sale.lines.values()))
+    taxed = sale.taxed
     for payer in (other, till):
+        sale.taxed = taxed
         same(payer.must("refund", sale=sale.name, **drawer)["total"], sale.overpaid, sale.name)
         venue.pay(payer, sale, -sale.overpaid, drawer)
     other.device.sync()
@@ -88,8 +95,33 @@ def void(venue: Venue, till: Till) -> None:
         require(not till.offline_since)
         till.must("order", sale=sale.name)  # A void's own question gives up on a slow server.
     if sale.state == "confirmed" and not sale.is_changed:
-        pay_back(venue, till, sale, valid_places(*sale.lines.values()), till.call("void", sale=name_of(venue, sale)), sale.request)
+        tenders = [{"tender": tender, "amount": amount} for tender, amount, _ in sale.tenders]
+        drawer = {"cashier": sale.request["cashier"], "tenders": tenders, "tip": -sum(tip for _, _, tip in sale.tenders)}
+        pay_back(venue, till, sale, valid_places(*sale.lines.values()), till.call("void", sale=name_of(venue, sale)), drawer)
+        sale.is_voided = True
     expect("error" in till.call("void", sale=name_of(venue, sale)), f"{sale.name} is voided although it has changed or is pending")
+
+
+def correct(venue: Venue, till: Till) -> None:
+    sale = venue.pick(sale for sale in venue.books.sales if sale.name in till.correctable and till.knows(sale) and not sale.is_archived)
+    total, tip = total_of(sale.request), sum(tip for _, _, tip in sale.tenders)
+    payment = venue.payment(total, may_tip=True)
+    del payment["cashier"]
+    answer = till.call("correct", sale=name_of(venue, sale), **payment)
+    if sale.is_voided or sale.state != "confirmed":
+        same(error_of(answer)[0], "conflict", answer)
+        return
+    venue.take_tenders(till, sale.day, sale.request["cashier"], sale.tenders, -1)
+    sale.tenders = split(total, {"tip": tip, **payment})
+    venue.take_tenders(till, sale.day, sale.request["cashier"], sale.tenders)
+    venue.touch(till, sale)
+    same((answer.get("total"), tenders_in(answer)), (total, sale.tenders), answer)
+    same(till.must("correct", sale=sale.name, **payment), answer | {"group": None}, "the retry of a correction")
+
+
+def correct_anothers_sale(venue: Venue, till: Till) -> None:
+    sale = venue.pick(sale for sale in venue.books.sales if sale.till != till.name or sale.name in till.recalled_names)
+    same(error_of(till.call("correct", sale=sale.name, tender="cheque"))[0], "conflict", f"{till.name} corrects {sale.name}")
 
 
 def void_an_earlier_sale(venue: Venue, till: Till) -> None:
@@ -106,16 +138,18 @@ def upgrade(venue: Venue, till: Till) -> None:
         offer: Json = {"item": "arena", "seats": seats, "days": old.days}
     else:
         offer = {"item": "entry", "count": len(places), "days": sorted({*old.days, venue.pick(venue.days[-2:])})}
-    drawer = {**venue.drawer(), "day": venue.today}
+    [offer] = venue.discounted(till, [offer])["lines"]
+    charge = price_of([offer])
+    drawer = {**venue.payment(charge - worth_of(sale, places)), "day": venue.today}
     request = {"sale": name_of(venue, sale), "places": places, "to": offer, "new_line": f"u{venue.step}", **drawer}
     answer = till.claim("upgrade", "confirmed", line=id, codes=True, **request)
-    difference = price_of([offer]) - end(venue, till, sale, places)
+    difference = charge - end(venue, till, sale, places)
     same(answer["total"], difference, "an upgrade's total")
     new_id = answer["lines"][0]["line"]
-    venue.books.add_line(sale, new_id, offer, places)
+    venue.books.add_line(sale, new_id, offer, places, charge)
     sale.lines[new_id].holder = dict(old.holder)
     sale.lines[new_id].is_transferred = old.is_transferred
-    venue.pay(till, sale, difference, drawer)
+    same(tenders_in(answer), venue.pay(till, sale, difference, drawer), answer)
     use_up(till, [offer])
     take_codes(sale, answer, sale.tickets(new_id))
     same(error_of(till.call("upgrade", **request))[0], "conflict", "the retry of an upgrade")

@@ -73,6 +73,7 @@ def forget_day(venue: Venue, till: Till) -> None:
     day = venue.pick(venue.days[:-1])
     till.must("forget_day", day=day)
     till.forgotten_days.add(day)
+    till.correctable -= {sale.name for sale in venue.books.sales if sale.day == day}
     till.takings = Counter({drawer: total for drawer, total in till.takings.items() if drawer[0] != day})
     till.used_names -= {sale.name for sale in venue.books.sales if sale.day == day and sale.state != "pending"}
     if till.last_sale and till.last_sale.day == day:

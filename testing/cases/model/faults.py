@@ -56,7 +56,7 @@ def restart_till(venue: Venue, till: Till) -> None:
 
 def kill_during_a_sale(venue: Venue, till: Till) -> None:
     """Whether or not the first try was saved, there is one sale after the retry."""
-    request = request_for(venue, venue.some(offers(venue, till)))
+    request = request_for(venue, till, venue.some(offers(venue, till)))
     till.device.answer(till.device.send("sell", **request), venue.random.uniform(0, 0.004))
     till.device.kill()
     reopen(till)
@@ -86,6 +86,7 @@ def empty_a_servers_disk(venue: Venue, _: Till) -> None:
 def give_up_rights(till: Till) -> None:
     till.ended_reservations += till.reservations
     till.reservations = {}
+    till.correctable.clear()
     till.held_seats = []
     till.held_passes = 0
 

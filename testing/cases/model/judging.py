@@ -29,6 +29,10 @@ def judge_orders(orders: list[Json], sales: list[Sale]) -> None:
         same((order.get("state"), order.get("customer", {}), order.get("notes", {})), (sale.state, sale.customer, sale.notes), order)
         lines = {line["line"]: (line["item"], valid_in(line), line.get("holder", {})) for line in order.get("lines", [])}
         same(lines, {id: (line.item, sale.refunded_late.get(id, line.valid), line.holder) for id, line in sale.lines.items()}, order)
+        for shown in order.get("lines", []):
+            line, places = sale.lines[shown["line"]], places_in(shown["places"])
+            wanted = (sum(line.worth[place] for place in places), sum(line.tax.get(place, 0) for place in places))
+            same((shown["total"], shown.get("tax", 0)), wanted, order)
 
 
 def judge_day(venue: Venue, day: str) -> None:
@@ -58,8 +62,12 @@ def judge_gate_list(venue: Venue, day: str) -> None:
 
 
 def judge_takings(answer: Json, takings: Counter[Drawer], day: str) -> None:
-    found = {(day, it["till"], it["cashier"], it["tender"]): it["total"] for it in answer["takings"] if it["total"]}
-    same(found, {drawer: total for drawer, total in takings.items() if total and drawer[0] == day}, "the takings")
+    found = {(day, "", "", f"tax at {it['rate']}"): it["tax"] for it in answer["taxes"]}
+    for it in answer["takings"]:
+        found[day, it["till"], it["cashier"], it["tender"]] = it["total"]
+        found[day, it["till"], it["cashier"], f"tips by {it['tender']}"] = it["tips"]
+    wanted = {drawer: total for drawer, total in takings.items() if total and drawer[0] == day}
+    same({drawer: total for drawer, total in found.items() if total}, wanted, "the takings")
 
 
 def judge_stock(venue: Venue) -> None:

@@ -4,8 +4,9 @@ from cases.rig import eventually, expect, result
 from cases.rig.processes import Json
 
 from .admitting import take_codes
-from .books import SEATS, STOCK, Sale, price_of
-from .venue import PATIENCE_S, PEOPLE, Till, Venue, error_of, require, same
+from .books import SEATS, STOCK, Sale
+from .money import total_of
+from .venue import PATIENCE_S, PEOPLE, Till, Venue, error_of, require, same, tenders_in
 
 
 def offers(venue: Venue, till: Till) -> list[Json]:
@@ -21,8 +22,9 @@ def offers(venue: Venue, till: Till) -> list[Json]:
     return found
 
 
-def request_for(venue: Venue, lines: list[Json]) -> Json:
-    return {"sale": f"north/{venue.today}/main/s{venue.step}", "lines": lines, "customer": venue.pick(PEOPLE), **venue.drawer()}
+def request_for(venue: Venue, till: Till, lines: list[Json]) -> Json:
+    request = {"sale": f"north/{venue.today}/main/s{venue.step}", "customer": venue.pick(PEOPLE), **venue.discounted(till, lines)}
+    return request | venue.payment(total_of(request), may_tip=True)
 
 
 def seats_of(request: Json) -> list[str]:
@@ -39,13 +41,13 @@ def use_up(till: Till, lines: list[Json]) -> None:
 def book(venue: Venue, till: Till, request: Json, receipt: Json) -> Sale:
     sale = venue.open_sale(till, receipt["sale"], request)
     venue.confirm_sale(till, sale)
-    same(receipt["total"], sale.balance, "a receipt's total")
+    same((receipt["total"], receipt.get("tax", 0), tenders_in(receipt)), (sale.balance, sale.taxed.total(), sale.tenders), receipt)
     take_codes(sale, receipt, sale.tickets())
     return sale
 
 
 def sell(venue: Venue, till: Till) -> None:
-    request = request_for(venue, venue.some(offers(venue, till)))
+    request = request_for(venue, till, venue.some(offers(venue, till)))
     book(venue, till, request, till.claim("sell", "confirmed", codes=True, **request))
     use_up(till, request["lines"])
 
@@ -55,7 +57,7 @@ def sell_scarce(venue: Venue, till: Till) -> None:
     require(not till.offline_since)
     require(not any(sale.unsent_at and line.item == "poster" for sale in books.sales for line in sale.lines.values()))
     free = STOCK["poster"] - books.sold("poster") - books.frozen["poster"]
-    request = request_for(venue, [{"item": "poster", "count": max(1, min(4, free))}])
+    request = request_for(venue, till, [{"item": "poster", "count": max(1, min(4, free))}])
     if free:
         book(venue, till, request, till.claim("sell", "confirmed", codes=True, **request))
     else:
@@ -67,7 +69,7 @@ def ask_for_anothers_seat(venue: Venue, till: Till) -> None:
     held = [seat for other in venue.tills if other is not till for seat in other.held_seats]
     frozen = [seat for seat, keeper in venue.books.kept_seats.items() if keeper == "frozen"]
     seat = venue.pick(venue.pick([venue.books.sold_seats(), reserved + held + frozen]))
-    answer = till.call("sell", wait_ms=300, **request_for(venue, [{"item": "beer", "count": 1}, {"item": "arena", "seats": [seat]}]))
+    answer = till.call("sell", wait_ms=300, **request_for(venue, till, [{"item": "beer", "count": 1}, {"item": "arena", "seats": [seat]}]))
     reasons = ["none_now", "offline", "unavailable", "failed"]  # The last is a refusal on a slow disk.
     if seat in venue.books.sold_seats() + frozen:
         reasons.append("seat_taken")
@@ -87,9 +89,9 @@ def retry(venue: Venue, till: Till) -> None:
 
 
 def reserve(venue: Venue, till: Till) -> None:
-    request = request_for(venue, venue.some(offers(venue, till)))
+    request = request_for(venue, till, venue.some(offers(venue, till)))
     answer = till.claim("reserve", "reserved", lasts_ms=86_400_000, **request)
-    same(answer["total"], price_of(request["lines"]), "a reservation's total")
+    same(answer["total"], total_of(request), "a reservation's total")
     till.reservations[answer["sale"]] = request
     use_up(till, request["lines"])
     venue.books.kept_seats.update(dict.fromkeys(seats_of(request), till.name))
@@ -98,7 +100,9 @@ def reserve(venue: Venue, till: Till) -> None:
 def confirm(venue: Venue, till: Till) -> None:
     name = venue.pick(till.reservations)
     request = till.reservations.pop(name)
-    receipt = till.must("confirm", sale=venue.pick([name, request["sale"]]), codes=True)
+    payment = {"tip": 0, **venue.payment(total_of(request), may_tip=True)} if venue.has_payments and venue.toss() else {}
+    request = {field: value for field, value in request.items() if not (payment and field in ("tender", "tenders"))} | payment
+    receipt = till.must("confirm", sale=venue.pick([name, request["sale"]]), codes=True, **payment)
     same(receipt["sale"], name, "the name of a confirmed reservation")
     book(venue, till, request, receipt).was_reserved = True
 
@@ -127,12 +131,12 @@ def confirm_again(venue: Venue, till: Till) -> None:
     for sale in venue.some(sale for sale in venue.books.sales if sale.was_reserved and sale.till == till.name):
         answer = till.call(venue.pick(["confirm", "cancel"]), sale=venue.pick([sale.name, sale.request["sale"]]))
         code, state = error_of(answer)
-        is_receipt = (answer.get("sale"), answer.get("total")) == (sale.name, price_of(sale.request["lines"]))
+        is_receipt = (answer.get("sale"), answer.get("total")) == (sale.name, total_of(sale.request))
         expect(is_receipt or state == "confirmed" or code == "unavailable", f"the app is told to reverse a sale's charge: {answer}")
 
 
 def pend(venue: Venue, till: Till, seat: str) -> Json:
-    request = request_for(venue, [{"item": "arena", "seats": [seat]}])
+    request = request_for(venue, till, [{"item": "arena", "seats": [seat]}])
     venue.open_sale(till, till.claim("sell", "pending", pending=True, **request)["sale"], request)
     venue.books.kept_seats[seat] = "pending"
     return request
@@ -147,7 +151,8 @@ def leave_pending(venue: Venue, till: Till) -> None:
     request = pend(venue, till, seat)
     rival = venue.pick(venue.tills)
     if not rival.offline_since:
-        request = {**request, "sale": f"{request['sale']}-rival"}
+        request = {**request, "sale": f"{request['sale']}-rival", "lines": [{"item": "arena", "seats": [seat]}]}
+        request.pop("discount", None)  # Its role may allow none.
         # Nobody changes the rival's sale until the pending one has been declined.
         book(venue, rival, request, rival.claim("sell", "confirmed", codes=True, **request)).unsent_at = f"awaits {till.name}"
 

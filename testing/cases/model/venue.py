@@ -9,7 +9,8 @@ from typing import TypeVar
 from cases.rig import Cluster, Device, eventually, expect, sync
 from cases.rig.processes import Json
 
-from .books import ADMITTING, PRICES, SEATS, STOCK, Books, Drawer, Sale, price_of
+from .books import ADMITTING, SEATS, STOCK, Books, Drawer, Sale
+from .money import PRICES, TAX_RATES, Tendered, price_of, split, total_of
 
 T = TypeVar("T")
 
@@ -34,6 +35,10 @@ def places_in(ranges: list[list[int]]) -> list[int]:
     return [place for first, count in ranges for place in range(first, first + count)]
 
 
+def tenders_in(answer: Json, sign: int = 1) -> list[Tendered]:
+    return [(it["tender"], sign * it["amount"], sign * it["tip"]) for it in answer["tenders"]]
+
+
 def error_of(answer: Json) -> tuple[str | None, str | None]:
     error = answer.get("error", {})
     return error.get("code"), error.get("state")
@@ -52,6 +57,7 @@ class Till:
     last_sale: Sale | None = None
     used_names: set[str] = field(default_factory=set)
     recalled_names: set[str] = field(default_factory=set)  # Those from before its restore, which it may know only from the books.
+    correctable: set[str] = field(default_factory=set)  # The sales of which it is sure to remember the payment.
     forgotten_days: set[str] = field(default_factory=set)
     takings: Counter[Drawer] = field(default_factory=Counter)
     takings_in_copy: Counter[Drawer] | None = None
@@ -92,9 +98,11 @@ class Till:
 
 
 class Venue:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, has_payments: bool) -> None:
+        """Without payments it asks for nothing that format 35 lacks."""
+        self.has_payments = has_payments
         self.random = random.Random(seed)
-        self.books = Books()
+        self.books = Books(has_payments)
         self.step = 0
         self.days = ["d1", "d2"]  # Up to tomorrow.
         self.archives: dict[str, str] = {}  # Files, by day.
@@ -103,7 +111,10 @@ class Venue:
         self.office = self.cluster.office(**{**STOCK, "arena": SEATS})  # type: ignore[arg-type]
         for item, price in PRICES.items():
             terms = {"admits": item in ADMITTING, "unlimited": item not in STOCK, "on_demand": item == "poster"}
-            self.office.ask("set_item", item=item, price=price, **terms)
+            rate = {"tax_rate": float(TAX_RATES[item])} if has_payments and item in TAX_RATES else {}
+            self.office.ask("set_item", item=item, price=price, **terms, **rate)
+        if has_payments:
+            self.office.ask("set_currency", currency="GBP")
         self.office.sync()
         self.gate = self.cluster.device("gate")
         self.tills = [self.enrol("desk", "supervisor", True), self.enrol("kiosk", "supervisor", False), self.enrol("bar", "cashier", False)]
@@ -150,26 +161,64 @@ class Venue:
     def drawer(self) -> Json:
         return {"cashier": self.pick(["ann", "bo"]), "tender": self.pick(["cash", "card"])}
 
+    def tenders(self, due: int) -> list[Json]:
+        """One to three, of which one takes the rest."""
+        tenders: list[Json] = [{"tender": self.pick(["cash", "card"])}]
+        for name in self.some(["voucher", "cash"])[self.toss():]:
+            tenders.insert(self.random.randint(0, len(tenders)), {"tender": name, "amount": self.random.randint(0, abs(due) // 2)})
+        return tenders
+
+    def payment(self, total: int, may_tip: bool = False) -> Json:
+        """A drawer, which may have a tip and several tenders."""
+        drawer = self.drawer()
+        if self.has_payments and may_tip and self.toss():
+            drawer["tip"] = self.random.randint(1, 999)
+        if self.has_payments and self.toss():
+            del drawer["tender"]
+            drawer["tenders"] = self.tenders(total)
+        return drawer
+
+    def discounted(self, till: Till, lines: list[Json]) -> Json:
+        """A sale's lines and its own discount. Some of them are free."""
+        if not (self.has_payments and till.is_supervisor):
+            return {"lines": lines}
+        lines = [line | {"discount": self.pick([0, 0, 1, 333, PRICES[line["item"]]])} for line in lines]
+        return {"lines": lines, "discount": self.pick([0, price_of(lines), *self.random.choices(range(price_of(lines) + 1), k=3)])}
+
     def touch(self, till: Till, sale: Sale) -> None:
         sale.touched_at = self.step
         sale.unsent_at = till.name if till.offline_since else ""
 
-    def pay(self, till: Till, sale: Sale, amount: int, drawer: Json) -> None:
-        key = (drawer.get("day", sale.day), till.name, drawer["cashier"], drawer["tender"])
+    def take(self, till: Till, drawer: Drawer, amount: int) -> None:
+        self.books.takings[drawer] += amount
+        till.takings[drawer] += amount
+
+    def take_tenders(self, till: Till, day: str, cashier: str, tenders: list[Tendered], sign: int = 1) -> None:
+        for tender, amount, tip in tenders:
+            self.take(till, (day, till.name, cashier, tender), sign * (amount - tip))
+            self.take(till, (day, till.name, cashier, f"tips by {tender}"), sign * tip)
+
+    def pay(self, till: Till, sale: Sale, amount: int, drawer: Json) -> list[Tendered]:
+        """Call it once the sale's lines have changed."""
+        day, tenders, taxes = drawer.get("day", sale.day), split(amount, drawer), sale.taxes()
         sale.balance += amount
-        self.books.takings[key] += amount
-        till.takings[key] += amount
+        self.take_tenders(till, day, drawer["cashier"], tenders)
+        for rate in {*taxes, *sale.taxed}:
+            self.take(till, (day, "", "", f"tax at {rate}"), taxes[rate] - sale.taxed[rate])
+        sale.taxed = taxes
         self.touch(till, sale)
+        return tenders
 
     def open_sale(self, till: Till, name: str, request: Json) -> Sale:
         same(name.partition("~")[0], request["sale"], "a sale's name")
         sale = Sale(name, self.today, till.name, request, dict(request["customer"]))
         self.books.sales.append(sale)
         till.used_names.add(name)
+        till.correctable.add(name)
         till.last_sale = sale
         self.touch(till, sale)
         return sale
 
     def confirm_sale(self, till: Till, sale: Sale) -> None:
         self.books.confirm(sale)
-        self.pay(till, sale, price_of(sale.request["lines"]), sale.request)
+        sale.tenders = self.pay(till, sale, total_of(sale.request), sale.request)

@@ -29,10 +29,10 @@ impl Commands {
     /// `also` is given the answer, and adds edits to the change's group.
     pub async fn set_item(
         &self,
-        SetItem { scope, item, price, change }: SetItem,
+        SetItem { scope, item, price, tax_rate, change }: SetItem,
         also: impl FnOnce(&mut Transaction<'_>, Value) -> Result<(), Error>,
     ) -> Reply {
-        let change = Listing { price, ..change };
+        let change = Listing { price, tax_rate, ..change };
         let commit =
             self.till.catalog().set_with(self.scope(scope), &item, change, with_answer(also)).await?;
         Ok(changed(commit.dot()))
@@ -81,21 +81,22 @@ impl Commands {
     }
 }
 
-fn changed(group: Option<Dot>) -> Value {
+pub(super) fn changed(group: Option<Dot>) -> Value {
     json!({ "group": show::group(group) })
 }
 
-fn with_answer(
+pub(super) fn with_answer(
     also: impl FnOnce(&mut Transaction<'_>, Value) -> Result<(), Error>,
 ) -> impl FnOnce(&mut Transaction<'_>) -> Result<(), Error> {
     |transaction| also(transaction, changed(Some(transaction.dot())))
 }
 
 fn shown(scope: Scope, item: &str, listing: &Listing) -> Value {
-    let Listing { title, price, admits, days, unlimited, closed, on_demand } = listing;
+    let Listing { title, price, admits, days, unlimited, closed, on_demand, tax_rate, currency } = listing;
     json!({
         "scope": scope, "item": item, "title": title, "price": price, "admits": admits,
         "days": days.as_deref().unwrap_or_default(), "unlimited": *unlimited == Some(true),
         "closed": *closed == Some(true), "on_demand": *on_demand == Some(true),
+        "tax_rate": tax_rate, "currency": currency,
     })
 }

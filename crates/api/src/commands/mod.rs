@@ -3,6 +3,7 @@
 mod after_sale;
 mod catalog;
 mod limited;
+mod payments;
 mod reservations;
 mod stock;
 mod store;

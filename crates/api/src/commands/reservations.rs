@@ -4,6 +4,7 @@ use seamline_device::{Error, Transaction};
 use seamline_tickets::{Answer, Confirmation, Receipt};
 use serde_json::{Value, json};
 
+use super::payments::some_tenders;
 use super::{Commands, Reply};
 use crate::failure::Failure;
 use crate::request::{Confirm, NamedSale, Sell, milliseconds};
@@ -16,9 +17,9 @@ impl Commands {
         sell: Sell,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
     ) -> Reply {
-        if sell.pending == Some(true) || sell.codes == Some(true) {
+        if sell.pending == Some(true) || sell.codes == Some(true) || !sell.edits.is_empty() {
             return Err(Failure::bad_request(
-                "a reservation is never `pending`, and has no `codes` until it is confirmed",
+                "a reservation is never `pending`, and has no `codes` or `edits` until it is confirmed",
             ));
         }
         let lasts = sell.lasts_ms.map(milliseconds);
@@ -29,6 +30,7 @@ impl Commands {
     /// What [`Self::reserve`] would answer, if that is a refusal which [needs no wait](seamline_tickets::Till::refuse_at_once).
     pub fn refuse_reservation_at_once(&self, sell: Sell) -> Option<Value> {
         let (is_plain, lasts) = (sell.pending != Some(true) && sell.codes != Some(true), sell.lasts_ms);
+        let is_plain = is_plain && sell.edits.is_empty();
         let sale = self.sale(sell).ok().filter(|_| is_plain)?;
         self.till.refuse_at_once(&sale, lasts.map(milliseconds)).map(show::refused)
     }
@@ -36,10 +38,15 @@ impl Commands {
     /// `also` adds edits to the sale's group.
     pub async fn confirm(
         &self,
-        Confirm { sale, customer, cashier, tender, codes }: Confirm,
+        Confirm { sale, customer, cashier, tender, tenders, tip, edits, codes }: Confirm,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
     ) -> Reply {
-        let receipt = self.till.confirm_with(&sale, Confirmation { customer, cashier, tender }, also).await?;
+        let confirmation = Confirmation { customer, cashier, tender, tenders: some_tenders(tenders)?, tip };
+        self.follow_reads(&edits).await;
+        let also = |transaction: &mut Transaction<'_>, receipt: &Receipt| {
+            self.make_edits(transaction, &edits).and_then(|()| also(transaction, receipt))
+        };
+        let receipt = self.till.confirm_with(&sale, confirmation, also).await?;
         Ok(self.answer(Answer::Confirmed(receipt), codes))
     }
 

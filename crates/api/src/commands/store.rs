@@ -28,6 +28,9 @@ impl Commands {
     /// A write replaces a value that is not synced yet only once a read has answered with it. So it waits for the reads of its
     /// keys that were asked for before it.
     pub(super) async fn follow_reads(&self, edits: &[Edit]) {
+        if edits.is_empty() {
+            return;
+        }
         let mut rows = Vec::new();
         for Edit { scope, set, remove, insert, discard, .. } in edits {
             let keys = [set, remove, insert, discard].into_iter().flatten();
@@ -41,12 +44,16 @@ impl Commands {
     }
 
     pub fn apply(&self, transaction: &mut Transaction<'_>, edits: &[Edit]) -> Result<(), Failure> {
+        Ok(self.make_edits(transaction, edits)?)
+    }
+
+    pub(super) fn make_edits(&self, transaction: &mut Transaction<'_>, edits: &[Edit]) -> Result<(), Error> {
         for Edit { scope, set, remove, add, insert, discard, value, json, greatest, amount, member } in edits
         {
             let scope = self.scope(*scope);
             if value.is_some() && json.is_some() || *greatest && set.is_none() {
-                return Err(Failure::bad_request(
-                    "set takes either a value or json, and only set takes greatest",
+                return Err(Error::InvalidArgument(
+                    "set takes either a value or json, and only set takes greatest".into(),
                 ));
             }
             let value = value.as_ref().or(json.as_ref());

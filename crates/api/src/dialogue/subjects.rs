@@ -4,11 +4,18 @@ use seamline_device::Need;
 use seamline_tickets::{Subject, sale_of_code};
 
 use super::Dialogue;
-use crate::request::{Edit, Op, Scan, Units};
+use crate::request::{Confirm, Edit, Op, Refund, Scan, Sell, Units};
 
 impl Dialogue {
     pub(super) fn subject_of(&self, op: &Op) -> Subject {
         match op {
+            Op::Sell(Sell { edits, .. })
+            | Op::Confirm(Confirm { edits, .. })
+            | Op::Refund(Refund { edits, .. })
+                if !edits.is_empty() =>
+            {
+                Subject::EVERYTHING
+            }
             Op::Sell(sell) => {
                 Subject::selling(&sell.sale).taking(self.needs(sell.lines.iter().map(|line| &line.units)))
             }
@@ -19,6 +26,7 @@ impl Dialogue {
             Op::Void(void) => Subject::voiding(&void.sale),
             Op::Upgrade(upgrade) => Subject::sale(&upgrade.sale).taking(self.needs([&upgrade.to.units])),
             Op::Cancel(cancel) => Subject::sale(&cancel.sale),
+            Op::Correct(correct) => Subject::sale(&correct.sale),
             Op::Refund(refund) => Subject::sale(&refund.sale),
             Op::Transfer(transfer) => Subject::sale(&transfer.sale),
             Op::Erase(erase) => Subject::sale(&erase.sale),

@@ -18,7 +18,7 @@ use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
 use seamline_tickets::archive::{
     Archive, Remover, Stage, Standing, is_ending, keep_endings, keep_witnesses, marker_of,
 };
-use seamline_tickets::{Books, Money, Name, Roster, Sample};
+use seamline_tickets::{Amounts, Books, Name, Roster, Sample};
 use time::Date;
 use tokio::time::timeout;
 
@@ -54,7 +54,7 @@ struct Contents {
     label: Label,
     sales: u64,
     rows: u64,
-    takings: Money,
+    takings: Amounts,
 }
 
 /// Writes the archive, or goes on from one that is there, and removes its sales from the cluster.
@@ -253,7 +253,7 @@ async fn standings(device: &Device, day: &Name) -> Result<Vec<Standing>> {
 impl std::fmt::Display for Contents {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let (Self { sales, rows, takings, .. }, Archive { site, day, .. }) = (self, &self.label.archive);
-        write!(f, "{sales} sales that {site} made on {day}, in {rows} rows, with takings of {}", takings.0)
+        write!(f, "{sales} sales that {site} made on {day}, in {rows} rows, with takings of {takings}")
     }
 }
 

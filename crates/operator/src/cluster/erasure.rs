@@ -7,7 +7,7 @@ use seamline_console::{Deed, DeedKind};
 use seamline_core::receipts::Whose;
 use seamline_core::{DeviceId, Entry, Scope};
 use seamline_server::Ruling;
-use seamline_tickets::{Books, Money, Paid};
+use seamline_tickets::{Amounts, Books, Paid};
 
 use super::quarantine::{self, Listing};
 use crate::operator::{Homes, Operator};
@@ -53,7 +53,7 @@ pub async fn check_discard(
     let reading = quarantine::read_groups(operator, &runs, GROUPS_TOLD_MAX, |group| {
         let deed = Deed::of(group);
         *kinds.entry(deed.kind).or_default() += 1;
-        takings.extend(deed.payments.iter().map(|payment| payment.amount));
+        takings.extend(deed.payments.iter().map(|payment| (payment.currency, payment.amount)));
         told += 1;
     });
     // An erasure removes the contents of groups that were discarded once. They are then only counted.
@@ -63,7 +63,7 @@ pub async fn check_discard(
     say!(operator, "A discard gives up these groups of device {device}, although each had a receipt:");
     kinds.iter().for_each(|(kind, count)| say!(operator, "{count:>8} {kind}"));
     if !takings.is_empty() {
-        say!(operator, "Their payments come to {}.", takings.into_iter().sum::<Money>().0);
+        say!(operator, "Their payments come to {}.", Amounts::from_iter(takings));
     }
     let untold = quarantine::count_groups(&runs).saturating_sub(told);
     if untold > 0 {

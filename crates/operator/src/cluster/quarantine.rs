@@ -206,9 +206,10 @@ fn tell(deed: &Deed) -> Vec<String> {
         let seats: String = seats.iter().map(|seat| format!(" {seat}")).collect();
         format!("sells {count} of {item}{seats} for {}", cost.0)
     };
-    let paid = |PaymentLine { amount, cashier, tender, .. }: &PaymentLine| {
+    let paid = |PaymentLine { amount, currency, cashier, tender, .. }: &PaymentLine| {
         let verb = if amount.0 < 0 { "pays out" } else { "takes" };
-        format!("{verb} {}, cashier {cashier:?}, tender {tender:?}", amount.0.unsigned_abs())
+        let currency = currency.map(|currency| format!(" {currency}")).unwrap_or_default();
+        format!("{verb} {}{currency}, cashier {cashier:?}, tender {tender:?}", amount.0.unsigned_abs())
     };
     let mut lines: Vec<_> = deed.sales.iter().map(|sale| format!("{} {sale}", deed.kind)).collect();
     lines.extend(deed.lines.iter().map(sold));

@@ -48,10 +48,31 @@ impl Table {
                 "notes",
                 "broken",
                 "holder",
+                "currency",
+                "discount",
+                "order_discount",
+                "total",
+                "tax_rate",
+                "tax",
             ],
             Self::Accounts | Self::Ledger { .. } => &[
-                "sale", "amount", "till", "site", "day", "cashier", "tender", "clock_ms", "group", "added",
-                "ended", "broken",
+                "sale",
+                "amount",
+                "till",
+                "site",
+                "day",
+                "cashier",
+                "tender",
+                "clock_ms",
+                "group",
+                "added",
+                "ended",
+                "broken",
+                "currency",
+                "tip",
+                "tax",
+                "taxes",
+                "correction",
             ],
         }
     }
@@ -102,6 +123,7 @@ fn flat_row(mut row: Value) -> Vec<Value> {
 /// A record for each line, or one for an order that has none. Each repeats the order, so they are made one at a time.
 fn flat_order(mut order: Value) -> impl Iterator<Item = Value> {
     let details = json!({ "customer": order["customer"].take(), "notes": order["notes"].take() });
+    order["order_discount"] = order["discount"].take();
     let repeats_max = REPEATED_BYTES_MAX / details.to_string().len();
     let left_out =
         json!({ "broken": "its customer and notes are too large to repeat: see its first record" });
@@ -110,10 +132,23 @@ fn flat_order(mut order: Value) -> impl Iterator<Item = Value> {
     })
 }
 
-/// A record for each payment, so that the amounts add up to the balance. Those that outlived their sale say so.
+/// A record for each tender of each payment, so that the amounts add up to the balance. Those that outlived their sale say so.
 pub fn flat_account(mut account: Value) -> impl Iterator<Item = Value> {
     let payments = account["ledger"]["payments"].take();
     records(payments, json!({ "sale": account["sale"], "broken": account["ledger"]["broken"] }))
+        .flat_map(flat_payment)
+}
+
+/// An amount has no tip in it. What is of the whole payment, such as its tax, is only in the first record.
+fn flat_payment(mut payment: Value) -> impl Iterator<Item = Value> {
+    let mut whole =
+        Some(Value::from_iter(["added", "ended", "tax", "taxes"].map(|name| (name, payment[name].take()))));
+    records(payment["tenders"].take(), payment).map(move |mut record| {
+        if let Some((amount, tip)) = record["amount"].as_i64().zip(record["tip"].as_i64()) {
+            record["amount"] = amount.saturating_sub(tip).into();
+        }
+        show::merged(record, whole.take().unwrap_or_default())
+    })
 }
 
 /// `common` with each of some parts, or alone if there are none.

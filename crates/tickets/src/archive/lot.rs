@@ -10,7 +10,7 @@ use seamline_device::Entry;
 use super::marker_for;
 use crate::books::write::one_for_each_grant;
 use crate::books::{Book, Slot, parse, payment_of_day};
-use crate::{Landmark, Name, Order, Sample, Sold, State};
+use crate::{Breakdown, Landmark, Name, Order, Sample, Sold, State};
 
 /// What a group has room for, besides its row of spends and the archive's stage.
 const EDITS_MAX: usize = GROUP_EDITS_MAX - 2;
@@ -19,6 +19,8 @@ const BYTES_MAX: usize = GROUP_BYTES_MAX - VALUE_BYTES_MAX - (16 << 10);
 const EDIT_BYTES: usize = 64;
 /// The most that the edit of a total or a marker takes.
 const SUMMARY_BYTES: usize = 640;
+/// How much further a total can outgrow the last payment that was added to it, if that has a breakdown.
+const BREAKDOWN_BYTES: usize = 640;
 
 /// Why a sale is not archived.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -94,16 +96,17 @@ impl Whole {
 
     /// All its rows, given those in other books, which must have been read later than its order.
     ///
-    /// Every group of a sale but a scan writes to the order book. So if the other books have no further group, the rows
-    /// have each of the sale's groups whole or not at all.
+    /// Every group of a sale but a scan or a correction writes to the order book. So if the other books have no further group, the rows
+    /// have each of those groups whole or not at all. Each half of a correction counts once, whether it leaves or stays.
     pub fn with(mut self, mut others: Vec<Entry>) -> Result<Vec<Entry>, Stays> {
         others.retain(|entry| self.books.iter().any(|book| book.covers(entry.scope, &entry.key)));
         let groups = BTreeSet::from_iter(self.rows.iter().flat_map(|entry| entry.row.dots()));
         let agrees = |entry: &Entry| {
             let is_scan = || matches!(parse(entry.scope, &entry.key), Some((_, Slot::Scan(_))));
-            let is_readable =
-                !entry.key.starts_with("ledger/") || !matches!(payment_of_day(entry), Some(Err(_)));
-            is_readable && (entry.row.dots().iter().all(|dot| groups.contains(dot)) || is_scan())
+            let payment = entry.key.starts_with("ledger/").then(|| payment_of_day(entry)).flatten();
+            let is_correction = matches!(&payment, Some(Ok((row, _))) if row.breakdown.correction.is_some());
+            !matches!(payment, Some(Err(_)))
+                && (entry.row.dots().iter().all(|dot| groups.contains(dot)) || is_correction || is_scan())
         };
         let is_in = |book: &Shape| others.iter().any(|entry| book.covers(entry.scope, &entry.key));
         if !(others.iter().all(agrees) && self.books.iter().all(is_in)) {
@@ -142,10 +145,14 @@ impl Lot {
 impl Size {
     /// Each payment may change a total of its own.
     fn of(rows: &[Entry]) -> Self {
-        let totals = rows.iter().filter(|entry| entry.key.starts_with("ledger/")).count();
+        let ledger = || rows.iter().filter(|entry| entry.key.starts_with("ledger/"));
+        let breakdowns = ledger().filter_map(|entry| Some(payment_of_day(entry)?.ok()?.0.breakdown.stored()));
+        let breakdowns = breakdowns.filter(|breakdown| *breakdown != Breakdown::default());
+        let breakdowns_bytes: usize = breakdowns.map(|it| BREAKDOWN_BYTES + codec::encoded_len(&it)).sum();
+        let totals = ledger().count();
         let removal =
             |entry: &Entry| EDIT_BYTES + entry.key.len() + entry.row.versions.len() * size_of::<Dot>();
-        let bytes = rows.iter().map(removal).sum::<usize>() + totals * SUMMARY_BYTES;
+        let bytes = rows.iter().map(removal).sum::<usize>() + totals * SUMMARY_BYTES + breakdowns_bytes;
         Self { edits: rows.len() + totals, bytes, spends_bytes: codec::encoded_len(&spends_in(rows)) }
     }
 

@@ -5,7 +5,7 @@
 //!
 //! | key | holds |
 //! | --- | --- |
-//! | `ledger/<day>/~/archived/<archive>.<n>.<tag>` | a running total of one till and drawer, in the form of a payment |
+//! | `ledger/<day>/~/archived/<archive>.<n>.<tag>` | a running [total](totals) of one till and drawer, in the form of a payment |
 //! | `order/<day>/~/archived/<archive>.<lot>` | the units that the orders named, for the audit |
 //! | `<a book's prefix for the day>~archived` | a *marker*, which rises with each lot |
 //! | `order/<day>/~/archiving/<archive>` | the archive's [`Stage`] |
@@ -20,20 +20,21 @@
 mod endings;
 mod lot;
 mod stage;
+mod totals;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 pub use endings::{ENDINGS_PREFIX, is_ending, keep_endings, keep_witnesses};
 pub use lot::{Lot, Stays, Whole};
-use seamline_core::byline::Byline;
 use seamline_core::rights::Spend;
 use seamline_core::{Scope, Shape};
 use seamline_device::{Entry, Error, Transaction, View};
 use serde::{Deserialize, Serialize};
 pub use stage::{Stage, Standing};
+use totals::Totals;
 
-use crate::books::{PaymentRow, payment_of_day, row, writer_of};
-use crate::{Drawer, Money, Name, SaleName, Sample};
+use crate::books::{PaymentRow, row};
+use crate::{Amounts, Name, SaleName, Sample};
 
 /// What a marker's key ends with. No stall has that name, and no shipped role may write such a key.
 const MARKER: &str = "~archived";
@@ -60,27 +61,7 @@ pub struct Archive {
 pub struct Remover {
     archive: Archive,
     lots: u64,
-    /// Each with its number.
-    totals: BTreeMap<Payer, (usize, Total)>,
-    /// Those that the last lot has changed.
-    changed: BTreeSet<Payer>,
-}
-
-/// What takings are summed by.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Payer {
-    tag: String,
-    till: String,
-    drawer: Drawer,
-    pays_out: bool,
-    is_sale: bool,
-}
-
-#[derive(Debug, Default)]
-struct Total {
-    amount: Money,
-    payments: u64,
-    last_clock_ms: u64,
+    totals: Totals,
 }
 
 impl Archive {
@@ -101,38 +82,20 @@ impl Archive {
 impl Remover {
     /// One that has been given no lot.
     pub fn new(archive: Archive) -> Self {
-        Self { archive, lots: 0, totals: BTreeMap::new(), changed: BTreeSet::new() }
+        Self { archive, lots: 0, totals: Totals::default() }
     }
 
     /// Takes the next lot. Returns the archive's stage once that lot is out.
     pub fn add(&mut self, lot: &[Entry]) -> Stage {
         self.lots += 1;
-        self.changed.clear();
-        for entry in lot.iter().filter(|entry| self.archive.sample().ledger().covers(entry.scope, &entry.key))
-        {
-            let Some(Ok((PaymentRow { amount, drawer, clock_ms, .. }, till))) = payment_of_day(entry) else {
-                continue;
-            };
-            let payer = Payer {
-                tag: writer_of(&entry.key).to_owned(),
-                till,
-                drawer,
-                pays_out: amount.0 < 0,
-                is_sale: entry.key.ends_with('/'),
-            };
-            let number = self.totals.len();
-            let (_, total) = self.totals.entry(payer.clone()).or_insert((number, Total::default()));
-            total.amount = total.amount + amount;
-            total.payments += 1;
-            total.last_clock_ms = total.last_clock_ms.max(clock_ms);
-            self.changed.insert(payer);
-        }
+        let ledger = self.archive.sample().ledger();
+        self.totals.add_lot(lot.iter().filter(|entry| ledger.covers(entry.scope, &entry.key)));
         Stage::Removed(self.lots)
     }
 
-    /// What the payments so far add to the day's takings.
-    pub fn takings(&self) -> Money {
-        self.totals.values().map(|(_, total)| total.amount).sum()
+    /// What the payments so far add to the day's takings, in each currency.
+    pub fn takings(&self) -> Amounts {
+        self.totals.takings()
     }
 
     /// Makes the group of the lot that was last added, but for the archive's stage.
@@ -141,17 +104,8 @@ impl Remover {
         let (orders, ledger) = (self.archive.sample().orders().prefix, self.archive.sample().ledger().prefix);
         let rank = [earlier.len() as u64, self.lots].map(u64::to_be_bytes).concat();
         transaction.put_away(lot)?;
-        for payer @ Payer { tag, till, drawer, .. } in &self.changed {
-            let (number, Total { amount, payments, last_clock_ms }) = self.totals[payer];
-            let (byline, drawer) = (Byline::unchecked(rank.clone(), till.clone()), drawer.clone());
-            let payment =
-                PaymentRow { byline, amount, clock_ms: last_clock_ms, drawer, ..PaymentRow::default() };
-            let total: TotalRow = (payment, None, Count { payments, are_sales: payer.is_sale });
-            transaction.put_unrecorded(
-                *site,
-                &format!("{ledger}{SUMMARY}{id}.{number}.{tag}"),
-                row::encode(&total),
-            )?;
+        for (name, row) in self.totals.changed_rows(&rank) {
+            transaction.put_unrecorded(*site, &format!("{ledger}{SUMMARY}{id}.{name}"), row)?;
         }
         let spends = lot::spends_in(lot);
         if !spends.is_empty() {
@@ -171,7 +125,7 @@ impl Remover {
 type TotalRow = (PaymentRow, Option<SaleName>, Count);
 
 /// The archived payments that one total stands for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Count {
     /// How many there are.
     pub payments: u64,

@@ -18,7 +18,7 @@ pub(super) fn drawer(Drawer { cashier, tender }: Drawer) -> Drawer {
     Drawer { cashier: shortened(cashier), tender: shortened(tender) }
 }
 
-pub(super) fn shortened(label: String) -> String {
+pub(crate) fn shortened(label: String) -> String {
     if label.len() <= LABEL_BYTES_MAX {
         return label;
     }

@@ -16,14 +16,14 @@ use super::pages::{Page, original};
 use super::{Broken, Ending, Endings, Slot, labels, row};
 use crate::archive::{Count, archived_payments, is_summary};
 use crate::name::{STAMP_SIGN, TAG_BYTES};
-use crate::{Drawer, Money, Name, SaleName};
+use crate::{Breakdown, Drawer, Money, Name, SaleName};
 
 /// A sale's entries in the ledger.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Account {
     /// The payment for the basket.
     pub sale: Payment,
-    /// One for each refund and upgrade, in order of their tills' clocks, but after the upgrade whose line it ends.
+    /// One for each refund and upgrade, and two for each correction, in order of their tills' clocks, but after the upgrade whose line it ends.
     pub later: Vec<Payment>,
 }
 
@@ -32,8 +32,10 @@ pub struct Account {
 pub struct Payment {
     /// The group, as on the till's [`crate::Receipt`].
     pub group: Dot,
-    /// Negative if the till paid out.
+    /// Negative if the till paid out. It has no tip in it.
     pub amount: Money,
+    /// Its currency, tenders, tip and tax.
+    pub breakdown: Breakdown,
     /// The till's name, as a server has checked it. A payment that no honest till wrote has `~` and the tag instead, or
     /// after the name.
     pub till: String,
@@ -66,8 +68,10 @@ pub struct Paid {
     pub day: String,
     /// The tag of the device that wrote it, from its key.
     pub tag: String,
-    /// Negative if the till paid out.
+    /// Negative if the till paid out. It has no tip in it.
     pub amount: Money,
+    /// Its currency, tenders, tip and tax.
+    pub breakdown: Breakdown,
     /// The cashier and the tender.
     pub drawer: Drawer,
     /// The till's clock, since 1970.
@@ -88,9 +92,27 @@ pub(crate) struct PaymentRow {
     pub site: Option<Scope>,
     /// None for the usual case: the sale's own day.
     pub day: Option<Name>,
+    /// It is stored last in [`Rest`].
+    #[serde(skip)]
+    pub breakdown: Breakdown,
 }
 
+/// What follows a [`PaymentRow`]: the sale of a copy, the count of an archived total, and the breakdown.
+type Rest = (Option<SaleName>, Count, Breakdown);
+
 impl PaymentRow {
+    pub fn encode(&self, sale_of_copy: Option<&SaleName>, count: Count) -> Vec<u8> {
+        row::encode(&(self, sale_of_copy, count, self.breakdown.stored()))
+    }
+
+    fn decode(value: &[u8]) -> Result<Self, Malformed> {
+        row::decode_with_rest(value).map(Self::joined)
+    }
+
+    fn joined((row, (_, _, breakdown)): (Self, Rest)) -> Self {
+        Self { breakdown: breakdown.restored(row.amount, &row.drawer.tender), ..row }
+    }
+
     /// Whether it belongs to the takings of another site or day than its sale's.
     pub fn is_outside(&self) -> bool {
         self.site.is_some() || self.day.is_some()
@@ -115,7 +137,7 @@ pub(crate) fn payment_of_day(entry: &Entry) -> Option<Result<(PaymentRow, String
         Some((sale, slot @ (Slot::Sale | Slot::Payment(_)))) => original(entry, &sale, &slot)?,
         _ => entry.row.versions.first().filter(|_| is_outside_payment(&entry.key))?,
     };
-    let payment = row::decode::<PaymentRow>(&version.value);
+    let payment = PaymentRow::decode(&version.value);
     if payment.as_ref().is_ok_and(PaymentRow::is_outside) {
         return None;
     }
@@ -175,9 +197,12 @@ impl Payment {
         };
         let sale =
             row::decode::<(PaymentRow, Option<SaleName>)>(&version.value).ok().and_then(|(_, sale)| sale);
-        let PaymentRow { amount, drawer, clock_ms, added, ended, .. } = row;
+        let PaymentRow { amount, breakdown, drawer, clock_ms, added, ended, .. } = row;
         let (group, tag, site) = (version.dot.unsalted(), tag.to_owned(), entry.scope);
-        Some(Ok((sale, Self { group, amount, till, tag, site, day, drawer, clock_ms, added, ended })))
+        Some(Ok((
+            sale,
+            Self { group, amount, breakdown, till, tag, site, day, drawer, clock_ms, added, ended },
+        )))
     }
 }
 
@@ -188,13 +213,14 @@ impl Paid {
         let (sale, slot) = key::parse(entry.scope, &entry.key).unzip();
         let tag = writer_of(&entry.key).to_owned();
         let day = entry.key.split('/').nth(1)?.to_owned();
-        Some(payment.map(|(PaymentRow { amount, drawer, clock_ms, .. }, _)| Self {
+        Some(payment.map(|(PaymentRow { amount, breakdown, drawer, clock_ms, .. }, _)| Self {
             sale,
             is_sale: slot == Some(Slot::Sale),
             archived: archived_payments(entry),
             day,
             tag,
             amount,
+            breakdown,
             drawer,
             clock_ms,
         }))
@@ -208,12 +234,14 @@ impl Account {
     }
 
     pub(super) fn read(page: Page) -> Result<Self, Broken> {
-        let payment = |slot: Slot, PaymentRow { amount, clock_ms, drawer, ended, added, site, day, .. }| {
+        let payment = |slot: Slot, row: PaymentRow| {
+            let PaymentRow { amount, breakdown, clock_ms, drawer, ended, added, site, day, .. } = row;
             let (version, site) = (page.version(&slot), site.unwrap_or(page.sale.site));
             let tag = slot.id().unwrap_or(&page.sale.id).device_tag();
             Payment {
                 group: version.dot.unsalted(),
                 amount,
+                breakdown,
                 till: till_name(version, site, tag),
                 tag: tag.to_owned(),
                 site,
@@ -224,11 +252,13 @@ impl Account {
                 ended,
             }
         };
-        let rows = page.readable(Slot::Payment).into_iter();
-        let mut later: Vec<_> = rows.map(|(stamp, row)| payment(Slot::Payment(stamp), row)).collect();
-        later.sort_by_key(|payment| (payment.clock_ms, payment.group));
+        let slots = page.readable::<()>(Slot::Payment).into_keys().map(Slot::Payment);
+        let rows =
+            slots.filter_map(|slot| Some((PaymentRow::decode(&page.version(&slot).value).ok()?, slot)));
+        let mut later: Vec<_> = rows.map(|(row, slot)| payment(slot, row)).collect();
+        later.sort_by_key(|payment| (payment.clock_ms, payment.group, payment.breakdown.correction));
         let later = after_their_causes(later);
-        match page.head() {
+        match page.head_with_rest().map(PaymentRow::joined) {
             Ok(row) => Ok(Self { sale: payment(Slot::Sale, row), later }),
             Err(broken) => Err(Broken { payments: later.into(), ..broken }),
         }
@@ -239,7 +269,7 @@ impl Account {
         [&self.sale].into_iter().chain(&self.later)
     }
 
-    /// What the customer has paid in all, which is what the tills hold.
+    /// What the customer has paid in all, without tips.
     pub fn balance(&self) -> Money {
         self.payments().map(|payment| payment.amount).sum()
     }

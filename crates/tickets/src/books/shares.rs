@@ -4,57 +4,157 @@
 //! through upgrades and transfers. Its worth does not depend on which other places have ended. So tills that are out of contact
 //! pay back no more than was taken, unless both end one place.
 //!
+//! An order's own discount is shared by the same rule, but once, as the sale is made. It is then in the lines' prices, where a till
+//! of format 35 finds it. A line's tax is rounded once, and its places share that. So the tax of refunds adds up to that of the sale too.
+//!
 //! A refund that does not say its [`Deed`] paid its places' prices. Those places have left the basket, and the others share the rest.
 
 use std::collections::BTreeMap;
 
 use seamline_core::Units;
+use serde::{Deserialize, Serialize};
 
 use super::line::Deed;
 use super::pages::Page;
 use super::{Line, Order, Purchase};
-use crate::Money;
+use crate::{Money, Name, Tax};
+
+/// What a line, or a part of one, comes to after every discount. Refunding it pays just that back.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Charge {
+    /// With tax.
+    pub total: Money,
+    /// The tax in that.
+    pub tax: Money,
+}
+
+/// What an order's discount has done to one line's price.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// What it took off each unit, rounded up.
+    pub(crate) each: Money,
+    /// How many of the first places cost a penny more than the price that is left.
+    odd_pennies: u64,
+}
+
+/// Works out the charges of one order's lines.
+pub(crate) struct Pricing<'a> {
+    discounts: Discounts,
+    /// By the id of each line that a transfer added, the line that was paid for.
+    origins: BTreeMap<&'a Name, &'a Line<Purchase>>,
+}
 
 /// By how much each of some places is worth less than its price. A negative line's are worth more.
-pub(super) struct Discounts(Vec<(Units, Money)>);
+struct Discounts(Vec<(Units, Money)>);
+
+impl<'a> Pricing<'a> {
+    pub fn of(order: &'a Order) -> Self {
+        Self { discounts: Discounts::of(order), origins: order.origins() }
+    }
+
+    /// The charge for each line of a basket.
+    pub fn of_basket(basket: &[Line<Purchase>]) -> Vec<Charge> {
+        let discounts = Discounts::new(basket, &Units::default());
+        let pricing = Pricing { discounts, origins: BTreeMap::new() };
+        basket.iter().map(|line| pricing.charge(line, line)).collect()
+    }
+
+    /// The line under which a line's units were paid for.
+    pub fn origin(&self, line: &'a Line<Purchase>) -> &'a Line<Purchase> {
+        self.origins.get(&line.id).copied().unwrap_or(line)
+    }
+
+    /// The charge for a [part](Line::part) of a line, which may be all of it.
+    pub fn charge(&self, line: &'a Line<Purchase>, part: &Line<Purchase>) -> Charge {
+        let origin = self.origin(line);
+        let dearer = origin.places.lowest(origin.detail.share.odd_pennies);
+        let total = |part: &Line<Purchase>| {
+            self.discounts.worth(part) + Money(1).times((&dearer & &part.places).len())
+        };
+        let tax = origin.detail.tax_rate.map(|rate| {
+            let (each, first, odd_penny) = spread(rate.tax_in(total(origin)), &origin.places);
+            each.times(part.places.len()) + odd_penny.times((&first & &part.places).len())
+        });
+        Charge { total: total(part), tax: tax.unwrap_or_default() }
+    }
+}
+
+impl Charge {
+    /// The tax at each rate in some lines' charges.
+    pub fn taxes<'a>(charged: impl IntoIterator<Item = (&'a Line<Purchase>, Self)>) -> Vec<Tax> {
+        let mut taxes = Vec::new();
+        for (line, Self { total, tax }) in charged {
+            line.detail.tax_rate.into_iter().for_each(|rate| Tax { rate, total, tax }.add_to(&mut taxes));
+        }
+        taxes
+    }
+
+    pub(crate) fn paid_back(self) -> Self {
+        Self { total: -self.total, tax: -self.tax }
+    }
+}
 
 impl Discounts {
-    pub fn of(order: &Order) -> Self {
-        if !has_negative_line(&order.lines) {
+    fn of(order: &Order) -> Self {
+        Self::new(&order.lines, &order.refunded_at_price)
+    }
+
+    fn new(lines: &[Line<Purchase>], refunded_at_price: &Units) -> Self {
+        if !has_negative_line(lines) {
             return Self(Vec::new());
         }
-        let basket = Vec::from_iter(
-            order
-                .lines
-                .iter()
-                .filter(|line| line.id.is_of_basket())
-                .map(|line| (&line.places - &order.refunded_at_price, line.detail.price)),
-        );
+        let basket = lines.iter().filter(|line| line.id.is_of_basket());
+        let basket = Vec::from_iter(basket.map(|line| (&line.places - refunded_at_price, line.detail.price)));
         let costs = Vec::from_iter(basket.iter().map(|(places, price)| price.times(places.len())));
         let mut discounts = Vec::new();
         for ((places, price), share) in basket.iter().zip(shares(&costs)) {
-            let each = share.part(1, places.len());
-            let odd_pennies = share - each.times(places.len());
-            let dearer = places.lowest(odd_pennies.0.unsigned_abs());
+            let (each, dearer, odd_penny) = spread(share, places);
             discounts.push((places - &dearer, *price - each));
-            discounts.push((dearer, *price - each - Money(odd_pennies.0.signum())));
+            discounts.push((dearer, *price - each - odd_penny));
         }
         Self(discounts)
     }
 
     /// What a line is worth, or a [part](Line::part) of one. A discount takes no price below nothing.
-    pub fn worth(&self, line: &Line<Purchase>) -> Money {
+    fn worth(&self, line: &Line<Purchase>) -> Money {
         let most = line.detail.price.max(Money(0));
         let off = self.0.iter().map(|(places, each)| most.min(*each).times((places & &line.places).len()));
         line.detail.cost() - off.sum()
     }
 }
 
+/// Takes an order's discount off the prices of its basket. A price is rounded down, so that a till which reads nothing else never
+/// pays back too much.
+pub(super) fn share_discount(basket: &mut [Line<Purchase>], discount: Money) {
+    if discount.0 == 0 {
+        return;
+    }
+    let costs = Vec::from_iter(basket.iter().map(|line| line.detail.cost()).chain([-discount]));
+    for (line, total) in basket.iter_mut().zip(shares(&costs)) {
+        let (price, dearer, _) = spread(total, &line.places);
+        line.detail.share = Share { each: line.detail.price - price, odd_pennies: dearer.len() };
+        line.detail.price = price;
+    }
+}
+
+/// Shares an amount among some places. Returns what each gets, the first few, and the odd penny that each of those gets too.
+fn spread(amount: Money, places: &Units) -> (Money, Units, Money) {
+    let each = amount.part(1, places.len());
+    let odd_pennies = amount - each.times(places.len());
+    (each, places.lowest(odd_pennies.0.unsigned_abs()), Money(odd_pennies.0.signum()))
+}
+
 impl Order {
+    /// What each of its lines came to, ended places included, in their order.
+    pub fn charges(&self) -> Vec<Charge> {
+        let pricing = Pricing::of(self);
+        self.lines.iter().map(|line| pricing.charge(line, line)).collect()
+    }
+
     /// What refunding all that is valid would pay back.
     pub fn worth(&self) -> Money {
-        let discounts = Discounts::of(self);
-        self.valid_lines().map(|line| discounts.worth(&line.part(&line.valid_places()))).sum()
+        let pricing = Pricing::of(self);
+        self.valid_lines().map(|line| pricing.charge(line, &line.part(&line.valid_places())).total).sum()
     }
 }
 
@@ -103,25 +203,20 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Customer, GateList, SaleName, State, Unlimited};
+    use crate::books::Terms;
+    use crate::payments::Bill;
+    use crate::{GateList, SaleName, TaxRate, Unlimited};
 
     fn order(basket: &[(i64, u64)]) -> Order {
         let sale: SaleName = "leeds/fri/bar/1".parse().unwrap();
         let purchase = |&(price, count)| {
             let unlimited = Some(Unlimited { scope: sale.site, item: "item".into(), count });
-            let (spends, days) = (Vec::new(), Vec::new());
-            (count, Purchase { price: Money(price), spends, admits: false, replaces: None, days, unlimited })
+            let terms =
+                Terms { price: Money(price), admits: None, days: Vec::new(), unlimited, is_listed: None };
+            (count, terms.purchase(&mut std::iter::empty(), None))
         };
-        Order {
-            gate: GateList::of(&sale),
-            lines: Line::basket(basket.iter().map(purchase)),
-            sale,
-            state: State::Confirmed,
-            customer: Customer::new(),
-            notes: BTreeMap::new(),
-            transfers: BTreeMap::new(),
-            refunded_at_price: Units::default(),
-        }
+        let lines = Line::basket(basket.iter().map(purchase));
+        Order::as_sold(sale.clone(), GateList::of(&sale), lines, &Bill::default())
     }
 
     fn each_place(order: &Order) -> Vec<Line<Purchase>> {
@@ -146,6 +241,40 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn an_orders_discount_is_shared_to_the_penny_and_no_stored_price_is_too_high(
+            basket in prop::collection::vec((-99_i64..999, 1_u64..5), 1..5), discount in 1_i64..999
+        ) {
+            let (mut order, full) = (order(&basket), order(&basket).worth());
+            prop_assume!(discount <= full.0);
+            share_discount(&mut order.lines, Money(discount));
+            prop_assert_eq!(order.worth(), full - Money(discount));
+            for (line, (price, _)) in order.lines.iter().zip(basket) {
+                prop_assert_eq!(line.detail.full_price(), Money(price));
+                for at in line.places.iter() {
+                    let total = Pricing::of(&order).charge(line, &line.part(&(at..at + 1).into())).total;
+                    prop_assert!((0..=1).contains(&(total - line.detail.price).0) && total.0 <= price.max(0));
+                }
+            }
+        }
+
+        #[test]
+        fn the_tax_of_a_lines_places_adds_up_to_the_lines(
+            basket in prop::collection::vec((-99_i64..999, 1_u64..9), 1..5), discount in 0_i64..99, percent in 0_u8..=100
+        ) {
+            let rate = TaxRate::from_percent(percent.into()).unwrap();
+            let mut order = order(&basket);
+            let discount = Money(discount).min(order.worth()).max(Money(0));
+            share_discount(&mut order.lines, discount);
+            order.lines.iter_mut().for_each(|line| line.detail.tax_rate = Some(rate));
+            let pricing = Pricing::of(&order);
+            for (line, whole) in order.lines.iter().zip(order.charges()) {
+                let tax = |at| pricing.charge(line, &line.part(&(at..at + 1).into())).tax;
+                prop_assert_eq!(line.places.iter().map(tax).sum::<Money>(), whole.tax);
+                prop_assert_eq!(whole.tax, rate.tax_in(whole.total));
+            }
+        }
+
         /// Each change gives a place another price, or with none refunds it.
         #[test]
         fn no_run_of_upgrades_and_refunds_pays_back_more_than_was_taken(

@@ -17,11 +17,13 @@ use super::key::outside_payment;
 use super::line::{AddedRow, Deed, EndNote, EndRow, EndRowWithHeir, Ending};
 use super::parts::StockRow;
 use super::row::{self, Nested};
-use super::shares::Discounts;
 use super::{
-    Admission, Book, EntriesSeen, GateList, Line, Order, OrderRow, PaymentRow, Purchase, Slot, Taken,
+    Admission, Book, EntriesSeen, GateList, Intent, Line, Order, OrderRow, PaymentRow, Pricing, Purchase,
+    Slot, Taken,
 };
-use crate::{Customer, Drawer, Money, Name, Receipt, SaleName, State};
+use crate::archive::Count;
+use crate::payments::{Bill, Paying, PriceNote, Told};
+use crate::{Customer, Drawer, Money, Name, Receipt, SaleName};
 
 /// A refund of more lines ends them all with one row in each book. A row for each line and each day would not fit in a group.
 const OWN_ROWS_LINES_MAX: usize = 8;
@@ -41,7 +43,13 @@ pub struct Writer<'a, 'view> {
     pub author: &'a Identity,
     pub sale: &'a SaleName,
     pub gate: &'a GateList,
-    pub drawer: &'a Drawer,
+}
+
+/// The lines that a payment is for, as [`PaymentRow`] has them.
+#[derive(Default)]
+pub struct PaidFor {
+    added: BTreeMap<Name, Money>,
+    ended: BTreeMap<Name, (Money, Ending)>,
 }
 
 /// What an exchange ends of one line.
@@ -59,6 +67,7 @@ pub struct Exchange<'a> {
     /// Lines of that order, each with the places to end.
     pub ended: Vec<(&'a Line<Purchase>, Units)>,
     pub sold: Option<Line<Purchase>>,
+    pub paying: Paying<'a>,
     /// The trading day of the payment, if not the sale's.
     pub day: Option<&'a Name>,
     /// A fresh one.
@@ -69,9 +78,10 @@ pub struct Exchange<'a> {
 
 impl Writer<'_, '_> {
     /// Writes a confirmed sale.
-    pub fn sale(&mut self, basket: Vec<Purchase>, customer: Customer) -> Result<Receipt, Error> {
-        let lines = Line::basket(basket.iter().map(|purchase| (purchase.count(), purchase.clone())));
-        let receipt = self.receipt(lines, Vec::new());
+    pub fn sale(&mut self, lines: Vec<Line<Purchase>>, intent: &Intent) -> Result<Receipt, crate::Error> {
+        let Intent { customer, drawer, bill, .. } = intent;
+        let basket = Vec::from_iter(lines.iter().map(|line| line.detail.clone()));
+        let receipt = self.receipt().of_basket(lines, bill, drawer)?;
         let unlimited = basket.iter().enumerate().filter(|(_, purchase)| purchase.unlimited.is_some());
         let stock = StockRow {
             basket: basket.iter().filter_map(taken).collect(),
@@ -82,38 +92,47 @@ impl Writer<'_, '_> {
             let admissions = basket.iter().filter_map(|purchase| admission(purchase, self.gate, &list));
             self.put(Book::Gate(&list), &Slot::Sale, &Vec::from_iter(admissions))?;
         }
-        self.put(Book::Ledger, &Slot::Sale, &self.payment(receipt.total()))?;
+        let payment = self.payment(&receipt.told(drawer));
+        self.put_row(Book::Ledger, &Slot::Sale, payment.encode(None, Count::default()))?;
         let gate = (*self.gate != GateList::of(self.sale)).then(|| self.gate.clone());
-        let basket = basket.into_iter().map(Nested).collect();
-        self.put(Book::Orders, &Slot::Sale, &OrderRow { basket, customer, gate })?;
+        let order =
+            OrderRow { basket: basket.into_iter().map(Nested).collect(), customer: customer.clone(), gate };
+        self.put(
+            Book::Orders,
+            &Slot::Sale,
+            &(order, Bill { tenders: Vec::new(), tip: Money(0), ..bill.with_notes_of(&receipt.sold) }),
+        )?;
         Ok(receipt)
     }
 
     /// Ends some places, perhaps adds a line, and records the payment of the difference.
     pub fn exchange(
         &mut self,
-        Exchange { order, ended, sold, day, stamp, entries_seen }: Exchange<'_>,
-    ) -> Result<Receipt, Error> {
+        Exchange { order, ended, sold, paying, day, stamp, entries_seen }: Exchange<'_>,
+    ) -> Result<Receipt, crate::Error> {
         self.rest_on(ended.iter().map(|(line, _)| &line.id))?;
         let lists = self.lists(order, sold.as_ref());
-        let parts = ended.iter().map(|(line, places)| line.part(places)).collect();
-        let mut receipt = self.receipt(Vec::from_iter(sold), parts);
-        let discounts = Discounts::of(order);
-        let worth = |lines: &[Line<Purchase>]| lines.iter().map(|line| discounts.worth(line)).sum::<Money>();
-        receipt.discounts = worth(&receipt.sold) - worth(&receipt.ended) - receipt.total();
+        let (pricing, mut receipt) = (Pricing::of(order), self.receipt());
+        for (line, places) in &ended {
+            let part = line.part(places);
+            receipt.ended_charges.push(pricing.charge(line, &part));
+            receipt.ended.push(part);
+        }
+        receipt.sold_charges.extend(sold.iter().map(|line| pricing.charge(line, line)));
+        receipt.sold.extend(sold.clone());
+        let receipt = receipt.paid(order.currency, paying)?;
         let deed = if receipt.sold.is_empty() { Deed::Refund } else { Deed::Upgrade };
-        let mut payment = self.payment(receipt.total());
+        let mut paid_for = PaidFor::default();
         let (mut endings, mut freed, mut credited) = (Vec::new(), Vec::new(), BTreeMap::<_, Units>::new());
-        let origins = order.origins();
-        for ((line, places), part) in ended.iter().zip(&receipt.ended) {
+        for (((line, places), part), charge) in ended.iter().zip(&receipt.ended).zip(&receipt.ended_charges) {
             let ending = Ending::of(line, places);
             freed.extend(&if fail_point!("refund-frees-whole-line") { line } else { part }.detail.spends);
             // The ledger knows nothing of transfers. So it also shows a place that two of its holders were paid for.
-            let origin = *origins.get(&line.id).unwrap_or(line);
+            let origin = pricing.origin(line);
             let all = credited.entry(&origin.id).or_default();
             *all = &*all | places;
-            let credit = payment.ended.entry(origin.id.clone()).or_default();
-            *credit = (credit.0 - discounts.worth(part), Ending::of(origin, all));
+            let credit = paid_for.ended.entry(origin.id.clone()).or_default();
+            *credit = (credit.0 - charge.total, Ending::of(origin, all));
             endings.push(Ended { line, ending, heir: None, deed, entries_seen });
         }
         let is_large = endings.len() > OWN_ROWS_LINES_MAX || endings.len() * lists.len() > OWN_LIST_ROWS_MAX;
@@ -127,32 +146,41 @@ impl Writer<'_, '_> {
         for endings in endings.chunks(lines_per_row) {
             self.end(endings, &stamp, &lists, is_large)?;
         }
-        for line in &receipt.sold {
+        for (line, charge) in receipt.sold.iter().zip(&receipt.sold_charges) {
             let is_passed_on = ended.iter().any(|(old, _)| order.holder_of(old).is_some());
-            self.add_line(line, (&Customer::new(), 0), &lists, (is_passed_on, &[]))?;
-            payment.added.insert(line.id.clone(), discounts.worth(line));
+            self.add_line(
+                line,
+                (&Customer::new(), 0, PriceNote::of(&line.detail)),
+                &lists,
+                (is_passed_on, &[]),
+            )?;
+            paid_for.added.insert(line.id.clone(), charge.total);
         }
-        payment.day = day.filter(|day| **day != self.sale.day).cloned();
-        self.put(Book::Ledger, &Slot::Payment(stamp.clone()), &payment)?;
+        self.pay(&receipt.told(paying.drawer), paid_for, day, &stamp)?;
+        Ok(receipt)
+    }
+
+    /// Writes a payment that follows the sale's own, on a trading day that is by default the sale's. `stamp` is a fresh one.
+    pub fn pay(
+        &mut self,
+        told: &Told,
+        paid_for: PaidFor,
+        day: Option<&Name>,
+        stamp: &Name,
+    ) -> Result<(), Error> {
+        let PaidFor { added, ended } = paid_for;
+        let other_day = day.filter(|day| **day != self.sale.day).cloned();
+        let payment = PaymentRow { added, ended, day: other_day, ..self.payment(told) };
+        self.put_row(Book::Ledger, &Slot::Payment(stamp.clone()), payment.encode(None, Count::default()))?;
 
         let (home, day) = (self.author.home, day.unwrap_or(&self.sale.day));
         if payment.is_outside() {
-            let (amount, drawer) = (payment.amount, payment.drawer);
-            let copy = PaymentRow {
-                amount,
-                byline: payment.byline,
-                clock_ms: payment.clock_ms,
-                drawer,
-                ..PaymentRow::default()
-            };
-            self.transaction.put_unrecorded(
-                home,
-                &outside_payment("ledger", day, &stamp),
-                row::encode(&(copy, Some(self.sale))),
-            )?;
+            let copy =
+                PaymentRow { site: None, ..self.payment(told) }.encode(Some(self.sale), Count::default());
+            self.transaction.put_unrecorded(home, &outside_payment("ledger", day, stamp), copy)?;
         }
-        self.drawer.remember(self.transaction, &outside_payment("order", day, &stamp), receipt.total());
-        Ok(receipt)
+        told.remember(self.transaction, &outside_payment("order", day, stamp));
+        Ok(())
     }
 
     /// Ends some places of a line, and adds their [heir](super::transfers). `stamp` is a fresh one.
@@ -160,7 +188,7 @@ impl Writer<'_, '_> {
         &mut self,
         order: &Order,
         (line, heir): (&Line<Purchase>, Line<Purchase>),
-        holder: (&Customer, u64),
+        (holder, date_ms): (&Customer, u64),
         (stamp, entries_seen): (&Name, &[(GateList, EntriesSeen)]),
     ) -> Result<Receipt, Error> {
         self.rest_on([&line.id].into_iter())?;
@@ -173,17 +201,26 @@ impl Writer<'_, '_> {
             entries_seen: &[],
         };
         self.end(&[ended], stamp, &lists, lists.len() > OWN_LIST_ROWS_MAX)?;
-        self.add_line(&heir, holder, &lists, (false, entries_seen))?;
+        self.add_line(&heir, (holder, date_ms, PriceNote::default()), &lists, (false, entries_seen))?;
         let part = line.part(&heir.places);
-        Ok(self.receipt(vec![heir], vec![part]))
+        let charges = vec![Pricing::of(order).charge(line, &part)];
+        let (sold, ended) = (vec![heir], vec![part]);
+        Ok(Receipt { sold, ended, sold_charges: charges.clone(), ended_charges: charges, ..self.receipt() })
+    }
+
+    /// Says that the group makes sense only after the sale.
+    pub fn rest_on_sale(&mut self) -> Result<(), Error> {
+        let (scope, key) = Book::Orders.place(self.sale, &Slot::Sale);
+        self.transaction.rest_on(scope, &key)
     }
 
     /// Says that the group makes sense only after these lines, and that the sale is no longer one to void.
     fn rest_on<'a>(&mut self, lines: impl Iterator<Item = &'a Name>) -> Result<(), Error> {
-        for slot in lines.filter(|id| !id.is_of_basket()).cloned().map(Slot::Added).chain([Slot::Sale]) {
+        for slot in lines.filter(|id| !id.is_of_basket()).cloned().map(Slot::Added) {
             let (scope, key) = Book::Orders.place(self.sale, &slot);
             self.transaction.rest_on(scope, &key)?;
         }
+        self.rest_on_sale()?;
         crate::void::note_change(self.transaction, self.sale)
     }
 
@@ -209,17 +246,9 @@ impl Writer<'_, '_> {
         if parts.sum::<usize>() <= SMALL_ORDER_PARTS_MAX {
             return Ok(());
         }
-        let Self { author, sale, gate, drawer, .. } = *self;
-        let order = Order {
-            sale: sale.clone(),
-            state: State::Confirmed,
-            gate: gate.clone(),
-            customer: Customer::new(),
-            lines: [lines, &receipt.sold].concat(),
-            notes: BTreeMap::new(),
-            transfers: BTreeMap::new(),
-            refunded_at_price: Units::default(),
-        };
+        let Self { author, sale, gate, .. } = *self;
+        let order =
+            Order::as_sold(sale.clone(), gate.clone(), [lines, &receipt.sold].concat(), &Bill::default());
         let left = |line: &Line<Purchase>| {
             let upgraded = receipt.ended.iter().filter(|ended| ended.id == line.id);
             upgraded.fold(line.valid_places(), |left, ended| &left - &ended.places)
@@ -228,12 +257,16 @@ impl Writer<'_, '_> {
         let ended = ended.filter(|(_, places)| !places.is_empty()).collect();
         let rehearsal = self.transaction.check_later(|transaction| {
             let stamp = stamp(author.device, transaction);
-            let mut books = Writer { transaction, author, sale, gate, drawer };
+            let mut books = Writer { transaction, author, sale, gate };
             let (rows, padding) = (REFUND_MARGIN.0, "-".repeat(REFUND_MARGIN.1));
             (0..rows).try_for_each(|_| books.put(Book::Orders, &Slot::Note(stamp.clone()), &padding))?;
-            books
-                .exchange(Exchange { order: &order, ended, sold: None, day: None, stamp, entries_seen: &[] })
-                .map(drop)
+            let paying = Paying { drawer: &Drawer::default(), tenders: &[], tip: Money(0) };
+            let refund =
+                Exchange { order: &order, ended, sold: None, paying, day: None, stamp, entries_seen: &[] };
+            books.exchange(refund).map(drop).map_err(|error| match error {
+                crate::Error::Device(error) => error,
+                other => Error::InvalidArgument(other.to_string()),
+            })
         });
         match rehearsal {
             Err(Error::InvalidGroup(
@@ -247,7 +280,7 @@ impl Writer<'_, '_> {
     fn add_line(
         &mut self,
         line: &Line<Purchase>,
-        (holder, date_ms): (&Customer, u64),
+        (holder, date_ms, note): (&Customer, u64, PriceNote),
         lists: &[Listing],
         (is_passed_on, entries_seen): (bool, &[(GateList, EntriesSeen)]),
     ) -> Result<(), Error> {
@@ -265,7 +298,7 @@ impl Writer<'_, '_> {
         self.put(
             Book::Orders,
             &slot,
-            &(AddedRow { places: places.clone(), detail, basket_day: None }, holder, date_ms),
+            &(AddedRow { places: places.clone(), detail, basket_day: None }, holder, date_ms, note),
         )
     }
 
@@ -309,31 +342,29 @@ impl Writer<'_, '_> {
         self.put(book, &Slot::Ended { line: line.id.clone(), stamp: stamp.clone() }, &(row, note))
     }
 
-    fn receipt(&self, sold: Vec<Line<Purchase>>, ended: Vec<Line<Purchase>>) -> Receipt {
-        Receipt {
-            sale: self.sale.clone(),
-            gate: self.gate.clone(),
-            group: self.transaction.dot(),
-            sold,
-            ended,
-            discounts: Money(0),
-        }
+    fn receipt(&self) -> Receipt {
+        Receipt::empty(self.sale.clone(), self.gate.clone(), self.transaction.dot())
     }
 
-    fn payment(&self, amount: Money) -> PaymentRow {
+    fn payment(&self, told: &Told) -> PaymentRow {
         PaymentRow {
-            amount,
+            amount: told.amount,
+            breakdown: told.breakdown.clone(),
             byline: Byline::new(self.transaction.dot(), self.author),
             clock_ms: self.transaction.clock_ms(),
-            drawer: self.drawer.clone(),
+            drawer: told.drawer.clone(),
             site: Some(self.author.home).filter(|home| *home != self.sale.site),
             ..PaymentRow::default()
         }
     }
 
     fn put(&mut self, book: Book<'_>, slot: &Slot, value: &impl Serialize) -> Result<(), Error> {
+        self.put_row(book, slot, row::encode(value))
+    }
+
+    fn put_row(&mut self, book: Book<'_>, slot: &Slot, row: Vec<u8>) -> Result<(), Error> {
         let (scope, key) = book.place(self.sale, slot);
-        self.transaction.put_unrecorded(scope, &key, row::encode(value))
+        self.transaction.put_unrecorded(scope, &key, row)
     }
 }
 

@@ -4,13 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use seamline_core::codec::json_only;
 use seamline_core::rights::{CATALOG_PREFIX, catalog_prefix_of};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::sale::DAYS_MAX;
-use crate::{Error, Money, Name, Offer};
+use crate::{Currency, Error, Money, Name, Offer, PaymentError, TaxRate};
 
 pub(crate) const TITLE_BYTES_MAX: usize = 256;
 
@@ -32,6 +33,20 @@ pub struct Listing {
     pub closed: Option<bool>,
     /// Whether it is lent to tills only for a sale, so that none is stranded and none sells offline.
     pub on_demand: Option<bool>,
+    /// The rate of the tax that the price includes.
+    #[serde(default, with = "json_only")]
+    pub tax_rate: Option<TaxRate>,
+    /// That of the price. An item that has none takes its scope's with its next price.
+    #[serde(default, with = "json_only")]
+    pub currency: Option<Currency>,
+}
+
+/// What pricing a line must know of its sale.
+pub(crate) struct Quote {
+    /// If there is none, the first listed price that has one gives it.
+    pub currency: Option<Currency>,
+    /// Whether the whole order has one.
+    pub has_discount: bool,
 }
 
 impl Listing {
@@ -74,7 +89,7 @@ impl Listing {
 
     /// Replaces the fields that a change has.
     pub(super) fn take_in(&mut self, change: Self) {
-        let Self { title, price, admits, days, unlimited, closed, on_demand } = change;
+        let Self { title, price, admits, days, unlimited, closed, on_demand, tax_rate, currency } = change;
         self.title = title.or(self.title.take());
         self.price = price.or(self.price);
         self.admits = admits.or(self.admits);
@@ -82,6 +97,8 @@ impl Listing {
         self.unlimited = unlimited.or(self.unlimited);
         self.closed = closed.or(self.closed);
         self.on_demand = on_demand.or(self.on_demand);
+        self.tax_rate = tax_rate.or(self.tax_rate);
+        self.currency = currency.or(self.currency);
     }
 
     /// The key and the value of each field that is set.
@@ -96,6 +113,7 @@ impl Listing {
     pub(crate) fn complete(
         &self,
         offer: &mut Offer,
+        quote: &mut Quote,
         role_has: impl Fn(&str) -> Result<bool, Error>,
     ) -> Result<(), Error> {
         let item = &offer.need.item;
@@ -111,24 +129,45 @@ impl Listing {
         if let Some((field, _)) = conflicts.into_iter().find(|(_, is_conflict)| *is_conflict) {
             return Err(Error::NotAsListed { item: item.clone(), field });
         }
-        let price = offer.price.or(self.price).ok_or_else(|| Error::NoPrice(item.clone()))?;
-        if self.price.map_or(price.0 < 0, |listed| listed != price) {
-            let entry = format!("{}/{item}", if price.0 < 0 { "$pay-out" } else { "$any-price" });
-            if !role_has(&entry)? {
-                return Err(Error::MayNotCharge {
-                    item: item.clone(),
-                    price,
-                    scope: offer.need.scope,
-                    entry,
-                });
-            }
-        }
-        offer.price = Some(price);
+        self.price_offer(offer, quote, role_has)?;
         offer.admits = offer.admits.or(admits);
         offer.is_unlimited |= unlimited == Some(true);
         if !days.is_empty() {
             offer.days = days.to_vec();
         }
+        Ok(())
+    }
+
+    /// Gives an offer its price and its tax rate, and holds any that it has, and any discount, to the role.
+    fn price_offer(
+        &self,
+        offer: &mut Offer,
+        quote: &mut Quote,
+        role_has: impl Fn(&str) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        let (item, scope) = (offer.need.item.clone(), offer.need.scope);
+        let currency = self.price.and(self.currency);
+        quote.currency = quote.currency.or(currency);
+        let foreign = currency.zip(quote.currency).filter(|(listed, sale)| listed != sale);
+        let price = match (offer.price, foreign) {
+            (None, Some((listed, sale))) => {
+                return Err(PaymentError::OtherCurrency { item, listed, sale }.into());
+            }
+            (price, _) => price.or(self.price).ok_or_else(|| Error::NoPrice(item.clone()))?,
+        };
+        if foreign.is_some() || self.price.map_or(price.0 < 0, |listed| listed != price) {
+            let entry = format!("{}/{item}", if price.0 < 0 { "$pay-out" } else { "$any-price" });
+            if !role_has(&entry)? {
+                return Err(Error::MayNotCharge { item, price, scope, entry });
+            }
+        }
+        let is_lowered = self.price > Some(Money(0)) && (quote.has_discount || offer.discount.0 != 0);
+        let has_other_rate = offer.tax_rate.zip(self.tax_rate).is_some_and(|(said, listed)| said != listed);
+        if (is_lowered || has_other_rate) && !role_has(&format!("$any-price/{item}"))? {
+            return Err(PaymentError::MayNotDiscount { item, scope }.into());
+        }
+        offer.price = Some(price);
+        offer.tax_rate = offer.tax_rate.or(self.tax_rate);
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ use seamline_device::{Basket, Error as DeviceError, Need, Outcome, Refused, Spen
 use seamline_platform::timer::{Instant, timeout_at};
 
 use super::pending::last_known;
-use super::{Catalog, Listing, PATIENCE, held};
+use super::{Catalog, Listing, PATIENCE, Quote, held};
 use crate::open::once_saved;
 use crate::order_of_calls::{ASKING_TIME, asking};
 use crate::{Error, Offer};
@@ -51,14 +51,17 @@ impl Catalog {
     pub(crate) async fn complete(
         &self,
         offers: &mut [Offer],
+        quote: &mut Quote,
         wait: &mut Option<Duration>,
     ) -> Result<Result<Vec<bool>, Refused>, Error> {
-        self.arrival().await;
         let (began_at, asked_wait) = (Instant::now(), *wait);
         let mut are_listed = Vec::new();
         for (need, offer) in offers.iter_mut().enumerate() {
-            match once_saved(&self.device, self.complete_one(offer, (began_at, asked_wait), wait).await)
-                .await?
+            match once_saved(
+                &self.device,
+                self.complete_one(offer, quote, (began_at, asked_wait), wait).await,
+            )
+            .await?
             {
                 Ok(is_listed) => are_listed.push(is_listed),
                 Err(reason) => {
@@ -89,6 +92,7 @@ impl Catalog {
     async fn complete_one(
         &self,
         offer: &mut Offer,
+        quote: &mut Quote,
         (began_at, wait): (Instant, Option<Duration>),
         wait_for_seams: &mut Option<Duration>,
     ) -> Result<Result<bool, Refusal>, Error> {
@@ -119,7 +123,7 @@ impl Catalog {
         }
         let is_listed = listing.price.is_some() || listing.admits.is_some() || listing.days.is_some();
         let scope = offer.need.scope;
-        listing.complete(offer, |entry| self.role_has(scope, entry)).map(|()| Ok(is_listed))
+        listing.complete(offer, quote, |entry| self.role_has(scope, entry)).map(|()| Ok(is_listed))
     }
 
     /// None unless the view holds the item's part of the catalog.

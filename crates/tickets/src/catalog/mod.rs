@@ -4,6 +4,7 @@
 //! every till, and an offline till goes by the last that it heard. Seams read only whether an item may be lent, and decide
 //! whether it may be unlimited. They know nothing of prices, so it is the till that holds itself to its role.
 
+mod currency;
 mod listing;
 mod lookup;
 mod pending;
@@ -13,9 +14,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use currency::held_currency;
 use futures::TryFutureExt;
 pub use listing::Listing;
-pub(crate) use listing::TITLE_BYTES_MAX;
+pub(crate) use listing::{Quote, TITLE_BYTES_MAX};
 pub(crate) use lookup::note_stocked;
 pub(crate) use pending::{complete_offer, completed, intent_of};
 use seamline_core::limits::{GROUP_EDITS_MAX, READ_TARGETS_MAX};
@@ -124,6 +126,9 @@ impl Catalog {
         changes: &BTreeMap<String, Listing>,
     ) -> Result<Vec<Result<Listing, Error>>, Error> {
         let mut listings = self.fetch(scope, changes.keys().filter(|item| is_name(item))).await?;
+        if changes.values().any(|change| change.tax_rate.is_some() || change.currency.is_some()) {
+            crate::payments::check_format(&self.device)?;
+        }
         let mut outcomes = Vec::new();
         for (item, change) in changes {
             let mut listing = listings.remove(&*spelling::composed(item)).unwrap_or_default();
@@ -155,6 +160,8 @@ impl Catalog {
         changes: &BTreeMap<String, Listing>,
         also: impl FnOnce(&mut Transaction<'_>) -> Result<(), DeviceError>,
     ) -> Result<Commit, Error> {
+        let mut changes = changes.clone();
+        self.name_currencies(scope, &mut changes).await?;
         let mut unsettled = changes.clone();
         unsettled.retain(|_, change| change.unlimited == Some(true));
         // The seam already gives no stock to an item that is listed as unlimited, so a new price need not wait for it.
@@ -164,7 +171,7 @@ impl Catalog {
         });
         self.make_unlimited(scope, &unsettled).await?;
         let mut rows = BTreeMap::new();
-        for (item, change) in changes {
+        for (item, change) in &changes {
             rows.extend(change.rows(item));
             if rows.len() > GROUP_EDITS_MAX / 8 {
                 self.write(scope, std::mem::take(&mut rows), |_| Ok(())).await?;

@@ -6,7 +6,7 @@ use seamline_device::{Error, Pending, PendingRules, Spends, View, Want};
 
 use super::{Listing, held};
 use crate::archive::marker_for;
-use crate::books::row::{self, Nested};
+use crate::books::row::Nested;
 use crate::books::{Book, Intent, Slot, Unlimited};
 use crate::{Name, Offer};
 
@@ -16,14 +16,15 @@ pub(super) const RULES: PendingRules =
 /// None if the transaction is not a sale.
 pub(crate) fn intent_of(pending: &Pending) -> Option<Intent> {
     let is_ours = |intent: &Intent| Book::Orders.place(&intent.sale, &Slot::Pending).1 == pending.key;
-    row::decode(&pending.intent).ok().filter(is_ours)
+    Intent::decode(&pending.intent).ok().filter(is_ours)
 }
 
-/// Gives the lines that were rung up with no listing what the catalog says, now that their rights have come, of whether they admit.
+/// Gives the lines that were rung up with no listing what the catalog says, now that their rights have come, of whether they admit
+/// and of their tax. Neither changes the total.
 pub(crate) fn completed(view: &View<'_>, intent: &Intent, spends: &Spends) -> Result<Intent, Error> {
     let mut intent = intent.clone();
     let mut spends = spends.iter();
-    for Nested(terms) in &mut intent.lines {
+    for (index, Nested(terms)) in intent.lines.iter_mut().enumerate() {
         let item = match &terms.unlimited {
             Some(Unlimited { scope, item, .. }) => Some((*scope, item)),
             None => spends.next().and_then(|it| it.first()).map(|it| (it.grant.scope, &it.grant.item)),
@@ -31,7 +32,11 @@ pub(crate) fn completed(view: &View<'_>, intent: &Intent, spends: &Spends) -> Re
         let is_listed = terms.is_listed.unwrap_or(terms.admits.is_some());
         // A line that pays out admits nobody.
         if let Some((scope, item)) = item.filter(|_| !is_listed && terms.price.0 >= 0) {
-            last_known(view, scope, item)?.complete_kind(&mut terms.admits, &mut terms.days);
+            let listing = last_known(view, scope, item)?;
+            if let Some(rate) = listing.tax_rate {
+                intent.bill.lines.entry(index).or_default().tax_rate.get_or_insert(rate);
+            }
+            listing.complete_kind(&mut terms.admits, &mut terms.days);
         }
     }
     Ok(intent)
@@ -40,8 +45,9 @@ pub(crate) fn completed(view: &View<'_>, intent: &Intent, spends: &Spends) -> Re
 /// The same for an upgrade's line that was rung up with no listing.
 pub(crate) fn complete_offer(view: &View<'_>, offer: &mut Offer) -> Result<(), Error> {
     if offer.price.unwrap_or_default().0 >= 0 {
-        last_known(view, offer.need.scope, &offer.need.item)?
-            .complete_kind(&mut offer.admits, &mut offer.days);
+        let listing = last_known(view, offer.need.scope, &offer.need.item)?;
+        offer.tax_rate = offer.tax_rate.or(listing.tax_rate);
+        listing.complete_kind(&mut offer.admits, &mut offer.days);
     }
     Ok(())
 }
@@ -79,7 +85,7 @@ fn without_need(view: &View<'_>, pending: &Pending, index: usize) -> Result<Opti
     let Want::Count(count) = need.want else { return Ok(None) };
     terms.unlimited = Some(Unlimited { scope: need.scope, item: need.item, count });
     listing.complete_kind(&mut terms.admits, &mut terms.days);
-    Ok(Some(Pending { key: pending.key.clone(), needs, intent: row::encode(&intent).into() }))
+    Ok(Some(Pending { key: pending.key.clone(), needs, intent: intent.encode().into() }))
 }
 
 pub(super) fn last_known(view: &View<'_>, scope: Scope, item: &str) -> Result<Listing, Error> {

@@ -27,6 +27,9 @@ fn seeds() -> Vec<Vec<u8>> {
         admits: true,
         days: Vec::new(),
         unlimited: None,
+        discount: Money(0),
+        tax_rate: None,
+        share: Default::default(),
     };
     let order = (vec![encode(&purchase)], Customer::from([("name".into(), "Ada".into())]), None::<GateList>);
     let taken = Taken { scope: home(), item: item.clone(), units, seats: seats.clone() };

@@ -1,0 +1,93 @@
+//! A scope's currency: the one that its tills sell in, and that its prices are in unless they say otherwise.
+//!
+//! Each price keeps a currency of its own, in its listing. So a till of another site can tell what a price means, and a site
+//! that changes its currency has its old prices refused, and not taken for new ones.
+
+use std::collections::BTreeMap;
+
+use seamline_core::Scope;
+use seamline_device::{Commit, Error as DeviceError, Transaction, View};
+
+use super::{Catalog, Listing, Quote};
+use crate::payments::check_format;
+use crate::{Currency, Error, Money};
+
+/// Tills watch it with the listings. It has no space, so it is no field of any item.
+const CURRENCY_KEY: &str = "catalog/$currency";
+
+impl Catalog {
+    /// A scope's currency, if it has one. Those of the home and the root need a server only until they have first arrived.
+    pub async fn currency(&self, scope: Scope) -> Result<Option<Currency>, Error> {
+        self.arrival().await;
+        let held =
+            |view: &View<'_>| view.holds(scope, CURRENCY_KEY).then(|| held_currency(view, scope)).transpose();
+        match self.device.read_latest(held).await? {
+            Some(currency) => Ok(currency),
+            None => self.fetch_currency(scope).await,
+        }
+    }
+
+    /// Sets a scope's currency. Prices that had none take the scope's earlier one, or else this. Nothing is converted.
+    ///
+    /// It needs a server, and a role that writes `catalog/`.
+    pub async fn set_currency(&self, scope: Scope, currency: Currency) -> Result<Commit, Error> {
+        self.set_currency_with(scope, currency, |_| Ok(())).await
+    }
+
+    /// Like [`Self::set_currency`], with the app's own edits in the last group.
+    pub async fn set_currency_with(
+        &self,
+        scope: Scope,
+        currency: Currency,
+        also: impl FnOnce(&mut Transaction<'_>) -> Result<(), DeviceError>,
+    ) -> Result<Commit, Error> {
+        self.catch_up().await;
+        let of_prices = self.fetch_currency(scope).await?.or(Some(currency));
+        check_format(&self.device)?;
+        self.device.rehearse(|transaction| transaction.put_json(scope, CURRENCY_KEY, &currency))?;
+        let entries = self.device.fetch(scope, &[], &[super::CATALOG_PREFIX]).await?.entries;
+        let mut unsaid = Listing::read_all(&entries);
+        unsaid.retain(|_, listing| listing.price.is_some() && listing.currency.is_none());
+        unsaid.values_mut().for_each(|it| *it = Listing { currency: of_prices, ..Listing::default() });
+        self.set_all(scope, &unsaid).await?;
+        self.write(scope, [(CURRENCY_KEY.to_owned(), currency.as_str().into())].into(), also).await
+    }
+
+    /// Begins to price a sale or an upgrade, which is in the home's currency unless it has one.
+    pub(crate) async fn quote(&self, currency: Option<Currency>, discount: Money) -> Result<Quote, Error> {
+        self.arrival().await;
+        let home = self.device.home();
+        let currency = currency.or(self.device.peek(|view| held_currency(view, home))?);
+        Ok(Quote { currency, has_discount: discount.0 != 0 })
+    }
+
+    /// Gives the scope's currency to each new price of an item that has none.
+    pub(super) async fn name_currencies(
+        &self,
+        scope: Scope,
+        changes: &mut BTreeMap<String, Listing>,
+    ) -> Result<(), Error> {
+        let is_unsaid = |change: &Listing| change.price.is_some() && change.currency.is_none();
+        if !changes.values().any(is_unsaid) {
+            return Ok(());
+        }
+        let Some(currency) = self.fetch_currency(scope).await? else { return Ok(()) };
+        let listed = self.fetch(scope, changes.keys()).await?;
+        for (item, change) in changes.iter_mut().filter(|(_, change)| is_unsaid(change)) {
+            let own = listed.get(&*seamline_core::spelling::composed(item)).and_then(|it| it.currency);
+            change.currency = own.or(Some(currency));
+        }
+        Ok(())
+    }
+
+    async fn fetch_currency(&self, scope: Scope) -> Result<Option<Currency>, Error> {
+        let entries = self.device.fetch(scope, &[CURRENCY_KEY], &[]).await?.entries;
+        Ok(entries.first().and_then(|entry| entry.json().ok()?))
+    }
+}
+
+/// None if the scope has none, or the device has not heard of it.
+pub(crate) fn held_currency(view: &View<'_>, scope: Scope) -> Result<Option<Currency>, DeviceError> {
+    let entry = view.holds(scope, CURRENCY_KEY).then(|| view.entry(scope, CURRENCY_KEY)).transpose()?;
+    Ok(entry.flatten().and_then(|entry| entry.json().ok()?))
+}

@@ -1,0 +1,46 @@
+# Payments that an earlier till can still refund
+
+**The problem.** A bar was built as a new user would build it. A split was the text `card+cash`, so no drawer could be counted. A tip was a line, and counted as takings. `import` took £25 and €30 as plain numbers. A cashier who rang up the wrong tender had to void, and could not sell that seat again offline.
+
+Tills of format 35 stay connected after `finalize`, and refund any order that they can read. So whatever is stored must make them pay the right amount.
+
+## Discounts
+
+| option | outcome |
+| --- | --- |
+| Store the full price, and the discounts in trailing fields | An earlier till pays back full prices: 50.00 of an order that took 25.00. |
+| Store an order's discount as a last negative line, which tills [share already](sharing-a-discount.md) | We built this first, and guessed wrong: that rule is newer than format 35. The first case against the real release paid back 18,000 of 14,999. |
+| Make such orders unreadable to earlier releases | Their consoles raise false alarms, and their desks can neither find nor erase them. |
+| Round prices down, and keep the odd pennies as a hidden line | An earlier till's refund of a whole order is exact, and of a part is not. Every refund must end that line too, so a line that no app sold shows in events and in the ledger for good. |
+| **Store prices less every discount, rounded down, with the odd pennies in trailing fields** | An earlier till never pays too much. It pays up to a penny a place too little, only if a line's share does not divide by its count. |
+
+Two things follow. A line's own discount is for each unit, so that it never has odd pennies. And an upgrade's new line does not inherit a share of the order's discount, since an earlier till would neither give it nor take it back. A case refunds twin orders place by place at both releases, through a transfer and an upgrade, and compares the amounts.
+
+Tax is included in prices for the same reason: tax on top would change what an earlier till must pay back.
+
+## Tenders
+
+A row of the ledger for each tender would have given earlier readers exact drawers. But the shipped role `till` may create only one row for a sale, so every cluster would have needed new roles. One row has the amount without the tip, and a breakdown at its end. A plain sale's rows are the same bytes as before.
+
+The summary `takings` keeps its form, and is now made from the new tally. So an earlier device gets exact tenders from an upgraded server after all.
+
+## Corrections
+
+| option | outcome |
+| --- | --- |
+| Let a till resell what it voided | The seam may have resold the unit. |
+| Any till writes the difference | Two offline tills both take the cash out of a drawer that is neither's. |
+| Any till writes the new tenders, and the last wins | Takings are summed row by row, in stretches, and could no longer be. |
+| **The till that took the payment writes a reversal and an entry** | There is one writer, and any release adds the two rows up rightly. |
+
+It goes by the till's memo, so a restored till refuses for sales from before its restore. It writes nothing in the order book, which would have needed new roles too. The archiver therefore accepts these groups as it does scans. An earlier archiver leaves such a sale in the books.
+
+## Currencies
+
+A currency for each site alone was the first design. But a till fetches another site's listing by itself, and a site that changed its currency would have turned £45 into €45. So each price has its own.
+
+We first had `takings` fail whenever payments with no currency were beside named ones. That is every day on which an earlier till sells, so a documented call would have begun to fail. It now fails only for two named currencies, and `by_currency` keeps the unnamed apart.
+
+## Archives
+
+A total in the ledger now keeps the breakdown. Totals are numbered as format 35 numbers them, and get further keys only for a second currency, a correction or over 16 rates. So either release can finish the other's archive of a day that has none of those.
