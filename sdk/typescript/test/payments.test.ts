@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Edits, Till, randomName } from "../src/index.js";
-import { PATIENT, enrol } from "./cluster.js";
+import { enrol } from "./cluster.js";
 
 const BEERS = [{ item: "beer", count: 3, price: 510, unlimited: true, discount: 10, tax_rate: 20 }];
 
@@ -35,6 +35,5 @@ test("an app's rows are saved with the sale or not at all", async (context) => {
   await till.confirm(`${sale}b`, { also });
   await till.confirm(`${sale}b`, { also });
   await device.watch("north", day);
-  await device.held("north", day, PATIENT);
   assert.equal(device.read((view) => view.count("north", day)), 3);
 });

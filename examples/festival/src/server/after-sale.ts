@@ -47,12 +47,12 @@ export class AfterSale {
   async receipt(name: string): Promise<Sold> {
     const order = await this.till.order(name);
     const lines = order.lines.filter((line) => !line.replaces);
-    const total = lines.reduce((sum, { count, price }) => sum + count * price, 0);
+    const total = lines.reduce((sum, line) => sum + line.total, 0);
     const signed = await this.till.codes(order.sale).then(
       (codes) => ({ codes }),
       ({ code, message }: SeamlineError) => ({ codes_error: { code, message } }),
     );
-    return { outcome: "confirmed", sale: order.sale, total, lines, ...signed };
+    return { outcome: "confirmed", sale: order.sale, total, lines, tenders: [], ...signed };
   }
 
   async reprint({ sale, line, place }: TicketName): Promise<Printed> {
