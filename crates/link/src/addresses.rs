@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use seamline_core::{ServerId, Topology};
+use seamline_platform::IS_BROWSER;
 use seamline_platform::fs::{self, Permissions, PermissionsExt};
 use seamline_platform::net::{TcpStream, lookup_host};
 
@@ -19,6 +20,8 @@ use crate::race::{connect_to_any, race};
 use crate::{LinkError, Proxy, WebUrl, proxy};
 
 const FILE_NAME: &str = "addresses";
+const NO_WEB_URL: &str =
+    "the server has no URL: open the device with a token from `seamline token --browser`";
 
 /// What a dialer knows of the servers' whereabouts, beyond the address that it is asked to call. Clones are the same book.
 #[derive(Clone, Default)]
@@ -110,6 +113,13 @@ impl AddressBook {
         let ways = addresses.into_iter().map(Way::Address).chain(remembered.map(Way::Remembered));
         let attempts = Vec::from_iter(ways.map(|way| async move {
             match way {
+                Way::Address(address) if IS_BROWSER => {
+                    let url = self.web_url().and_then(|pattern| pattern.of(server, &address));
+                    let url = url.ok_or_else(|| io::Error::other(NO_WEB_URL))?;
+                    let link = shake(TcpStream::connect(url).await?).await?;
+                    self.note(server, address, None);
+                    Ok(link)
+                }
                 Way::Address(address) if is_name(&address) => {
                     let found = Vec::from_iter(lookup_host(&address).await?);
                     has_resolved.store(true, Ordering::Relaxed);

@@ -1,24 +1,13 @@
-/** The way to `crates/node`: requests and their answers, events, and the closures that Rust calls back. */
+/** The way to the library in Rust: requests and their answers, events, and the closures that Rust calls back. */
 
-import { createRequire } from "node:module";
-import { types } from "node:util";
 import { type ErrorCode, SeamlineError } from "./errors.js";
+import { type Closures, loader } from "./loader.js";
 import { Stream } from "./stream.js";
-
-type Closures = (id: number, given: string) => string | undefined;
-interface RawDevice {
-  start(id: number, request: string, closures: Closures): string | null;
-  turn(closures: Closures): string[];
-  free(): void;
-}
-const addon: { RawDevice: new (ring: () => void) => RawDevice; borrowed(call: string): string } = createRequire(
-  import.meta.url,
-)("../seamline.node");
 
 type Failure = { code: ErrorCode; message: string; state?: SeamlineError["state"] };
 type Answer = { id: number; ok?: unknown; error?: Failure };
 type Event = { event: string; watch?: number; error?: Failure };
-/** An `op` of `docs/json-lines.md`, or a `call` of `crates/node`, with its fields. */
+/** An `op` of `docs/json-lines.md`, or a `call` of `crates/api/src/embedded`, with its fields. */
 export type Request = ({ op: string } | { call: string }) & Record<string, unknown>;
 /** Reads or edits through the view or transaction that a closure has borrowed. */
 export type Loan = <T>(call: string, fields?: object) => T;
@@ -44,7 +33,7 @@ export class Closure<T> {
   run(given: string): string | undefined {
     const loan: Loan = (call, fields) => {
       if (running !== this) throw new SeamlineError("misuse", "a view or a transaction works only inside its closure");
-      return result(JSON.parse(addon.borrowed(encode({ call, ...fields }))));
+      return result(JSON.parse(loader.borrowed(encode({ call, ...fields }))));
     };
     running = this;
     this.hasRun = true;
@@ -67,7 +56,7 @@ export class Closure<T> {
 }
 
 export class Native {
-  readonly #raw = new addon.RawDevice(() => this.#turn());
+  readonly #raw = new loader.RawDevice(() => this.#turn());
   readonly #waiting = new Map<number, (answer: Answer) => void>();
   readonly #underWay = new Set<Promise<unknown>>();
   readonly #closures = new Map<number, Closure<unknown>>();
@@ -83,9 +72,23 @@ export class Native {
   readonly #listeners = new Map<Stream<any>, number | undefined>();
   #lastId = 0;
   #closing?: Promise<void>;
+  #leave?: () => void;
 
   get isClosed(): boolean {
     return this.#closing !== undefined;
+  }
+
+  /** Makes the one request that names a directory. */
+  async askAt<T>(directory: string, request: Request): Promise<T> {
+    if (!loader.enter) return this.ask({ ...request, directory });
+    const place = await loader.enter(directory, request);
+    this.#leave = place.leave;
+    return place.ask((request) => this.ask<T>(request));
+  }
+
+  /** Resolves once a request that reads would not block. */
+  async noneQueued(): Promise<void> {
+    while (this.#queued.size > 0) await new Promise((wake) => setTimeout(wake, 1));
   }
 
   /** Makes a request that takes no waiting. */
@@ -169,6 +172,7 @@ export class Native {
     // Closing ends every wait. Each still gets its true answer, since a sale may have been saved just now.
     await Promise.all(this.#underWay);
     this.#raw.free();
+    this.#leave?.();
     for (const stream of this.#listeners.keys()) stream.end();
   }
 
@@ -185,7 +189,7 @@ export class Native {
   #blockUntilNoneIsQueued(): void {
     checkUnlocked();
     while (this.#queued.size > 0) {
-      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1);
+      loader.pause();
       this.#turn();
     }
   }
@@ -213,9 +217,14 @@ export class Native {
   }
 }
 
+/** An object's built-in class, whichever realm made it. */
+export function classOf(value: unknown): string {
+  return typeof value === "object" ? Object.prototype.toString.call(value).slice("[object ".length, -1) : "";
+}
+
 /** Fails if a closure has returned a generator, or a promise of any realm or library, since its later edits would be missing. */
 export function checkNotAsync(value: any): void {
-  if (types.isGeneratorObject(value)) throw new SeamlineError("misuse", "a closure cannot yield: none of it would run");
+  if (["Generator", "AsyncGenerator"].includes(classOf(value))) throw new SeamlineError("misuse", "a closure cannot yield: none of it would run");
   if (typeof value?.then !== "function") return;
   // The rest of it will fail, and that is not news.
   value.then(undefined, () => {});
@@ -236,7 +245,7 @@ export function toJson(whole: unknown): string {
   return JSON.stringify(whole, function (this: Record<string, unknown>, field, encoded) {
     // A date whose number is NaN has made itself `null` by now.
     const given = this[field];
-    const value = types.isDate(given) ? Number(given) : types.isNumberObject(encoded) ? Number(encoded) : encoded;
+    const value = classOf(given) === "Date" ? Number(given) : classOf(encoded) === "Number" ? Number(encoded) : encoded;
     if (typeof value !== "number" || Number.isFinite(value)) return encoded;
     throw new SeamlineError("bad_request", `${field || "the value"} is ${value}: give a finite number`);
   });

@@ -1,5 +1,7 @@
 /** Rows, and the types of their values. A register holds JSON as UTF-8 text, which any other SDK can read. */
 
+import { fromHex, toUtf8 } from "./bytes.js";
+
 export type Json = null | boolean | number | string | readonly Json[] | { readonly [field: string]: Json | undefined };
 
 /**
@@ -67,6 +69,11 @@ export class Row<T = Json> {
   }
 
   /** @internal */
+  get raw(): RawRow {
+    return this.#raw;
+  }
+
+  /** @internal */
   get seen(): object {
     return { scope: this.scope, key: this.key, version: this.#raw.version };
   }
@@ -77,10 +84,10 @@ export function rowsOf<T>(raw: RawRow[]): Row<T>[] {
   return raw.map((row) => new Row(row));
 }
 
-function toBytes(value: RawValue): Buffer {
-  return typeof value === "string" ? Buffer.from(value) : Buffer.from(value.hex, "hex");
+function toBytes(value: RawValue): Uint8Array {
+  return typeof value === "string" ? toUtf8(value) : fromHex(value.hex);
 }
 
 function parse(value: RawValue): any {
-  return JSON.parse(typeof value === "string" ? value : toBytes(value).toString());
+  return JSON.parse(typeof value === "string" ? value : new TextDecoder("utf-8", { ignoreBOM: true }).decode(toBytes(value)));
 }

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { Device } from "./device.js";
+import { Device } from "./index.js";
 import type { AnyRows } from "./rows.js";
 
 const COMMAND = process.env.SEAMLINE ?? "seamline";
@@ -38,10 +38,14 @@ export class Cluster implements AsyncDisposable {
     throw new Error(`\`${COMMAND} up\` could not start a cluster: set SEAMLINE to the command's path, or see its standard error`, { cause });
   }
 
-  /** A token, for an app that opens its device by itself. */
-  token(name: string, home: string, role = "member"): string {
-    const device = ["--name", name, "--home", home, "--role", role];
-    return execFileSync(COMMAND, ["token", "--cluster", this.#directory, ...device], { encoding: "utf8" });
+  /** A token, for an app that opens its device by itself. One for a `browser` also has the servers' URLs. */
+  token(name: string, home: string, role = "member", { browser = false } = {}): string {
+    return this.command("token", "--name", name, "--home", home, "--role", role, ...(browser ? ["--browser"] : []));
+  }
+
+  /** Runs a command of `seamline` on this cluster, such as `import`, and returns what it prints. */
+  command(name: string, ...rest: string[]): string {
+    return execFileSync(COMMAND, [name, "--cluster", this.#directory, ...rest], { encoding: "utf8" });
   }
 
   /** Enrols and opens a device, which is closed with the cluster. Each needs a name of its own. */

@@ -1,6 +1,5 @@
 /** Ticketing. A sale is named `<site>/<day>/<stall>/<id>`, and the till adds a stamp to the id. See `docs/tickets.md`. */
 
-import { randomBytes } from "node:crypto";
 import type { Device } from "./device.js";
 import { SeamlineError } from "./errors.js";
 import { type Native, WAIT_MAX_MS } from "./native.js";
@@ -12,7 +11,7 @@ import type { Refused, Timeout } from "./types.js";
 
 /** An id for a sale, a scan or a note that no other will have. */
 export function randomName(): string {
-  return randomBytes(9).toString("base64url");
+  return btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(9)))).replaceAll("+", "-").replaceAll("/", "_");
 }
 
 /** A device that sells. Its pending sales settle by themselves: see `Device.events`. */

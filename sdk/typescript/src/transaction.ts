@@ -2,6 +2,7 @@
 
 import { SeamlineError } from "./errors.js";
 import { type Loan, checkNotAsync, notLazy, toJson } from "./native.js";
+import { toHex, toUtf8 } from "./bytes.js";
 import { type AnyRows, type Key, type RawRow, Row, type Under, rowsOf } from "./rows.js";
 
 /** One state of all that the device holds. A read outside the held shapes throws `not_held`, so `undefined` means absent. */
@@ -114,13 +115,13 @@ export class Transaction<Rows = AnyRows> extends View<Rows> {
 
   /** Writes a register that does not hold JSON. */
   putBytes(scope: string, key: string, value: Uint8Array): void {
-    this.loan("put_bytes", { scope, key, hex: Buffer.from(value).toString("hex") });
+    this.loan("put_bytes", { scope, key, hex: toHex(value) });
   }
 
   /** Writes a register in place of just what was seen, perhaps by a detached read. */
   putOver<T>(seen: Row<T>, value: NoInfer<T> | Uint8Array): void {
-    const bytes = value instanceof Uint8Array ? Buffer.from(value) : Buffer.from(toJson(value));
-    this.loan("put_over", { seen: seen.seen, hex: bytes.toString("hex") });
+    const bytes = value instanceof Uint8Array ? value : toUtf8(toJson(value));
+    this.loan("put_over", { seen: seen.seen, hex: toHex(bytes) });
   }
 
   /** Removes just what was seen, perhaps by a detached read. */

@@ -28,8 +28,4 @@ export function enrol<Rows = AnyRows>(role = "member", where = directory(), name
   return Device.open<Rows>(where, { token: token(role, name) });
 }
 
-/** The first thing that passes a test. */
-export async function first<T>(things: AsyncIterable<T>, test: (thing: T) => unknown): Promise<T> {
-  for await (const thing of things) if (test(thing)) return thing;
-  throw new Error("it ended first");
-}
+export { first } from "./first.js";

@@ -40,9 +40,10 @@ pub(super) struct Mounted {
 /// Puts the volume in a folder at `/NAME`. It fails with `ResourceBusy` while another worker has any of its files.
 pub async fn mount(name: &str, folder: FileSystemDirectoryHandle) -> io::Result<()> {
     let count = opfs::count_files(&folder).await?.max(2 + SPARE_FILES);
-    // Each must be waited for, or it would stay open after another's failure.
-    let files = join_all((0..count).map(|number| OpfsFile::open(&folder, number))).await;
-    let volume = Volume::open(files.into_iter().collect::<io::Result<_>>()?)?;
+    // The first goes alone, or two workers could each take some. All are waited for, or one would stay open after a failure.
+    let first = OpfsFile::open(&folder, 0).await?;
+    let others = join_all((1..count).map(|number| OpfsFile::open(&folder, number))).await;
+    let volume = Volume::open([Ok(first)].into_iter().chain(others).collect::<io::Result<_>>()?)?;
     let mount = Mount(Arc::new(Mutex::new(Mounted {
         volume,
         locked: BTreeSet::new(),

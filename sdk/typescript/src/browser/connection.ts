@@ -1,0 +1,220 @@
+/** A page's way to whichever worker owns a device, through every change of owner. See `protocol.ts`. */
+
+import { SeamlineError } from "../errors.js";
+import { type Call, type Kept, type Port, SILENCE_MAX_MS, type Task, type ToPage, type ToWorker, endOf, hold, names, unpackError } from "./protocol.js";
+
+const PINGS_MAX = 10;
+const FINISH_MAX_MS = 3000;
+const RESTART_DELAY_MAX_MS = 5000;
+
+export interface Answer {
+  value?: unknown;
+  kept?: Kept;
+}
+
+/** One run of the device, as this page reaches it. */
+export class Run {
+  isOver = false;
+  /** What to do before its page closes. */
+  readonly closers = new Set<() => void>();
+  readonly #waiting = new Map<number, { resolve(answer: Answer): void; reject(error: Error): void }>();
+  #unansweredPings = 0;
+  readonly #pinger: ReturnType<typeof setInterval> | undefined;
+
+  constructor(
+    readonly id: string,
+    readonly fields: Record<string, unknown>,
+    private readonly port: Port,
+    private readonly isOfAnotherTab: boolean,
+  ) {
+    if (isOfAnotherTab) this.#pinger = setInterval(() => this.#ping(), SILENCE_MAX_MS / PINGS_MAX);
+  }
+
+  ask(id: number, keepAs: number, call: Call): Promise<Answer> {
+    return new Promise((resolve, reject) => {
+      if (this.isOver) throw cutOff("has restarted");
+      const expires_ms = this.isOfAnotherTab ? Date.now() + SILENCE_MAX_MS / 2 : undefined;
+      this.post({ type: "call", run: this.id, id, keepAs, expires_ms, ...call });
+      this.#waiting.set(id, { resolve, reject });
+    });
+  }
+
+  post(message: ToWorker): void {
+    if (!this.isOver) this.port.postMessage(message);
+  }
+
+  receive(message: ToPage): void {
+    this.#unansweredPings = 0;
+    if (message.type !== "answer") return;
+    const waiter = this.#waiting.get(message.id);
+    this.#waiting.delete(message.id);
+    if (message.failure) waiter?.reject(unpackError(message.failure));
+    else waiter?.resolve(message);
+  }
+
+  /** Gives another tab's worker a moment to answer. This tab's own answers every call as it stops. */
+  async finish(): Promise<void> {
+    for (const close of this.closers) close();
+    const deadline = performance.now() + FINISH_MAX_MS;
+    while (this.isOfAnotherTab && this.#waiting.size > 0 && performance.now() < deadline) await new Promise((wake) => setTimeout(wake, 10));
+  }
+
+  end(why: string): void {
+    this.isOver = true;
+    clearInterval(this.#pinger);
+    this.#giveUp(why);
+  }
+
+  /** Silence is counted in pings, so that this page's own sleep is not taken for the owner's. */
+  #ping(): void {
+    if (this.#waiting.size === 0) return;
+    if (++this.#unansweredPings > PINGS_MAX) this.#giveUp("is open in a tab that is frozen (show that tab, or close it)");
+    else this.post({ type: "ping" });
+  }
+
+  #giveUp(why: string): void {
+    for (const { reject } of this.#waiting.values()) reject(cutOff(why));
+    this.#waiting.clear();
+    this.#unansweredPings = 0;
+  }
+}
+
+export class Connection {
+  /** Why there will be no further run. */
+  #end: Error | undefined;
+  #closing: Promise<void> | undefined;
+  #run: Run | undefined;
+  readonly #waiting: { resolve(run: Run): void; reject(error: Error): void }[] = [];
+  #worker: Promise<unknown> = Promise.resolve();
+  #stopWorker = (): void => {};
+  #crashes = 0;
+  readonly #page = crypto.randomUUID();
+  readonly #tabs: BroadcastChannel;
+  readonly #channel = new BroadcastChannel(names.pageChannel(this.#page));
+  readonly #over = new AbortController();
+  #lastId = 0;
+
+  constructor(
+    private readonly name: string,
+    private options: object | undefined,
+    private readonly makeWorker: () => Worker,
+    private readonly onRun: (run: Run) => void,
+  ) {
+    const { signal } = this.#over;
+    this.#tabs = new BroadcastChannel(names.deviceChannel(name));
+    this.#channel.onmessage = ({ data }) => this.#receive(data, this.#channel);
+    void hold(names.lifeLock(this.#page)).then((release) => {
+      if (signal.aborted) return release();
+      signal.addEventListener("abort", () => release());
+      const hello = (): void => this.#tabs.postMessage({ type: "hello", page: this.#page } satisfies ToWorker);
+      this.#tabs.onmessage = ({ data }: MessageEvent<ToPage>) => data.type === "opened" && hello();
+      hello();
+    });
+    // This is the run's last chance to hand back its rights. A page that the browser has kept may come back.
+    addEventListener("pagehide", () => this.#stopWorker(), { signal });
+    this.#startWorker();
+  }
+
+  get isClosed(): boolean {
+    return this.#closing !== undefined;
+  }
+
+  newId(): number {
+    return ++this.#lastId;
+  }
+
+  /** Gives some work the run, at once if there is one. Work that has to wait for one keeps its order. */
+  withRun<T>(work: (run: Run) => Promise<T>): Promise<T> {
+    if (this.#end) return Promise.reject(this.#end);
+    if (this.#run) return work(this.#run);
+    return new Promise((resolve, reject) => this.#waiting.push({ resolve: (run) => resolve(work(run)), reject }));
+  }
+
+  /** Lets the calls that are under way finish, and then ends this tab's worker. */
+  close(): Promise<void> {
+    this.#fail(new SeamlineError("closed", "the device is closed: open it again"));
+    return (this.#closing ??= (async () => {
+      await this.#run?.finish();
+      this.#stopWorker();
+      await this.#worker;
+      this.#run?.end("was closed");
+      this.#over.abort();
+      this.#tabs.close();
+      this.#channel.close();
+    })());
+  }
+
+  #fail(error: Error): void {
+    this.#end ??= error;
+    for (const { reject } of this.#waiting.splice(0)) reject(error);
+  }
+
+  #startWorker(): void {
+    let hasOpened = false;
+    const worker = startWorker(this.makeWorker, { task: "open", name: this.name, options: this.options, page: this.#page }, (message, port) => {
+      hasOpened ||= message.type === "ready";
+      this.#receive(message, port);
+    });
+    this.#stopWorker = worker.stop;
+    const restart = (delay_ms: number): void => void setTimeout(() => this.#end ?? this.#startWorker(), delay_ms);
+    this.#worker = worker.ended.then(
+      () => restart(0),
+      (error: Error) => {
+        if (!hasOpened) return this.#fail(error);
+        console.error(error);
+        restart(Math.min(10 * 2 ** this.#crashes++, RESTART_DELAY_MAX_MS));
+      },
+    );
+  }
+
+  #receive(message: ToPage, port: Port): void {
+    if (message.type !== "ready") return this.#run?.receive(message);
+    if (message.run === this.#run?.id || this.#end) return;
+    this.#run?.end("has restarted");
+    const run = (this.#run = new Run(message.run, message.fields, port, port === this.#channel));
+    // A token is for the first opening.
+    this.options = undefined;
+    const onEnd = (): void => {
+      run.end("has restarted");
+      if (this.#run === run) this.#run = undefined;
+    };
+    // This tab's own worker has sent its last answers by the time that it is known to have ended.
+    if (port === this.#channel) endOf(run.id, this.#over.signal).then(onEnd, () => {});
+    else void this.#worker.then(onEnd);
+    for (const { resolve } of this.#waiting.splice(0)) resolve(run);
+    this.onRun(run);
+  }
+}
+
+/** Has a new worker do a task. `ended` is how that went, and by then the worker is gone. */
+export function startWorker(
+  makeWorker: () => Worker,
+  start: { task: Task; name: string; options: object | undefined; page?: string },
+  receive: (message: ToPage, port: Port) => void = () => {},
+): { ended: Promise<unknown>; stop(): void } {
+  let stop = (): void => {};
+  const ended = new Promise((resolve, reject) => {
+    const worker = makeWorker();
+    const end = (error?: Error, value?: unknown): void => {
+      worker.terminate();
+      if (error) reject(error);
+      else resolve(value);
+    };
+    stop = end;
+    worker.onerror = (event) => end(new SeamlineError("failed", `the device's worker did not start: ${event.message ?? "its script could not be loaded"}`));
+    worker.addEventListener("message", ({ data }: MessageEvent<ToPage>) => {
+      if (data?.type === "started") {
+        worker.onerror = null;
+        stop = () => worker.postMessage({ type: "stop" } satisfies ToWorker);
+        worker.postMessage({ type: "start", ...start } satisfies ToWorker);
+      } else if (data?.type === "ended") end(data.failure && unpackError(data.failure), data.value);
+      else if (data?.type === "crashed") end(new SeamlineError("failed", `a bug has ended the device's worker: ${data.reason}`));
+      else if (data?.type) receive(data, worker);
+    });
+  });
+  return { ended, stop: () => stop() };
+}
+
+function cutOff(why: string): SeamlineError {
+  return new SeamlineError("unavailable", `the device ${why}, so this call may or may not have been saved: repeat a sale under its name to find out`, "in_doubt");
+}
